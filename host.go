@@ -9,7 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
-	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -18,11 +18,12 @@ import (
 // host binds a Registry to a cluster's topology and adds the built-in procedures.
 type host struct {
 	handlers map[string]handler
-	cluster  *config.LiveCluster
+	// getLayout returns the newest topology that the node knows.
+	getLayout func() *topology.Topology
 }
 
-func newHost(registry *Registry, cluster *config.LiveCluster) *host {
-	h := &host{cluster: cluster}
+func newHost(registry *Registry, getLayout func() *topology.Topology) *host {
+	h := &host{getLayout: getLayout}
 	if registry != nil {
 		h.handlers = maps.Clone(registry.handlers)
 	}
@@ -34,17 +35,17 @@ func (h *host) getProcedures() map[string]activity.Procedure {
 		idempotency.RunProcedure:    h.runIdempotent,
 		idempotency.DeleteProcedure: h.deleteIdempotencyKey,
 		idempotency.PruneProcedure: func(a *activity.Activity, arguments []byte) ([]byte, error) {
-			return idempotency.RunPrune(a, h.cluster.GetTopology(), arguments)
+			return idempotency.RunPrune(a, h.getLayout(), arguments)
 		},
 		membership.ProcedureName: membership.RunProcedure,
 		scan.ProcedureName:       scan.RunProcedure,
 		backup.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
-			return nil, backup.RunProcedure(a, h.cluster.GetTopology(), arguments)
+			return nil, backup.RunProcedure(a, h.getLayout(), arguments)
 		},
 	}
 	for name, handle := range h.handlers {
 		procedures[name] = func(a *activity.Activity, arguments []byte) ([]byte, error) {
-			return handle(a.GetContext(), newActivityTx(a, h.cluster.GetTopology()), arguments)
+			return handle(a.GetContext(), newActivityTx(a, h.getLayout()), arguments)
 		}
 	}
 	return procedures
@@ -69,7 +70,7 @@ func (h *host) runIdempotent(root *activity.Activity, arguments []byte) ([]byte,
 		return value.Bytes, err
 	})
 	result, runErr := root.RunChild(func(a *activity.Activity) ([]byte, error) {
-		result, err := handle(a.GetContext(), newActivityTx(a, h.cluster.GetTopology()), invocation.Arguments)
+		result, err := handle(a.GetContext(), newActivityTx(a, h.getLayout()), invocation.Arguments)
 		if record, lookupErr := lookup.Wait(root.GetContext()); lookupErr != nil || len(record) > 0 {
 			return nil, errRecorded
 		}
@@ -113,5 +114,5 @@ func (h *host) deleteIdempotencyKey(root *activity.Activity, key []byte) ([]byte
 
 func (h *host) accessKeyRecord(a *activity.Activity, key string, operation protocol.Operation) (protocol.Value, error) {
 	operation.Key = protocol.Key{Space: protocol.SpaceSystem, Name: key}
-	return a.Access(a.GetContext(), h.cluster.GetTopology().LocateKey("", key), operation)
+	return a.Access(a.GetContext(), h.getLayout().LocateKey("", key), operation)
 }

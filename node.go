@@ -39,7 +39,7 @@ func StartNode(ctx context.Context, configPath string, application Application) 
 	if err != nil {
 		return nil, err
 	}
-	runtime, err := server.Start(nodeConfig, newHost(application.Registry, nodeConfig.Live).getProcedures())
+	runtime, err := server.Start(nodeConfig, newHost(application.Registry, nodeConfig.Live.GetTopology).getProcedures())
 	if err != nil {
 		return nil, err
 	}
