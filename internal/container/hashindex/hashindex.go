@@ -6,7 +6,11 @@
 // and then the caller's element.
 package hashindex
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
+)
 
 // seed is random, so that clients cannot choose keys that collide.
 var seed = maphash.MakeSeed()
@@ -29,17 +33,16 @@ type Index struct {
 // GetCount returns the number of references.
 func (x *Index) GetCount() int { return x.count }
 
-// Peek returns the reference in the first slot for hash, if it has that hash, or 0. A loop that peeks
-// at many hashes overlaps their cache misses.
+// Prefetch prefetches the first slot for hash.
+func (x *Index) Prefetch(hash uint32) {
+	if x.slots != nil {
+		prefetch.Value(&x.slots[int(hash)&(len(x.slots)-1)])
+	}
+}
+
+// Peek returns the first reference with hash, or 0. It is almost always the result of Find, so the caller can prefetch its element.
 func (x *Index) Peek(hash uint32) uint32 {
-	if x.slots == nil {
-		return 0
-	}
-	s := x.slots[int(hash)&(len(x.slots)-1)]
-	if s.hash != hash {
-		return 0
-	}
-	return s.reference
+	return x.Find(hash, func(uint32) bool { return true })
 }
 
 // Find returns the reference with hash for which isMatch is true, or 0.

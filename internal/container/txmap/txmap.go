@@ -6,9 +6,17 @@
 // that outlives its slot moves to a hash table.
 package txmap
 
-import "github.com/galloway-freight/fencetx/internal/protocol/ident"
+import (
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
 
-const minRingLength, maxRingLength = 8, 4096
+const (
+	minRingLength, maxRingLength = 8, 4096
+	// A collision grows a ring that has at most maxSlotsPerElement, so that a few long transactions do not spread the short ones over more memory.
+	maxSlotsPerElement = 8
+)
 
 // slot is free if id is zero. A transaction's sequence number never is.
 type slot[V any] struct {
@@ -16,29 +24,66 @@ type slot[V any] struct {
 	value V
 }
 
+type ring[V any] struct {
+	slots []slot[V]
+	count int
+	// No transaction of the coordinator above this term and sequence number is in the hash table.
+	overflowTerm     uint32
+	overflowSequence uint64
+}
+
+func (r *ring[V]) getSlot(id ident.TransactionID) *slot[V] {
+	return &r.slots[id.Sequence&uint64(len(r.slots)-1)]
+}
+
+func (r *ring[V]) mayHaveOverflowed(id ident.TransactionID) bool {
+	return id.Term < r.overflowTerm || (id.Term == r.overflowTerm && id.Sequence <= r.overflowSequence)
+}
+
+func (r *ring[V]) doubleLength() {
+	old := r.slots
+	r.slots = make([]slot[V], max(2*len(old), minRingLength))
+	for _, s := range old {
+		if s.id.Sequence != 0 {
+			*r.getSlot(s.id) = s
+		}
+	}
+}
+
 // Map is a map whose iteration order is deterministic. The zero value is empty. A pointer to a value
 // is valid until the next Insert or Delete.
 type Map[V any] struct {
 	// rings is indexed by coordinator.
-	rings           [][]slot[V]
+	rings           []ring[V]
 	overflow        []slot[V]
 	overflowIndexes map[ident.TransactionID]int
 }
 
-func (m *Map[V]) getSlot(id ident.TransactionID) *slot[V] {
-	if int(id.Coordinator) >= len(m.rings) || m.rings[id.Coordinator] == nil {
+// getRing returns nil if nothing was ever inserted for coordinator.
+func (m *Map[V]) getRing(coordinator ident.GroupID) *ring[V] {
+	if int(coordinator) >= len(m.rings) || m.rings[coordinator].slots == nil {
 		return nil
 	}
-	ring := m.rings[id.Coordinator]
-	return &ring[id.Sequence&uint64(len(ring)-1)]
+	return &m.rings[coordinator]
+}
+
+// Prefetch prefetches the slot that id has while it is recent.
+func (m *Map[V]) Prefetch(id ident.TransactionID) {
+	if r := m.getRing(id.Coordinator); r != nil {
+		prefetch.Value(r.getSlot(id))
+	}
 }
 
 // Find returns the value of id, or nil.
 func (m *Map[V]) Find(id ident.TransactionID) *V {
-	if s := m.getSlot(id); s != nil && s.id == id && id.Sequence != 0 {
+	r := m.getRing(id.Coordinator)
+	if r == nil {
+		return nil
+	}
+	if s := r.getSlot(id); s.id == id && id.Sequence != 0 {
 		return &s.value
 	}
-	if len(m.overflow) > 0 {
+	if r.mayHaveOverflowed(id) {
 		if index, exists := m.overflowIndexes[id]; exists {
 			return &m.overflow[index].value
 		}
@@ -59,17 +104,22 @@ func (m *Map[V]) Insert(id ident.TransactionID) *V {
 	if found := m.Find(id); found != nil {
 		return found
 	}
-	s := m.getSlot(id)
-	for s == nil || (s.id.Sequence != 0 && s.id.Term == id.Term && max(s.id.Sequence, id.Sequence)-min(s.id.Sequence, id.Sequence) < maxRingLength) {
-		m.growRing(id.Coordinator)
-		s = m.getSlot(id)
-	}
-	if s.id.Sequence != 0 {
-		m.addOverflow(*s)
+	if m.getRing(id.Coordinator) == nil {
+		m.rings = container.Extend(m.rings, int(id.Coordinator)+1)
+		m.rings[id.Coordinator].doubleLength()
 	}
 	if id.Sequence == 0 {
-		*s = slot[V]{}
 		return m.addOverflow(slot[V]{id: id})
+	}
+	r := &m.rings[id.Coordinator]
+	for r.getSlot(id).id.Sequence != 0 && len(r.slots) < maxRingLength && len(r.slots) <= maxSlotsPerElement*r.count {
+		r.doubleLength()
+	}
+	s := r.getSlot(id)
+	if s.id.Sequence != 0 {
+		m.addOverflow(*s)
+	} else {
+		r.count++
 	}
 	*s = slot[V]{id: id}
 	return &s.value
@@ -79,27 +129,22 @@ func (m *Map[V]) addOverflow(s slot[V]) *V {
 	if m.overflowIndexes == nil {
 		m.overflowIndexes = map[ident.TransactionID]int{}
 	}
+	if r := &m.rings[s.id.Coordinator]; !r.mayHaveOverflowed(s.id) {
+		r.overflowTerm, r.overflowSequence = s.id.Term, s.id.Sequence
+	}
 	m.overflowIndexes[s.id], m.overflow = len(m.overflow), append(m.overflow, s)
 	return &m.overflow[len(m.overflow)-1].value
 }
 
-func (m *Map[V]) growRing(coordinator ident.GroupID) {
-	for len(m.rings) <= int(coordinator) {
-		m.rings = append(m.rings, nil)
-	}
-	old := m.rings[coordinator]
-	m.rings[coordinator] = make([]slot[V], max(2*len(old), minRingLength))
-	for _, s := range old {
-		if s.id.Sequence != 0 {
-			*m.getSlot(s.id) = s
-		}
-	}
-}
-
 // Delete removes id, if it is present.
 func (m *Map[V]) Delete(id ident.TransactionID) {
-	if s := m.getSlot(id); s != nil && s.id == id && id.Sequence != 0 {
+	r := m.getRing(id.Coordinator)
+	if r == nil {
+		return
+	}
+	if s := r.getSlot(id); s.id == id && id.Sequence != 0 {
 		*s = slot[V]{}
+		r.count--
 		return
 	}
 	index, exists := m.overflowIndexes[id]
@@ -117,9 +162,9 @@ func (m *Map[V]) Visit(visit func(id ident.TransactionID, value *V)) {
 	for index := range m.overflow {
 		visit(m.overflow[index].id, &m.overflow[index].value)
 	}
-	for _, ring := range m.rings {
-		for index := range ring {
-			if s := &ring[index]; s.id.Sequence != 0 {
+	for _, r := range m.rings {
+		for index := range r.slots {
+			if s := &r.slots[index]; s.id.Sequence != 0 {
 				visit(s.id, &s.value)
 			}
 		}

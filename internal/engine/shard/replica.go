@@ -17,7 +17,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
-	"github.com/galloway-freight/fencetx/internal/container/txmap"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
@@ -44,13 +43,6 @@ const (
 	recordCohort
 )
 
-// typicalLocksOverhead estimates the size of a recordLocks without its header and changes.
-const typicalLocksOverhead = 12
-
-// loggedTransaction is a transaction's locks as a follower keeps them. They alias a log entry or the
-// last checkpoint.
-type loggedTransaction struct{ header, changes []byte }
-
 // Replica is one replica of a shard. It implements consensus.Machine.
 type Replica struct {
 	env   *environment.Environment
@@ -58,7 +50,7 @@ type Replica struct {
 
 	store          recordStore
 	lease          clock.Timestamp
-	transactions   txmap.Map[loggedTransaction]
+	transactions   loggedTransactions
 	closed         map[ident.GroupID]clock.Timestamp
 	cohortReleases map[ident.GroupID]clock.Timestamp
 
@@ -127,20 +119,25 @@ func (s *Replica) Restore(state []byte, records consensus.Records) error {
 	if len(state) == 0 {
 		return nil
 	}
-	_, err := replication.Read(s.env, state, s.applyRecord)
-	return err
+	return s.applyRecords(state)
 }
 
 // Apply implements consensus.Machine.
 func (s *Replica) Apply(_ uint64, data []byte) error {
-	if _, err := replication.Read(s.env, data, s.applyRecord); err != nil {
+	if err := s.applyRecords(data); err != nil {
 		return err
 	}
-	s.store.applyStaged()
 	if s.leader != nil {
 		s.leader.batcher.CountApplied()
 	}
 	return nil
+}
+
+func (s *Replica) applyRecords(data []byte) error {
+	_, err := replication.Read(s.env, data, s.applyRecord)
+	s.transactions.applyStaged()
+	s.store.applyStaged()
+	return err
 }
 
 func (s *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
@@ -151,15 +148,13 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 		id, header, changes := protocol.GetTransactionID(r), r.GetBytes(), r.GetBytes()
 		if !s.env.MayHaveRole(id.Coordinator, topology.RoleCoordinator) {
 			r.Fail()
-		} else if logged := s.transactions.Insert(id); logged.header == nil {
-			*logged = loggedTransaction{header: header, changes: changes}
-		} else {
-			*logged = loggedTransaction{header: header, changes: append(logged.changes, changes...)}
+		} else if r.Err == nil {
+			s.transactions.stageRecord(id, header, changes)
 		}
 	case recordWrite:
 		s.store.stageWrite(r.GetBytes(), r.GetBytes())
 	case recordEnd:
-		s.transactions.Delete(protocol.GetTransactionID(r))
+		s.transactions.stageRecord(protocol.GetTransactionID(r), nil, nil)
 	case recordClosed:
 		coordinator := protocol.GetGroup(r)
 		s.closed[coordinator] = protocol.GetTimestamp(r)
@@ -171,12 +166,6 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 	}
 }
 
-func putLocks(w *wire.Writer, id ident.TransactionID, header, changes []byte) {
-	protocol.PutTransactionID(w, id)
-	w.PutBytes(header)
-	w.PutBytes(changes)
-}
-
 func putCoordinatorTime(w *wire.Writer, coordinator ident.GroupID, timestamp clock.Timestamp) {
 	protocol.PutGroup(w, coordinator)
 	protocol.PutTimestamp(w, timestamp)
@@ -185,23 +174,9 @@ func putCoordinatorTime(w *wire.Writer, coordinator ident.GroupID, timestamp clo
 // BeginCheckpoint implements consensus.Machine.
 func (s *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Write]) {
 	w := replication.BeginCheckpoint(s.env)
-	// Growth by append would allocate five times the size, and the loop would pay for that in garbage collection.
-	byteCount := 0
-	s.transactions.Visit(func(_ ident.TransactionID, logged *loggedTransaction) {
-		byteCount += len(logged.header) + len(logged.changes) + typicalLocksOverhead
-	})
-	w.Data = slices.Grow(w.Data, byteCount)
 	w.PutByte(recordLease)
 	protocol.PutTimestamp(w, s.lease)
-	s.transactions.Visit(func(id ident.TransactionID, logged *loggedTransaction) {
-		w.PutByte(recordLocks)
-		start := len(w.Data)
-		putLocks(w, id, logged.header, logged.changes)
-		// A long transaction would otherwise keep its whole log entry in memory.
-		r := wire.Reader{Data: w.Data[start:]}
-		protocol.GetTransactionID(&r)
-		*logged = loggedTransaction{header: r.GetBytes(), changes: r.GetBytes()}
-	})
+	s.transactions.putCheckpoint(w)
 	putTimes := func(kind byte, times map[ident.GroupID]clock.Timestamp) {
 		for _, coordinator := range slices.Sorted(maps.Keys(times)) {
 			w.PutByte(kind)

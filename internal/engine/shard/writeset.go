@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/galloway-freight/fencetx/internal/container/hashindex"
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -48,8 +49,6 @@ type writeSet struct {
 	index     hashindex.Index
 	blocks    [][]byte
 	byteCount int
-	// sink keeps the compiler from removing prefetches.
-	sink byte
 }
 
 // write is a key and its value, which is empty for a deletion.
@@ -73,19 +72,15 @@ func (s *writeSet) getValue(key []byte, hash uint32) (value []byte, exists bool)
 	return nil, false
 }
 
-// putAll applies writes in order. It first loads their slots and then their cells in loops without
-// dependencies, so that the processor overlaps the cache misses.
+// putAll applies writes in order. The caller has prefetched their index slots.
 func (s *writeSet) putAll(writes []write) {
-	var sum uint32
 	for index := range writes {
-		sum += s.index.Peek(writes[index].hash)
-	}
-	for index := range writes {
-		if reference := s.index.Peek(writes[index].hash); reference != 0 {
-			sum += uint32(s.getCell(reference)[0])
+		w := &writes[index]
+		if reference := s.index.Peek(w.hash); reference != 0 {
+			c := s.getCell(reference)
+			prefetch.Slice(c[:min(len(c), cellHeaderBytes+len(w.key)+len(w.value))])
 		}
 	}
-	s.sink = byte(sum)
 	for index := range writes {
 		s.putWrite(&writes[index])
 	}
