@@ -35,7 +35,8 @@ func (r *cachedRecord) getBytes() int {
 // A reference numbers a record in slabs, from 1.
 type cache struct {
 	index hashindex.Index
-	slabs []*[recordsPerSlab]cachedRecord
+	// A pointer to an array would need a nil check, which reads the slab's first line.
+	slabs [][]cachedRecord
 	free  []uint32
 	// hand is the reference that the second-chance eviction examined last.
 	hand      uint32
@@ -59,7 +60,7 @@ func (c *cache) findRecord(key protocol.Key, hash uint32) *lock.Record {
 
 func (c *cache) addRecord(key protocol.Key, hash uint32, value protocol.Value) *lock.Record {
 	if len(c.free) == 0 {
-		c.slabs = append(c.slabs, new([recordsPerSlab]cachedRecord))
+		c.slabs = append(c.slabs, make([]cachedRecord, recordsPerSlab))
 		for offset := range recordsPerSlab {
 			c.free = append(c.free, uint32(len(c.slabs)*recordsPerSlab-offset))
 		}

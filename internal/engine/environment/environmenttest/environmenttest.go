@@ -65,8 +65,13 @@ type Node struct {
 
 // NewNode returns a node of NewTopology whose links are not connected and not paced.
 func NewNode(t testing.TB, self ident.NodeID, incarnation link.Incarnation) *Node {
+	return NewClusterNode(NewTopology(t), self, incarnation)
+}
+
+// NewClusterNode is NewNode for any topology.
+func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation link.Incarnation) *Node {
 	n := &Node{}
-	n.Self, n.Topology, n.Settings = self, NewTopology(t), protocol.NewSettings()
+	n.Self, n.Topology, n.Settings = self, cluster, protocol.NewSettings()
 	n.Policy, n.Logger, n.Random = n.Settings.GetPolicy(), slog.New(slog.DiscardHandler), rand.NewChaCha8([32]byte{})
 	n.Clock = clock.New(&n.Source, false)
 	n.Revocations = revocation.NewSet(n.Clock, len(n.Topology.Groups), func(revocation.Revocation) {})
