@@ -29,13 +29,8 @@ func (e activityExecutor) startCall(ctx context.Context, call activity.Call) chi
 	return e.bindContext(ctx, e.activity.StartCall(call))
 }
 
-func (e activityExecutor) runCalls(ctx context.Context, calls []activity.Call, receive func(int, []byte, error)) {
-	children := e.activity.StartCalls(calls)
-	e.activity.WaitAll(ctx, children)
-	for index, child := range children {
-		result, err := child.Wait(ctx)
-		receive(index, result, err)
-	}
+func (e activityExecutor) runCalls(ctx context.Context, calls []activity.Call, results []activity.Result) {
+	e.activity.RunCalls(ctx, calls, results)
 }
 
 func (e activityExecutor) runChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) error {

@@ -139,12 +139,13 @@ func (p *Procedure[In, Out]) CallAll(ctx context.Context, tx *Tx, calls []Call[I
 		}
 		return results
 	}
-	tx.executor.runCalls(ctx, encoded, func(index int, result []byte, err error) {
-		if err == nil {
-			err = p.decodeOutput(result, &results[index].Output)
+	outputs := make([]activity.Result, len(calls))
+	tx.executor.runCalls(ctx, encoded, outputs)
+	for index, output := range outputs {
+		if results[index].Err = output.Err; output.Err == nil {
+			results[index].Err = p.decodeOutput(output.Output, &results[index].Output)
 		}
-		results[index].Err = err
-	})
+	}
 	return results
 }
 

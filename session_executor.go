@@ -30,14 +30,13 @@ func (e sessionExecutor) startCall(ctx context.Context, call activity.Call) chil
 	return e.session.startGoroutine(ctx, func(ctx context.Context) ([]byte, error) { return e.runCall(ctx, call) })
 }
 
-func (e sessionExecutor) runCalls(ctx context.Context, calls []activity.Call, receive func(int, []byte, error)) {
+func (e sessionExecutor) runCalls(ctx context.Context, calls []activity.Call, results []activity.Result) {
 	children := make([]child, len(calls))
 	for index, call := range calls {
 		children[index] = e.startCall(ctx, call)
 	}
 	for index, child := range children {
-		result, err := child.Wait(ctx)
-		receive(index, result, err)
+		results[index].Output, results[index].Err = child.Wait(ctx)
 	}
 }
 

@@ -27,8 +27,8 @@ type executor interface {
 	accessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error)
 	runCall(ctx context.Context, call activity.Call) ([]byte, error)
 	startCall(ctx context.Context, call activity.Call) child
-	// runCalls runs calls in parallel and passes each result to receive, on the calling goroutine.
-	runCalls(ctx context.Context, calls []activity.Call, receive func(index int, result []byte, err error))
+	// runCalls runs calls in parallel and fills results, which has a zero element for each.
+	runCalls(ctx context.Context, calls []activity.Call, results []activity.Result)
 	runChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) error
 	startChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) child
 }

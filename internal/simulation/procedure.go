@@ -102,11 +102,12 @@ func (s *scope) runCalls(calls []activity.Call, bodies []func(*scope) error) (la
 	for index := range calls {
 		scopes[index] = s.newCall(&calls[index], bodies[index])
 	}
-	handles := s.activity.StartCalls(calls)
-	s.activity.WaitAll(context.Background(), handles)
-	for index, handle := range handles {
-		if err := s.waitForChild(runningChild{scopes[index], handle}); err != nil {
-			lastErr = err
+	results := make([]activity.Result, len(calls))
+	s.activity.RunCalls(context.Background(), calls, results)
+	for index, result := range results {
+		s.recordChildResult(scopes[index], result.Output, txerror.Convert(result.Err), s.isFenced())
+		if result.Err != nil {
+			lastErr = result.Err
 		}
 	}
 	return lastErr

@@ -58,7 +58,7 @@ func listRevokeMutants() []mutant {
 		newMutant("successor-acknowledges-quiesce", insertAfter("engine/activity/call.go", "func (c *Child) isReachable() bool {", " return true;")),
 		newMutant("duplicate-call-after-release", removeSequenceCheck),
 		newMutant("call-retried-after-failover", insertAfter("engine/activity/call.go", "func (e *callEvents) HandleLoss() {", `
-			if e.cause == nil {
+			if (*Child)(e).getExtra().cause == nil {
 				e.state = childUnsent
 				e.parent.tree.runtime.env.Routes.Redispatch(&e.delivery)
 				return
@@ -220,7 +220,7 @@ func listLockMutants() []mutant {
 		// Transactions of equal age are unordered.
 		newMutant("escrow-or-sibling-deadlock", replaceText("engine/lock/transaction.go", "t.ID.Compare(other.ID)", "0")).withTestDirectory(directory),
 		newMutant("sibling-deadlock",
-			disableCondition("engine/activity/sibling.go", "isUnsettled(younger.questions.olderWaiter)"), disableCondition("engine/lock/wait.go", "now >= request.deadline")),
+			disableCondition("engine/activity/sibling.go", "isUnsettled(younger.extra.questions.olderWaiter)"), disableCondition("engine/lock/wait.go", "now >= request.deadline")),
 	}
 }
 

@@ -29,7 +29,7 @@ func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation pr
 	defer r.unlockEngine()
 	if group != t.shard || t.root != nil {
 		child := a.startAccess(group, &operation)
-		a.waitChildren(ctx, []*Child{child})
+		a.waitChildren(ctx, child.getRange())
 		value, err := child.getValue()
 		return value, toError(err)
 	}

@@ -29,25 +29,33 @@ var errParentFailed = txerror.New(txerror.Aborted, "the parent activity failed")
 
 // Activity is one transaction or subtransaction at one node.
 type Activity struct {
-	tree *tree
-	path ident.Path
+	parentState
 	// self is how the parent sees a local child. It is nil for the top activity of a tree.
 	self      *Child
 	procedure Procedure
 	// payload has the arguments, and once the activity is ending its result.
 	payload []byte
 	// err is the returned error, or the cause if isFenced.
-	err      *txerror.Error
-	phase    phase
-	isFenced bool
-	// hasWrites reports writes of the activity or of its successful descendants.
-	hasWrites    bool
-	runningCount int32
-	// children is indexed like paths. A settled child is nil, unless it failed and nobody has waited for it.
-	children  []*Child
+	err       *txerror.Error
 	waits     *waits
 	indexLink container.Link[*Activity]
 	context   atomic.Pointer[cancelContext]
+}
+
+// parentState has the fields of an Activity that each reply to it uses, so that one prefetch covers them.
+type parentState struct {
+	tree *tree
+	path ident.Path
+	// children is indexed like paths. A settled child is nil, unless it failed and nobody has waited for it.
+	children []*Child
+	// runningCount counts the unsettled children, and awaitedCount those of them for which there is a wait.
+	runningCount, awaitedCount int32
+	phase                      phase
+	isFenced                   bool
+	// hasWrites reports writes of the activity or of its successful descendants.
+	hasWrites bool
+	// hasConcurrentWaits reports that a wait for children may end before awaitedCount is 0.
+	hasConcurrentWaits bool
 }
 
 // GetContext returns a context that is cancelled, with a *txerror.Error cause, when a is fenced or has finished.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -16,9 +15,6 @@ import (
 
 // quiesceInterval separates the repeats of a Quiesce message.
 const quiesceInterval = 250 * time.Millisecond
-
-// unreachableRetryAfter is the retry hint of a transaction that needs an unreachable shard.
-const unreachableRetryAfter = time.Second
 
 // inheritedFlags pass from an activity to its calls.
 const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protocol.CallSnapshot | protocol.CallTracked | protocol.CallSampled
@@ -43,15 +39,9 @@ type call struct {
 	flags     protocol.CallFlags
 	mayFail   bool
 	procedure string
-	facts     []nesting.Fact
 	// The callee stops at quiesce, or if it is long-running at most at the root's quiesce time.
-	quiesce, release, timeoutAt clock.Timestamp
-	// sentAt is a local time.
-	sentAt time.Duration
-	// cause is not nil once the call is cancelled.
-	cause    *txerror.Error
-	delivery route.Delivery
-	timer    timer.Timer
+	quiesce, release clock.Timestamp
+	delivery         route.Delivery
 }
 
 func (c *call) isLongRunning() bool { return c.flags&protocol.CallLongRunning != 0 }
@@ -64,35 +54,7 @@ func (a *Activity) StartCall(call Call) *Child {
 	return a.startProcedure(&Child{}, &call)
 }
 
-// StartCalls starts calls, which run in parallel.
-func (a *Activity) StartCalls(calls []Call) []*Child {
-	block, children := make([]Child, len(calls)), make([]*Child, len(calls))
-	t := a.tree
-	t.runtime.mutex.Lock()
-	defer t.runtime.unlockEngine()
-	if a.children == nil && a.phase == phaseRunning && t.participants == nil {
-		a.children, t.participants = make([]*Child, 0, len(calls)), make([]participant, 0, len(calls)+1)
-	}
-	a.abortIfUnreachable(calls)
-	for index := range calls {
-		children[index] = a.startProcedure(&block[index], &calls[index])
-	}
-	return children
-}
-
-// abortIfUnreachable treats a fan-out to an unreachable shard as a lost call, before it takes locks at the other shards.
-func (a *Activity) abortIfUnreachable(calls []Call) {
-	env := a.tree.runtime.env
-	for index := range calls {
-		if call := &calls[index]; call.Timeout == 0 && env.HasRole(call.Shard, topology.RoleShard) && env.Routes.IsUnreachable(call.Shard) && a.checkFence() == nil {
-			cause := txerror.New(txerror.Unavailable, "shard %s has no reachable leader", env.Topology.GetGroup(call.Shard).Name)
-			cause.RetryAfter = unreachableRetryAfter
-			a.tree.fenceTree(cause)
-		}
-	}
-}
-
-// startProcedure starts call, in c if it is remote.
+// startProcedure starts call as the new child c.
 func (a *Activity) startProcedure(c *Child, call *Call) *Child {
 	var invalid *txerror.Error
 	switch t := a.tree; {
@@ -102,7 +64,7 @@ func (a *Activity) startProcedure(c *Child, call *Call) *Child {
 		invalid = txerror.New(txerror.InvalidArgument, "timeout %s of procedure %q is negative", call.Timeout, call.Procedure)
 	case call.Shard == 0:
 		procedure, err := t.runtime.findProcedure(call.Procedure)
-		return a.startLocal(procedure, call.Arguments, err)
+		return a.startLocal(c, procedure, call.Arguments, err)
 	case call.IsLongRunning && (t.isSnapshot() || (t.root == nil && t.flags&protocol.CallLongRunning == 0)):
 		invalid = txerror.New(txerror.InvalidArgument, "call of procedure %q is long-running, but its caller is a snapshot or a call that is not", call.Procedure)
 	}
@@ -124,15 +86,18 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	t := c.parent.tree
 	env := t.runtime.env
 	now := env.Clock.GetNow()
-	c.shard, c.procedure, c.payload, c.facts = call.Shard, call.Procedure, call.Arguments, t.announceFacts()
-	c.flags, c.quiesce, c.release, c.timeoutAt = t.flags&inheritedFlags|flags, t.quiesce, t.release, clock.Never
+	c.shard, c.procedure, c.payload = call.Shard, call.Procedure, call.Arguments
+	c.flags, c.quiesce, c.release = t.flags&inheritedFlags|flags, t.quiesce, t.release
+	if facts := t.announceFacts(); facts != nil {
+		c.ensureExtra().facts = facts
+	}
 	if call.Timeout > 0 {
-		c.timeoutAt = addTimeout(now, call.Timeout)
+		c.ensureExtra().timeoutAt = addTimeout(now, call.Timeout)
 	}
 	if call.IsLongRunning {
 		c.flags = c.flags&^protocol.CallPrepare | protocol.CallLongRunning | protocol.CallTracked
 	} else {
-		c.quiesce, c.mayFail = min(c.quiesce, c.timeoutAt), call.Timeout > 0
+		c.quiesce, c.mayFail = min(c.quiesce, c.getExtra().timeoutAt), call.Timeout > 0
 	}
 	if t.root != nil {
 		c.release = now.Add(env.Policy.Deadline)
@@ -148,7 +113,7 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	}
 	t.runtime.activities.registerCaller(c.parent)
 	// Otherwise the call expires with its tree, unless a root's extension sets the timer first.
-	if c.timeoutAt != clock.Never || t.flags&protocol.CallLongRunning != 0 {
+	if c.getExtra().timeoutAt != clock.Never || t.flags&protocol.CallLongRunning != 0 {
 		c.setTimer()
 	}
 	t.waitDurable((*callEvents)(c))
@@ -160,7 +125,7 @@ func addTimeout(now clock.Timestamp, timeout time.Duration) clock.Timestamp {
 }
 
 func (c *Child) getID() protocol.ActivityID {
-	return protocol.ActivityID{Transaction: c.parent.tree.id, Path: c.path}
+	return protocol.ActivityID{Transaction: c.parent.tree.id, Path: c.getPath()}
 }
 
 // getQuiescedAt returns the time by which the callee's subtree has stopped without any message.
@@ -178,21 +143,21 @@ func (c *Child) getQuiescedAt() clock.Timestamp {
 
 func (c *Child) setTimer() {
 	env := c.parent.tree.runtime.env
-	due := min(c.getQuiescedAt(), c.timeoutAt)
-	if c.cause != nil {
+	due := min(c.getQuiescedAt(), c.getExtra().timeoutAt)
+	if c.getExtra().cause != nil {
 		due = min(c.getQuiescedAt(), env.Clock.GetNow().Add(quiesceInterval))
 	}
 	if due != clock.Never {
-		env.Timers.Set(&c.timer, due, (*callEvents)(c))
+		env.Timers.Set(&c.ensureExtra().timer, due, (*callEvents)(c))
 	}
 }
 
 // cancelCall runs phase 1 of a revoke (rule F5).
 func (c *Child) cancelCall(cause *txerror.Error) {
-	if c.cause != nil {
+	if c.getExtra().cause != nil {
 		return
 	}
-	c.cause = cause
+	c.ensureExtra().cause = cause
 	if c.state == childUnsent {
 		c.settleChild(nesting.Settled, nil, cause)
 		return
@@ -237,10 +202,11 @@ func (e *callEvents) HandleDurable() {
 
 func (e *callEvents) Transmit(node ident.NodeID) {
 	c, t := (*Child)(e), e.parent.tree
-	c.state, c.sentAt = childRunning, t.runtime.env.Clock.GetElapsed()
+	c.state = childRunning
 	message := &t.runtime.call
-	*message = protocol.Call{Activity: c.getID(), Shard: c.shard, Flags: c.flags, Age: t.age, Quiesce: c.quiesce, Release: c.release,
-		Ancestors: message.Ancestors[:0], Facts: c.facts, Procedure: c.procedure, Arguments: c.payload}
+	message.Activity, message.Shard, message.Flags = c.getID(), c.shard, c.flags
+	message.Age, message.Quiesce, message.Release = t.age, c.quiesce, c.release
+	message.Ancestors, message.Facts, message.Procedure, message.Arguments = message.Ancestors[:0], c.getExtra().facts, c.procedure, c.payload
 	for depth := range t.top.path.GetDepth() {
 		message.Ancestors = append(message.Ancestors, t.getNodeAtDepth(depth))
 	}
@@ -274,11 +240,11 @@ func (e *callEvents) HandleTimer() {
 	case now >= c.getQuiescedAt():
 		// Only a root knows the highest quiesce time that a long-running call may have been granted.
 		t.isUnconfirmed = t.isUnconfirmed || (c.isLongRunning() && t.root == nil)
-		if c.cause != nil {
-			expiry = c.cause
+		if c.getExtra().cause != nil {
+			expiry = c.getExtra().cause
 		}
 		c.abandonCall(expiry)
-	case c.cause != nil:
+	case c.getExtra().cause != nil:
 		c.sendQuiesce()
 	default:
 		c.cancelCall(expiry)
@@ -309,14 +275,15 @@ func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
 	case protocol.ReplyLost:
 		c.handleLoss(reply.Err)
 	case protocol.ReplyRefused:
-		if c.state = childUnsent; c.cause != nil {
-			c.abandonCall(c.cause)
+		if c.state = childUnsent; c.getExtra().cause != nil {
+			c.abandonCall(c.getExtra().cause)
 		} else {
 			r.env.Routes.Redispatch(&c.delivery)
 		}
 	default:
 		c.observeDelay(reply)
 		c.acceptReply(reply)
+		r.recycleChild(c)
 	}
 }
 
@@ -325,11 +292,11 @@ func (c *Child) observeDelay(reply *protocol.Reply) {
 	t := c.parent.tree
 	switch env := t.runtime.env; {
 	case t.root == nil || reply.Status == protocol.ReplyAborted || c.isLongRunning():
-	case env.Clock.HasJumpedSince(c.sentAt):
+	case env.Clock.HasJumpedSince(c.delivery.ChangedAt):
 		t.root.delay.ObserveStalledCall()
 	default:
 		now, path := env.Clock.GetElapsed(), admission.Path{Shard: c.shard, IsReplicated: len(reply.Participants) > 0}
-		env.Gate.ObserveCall(&t.root.delay, now, path, c.delivery.Node, max(now-c.sentAt-reply.BusyTime, 0))
+		env.Gate.ObserveCall(&t.root.delay, now, path, c.delivery.Node, max(now-c.delivery.ChangedAt-reply.BusyTime, 0))
 	}
 }
 
@@ -345,8 +312,8 @@ func (c *Child) acceptReply(reply *protocol.Reply) {
 	case reply.Status == protocol.ReplySucceeded:
 		c.parent.hasWrites = c.parent.hasWrites || reply.HasWrites
 		c.settleChild(nesting.Settled, reply.Result, nil)
-	case reply.Status == protocol.ReplyAborted && c.cause != nil:
-		c.abandonCall(c.cause)
+	case reply.Status == protocol.ReplyAborted && c.getExtra().cause != nil:
+		c.abandonCall(c.getExtra().cause)
 	case reply.Status == protocol.ReplyAborted:
 		c.abandonCall(reply.Err)
 	case reply.HasWrites:

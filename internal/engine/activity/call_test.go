@@ -66,7 +66,7 @@ func TestSiblingsOnOneRecordCommitInAnyOrderOfArrival(t *testing.T) {
 			for index := range siblingCount {
 				calls = append(calls, activity.Call{Shard: shardX, Procedure: "add", Arguments: []byte{byte(index * 7 % siblingCount)}})
 			}
-			a.WaitAll(a.GetContext(), a.StartCalls(calls))
+			a.RunCalls(a.GetContext(), calls, make([]activity.Result, len(calls)))
 			value, err := a.Access(a.GetContext(), shardX, protocol.Operation{Kind: protocol.OperationGet, Key: key})
 			return []byte{byte(value.Counter)}, err
 		}})

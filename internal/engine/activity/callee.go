@@ -14,8 +14,8 @@ var errQuiesced = txerror.New(txerror.Aborted, "the caller aborted the activity"
 
 // HandleCall hosts a call at leader.
 func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *protocol.Call) {
-	t := &tree{runtime: r, id: call.Activity.Transaction, age: call.Age, quiesce: call.Quiesce, release: call.Release,
-		knowledge: call.Facts, ancestors: call.Ancestors, caller: from, shard: call.Shard, flags: call.Flags}
+	t := &tree{replyState: replyState{runtime: r, flags: call.Flags}, id: call.Activity.Transaction, age: call.Age, quiesce: call.Quiesce, release: call.Release,
+		knowledge: call.Facts, ancestors: call.Ancestors, caller: from, shard: call.Shard}
 	t.top.registerInTree(t, call.Activity.Path)
 	t.top.payload, t.busyTime = call.Arguments, -r.env.Clock.GetElapsed()
 	if call.Flags&(protocol.CallOperation|protocol.CallPrepareOnly) == 0 {

@@ -3,7 +3,9 @@ package activity
 import (
 	"context"
 
+	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -21,24 +23,56 @@ const (
 // errCanceled is the cause of a child that its parent cancelled.
 var errCanceled = txerror.New(txerror.Canceled, "the parent canceled the activity")
 
-// Child is a subtransaction as its parent sees it: a remote call or a local activity.
+// Child is a subtransaction as its parent sees it: a remote call or a local activity. It fills three cache lines.
 type Child struct {
 	parent *Activity
-	path   ident.Path
 	index  uint32
 	state  childState
 	// isObserved reports that the parent expects or has seen a failure.
 	isObserved bool
-	// isAwaited reports that a wait has found the child unsettled, and must be checked again when it settles.
+	// isAwaited reports that the child counts in its parent's awaitedCount until it settles.
 	isAwaited bool
 	// payload has the arguments of a call, and once the child has settled its result.
 	payload []byte
 	err     *txerror.Error
 	local   *Activity
-	// questions has the shards that wait for the child to settle.
-	questions *questions
+	// result is nil unless RunCalls started the child.
+	result *Result
+	extra  *childExtra
 	call
 }
+
+// childExtra has the fields that most children never set.
+type childExtra struct {
+	// facts are those that a call announces.
+	facts     []nesting.Fact
+	timeoutAt clock.Timestamp
+	// cause is not nil once a call is cancelled.
+	cause *txerror.Error
+	timer timer.Timer
+	// questions has the shards that wait for the child to settle.
+	questions *questions
+}
+
+var defaultExtra = childExtra{timeoutAt: clock.Never}
+
+// getExtra returns the rare fields of c, for reading only.
+func (c *Child) getExtra() *childExtra {
+	if c.extra == nil {
+		return &defaultExtra
+	}
+	return c.extra
+}
+
+// ensureExtra returns the rare fields of c, for writing.
+func (c *Child) ensureExtra() *childExtra {
+	if c.extra == nil {
+		c.extra = new(defaultExtra)
+	}
+	return c.extra
+}
+
+func (c *Child) getPath() ident.Path { return c.parent.path.AppendChild(c.index) }
 
 // addChild makes c the next child of a. If a may start none, c is settled with the error and the result is false.
 func (a *Activity) addChild(c *Child, invalid *txerror.Error) bool {
@@ -68,17 +102,16 @@ func (a *Activity) addChild(c *Child, invalid *txerror.Error) bool {
 
 func (a *Activity) appendChild(c *Child) {
 	c.parent, c.index = a, uint32(len(a.children))
-	c.path = a.path.AppendChild(c.index)
 	a.children = append(a.children, c)
 	a.runningCount++
 }
 
-// openLocal returns a local child that has no body yet. Its local field is nil if it was refused.
-func (a *Activity) openLocal(invalid *txerror.Error) *Child {
-	c := &Child{state: childRunning}
+// openLocal makes c a local child that has no body yet, and returns it. Its local field is nil if it was refused.
+func (a *Activity) openLocal(c *Child, invalid *txerror.Error) *Child {
+	c.state = childRunning
 	if a.addChild(c, invalid) {
 		c.local = &Activity{self: c}
-		c.local.registerInTree(a.tree, c.path)
+		c.local.registerInTree(a.tree, c.getPath())
 		if t := a.tree; t.isTraced() {
 			t.runtime.tracer.BeginSpan(c.local.getID(), "fencetx.subtransaction", t.shard)
 		}
@@ -86,9 +119,8 @@ func (a *Activity) openLocal(invalid *txerror.Error) *Child {
 	return c
 }
 
-func (a *Activity) startLocal(procedure Procedure, arguments []byte, invalid *txerror.Error) *Child {
-	c := a.openLocal(invalid)
-	if c.local != nil {
+func (a *Activity) startLocal(c *Child, procedure Procedure, arguments []byte, invalid *txerror.Error) *Child {
+	if a.openLocal(c, invalid); c.local != nil {
 		c.local.spawnBody(procedure, arguments)
 	}
 	return c
@@ -103,14 +135,14 @@ func (a *Activity) StartChild(body func(child *Activity) ([]byte, error)) *Child
 	r := a.tree.runtime
 	r.mutex.Lock()
 	defer r.unlockEngine()
-	return a.startLocal(wrapBody(body), nil, nil)
+	return a.startLocal(&Child{}, wrapBody(body), nil, nil)
 }
 
 // RunChild runs body as a local subtransaction on the calling goroutine.
 func (a *Activity) RunChild(body func(child *Activity) ([]byte, error)) ([]byte, error) {
 	r := a.tree.runtime
 	r.mutex.Lock()
-	c := a.openLocal(nil)
+	c := a.openLocal(&Child{}, nil)
 	r.mutex.Unlock()
 	if c.local != nil {
 		c.local.procedure = wrapBody(body)
@@ -128,29 +160,36 @@ func (c *Child) settleLocal() {
 	} else if local.hasWrites {
 		status = nesting.Undone
 	}
-	c.parent.tree.knowledge.ForgetSubtree(c.path)
+	c.parent.tree.knowledge.ForgetSubtree(local.path)
 	c.settleChild(status, local.payload, local.err)
 }
 
 // settleChild ends a quiesced child. status is Settled unless the child leaves something to discard.
 func (c *Child) settleChild(status nesting.Status, result []byte, err *txerror.Error) {
 	parent := c.parent
-	c.state, c.payload, c.err, c.facts = childSettled, result, err, nil
+	c.state, c.payload, c.err = childSettled, result, err
 	c.delivery.Finish()
-	c.timer.Stop()
-	fact := nesting.Fact{Status: status, Parent: parent.path, First: c.index, Last: c.index}
-	if status != nesting.Settled {
-		parent.tree.addFacts(fact)
-		fact.Status = nesting.Settled
+	// RunCalls has returned, or will discard the result, if the parent has stopped running.
+	if c.result != nil && len(result) > 0 && parent.phase == phaseRunning {
+		c.result.Output = result
 	}
-	parent.tree.addFacts(fact)
-	c.answerQuestions()
+	if status != nesting.Settled {
+		parent.tree.addFacts(nesting.Fact{Status: status, Parent: parent.path, First: c.index, Last: c.index})
+	}
+	parent.tree.addFacts(nesting.Fact{Status: nesting.Settled, Parent: parent.path, First: c.index, Last: c.index})
+	if c.extra != nil {
+		c.extra.facts = nil
+		c.extra.timer.Stop()
+		c.answerQuestions()
+	}
 	if err == nil || c.isObserved {
 		parent.children[c.index] = nil
 	}
 	parent.runningCount--
 	if c.isAwaited {
-		parent.wakeWaiters()
+		if parent.awaitedCount--; parent.awaitedCount == 0 || parent.hasConcurrentWaits {
+			parent.wakeWaiters()
+		}
 	}
 	parent.finishIfQuiesced()
 }
@@ -196,17 +235,9 @@ func (c *Child) Wait(ctx context.Context) ([]byte, error) {
 	r := c.parent.tree.runtime
 	r.mutex.Lock()
 	if c.state != childSettled {
-		c.parent.waitChildren(ctx, []*Child{c})
+		c.parent.waitChildren(ctx, c.getRange())
 	}
 	defer r.unlockEngine()
 	result, err := c.getResult()
 	return result, toError(err)
-}
-
-// WaitAll returns once children, which a started, have settled or a is fenced. The end of ctx cancels them.
-func (a *Activity) WaitAll(ctx context.Context, children []*Child) {
-	r := a.tree.runtime
-	r.mutex.Lock()
-	defer r.unlockEngine()
-	a.waitChildren(ctx, children)
 }

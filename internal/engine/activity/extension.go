@@ -50,7 +50,7 @@ func (t *root) extendDeadline() (isUrgent bool) {
 			hasLongCalls = true
 			return
 		}
-		if c.cause == nil {
+		if c.getExtra().cause == nil {
 			c.setTimer()
 		}
 		if hasShortCalls = true; env.Policy.ExpiresLocks {

@@ -111,11 +111,11 @@ func (a *Activity) getStateName() string {
 }
 
 func (c *Child) describeCall(now clock.Timestamp) inspection.Activity {
-	description := inspection.Activity{Path: c.path, Procedure: getCallName(c.flags, c.procedure), State: "sent", Node: c.delivery.Node, Shard: c.shard,
-		QuiesceIn: c.quiesce.Sub(now), IsLongRunning: c.isLongRunning(), Cause: c.cause}
+	description := inspection.Activity{Path: c.getPath(), Procedure: getCallName(c.flags, c.procedure), State: "sent", Node: c.delivery.Node, Shard: c.shard,
+		QuiesceIn: c.quiesce.Sub(now), IsLongRunning: c.isLongRunning(), Cause: c.getExtra().cause}
 	if c.state == childUnsent {
 		description.State, description.Node = "unsent", 0
-	} else if c.cause != nil {
+	} else if c.getExtra().cause != nil {
 		description.State = "quiescing"
 	}
 	return description

@@ -195,7 +195,7 @@ func (c *Child) awaitResult(onDone func()) Ticket {
 	// A subtransaction is how a client asks to survive a failure, so the loss of its operation fails only that.
 	c.mayFail = c.mayFail || (c.parent.self != nil && !c.isLongRunning())
 	t := c.parent.tree.root
-	c.parent.notifyAfter([]*Child{c}, func() {
+	c.parent.notifyAfter(c.getRange(), func() {
 		// From here on the client decides how long the transaction stays open.
 		t.releaseSlot()
 		onDone()
@@ -216,12 +216,12 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	if len(t.session.children) >= maxHandles {
 		invalid = txerror.New(txerror.InvalidArgument, "subtransaction count %d is above the limit %d", len(t.session.children)+1, maxHandles)
 	}
-	c := a.openLocal(invalid)
+	c := a.openLocal(&Child{}, invalid)
 	if c.markObserved(); c.local == nil {
 		return protocol.Response{Err: c.err}
 	}
 	if env := t.runtime.env; request.Timeout > 0 {
-		env.Timers.Set(&c.timer, addTimeout(env.Clock.GetNow(), request.Timeout), (*childTimeout)(c))
+		env.Timers.Set(&c.ensureExtra().timer, addTimeout(env.Clock.GetNow(), request.Timeout), (*childTimeout)(c))
 	}
 	token := t.runtime.newToken(t.session.secret)
 	if t.session.children == nil {
@@ -248,7 +248,7 @@ func (a *Activity) commitOrAbort(request *protocol.Request, respond func(protoco
 		a.fenceActivity(errClientAborted)
 	}
 	if a.self != nil {
-		a.self.parent.notifyAfter([]*Child{a.self}, func() {
+		a.self.parent.notifyAfter(a.self.getRange(), func() {
 			if a.err != nil {
 				respond(adaptOutcome(request, protocol.Response{Err: a.err, Outcome: protocol.OutcomeAborted}))
 			} else {

@@ -38,6 +38,8 @@ var errRequestCanceled = txerror.New(txerror.Canceled, "the client canceled the 
 
 // root is the tree of a top-level transaction.
 type root struct {
+	// delay is next to the other fields that each reply uses.
+	delay admission.Sample
 	tree
 	// leader is nil in a snapshot transaction.
 	leader *coordinator.Leader
@@ -47,7 +49,6 @@ type root struct {
 	hasAnnounced bool
 	// hasSlot reports that admission control counts the transaction as active.
 	hasSlot bool
-	delay   admission.Sample
 	// timestamp is the commit timestamp, or while aborting the time of the abort.
 	timestamp clock.Timestamp
 	timeout   time.Duration
@@ -265,6 +266,7 @@ func (t *root) releaseUnannounced() {
 	if t.hasAnnounced || t.leader == nil {
 		return
 	}
+	t.flushSettled()
 	message := &protocol.Facts{Transaction: t.id}
 	for _, fact := range t.knowledge {
 		if fact.Status == nesting.Settled && fact.Parent == "" {

@@ -58,7 +58,8 @@ type Runtime struct {
 	reply   protocol.Reply
 	writers []ident.GroupID
 	// access serves the operations that need no wait.
-	access lock.Access
+	access    lock.Access
+	childPool container.Pool[Child]
 }
 
 // NewRuntime returns a runtime with no activity.

@@ -22,10 +22,11 @@ type requester struct {
 }
 
 func (c *Child) getQuestions() *questions {
-	if c.questions == nil {
-		c.questions = &questions{}
+	extra := c.ensureExtra()
+	if extra.questions == nil {
+		extra.questions = &questions{}
 	}
-	return c.questions
+	return extra.questions
 }
 
 // answer is a Facts message that waits for the locks from which the facts derive.
@@ -45,11 +46,11 @@ func (t *tree) sendAnswer(to requester) {
 }
 
 func (c *Child) answerQuestions() {
-	if c.questions != nil {
-		for _, to := range c.questions.requesters {
+	if c.extra.questions != nil {
+		for _, to := range c.extra.questions.requesters {
 			c.parent.tree.sendAnswer(to)
 		}
-		c.questions = nil
+		c.extra.questions = nil
 	}
 }
 
@@ -83,6 +84,8 @@ func (r *Runtime) HandleAncestorQuery(from ident.NodeID, query *protocol.Ancesto
 	if waiter == nil {
 		return
 	}
+	// Either may refer to the other from here on, so neither may be recycled.
+	waiter.ensureExtra()
 	younger := waiter
 	if owner.index > waiter.index {
 		younger = owner
@@ -90,7 +93,7 @@ func (r *Runtime) HandleAncestorQuery(from ident.NodeID, query *protocol.Ancesto
 	} else {
 		younger.getQuestions().olderOwner = owner
 	}
-	if isUnsettled(younger.questions.olderWaiter) && isUnsettled(younger.questions.olderOwner) {
+	if isUnsettled(younger.extra.questions.olderWaiter) && isUnsettled(younger.extra.questions.olderOwner) {
 		// Undoing the child would keep its read locks, and so the deadlock.
 		a.tree.fenceTree(txerror.New(txerror.Conflict, "activity %s is in a deadlock with its siblings", younger.getID()))
 	}

@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -33,17 +34,16 @@ func (p *participant) limitRelease(release clock.Timestamp) {
 // tree is a root or a called activity, with its local descendants. They share memory, so they share
 // one view, one quiesce time and what they know.
 type tree struct {
-	top     Activity
-	runtime *Runtime
-	id      ident.TransactionID
+	replyState
+	top Activity
+	id  ident.TransactionID
 	// age is the timestamp of a snapshot transaction.
 	age, quiesce clock.Timestamp
 	timer        timer.Timer
-	knowledge    nesting.Knowledge
-	participants []participant
-	// root is nil in a called activity, for which the remaining fields are.
-	root *root
+	// knowledge lacks the facts in settledMask, until flushSettled.
+	knowledge nesting.Knowledge
 
+	// The remaining fields are for a called activity.
 	residency shard.Residency
 	release   clock.Timestamp
 	// busyTime becomes the time from the call's arrival to its end, without the time for which its task
@@ -52,11 +52,23 @@ type tree struct {
 	ancestors []ident.NodeID
 	caller    ident.NodeID
 	shard     ident.GroupID
-	// flags are those of the call. A root has the ones that its calls inherit.
-	flags protocol.CallFlags
 	// hasAccessed and hasWritten describe the operations at the hosting shard.
 	hasAccessed, hasWritten bool
 	isReplyPending          bool
+}
+
+// replyState has the fields of a tree that each reply to it uses, so that one prefetch covers them.
+type replyState struct {
+	runtime *Runtime
+	// root is nil in a called activity.
+	root         *root
+	participants []participant
+	// participantFilter has a bit for each participant's shard, modulo its size. It saves most searches.
+	participantFilter [2]uint64
+	// settledMask has a bit for each of the first 64 children of top that has settled.
+	settledMask uint64
+	// flags are those of the call. A root has the ones that its calls inherit.
+	flags protocol.CallFlags
 	// isUnconfirmed reports a long-running call that may still run, so that no reply may claim otherwise.
 	isUnconfirmed bool
 }
@@ -124,8 +136,11 @@ func (t *tree) fenceTree(cause *txerror.Error) {
 
 // addParticipant merges flags into the participant for a shard, and returns it.
 func (t *tree) addParticipant(group ident.GroupID, flags protocol.ParticipantFlags) *participant {
-	index := slices.IndexFunc(t.participants, func(p participant) bool { return p.Shard == group })
-	if index < 0 {
+	index, word, bit := -1, &t.participantFilter[int(group/64)%len(t.participantFilter)], uint64(1)<<(group%64)
+	if *word&bit != 0 {
+		index = slices.IndexFunc(t.participants, func(p participant) bool { return p.Shard == group })
+	}
+	if *word |= bit; index < 0 {
 		index, t.participants = len(t.participants), append(t.participants, participant{Participant: protocol.Participant{Shard: group}})
 	}
 	p := &t.participants[index]
@@ -141,19 +156,30 @@ func (t *tree) addFacts(facts ...nesting.Fact) {
 	}
 	hasNewFailure := false
 	for _, fact := range facts {
-		if t.knowledge.Add(fact) && fact.Status != nesting.Settled {
+		if fact.Status == nesting.Settled && fact.First == fact.Last && fact.First < 64 && fact.Parent == t.top.path {
+			t.settledMask |= 1 << fact.First
+		} else if t.knowledge.Add(fact) && fact.Status != nesting.Settled {
 			hasNewFailure = true
 		}
 	}
-	t.residency.Learn(facts...)
-	if hasNewFailure && t.root != nil {
+	if t.root == nil {
+		t.residency.Learn(facts...)
+	} else if hasNewFailure {
 		t.root.reportFailures()
+	}
+}
+
+// flushSettled moves the facts in settledMask to knowledge.
+func (t *tree) flushSettled() {
+	for ; t.settledMask != 0; t.settledMask &= t.settledMask - 1 {
+		index := uint32(bits.TrailingZeros64(t.settledMask))
+		t.knowledge.Add(nesting.Fact{Status: nesting.Settled, Parent: t.top.path, First: index, Last: index})
 	}
 }
 
 // announceFacts returns the tree's knowledge for a message.
 func (t *tree) announceFacts() []nesting.Fact {
-	if len(t.knowledge) == 0 {
+	if t.flushSettled(); len(t.knowledge) == 0 {
 		return nil
 	}
 	if t.root != nil {

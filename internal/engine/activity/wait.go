@@ -9,40 +9,62 @@ import (
 
 // waits has what an activity waits for. Most activities never wait, and have none.
 type waits struct {
-	children []*childWait
+	children []childWait
 	accesses []*accessWait
+	// The slices start in these arrays.
+	firstChildWait  [1]childWait
+	firstAccessWait [1]*accessWait
 }
 
 func (a *Activity) getWaits() *waits {
 	if a.waits == nil {
-		a.waits = &waits{}
+		w := &waits{}
+		w.children, w.accesses, a.waits = w.firstChildWait[:0], w.firstAccessWait[:0], w
 	}
 	return a.waits
 }
 
-// childWait waits until children have settled or their parent has stopped running.
-type childWait struct {
-	children []*Child
-	onDone   func()
+// childRange has the children of one activity with indexes from first to below end.
+type childRange struct{ first, end uint32 }
+
+func (c *Child) getRange() childRange { return childRange{first: c.index, end: c.index + 1} }
+
+// getChildren returns no child once a has stopped running, because nothing waits for one then.
+func (a *Activity) getChildren(indexes childRange) []*Child {
+	if a.phase != phaseRunning {
+		return nil
+	}
+	return a.children[indexes.first:indexes.end]
 }
 
-func (a *Activity) isDone(wait *childWait) bool {
-	for len(wait.children) > 0 && wait.children[0].state == childSettled {
-		wait.children = wait.children[1:]
-	}
-	if len(wait.children) > 0 {
-		wait.children[0].isAwaited = true
-	}
-	return len(wait.children) == 0 || a.phase != phaseRunning
+// childWait waits until children have settled or their parent has stopped running.
+type childWait struct {
+	childRange
+	onDone func()
+}
+
+// isDone also drops the settled children from the start of remaining.
+func (a *Activity) isDone(remaining *childRange) bool {
+	index := slices.IndexFunc(a.getChildren(*remaining), isUnsettled)
+	remaining.first += uint32(max(index, 0))
+	return index < 0
 }
 
 // notifyAfter calls onDone, possibly at once, when children have settled or a has stopped running.
-func (a *Activity) notifyAfter(children []*Child, onDone func()) {
-	if wait := (&childWait{children: children, onDone: onDone}); a.isDone(wait) {
+func (a *Activity) notifyAfter(children childRange, onDone func()) {
+	if a.isDone(&children) {
 		onDone()
-	} else {
-		a.getWaits().children = append(a.getWaits().children, wait)
+		return
 	}
+	for _, c := range a.getChildren(children) {
+		if isUnsettled(c) && !c.isAwaited {
+			c.isAwaited = true
+			a.awaitedCount++
+		}
+	}
+	w := a.getWaits()
+	w.children = append(w.children, childWait{childRange: children, onDone: onDone})
+	a.hasConcurrentWaits = len(w.children) > 1
 }
 
 func (a *Activity) wakeWaiters() {
@@ -50,14 +72,12 @@ func (a *Activity) wakeWaiters() {
 		return
 	}
 	// A callback may end other waits, so the search restarts after each.
-	for {
-		index := slices.IndexFunc(a.waits.children, a.isDone)
-		if index < 0 {
-			return
+	for index := 0; index < len(a.waits.children); index++ {
+		if wait := &a.waits.children[index]; a.isDone(&wait.childRange) {
+			onDone := wait.onDone
+			a.waits.children, index = slices.Delete(a.waits.children, index, index+1), -1
+			onDone()
 		}
-		wait := a.waits.children[index]
-		a.waits.children = slices.Delete(a.waits.children, index, index+1)
-		wait.onDone()
 	}
 }
 
@@ -94,16 +114,19 @@ func (r *Runtime) parkCaller(ctx context.Context, parker Parker, onCancel func(c
 	parker.Park()
 }
 
-func (a *Activity) waitChildren(ctx context.Context, children []*Child) {
-	if a.isDone(&childWait{children: children}) {
+func (a *Activity) waitChildren(ctx context.Context, children childRange) {
+	if a.isDone(&children) {
 		return
 	}
 	r := a.tree.runtime
 	parker := r.scheduler.NewParker()
 	a.notifyAfter(children, parker.Unpark)
+	awaited := children
 	r.parkCaller(ctx, parker, func(cause *txerror.Error) {
-		for _, child := range children {
-			child.cancelChild(cause)
+		for _, child := range a.getChildren(awaited) {
+			if child != nil {
+				child.cancelChild(cause)
+			}
 		}
 	})
 }

@@ -37,10 +37,11 @@ type Owner interface {
 
 // Delivery tracks one message to a group's leader. It is embedded in its Owner.
 type Delivery struct {
-	link         container.Link[*Delivery]
-	owner        Owner
-	group        ident.GroupID
-	dispatchedAt time.Duration
+	link  container.Link[*Delivery]
+	owner Owner
+	// ChangedAt is the local time at which the message was sent or, while it is unsent, dispatched.
+	ChangedAt time.Duration
+	group     ident.GroupID
 	// Node and Incarnation identify the process to which the message was sent. Node is 0 while it is unsent.
 	Node        ident.NodeID
 	Incarnation link.Incarnation
@@ -106,7 +107,11 @@ func (t *Table) Dispatch(delivery *Delivery, group ident.GroupID, owner Owner) {
 	if !r.active.IsLinked() {
 		t.active.PushBack(&r.active, r)
 	}
-	delivery.owner, delivery.group, delivery.Node, delivery.dispatchedAt = owner, group, 0, t.clock.GetElapsed()
+	delivery.owner, delivery.group, delivery.Node, delivery.ChangedAt = owner, group, 0, t.clock.GetElapsed()
+	if incarnation := t.links.Connect(r.leader); incarnation != 0 && !r.isRefusing && r.unsent.GetLength() == 0 {
+		t.transmitDelivery(r, delivery, incarnation)
+		return
+	}
 	r.unsent.PushBack(&delivery.link, delivery)
 	t.transmitUnsent(r)
 }
@@ -127,15 +132,18 @@ func (t *Table) transmitUnsent(r *route) {
 	if incarnation == 0 || r.isRefusing {
 		return
 	}
-	if r.sent.GetLength() == 0 {
-		r.busySince = t.clock.GetElapsed()
-	}
 	for r.unsent.GetLength() > 0 {
-		delivery := r.unsent.GetFront()
-		delivery.Node, delivery.Incarnation = r.leader, incarnation
-		r.sent.PushBack(&delivery.link, delivery)
-		delivery.owner.Transmit(r.leader)
+		t.transmitDelivery(r, r.unsent.GetFront(), incarnation)
 	}
+}
+
+func (t *Table) transmitDelivery(r *route, delivery *Delivery, incarnation link.Incarnation) {
+	delivery.Node, delivery.Incarnation, delivery.ChangedAt = r.leader, incarnation, t.clock.GetElapsed()
+	if r.sent.GetLength() == 0 {
+		r.busySince = delivery.ChangedAt
+	}
+	r.sent.PushBack(&delivery.link, delivery)
+	delivery.owner.Transmit(r.leader)
 }
 
 // Update applies what a replica says about its group.
@@ -221,7 +229,7 @@ func (t *Table) Advance() {
 	var lost container.List[*Delivery]
 	isIsolated := t.links.IsIsolated(isolationTimeout)
 	for r := range t.active.Iterate() {
-		for r.unsent.GetLength() > 0 && (isIsolated || now-r.unsent.GetFront().dispatchedAt > unsentTimeout) {
+		for r.unsent.GetLength() > 0 && (isIsolated || now-r.unsent.GetFront().ChangedAt > unsentTimeout) {
 			lost.PushBack(&r.unsent.GetFront().link, r.unsent.GetFront())
 			t.Probe(r.group.ID)
 		}
