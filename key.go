@@ -29,11 +29,23 @@ type Key struct {
 }
 
 // String formats the key for messages.
-func (k Key) String() string {
-	if k.Site == "" {
-		return strconv.Quote(k.Name)
+func (k Key) String() string { return string(k.appendText(nil)) }
+
+func (k Key) appendText(text []byte) []byte {
+	if text = appendQuoted(text, k.Name); k.Site == "" {
+		return text
 	}
-	return strconv.Quote(k.Name) + " at site " + strconv.Quote(k.Site)
+	return appendQuoted(append(text, " at site "...), k.Site)
+}
+
+// appendQuoted is strconv.AppendQuote with a fast path for a value that needs no escape.
+func appendQuoted(text []byte, value string) []byte {
+	for _, character := range []byte(value) {
+		if character < ' ' || character > '~' || character == '"' || character == '\\' {
+			return strconv.AppendQuote(text, value)
+		}
+	}
+	return append(append(append(text, '"'), value...), '"')
 }
 
 // ShardID identifies a shard. A procedure accesses the records of its own shard without a message,

@@ -82,7 +82,7 @@ func (p *Procedure[In, Out]) Register(registry *Registry, body func(ctx context.
 // output. After an error its writes are undone, and tx may continue.
 func (p *Procedure[In, Out]) Call(ctx context.Context, tx *Tx, at Key, input In, options ...CallOption) (Out, error) {
 	frame := &callFrame[In, Out]{input: input}
-	call, _, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), frame.buffer[:0])
+	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), frame.buffer[:0])
 	if err != nil {
 		return frame.output, err
 	}
@@ -103,7 +103,7 @@ type callFrame[In, Out any] struct {
 // Start is Call without the wait. If ctx ends, the call is cancelled.
 func (p *Procedure[In, Out]) Start(ctx context.Context, tx *Tx, at Key, input In, options ...CallOption) *Future[Out] {
 	frame := &callFrame[In, struct{}]{input: input}
-	call, _, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), frame.buffer[:0])
+	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), frame.buffer[:0])
 	if err != nil {
 		return &Future[Out]{child: startFailedChild(ctx, tx, err)}
 	}
@@ -129,56 +129,36 @@ type Result[Out any] struct {
 
 // CallAll runs calls in parallel, waits for all of them, and returns their results in the same order.
 // Each succeeds or fails by itself, but if one has an invalid target or input, none runs and every
-// result has that error. It is the cheapest way to call many shards.
+// result has that error. A Batch does the same for several procedures and for single records.
 func (p *Procedure[In, Out]) CallAll(ctx context.Context, tx *Tx, calls []Call[In], options ...CallOption) []Result[Out] {
-	results := make([]Result[Out], len(calls))
-	encoded, err := p.encodeCalls(tx, calls, applyOptions(options))
-	if err != nil {
-		for index := range results {
-			results[index].Err = err
-		}
-		return results
+	batch := Batch{tx: tx, calls: make([]activity.Call, 0, len(calls)), buffer: make([]byte, 0, len(calls)*initialPayloadBytes)}
+	for index := range calls {
+		p.Queue(&batch, calls[index].At, &calls[index].Input, options...)
 	}
-	outputs := make([]activity.Result, len(calls))
-	tx.executor.runCalls(ctx, encoded, outputs)
-	for index, output := range outputs {
-		if results[index].Err = output.Err; output.Err == nil {
-			results[index].Err = p.decodeOutput(output.Output, &results[index].Output)
-		}
+	batch.Run(ctx)
+	results := make([]Result[Out], len(calls))
+	for index := range results {
+		results[index].Err = p.decodeResult(&batch, index, &results[index].Output)
 	}
 	return results
 }
 
-func (p *Procedure[In, Out]) encodeCalls(tx *Tx, calls []Call[In], settings callSettings) (encoded []activity.Call, err error) {
-	if len(calls) > MaxRunningChildren {
-		return nil, txerror.New(CodeInvalidArgument, "count %d of calls of procedure %q is above the limit %d", len(calls), p.name, MaxRunningChildren)
-	}
-	encoded = make([]activity.Call, len(calls))
-	buffer := make([]byte, 0, len(calls)*initialPayloadBytes/2)
-	for index := range calls {
-		if encoded[index], buffer, err = p.encodeCall(tx, calls[index].At, &calls[index].Input, settings, buffer); err != nil {
-			return nil, err
-		}
-	}
-	return encoded, nil
-}
-
-// encodeCall appends input to the empty buffer and returns the unused remainder of the buffer.
-func (p *Procedure[In, Out]) encodeCall(tx *Tx, at Key, input *In, settings callSettings, buffer []byte) (activity.Call, []byte, error) {
+// encodeCall returns a call whose arguments it has appended to the empty buffer.
+func (p *Procedure[In, Out]) encodeCall(tx *Tx, at Key, input *In, settings callSettings, buffer []byte) (activity.Call, error) {
 	if settings.timeout < 0 {
-		return activity.Call{}, nil, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s is negative", settings.timeout)
+		return activity.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s is negative", settings.timeout)
 	}
 	shard, err := keyspace.LocateCall(tx.layout, at.Site, at.Name)
 	if err != nil {
-		return activity.Call{}, nil, err
+		return activity.Call{}, err
 	}
 	if shard == 0 && settings.timeout > 0 {
-		return activity.Call{}, nil, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s does not apply to a call at the zero Key; use a context", settings.timeout)
+		return activity.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s does not apply to a call at the zero Key; use a context", settings.timeout)
 	}
 	buffer, err = p.input.encode(buffer, input)
 	length := len(buffer)
 	call := activity.Call{Shard: shard, Procedure: p.name, Arguments: buffer[:length:length], Timeout: settings.timeout, IsLongRunning: settings.isLongRunning}
-	return call, buffer[length:], p.checkPayload("input", length, err)
+	return call, p.checkPayload("input", length, err)
 }
 
 // checkPayload returns the error for an input or output that could not be encoded or is too long.

@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -21,6 +22,10 @@ func (e sessionExecutor) accessRecord(ctx context.Context, shard ident.GroupID, 
 }
 
 func (e sessionExecutor) runCall(ctx context.Context, call activity.Call) ([]byte, error) {
+	if call.IsOperation {
+		value, err := e.accessRecord(ctx, call.Shard, protocol.GetOperation(&wire.Reader{Data: call.Arguments}))
+		return protocol.AppendOperationResult(nil, value), err
+	}
 	response, err := e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestCall, Shard: call.Shard,
 		Procedure: call.Procedure, Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning})
 	return response.Result, err

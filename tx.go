@@ -15,8 +15,8 @@ import (
 // Tx is a transaction or subtransaction, in a procedure or in a client. It is valid until the
 // function that received it returns or, for a Session, until Commit or Abort.
 //
-// A Tx belongs to one goroutine at a time. StartChild, Procedure.Start and Procedure.CallAll run
-// work in parallel.
+// A Tx belongs to one goroutine at a time. StartChild, Procedure.Start, Procedure.CallAll and
+// Batch run work in parallel.
 type Tx struct {
 	executor executor
 	layout   *topology.Topology
@@ -77,9 +77,6 @@ func (tx *Tx) Delete(ctx context.Context, key Key, options ...LockOption) error 
 // Transactions add to one counter concurrently. Add waits only while its answer depends on which of
 // them commit.
 func (tx *Tx) Add(ctx context.Context, key Key, delta, floor, ceiling int64, options ...LockOption) error {
-	if floor > ceiling {
-		return txerror.New(CodeInvalidArgument, "floor %d of record %s is above ceiling %d", floor, key, ceiling)
-	}
 	_, err := tx.accessRecord(ctx, key, protocol.Operation{Kind: protocol.OperationAdd, Delta: delta, Floor: floor, Ceiling: ceiling}, options)
 	return err
 }
@@ -114,18 +111,26 @@ func mergeContexts(ctx, other context.Context) (context.Context, context.CancelF
 
 func (tx *Tx) getValue(ctx context.Context, key Key, kind protocol.ValueKind, options []LockOption) (protocol.Value, error) {
 	value, err := tx.accessRecord(ctx, key, protocol.Operation{Kind: protocol.OperationGet}, options)
-	switch {
-	case err != nil:
+	if err == nil && value.Kind != kind {
+		err = newKindError(key, value.Kind)
+	}
+	if err != nil {
 		return protocol.Value{}, err
-	case value.Kind == kind:
-		return value, nil
-	case value.Kind == protocol.ValueAbsent:
+	}
+	return value, nil
+}
+
+// newKindError returns the error of a read that found a record of another kind than it expected.
+func newKindError(key Key, actual protocol.ValueKind) error {
+	switch actual {
+	case protocol.ValueAbsent:
 		// A read of an absent record is on the hot path of an insert, so this avoids package fmt.
-		return value, &Error{Code: CodeNotFound, Message: "record " + key.String() + " does not exist"}
-	case value.Kind == protocol.ValueCounter:
-		return protocol.Value{}, txerror.New(CodeInvalidArgument, "record %s is a counter; read it with GetCounter", key)
+		message := key.appendText(append(make([]byte, 0, 128), "record "...))
+		return &Error{Code: CodeNotFound, Message: string(append(message, " does not exist"...))}
+	case protocol.ValueCounter:
+		return txerror.New(CodeInvalidArgument, "record %s is a counter; read it with GetCounter", key)
 	default:
-		return protocol.Value{}, txerror.New(CodeInvalidArgument, "record %s is not a counter; read it with Get", key)
+		return txerror.New(CodeInvalidArgument, "record %s is not a counter; read it with Get", key)
 	}
 }
 
@@ -135,14 +140,22 @@ func (tx *Tx) putValue(ctx context.Context, key Key, value protocol.Value, optio
 }
 
 func (tx *Tx) accessRecord(ctx context.Context, key Key, operation protocol.Operation, options []LockOption) (protocol.Value, error) {
-	shard, recordKey, err := keyspace.LocateRecord(tx.layout, key.Site, key.Name)
+	shard, err := tx.completeOperation(key, &operation, options)
 	if err != nil {
 		return protocol.Value{}, err
 	}
+	return tx.executor.accessRecord(ctx, shard, operation)
+}
+
+// completeOperation validates operation, adds key and options to it, and returns its shard.
+func (tx *Tx) completeOperation(key Key, operation *protocol.Operation, options []LockOption) (shard ident.GroupID, err error) {
+	if operation.Floor > operation.Ceiling {
+		return 0, txerror.New(CodeInvalidArgument, "floor %d of record %s is above ceiling %d", operation.Floor, key, operation.Ceiling)
+	}
 	settings := applyOptions(options)
-	operation.Key, operation.NoWait = recordKey, settings.noWait
-	if settings.isExclusive && operation.Kind == protocol.OperationGet {
+	if operation.NoWait = settings.noWait; settings.isExclusive && operation.Kind == protocol.OperationGet {
 		operation.Kind = protocol.OperationGetForUpdate
 	}
-	return tx.executor.accessRecord(ctx, shard, operation)
+	shard, operation.Key, err = keyspace.LocateRecord(tx.layout, key.Site, key.Name)
+	return shard, err
 }

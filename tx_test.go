@@ -42,6 +42,7 @@ func TestTx(t *testing.T) {
 		"ignored failure":    testIgnoredFailure,
 		"nested calls":       testNestedCalls,
 		"call all":           testCallAll,
+		"batch":              testBatch,
 		"panic":              testPanic,
 		"call timeout":       testCallTimeout,
 		"future cancel":      testFutureCancel,
@@ -197,6 +198,56 @@ func testCallAll(ctx context.Context, t *testing.T, f txFixture) {
 		return errors.Join(results[0].Err, results[2].Err)
 	}))
 	checkCounters(ctx, t, f.client, map[fencetx.Key]int64{first: 1, second: absent, third: 3})
+}
+
+func testBatch(ctx context.Context, t *testing.T, f txFixture) {
+	first, second, third := newKeys(t)
+	text, missing := fencetx.Key{Name: t.Name()}, fencetx.Key{Site: "site-02", Name: `"missing"`}
+	requireNoError(t, f.run(func(ctx context.Context, tx *fencetx.Tx) error {
+		return errors.Join(tx.PutCounter(ctx, first, 5), tx.PutCounter(ctx, second, math.MaxInt64), tx.Put(ctx, text, []byte("abc")))
+	}))
+	requireNoError(t, f.run(func(ctx context.Context, tx *fencetx.Tx) error {
+		batch := tx.NewBatch()
+		// Later rounds reuse the memory of earlier ones.
+		for round := range int64(3) {
+			batch.QueueAdd(first, -1, 0, 5)
+			incrementProcedure.Queue(batch, third, &increment{third, 2})
+			batch.QueueGet(second, fencetx.ForUpdate())
+			batch.QueueGet(text)
+			batch.Run(ctx)
+			sum, callErr := incrementProcedure.GetOutput(batch, 1)
+			counter, counterErr := batch.GetCounter(2)
+			value, valueErr := batch.GetValue(3)
+			if err := errors.Join(batch.GetError(0), callErr, counterErr, valueErr); err != nil {
+				return err
+			}
+			if sum != 2*(round+1) || counter != math.MaxInt64 || string(value) != "abc" {
+				t.Errorf("round %d has the results %d, %d and %q", round, sum, counter, value)
+			}
+			batch.Reset(tx)
+		}
+
+		batch.QueueAdd(first, -3, 0, 5)
+		batch.QueueAdd(missing, 1, 0, 5)
+		batch.QueueGet(missing)
+		batch.QueueGet(text)
+		batch.Run(ctx)
+		checkError(t, batch.GetError(0), fencetx.ErrOutOfBounds)
+		checkError(t, batch.GetError(1), fencetx.ErrNotFound)
+		if _, err := batch.GetValue(2); !errors.Is(err, fencetx.ErrNotFound) || err.Error() != `record "\"missing\"" at site "site-02" does not exist` {
+			t.Errorf("the read of an absent record has the error %v", err)
+		}
+		_, err := batch.GetCounter(3)
+		checkError(t, err, fencetx.ErrInvalidArgument)
+
+		batch.Reset(tx)
+		batch.QueueAdd(first, -1, 0, 5)
+		batch.QueueAdd(first, -1, 5, 0)
+		batch.Run(ctx)
+		checkError(t, batch.GetError(0), fencetx.ErrInvalidArgument)
+		return nil
+	}))
+	checkCounters(ctx, t, f.client, map[fencetx.Key]int64{first: 2, second: math.MaxInt64, third: 6})
 }
 
 func testPanic(ctx context.Context, t *testing.T, f txFixture) {

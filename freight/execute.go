@@ -8,12 +8,11 @@ import (
 	"github.com/galloway-freight/fencetx"
 )
 
-// executeAtShard is the procedure behind executeOperations. For a call that only reserves slots, it
-// allocates nothing.
-func executeAtShard(ctx context.Context, tx *fencetx.Tx, input rawString) (rawString, error) {
-	var output []byte
+// executeAtShard runs the operations that executeOperations cannot send as steps of their own.
+func executeAtShard(ctx context.Context, tx *fencetx.Tx, input operationList) (rawString, error) {
+	output := make([]byte, 0, 64)
 	var op operation
-	for d := (decoder{data: string(input)}); d.data != ""; {
+	for d := (decoder{data: input.encoded}); d.data != ""; {
 		index := d.readOperation(&op)
 		if d.isFailed {
 			return "", d.finishDecoding("operation list")
@@ -47,11 +46,7 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 	case operationAdd:
 		return classifyError(outcome{}, tx.Add(ctx, op.key, op.number, 0, math.MaxInt64))
 	case operationAddNoWait:
-		err := tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, fencetx.NoWait())
-		if errors.Is(err, fencetx.ErrConflict) {
-			return outcome{status: outcomeUncertain}, nil
-		}
-		return classifyError(outcome{}, err)
+		return classifyNoWaitError(tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, fencetx.NoWait()))
 	case operationInsertID:
 		return insertID(ctx, tx, op)
 	case operationClaim:
@@ -65,6 +60,48 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 	default:
 		return outcome{}, newInvalidError("operation kind %d is unknown", op.kind)
 	}
+}
+
+// queueOperation adds op to batch as a step that needs no procedure, if there is one for its kind.
+func queueOperation(batch *fencetx.Batch, op *operation) (isQueued bool) {
+	switch op.kind {
+	case operationRead, operationCheck, operationReadCounter:
+		batch.QueueGet(op.key)
+	case operationAdd:
+		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64)
+	case operationAddNoWait:
+		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64, fencetx.NoWait())
+	default:
+		return false
+	}
+	return true
+}
+
+// getStepOutcome is executeOperation for the step that queueOperation added for an operation of kind.
+func getStepOutcome(batch *fencetx.Batch, stepIndex int, kind operationKind) (outcome, error) {
+	switch kind {
+	case operationRead:
+		value, err := batch.GetValue(stepIndex)
+		return classifyError(outcome{data: string(value)}, err)
+	case operationCheck:
+		_, err := batch.GetValue(stepIndex)
+		return classifyError(outcome{}, err)
+	case operationReadCounter:
+		quantity, err := batch.GetCounter(stepIndex)
+		return classifyError(outcome{number: quantity}, err)
+	case operationAddNoWait:
+		return classifyNoWaitError(batch.GetError(stepIndex))
+	default:
+		return classifyError(outcome{}, batch.GetError(stepIndex))
+	}
+}
+
+// classifyNoWaitError is classifyError for an operationAddNoWait.
+func classifyNoWaitError(err error) (outcome, error) {
+	if errors.Is(err, fencetx.ErrConflict) {
+		return outcome{status: outcomeUncertain}, nil
+	}
+	return classifyError(outcome{}, err)
 }
 
 // classifyError returns success if err is nil, and turns the errors that are observations into outcomes.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/galloway-freight/fencetx"
 )
@@ -81,21 +82,17 @@ func (o *outcome) isUnknownRecord() bool {
 // operations in order. It returns the outcomes by ascending index. With an error, which is that of the
 // first call that failed, it still returns the outcomes of the other calls.
 func executeOperations(ctx context.Context, tx *fencetx.Tx, operations []operation) ([]outcome, error) {
-	calls, unknownSiteIndex := groupByShard(tx, operations)
-	if unknownSiteIndex >= 0 {
+	f := fanOutPool.Get().(*fanOut)
+	defer func() {
+		f.batch.Reset(nil)
+		f.operations = nil
+		fanOutPool.Put(f)
+	}()
+	if unknownSiteIndex := f.queueSteps(tx, operations); unknownSiteIndex >= 0 {
 		return []outcome{{index: unknownSiteIndex, status: outcomeUnknownSite}}, nil
 	}
-	var outcomes []outcome
-	var firstErr error
-	for _, result := range executeProcedure.CallAll(ctx, tx, calls) {
-		d := decoder{data: string(result.Output)}
-		for d.data != "" {
-			outcomes = append(outcomes, d.readOutcome(len(operations)-1))
-		}
-		firstErr = cmp.Or(firstErr, result.Err, d.finishDecoding("outcome list"))
-	}
-	slices.SortFunc(outcomes, func(left, right outcome) int { return left.index - right.index })
-	return outcomes, firstErr
+	f.batch.Run(ctx)
+	return f.collectOutcomes()
 }
 
 // readValues is executeOperations with an outcome for every operation.
@@ -111,41 +108,105 @@ func readValues(ctx context.Context, tx *fencetx.Tx, reads []operation) ([]outco
 	return values, nil
 }
 
-// groupByShard encodes one call for each shard, all in one allocation. unknownSiteIndex is the index of
-// the first operation whose site does not exist, or -1.
-func groupByShard(tx *fencetx.Tx, operations []operation) (calls []fencetx.Call[rawString], unknownSiteIndex int) {
+// fanOut is the reusable memory of executeOperations.
+type fanOut struct {
+	batch      fencetx.Batch
+	steps      []step
+	operations []operation
+	// input encodes the operations at inputIndexes.
+	input        operationList
+	inputIndexes []int32
+}
+
+var fanOutPool = sync.Pool{New: func() any { return &fanOut{} }}
+
+// step describes a step of the batch: one operation, or a call of executeProcedure.
+type step struct {
+	operationIndex int32
+	kind           operationKind
+	isOperation    bool
+}
+
+// queueSteps adds one step for each shard. unknownSiteIndex is the index of the first operation whose site
+// does not exist, or -1.
+func (f *fanOut) queueSteps(tx *fencetx.Tx, operations []operation) (unknownSiteIndex int) {
 	// Each entry has the shard in its upper half and the operation's index in its lower half.
 	order := make([]uint64, 0, 64)
 	for index := range operations {
 		shard, err := tx.Locate(operations[index].key)
 		if err != nil {
-			return nil, index
+			return index
 		}
 		order = append(order, uint64(shard)<<32|uint64(index))
 	}
 	slices.Sort(order)
 
-	type callEnd struct{ offset, operationIndex int32 }
-	ends := make([]callEnd, 0, 64)
-	buffer := make([]byte, 0, 2048)
-	previousSite := ""
-	for position, entry := range order {
-		index := int(uint32(entry))
-		buffer = appendOperation(buffer, index, &operations[index], previousSite)
-		previousSite = operations[index].key.Site
-		if position+1 == len(order) || order[position+1]>>32 != entry>>32 {
-			ends = append(ends, callEnd{int32(len(buffer)), int32(index)})
-			previousSite = ""
+	f.batch.Reset(tx)
+	f.steps, f.operations, f.input.source = slices.Grow(f.steps[:0], len(order)), operations, f
+	for len(order) > 0 {
+		count := 1
+		for count < len(order) && order[count]>>32 == order[0]>>32 {
+			count++
+		}
+		op := &operations[int32(order[0])]
+		isOperation := count == 1 && queueOperation(&f.batch, op)
+		if !isOperation {
+			f.inputIndexes = f.inputIndexes[:0]
+			for _, entry := range order[:count] {
+				f.inputIndexes = append(f.inputIndexes, int32(entry))
+			}
+			executeProcedure.Queue(&f.batch, op.key, &f.input)
+		}
+		f.steps, order = append(f.steps, step{operationIndex: int32(order[0]), kind: op.kind, isOperation: isOperation}), order[count:]
+	}
+	return -1
+}
+
+func (f *fanOut) collectOutcomes() ([]outcome, error) {
+	outcomes := make([]outcome, 0, 8)
+	var firstErr error
+	for stepIndex, s := range f.steps {
+		var err error
+		if s.isOperation {
+			var result outcome
+			if result, err = getStepOutcome(&f.batch, stepIndex, s.kind); result != (outcome{}) {
+				result.index = int(s.operationIndex)
+				outcomes = append(outcomes, result)
+			}
+		} else {
+			output, callErr := executeProcedure.GetOutput(&f.batch, stepIndex)
+			d := decoder{data: string(output)}
+			for d.data != "" {
+				outcomes = append(outcomes, d.readOutcome(len(f.operations)-1))
+			}
+			err = cmp.Or(callErr, d.finishDecoding("outcome list"))
+		}
+		if firstErr == nil {
+			firstErr = err
 		}
 	}
-	inputs := rawString(buffer)
-	calls = make([]fencetx.Call[rawString], len(ends))
-	var start int32
-	for index, end := range ends {
-		calls[index] = fencetx.Call[rawString]{At: operations[end.operationIndex].key, Input: inputs[start:end.offset]}
-		start = end.offset
+	slices.SortFunc(outcomes, func(left, right outcome) int { return left.index - right.index })
+	return append([]outcome(nil), outcomes...), firstErr
+}
+
+// operationList is the input of executeProcedure. The caller sets source, and the callee gets encoded.
+type operationList struct {
+	source  *fanOut
+	encoded string
+}
+
+func (l operationList) AppendBinary(data []byte) ([]byte, error) {
+	previousSite := ""
+	for _, index := range l.source.inputIndexes {
+		op := &l.source.operations[index]
+		data, previousSite = appendOperation(data, int(index), op, previousSite), op.key.Site
 	}
-	return calls, -1
+	return data, nil
+}
+
+func (l *operationList) UnmarshalBinary(data []byte) error {
+	l.encoded = string(data)
+	return nil
 }
 
 // siteFlag marks the kind of an operation whose site differs from that of the previous one in its call.

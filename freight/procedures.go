@@ -13,9 +13,9 @@ var (
 	loadProcedure    = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.load")
 )
 
-// The procedures that only other procedures call. Every call of a booking carries the first one's name.
+// The procedures that only other procedures call.
 var (
-	executeProcedure       = fencetx.NewProcedure[rawString, rawString]("freight.ops")
+	executeProcedure       = fencetx.NewProcedure[operationList, rawString]("freight.ops")
 	cancelAtShardProcedure = fencetx.NewProcedure[rawString, recordCount]("freight.cancel_at_shard")
 )
 

@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	"strings"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -43,7 +44,12 @@ func PutKey(w *wire.Writer, key Key) {
 
 // GetKey decodes the result of PutKey.
 func GetKey(r *wire.Reader) Key {
-	key := Key{Space: Space(r.GetByte()), Name: r.GetString()}
+	key := getSharedKey(r)
+	return Key{Space: key.Space, Name: strings.Clone(key.Name)}
+}
+
+func getSharedKey(r *wire.Reader) Key {
+	key := Key{Space: Space(r.GetByte()), Name: r.GetSharedString()}
 	if key.Space >= SpaceCount {
 		r.Fail()
 		return Key{}
@@ -93,9 +99,9 @@ func PutOperation(w *wire.Writer, operation *Operation) {
 	}
 }
 
-// GetOperation decodes the result of PutOperation.
+// GetOperation decodes the result of PutOperation. The name of the key aliases the input too.
 func GetOperation(r *wire.Reader) Operation {
-	operation := Operation{Kind: OperationKind(r.GetByte()), NoWait: r.GetBool(), Key: GetKey(r)}
+	operation := Operation{Kind: OperationKind(r.GetByte()), NoWait: r.GetBool(), Key: getSharedKey(r)}
 	switch operation.Kind {
 	case OperationPut:
 		operation.Value = GetValue(r)
@@ -103,6 +109,29 @@ func GetOperation(r *wire.Reader) Operation {
 		operation.Delta, operation.Floor, operation.Ceiling = r.GetInt(), r.GetInt(), r.GetInt()
 	}
 	return operation
+}
+
+// GetOperationKey is GetOperation for the key alone.
+func GetOperationKey(encoded []byte) Key {
+	const keyOffset = 2
+	return getSharedKey(&wire.Reader{Data: encoded[min(keyOffset, len(encoded)):]})
+}
+
+// AppendOperationResult appends the result of a call of an operation. It is empty for an absent value.
+func AppendOperationResult(data []byte, value Value) []byte {
+	w := wire.Writer{Data: data}
+	if value.Kind != ValueAbsent {
+		PutValue(&w, value)
+	}
+	return w.Data
+}
+
+// DecodeOperationResult decodes the result of AppendOperationResult.
+func DecodeOperationResult(result []byte) Value {
+	if len(result) == 0 {
+		return Value{}
+	}
+	return GetValue(&wire.Reader{Data: result})
 }
 
 // maxErrorTextBytes bounds the reason and the message of an encoded error.

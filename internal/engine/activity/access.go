@@ -1,7 +1,6 @@
 package activity
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -36,9 +35,8 @@ func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation pr
 	access := &r.access
 	if *access = (lock.Access{Operation: operation}); !a.tryAccess(access) {
 		parker := r.scheduler.NewParker()
-		wait := &accessWait{}
-		access, wait.Access = &wait.Access, *access
-		a.waitAccess(wait, parker.Unpark)
+		wait := a.waitAccess(access, parker)
+		access = &wait.Access
 		r.parkCaller(ctx, parker, wait.cancelWait)
 		if err := a.checkFence(); err != nil {
 			return protocol.Value{}, err
@@ -77,14 +75,26 @@ func (a *Activity) recordWrite(access *lock.Access) {
 type accessWait struct {
 	shard.Wait
 	activity *Activity
-	onDone   func()
+	// parker is nil in the call of an operation, which has no task.
+	parker Parker
 }
 
-// waitAccess continues wait.Access, for which tryAccess returned false. onDone must repeat the fence check.
-func (a *Activity) waitAccess(wait *accessWait, onDone func()) {
-	wait.activity, wait.onDone, wait.OnFinish = a, onDone, wait.finishWait
+// waitAccess continues a copy of access, for which tryAccess returned false.
+func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
+	wait := &accessWait{activity: a, parker: parker}
+	wait.Access, wait.OnFinish = *access, wait.finishWait
 	a.getWaits().accesses = append(a.getWaits().accesses, wait)
 	a.tree.residency.Wait(&wait.Wait, a.tree.age)
+	return wait
+}
+
+// resumeActivity hands the result to the activity, which repeats the fence check.
+func (w *accessWait) resumeActivity() {
+	if w.parker != nil {
+		w.parker.Unpark()
+	} else {
+		w.activity.tree.finishOperation(&w.Access)
+	}
 }
 
 func (w *accessWait) finishWait() {
@@ -95,7 +105,7 @@ func (w *accessWait) finishWait() {
 		if w.Err != nil && w.Err.Code == txerror.Conflict {
 			a.tree.runtime.env.Counters.Conflicts++
 		}
-		w.onDone()
+		w.resumeActivity()
 	}
 }
 
@@ -119,7 +129,7 @@ func (a *Activity) startAccess(group ident.GroupID, operation *protocol.Operatio
 	var w wire.Writer
 	protocol.PutOperation(&w, operation)
 	child := &Child{}
-	a.startCall(child, &Call{Shard: group, Arguments: w.Data}, protocol.CallOperation, validateOperation(operation, a.IsSnapshot()))
+	a.startCall(child, &Call{Shard: group, IsOperation: true, Arguments: w.Data}, validateOperation(operation, a.IsSnapshot()))
 	return child
 }
 
@@ -129,24 +139,5 @@ func (c *Child) getValue() (protocol.Value, *txerror.Error) {
 	if err != nil {
 		return protocol.Value{}, err
 	}
-	return protocol.GetValue(&wire.Reader{Data: result}), nil
-}
-
-// runOperation is the body of a call that startAccess made. It needs no task.
-func (a *Activity) runOperation() {
-	access := &lock.Access{Operation: protocol.GetOperation(&wire.Reader{Data: a.payload})}
-	// The record would otherwise keep the whole frame in memory.
-	access.Operation.Value.Bytes = bytes.Clone(access.Operation.Value.Bytes)
-	end := func() {
-		var w wire.Writer
-		protocol.PutValue(&w, access.Value)
-		a.handleReturn(w.Data, access.Err)
-	}
-	if a.tryAccess(access) {
-		end()
-		return
-	}
-	wait := &accessWait{}
-	access, wait.Access = &wait.Access, *access
-	a.waitAccess(wait, end)
+	return protocol.DecodeOperationResult(result), nil
 }

@@ -56,6 +56,8 @@ type parentState struct {
 	hasWrites bool
 	// hasConcurrentWaits reports that a wait for children may end before awaitedCount is 0.
 	hasConcurrentWaits bool
+	// isIndexed reports that the activity is in activityIndex.indexed.
+	isIndexed bool
 }
 
 // GetContext returns a context that is cancelled, with a *txerror.Error cause, when a is fenced or has finished.

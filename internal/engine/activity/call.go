@@ -19,18 +19,20 @@ const quiesceInterval = 250 * time.Millisecond
 // inheritedFlags pass from an activity to its calls.
 const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protocol.CallSnapshot | protocol.CallTracked | protocol.CallSampled
 
-// Call describes a child activity that runs a registered procedure.
+// Call describes a child activity that runs a registered procedure or one operation.
 type Call struct {
 	// Shard is where the child runs. With 0 it is a local child, and Timeout and IsLongRunning have no effect.
-	Shard     ident.GroupID
-	Procedure string
+	Shard ident.GroupID
+	// IsOperation reports that Arguments is the result of protocol.PutOperation. Shard must not be 0.
+	IsOperation bool
+	// IsLongRunning lets the call outlast one deadline. Its loss always aborts the transaction.
+	IsLongRunning bool
+	Procedure     string
 	// Arguments is kept by the runtime.
 	Arguments []byte
 	// Timeout, if not 0, bounds the call and lets the parent outlive its loss. Without it a lost call
 	// aborts the transaction at once, because the parent could learn of the failure only at the quiesce time.
 	Timeout time.Duration
-	// IsLongRunning lets the call outlast one deadline. Its loss always aborts the transaction.
-	IsLongRunning bool
 }
 
 // call is the part of a Child that only a remote call uses.
@@ -68,11 +70,15 @@ func (a *Activity) startProcedure(c *Child, call *Call) *Child {
 	case call.IsLongRunning && (t.isSnapshot() || (t.root == nil && t.flags&protocol.CallLongRunning == 0)):
 		invalid = txerror.New(txerror.InvalidArgument, "call of procedure %q is long-running, but its caller is a snapshot or a call that is not", call.Procedure)
 	}
-	a.startCall(c, call, 0, invalid)
+	a.startCall(c, call, invalid)
 	return c
 }
 
-func (a *Activity) startCall(c *Child, call *Call, flags protocol.CallFlags, invalid *txerror.Error) {
+func (a *Activity) startCall(c *Child, call *Call, invalid *txerror.Error) {
+	var flags protocol.CallFlags
+	if call.IsOperation {
+		flags = protocol.CallOperation
+	}
 	if invalid == nil && !a.tree.runtime.env.HasRole(call.Shard, topology.RoleShard) {
 		invalid = txerror.New(txerror.InvalidArgument, "shard %d does not exist", call.Shard)
 	}

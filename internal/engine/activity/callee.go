@@ -14,21 +14,32 @@ var errQuiesced = txerror.New(txerror.Aborted, "the caller aborted the activity"
 
 // HandleCall hosts a call at leader.
 func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *protocol.Call) {
-	t := &tree{replyState: replyState{runtime: r, flags: call.Flags}, id: call.Activity.Transaction, age: call.Age, quiesce: call.Quiesce, release: call.Release,
-		knowledge: call.Facts, ancestors: call.Ancestors, caller: from, shard: call.Shard}
-	t.top.registerInTree(t, call.Activity.Path)
-	t.top.payload, t.busyTime = call.Arguments, -r.env.Clock.GetElapsed()
-	if call.Flags&(protocol.CallOperation|protocol.CallPrepareOnly) == 0 {
+	if call.Flags&protocol.CallOperation != 0 {
+		r.hostOperation(from, leader, call)
+		return
+	}
+	t := &tree{}
+	r.initializeCallee(t, from, call)
+	if call.Flags&protocol.CallPrepareOnly == 0 {
 		if t.top.procedure = r.procedures[string(call.ProcedureBytes)]; t.top.procedure == nil {
 			_, err := r.findProcedure(string(call.ProcedureBytes))
 			t.top.procedure = func(*Activity, []byte) ([]byte, error) { return nil, err }
 		}
 	}
+	r.activities.addActivity(&t.top)
 	t.setTimer()
+	leader.Admit(&t.residency, t, call)
+}
+
+// initializeCallee makes the zero tree t that of call.
+func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Call) {
+	t.runtime, t.id, t.caller, t.shard, t.flags = r, call.Activity.Transaction, from, call.Shard, call.Flags
+	t.age, t.quiesce, t.release, t.busyTime = call.Age, call.Quiesce, call.Release, -r.env.Clock.GetElapsed()
+	t.knowledge, t.ancestors = call.Facts, call.Ancestors
+	t.top.tree, t.top.path, t.top.payload = t, call.Activity.Path, call.Arguments
 	if t.isTraced() {
 		r.tracer.BeginSpan(call.Activity, getCallName(call.Flags, string(call.ProcedureBytes)), call.Shard)
 	}
-	leader.Admit(&t.residency, t, call)
 }
 
 // Start implements shard.Resident.
@@ -40,7 +51,7 @@ func (t *tree) Start() {
 	switch {
 	case a.checkFence() != nil:
 	case t.flags&protocol.CallOperation != 0:
-		a.runOperation()
+		t.runOperation()
 	case t.flags&protocol.CallPrepareOnly == 0:
 		a.spawnBody(a.procedure, a.payload)
 	case t.residency.HasLocks():
@@ -107,6 +118,9 @@ func (t *tree) HandleDurable() {
 	if t.isReplyPending {
 		t.sendReply()
 	}
+	if t.isRecyclable {
+		t.runtime.recycleTree(t)
+	}
 }
 
 func (t *tree) sendReply() {
@@ -117,7 +131,8 @@ func (t *tree) sendReply() {
 	a.endSpan(a.err)
 
 	reply := &r.reply
-	*reply = protocol.Reply{Activity: a.getID(), HasWrites: a.hasWrites, BusyTime: t.busyTime, Participants: reply.Participants[:0], Result: a.payload, Err: a.err}
+	reply.Activity, reply.Status, reply.HasWrites, reply.BusyTime = a.getID(), protocol.ReplySucceeded, a.hasWrites, t.busyTime
+	reply.Participants, reply.Failures, reply.Result, reply.Err = reply.Participants[:0], nil, a.payload, a.err
 	own := protocol.Participant{Shard: t.shard, Flags: protocol.ParticipantInView}
 	if t.hasWritten {
 		own.Flags |= protocol.ParticipantHasWrites
@@ -158,8 +173,8 @@ func (r *Runtime) HandleQuiesce(from ident.NodeID, message *protocol.Quiesce) {
 		a.tree.fenceTree(errQuiesced)
 		return
 	}
-	// The call has been answered, or it was lost and the link will never deliver it. A long-running
-	// activity may also have been forgotten while its own calls were unconfirmed.
+	// The call has been answered, or is a finished operation, or was lost and the link will never deliver it.
+	// A long-running activity may also have been forgotten while its own calls were unconfirmed.
 	reply := &protocol.Reply{Activity: message.Activity, Status: protocol.ReplyAborted, Err: errQuiesced}
 	if message.IsLongRunning {
 		reply.Status, reply.Err = protocol.ReplyLost, nil

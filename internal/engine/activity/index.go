@@ -31,7 +31,7 @@ func (x *activityIndex) addActivity(a *Activity) {
 func (x *activityIndex) registerCaller(a *Activity) {
 	if a.indexLink.IsLinked() {
 		a.indexLink.Remove()
-		x.indexed[a.getID()] = a
+		x.indexed[a.getID()], a.isIndexed = a, true
 	}
 }
 
@@ -41,7 +41,7 @@ func (x *activityIndex) removeActivity(a *Activity) {
 		x.roots.Delete(a.tree.id)
 	case a.indexLink.IsLinked():
 		a.indexLink.Remove()
-	default:
+	case a.isIndexed:
 		delete(x.indexed, a.getID())
 	}
 }

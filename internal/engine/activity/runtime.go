@@ -58,8 +58,10 @@ type Runtime struct {
 	reply   protocol.Reply
 	writers []ident.GroupID
 	// access serves the operations that need no wait.
-	access    lock.Access
+	access lock.Access
+
 	childPool container.Pool[Child]
+	treePool  container.Pool[tree]
 }
 
 // NewRuntime returns a runtime with no activity.

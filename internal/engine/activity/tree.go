@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"time"
@@ -55,6 +56,10 @@ type tree struct {
 	// hasAccessed and hasWritten describe the operations at the hosting shard.
 	hasAccessed, hasWritten bool
 	isReplyPending          bool
+	// isRecyclable marks the call of an operation, once HandleCall no longer uses its tree.
+	isRecyclable bool
+	// resultBuffer fits the result of an operation that reads a counter.
+	resultBuffer [1 + binary.MaxVarintLen64]byte
 }
 
 // replyState has the fields of a tree that each reply to it uses, so that one prefetch covers them.

@@ -93,7 +93,7 @@ func (a *Activity) interruptWaits() {
 		wait.withdrawRequest(errEnded)
 	}
 	for _, wait := range accesses {
-		wait.onDone()
+		wait.resumeActivity()
 	}
 	a.wakeWaiters()
 }

@@ -42,13 +42,17 @@ func LocateRecord(layout *topology.Topology, site, name string) (ident.GroupID, 
 	return shard, key, err
 }
 
+// GetSite returns the site of key at shard, which is empty for a global record.
+func GetSite(layout *topology.Topology, shard ident.GroupID, key protocol.Key) string {
+	if group := layout.GetGroup(shard); group != nil && key.Space == protocol.SpaceSite {
+		return layout.Sites[group.Site].Name
+	}
+	return ""
+}
+
 // CheckPlacement returns an error unless LocateRecord can return shard and key.
 func CheckPlacement(layout *topology.Topology, shard ident.GroupID, key protocol.Key) error {
-	site := ""
-	if group := layout.GetGroup(shard); group != nil && key.Space == protocol.SpaceSite {
-		site = layout.Sites[group.Site].Name
-	}
-	expectedShard, expectedKey, err := LocateRecord(layout, site, key.Name)
+	expectedShard, expectedKey, err := LocateRecord(layout, GetSite(layout, shard, key), key.Name)
 	if err == nil && (shard != expectedShard || key != expectedKey) {
 		return txerror.New(txerror.InvalidArgument, "key %.64q in space %d is not an application record of shard %d", key.Name, key.Space, shard)
 	}

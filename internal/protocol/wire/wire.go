@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"unsafe"
 )
 
 // ErrMalformed reports input that is truncated or has a value out of range.
@@ -139,6 +140,12 @@ func (r *Reader) GetBytes() []byte {
 
 // GetString reads a length-prefixed byte string into a new string.
 func (r *Reader) GetString() string { return string(r.GetBytes()) }
+
+// GetSharedString is GetString for a result that aliases the input.
+func (r *Reader) GetSharedString() string {
+	value := r.GetBytes()
+	return unsafe.String(unsafe.SliceData(value), len(value))
+}
 
 // PutList appends the length of list and each element, encoded by put.
 func PutList[T any](w *Writer, list []T, put func(*Writer, T)) {

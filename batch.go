@@ -1,0 +1,144 @@
+package fencetx
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// maxBatchBufferBytes bounds the buffer that a Batch keeps between uses.
+const maxBatchBufferBytes = 64 << 10
+
+// Batch runs calls of procedures and operations on single records in parallel, each as a subtransaction
+// that succeeds or fails by itself. An operation costs its shard much less than a procedure does, because it
+// runs no user code.
+//
+// Queue the steps, call Run once, and read each step's result by its index, counted from 0 in the order of
+// queueing. A Batch belongs to one goroutine at a time.
+type Batch struct {
+	tx      *Tx
+	calls   []activity.Call
+	results []activity.Result
+	// buffer has the arguments that fitted, and byteCount is the length of all arguments.
+	buffer    []byte
+	byteCount int
+	// err is the error of the first invalid step.
+	err error
+}
+
+// NewBatch returns an empty Batch of tx.
+func (tx *Tx) NewBatch() *Batch { return &Batch{tx: tx} }
+
+// Reset makes b, which may be a zero Batch, an empty Batch of tx. It reuses the memory of b. tx may be
+// nil while b is in a pool.
+func (b *Batch) Reset(tx *Tx) {
+	// A step that failed may not have stopped, and may still read its arguments.
+	if slices.ContainsFunc(b.results, func(result activity.Result) bool { return result.Err != nil }) {
+		b.buffer = nil
+	}
+	if byteCount := min(b.byteCount, maxBatchBufferBytes); byteCount > cap(b.buffer) {
+		b.buffer = make([]byte, 0, min(2*byteCount, maxBatchBufferBytes))
+	}
+	clear(b.results)
+	*b = Batch{tx: tx, calls: b.calls[:0], results: b.results[:0], buffer: b.buffer[:0]}
+}
+
+// QueueGet adds a read of the record at key, as in Tx.Get or Tx.GetCounter.
+func (b *Batch) QueueGet(key Key, options ...LockOption) {
+	b.queueOperation(key, &protocol.Operation{Kind: protocol.OperationGet}, options)
+}
+
+// QueueAdd adds a Tx.Add.
+func (b *Batch) QueueAdd(key Key, delta, floor, ceiling int64, options ...LockOption) {
+	b.queueOperation(key, &protocol.Operation{Kind: protocol.OperationAdd, Delta: delta, Floor: floor, Ceiling: ceiling}, options)
+}
+
+// Queue adds a Procedure.Call to batch. It encodes *input before it returns.
+func (p *Procedure[In, Out]) Queue(batch *Batch, at Key, input *In, options ...CallOption) {
+	batch.queueCall(p.encodeCall(batch.tx, at, input, applyOptions(options), batch.buffer[len(batch.buffer):]))
+}
+
+func (b *Batch) queueOperation(key Key, operation *protocol.Operation, options []LockOption) {
+	shard, err := b.tx.completeOperation(key, operation, options)
+	w := wire.Writer{Data: b.buffer[len(b.buffer):]}
+	protocol.PutOperation(&w, operation)
+	b.queueCall(activity.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
+}
+
+// queueCall adds a call whose arguments were appended to the unused part of the buffer.
+func (b *Batch) queueCall(call activity.Call, err error) {
+	if length := len(b.buffer) + len(call.Arguments); length <= cap(b.buffer) {
+		b.buffer = b.buffer[:length]
+	}
+	if err != nil {
+		b.err = cmp.Or(b.err, err)
+	}
+	b.calls, b.byteCount = append(b.calls, call), b.byteCount+len(call.Arguments)
+}
+
+// Run runs the steps and waits for all of them. If one has an invalid key or input, or if there are more than
+// MaxRunningChildren, none runs and every step has that error. Run panics if b has already run.
+func (b *Batch) Run(ctx context.Context) {
+	if len(b.results) > 0 {
+		panic("fencetx: Batch.Run was called twice without a Reset")
+	}
+	if len(b.calls) > MaxRunningChildren {
+		b.err = txerror.New(CodeInvalidArgument, "count %d of parallel calls is above the limit %d", len(b.calls), MaxRunningChildren)
+	}
+	b.results = slices.Grow(b.results, len(b.calls))[:len(b.calls)]
+	if b.err == nil {
+		b.tx.executor.runCalls(ctx, b.calls, b.results)
+		return
+	}
+	for index := range b.results {
+		b.results[index].Err = b.err
+	}
+}
+
+// GetError returns the error of the QueueAdd or Procedure.Queue at index.
+func (b *Batch) GetError(index int) error { return b.results[index].Err }
+
+// GetValue returns the result of the QueueGet at index, as Tx.Get would.
+func (b *Batch) GetValue(index int) ([]byte, error) {
+	value, err := b.decodeValue(index, protocol.ValueBytes)
+	return bytes.Clone(value.Bytes), err
+}
+
+// GetCounter returns the result of the QueueGet at index, as Tx.GetCounter would.
+func (b *Batch) GetCounter(index int) (int64, error) {
+	value, err := b.decodeValue(index, protocol.ValueCounter)
+	return value.Counter, err
+}
+
+// GetOutput returns the result of the Procedure.Queue at index, as Procedure.Call would.
+func (p *Procedure[In, Out]) GetOutput(batch *Batch, index int) (output Out, err error) {
+	err = p.decodeResult(batch, index, &output)
+	return output, err
+}
+
+func (p *Procedure[In, Out]) decodeResult(batch *Batch, index int, output *Out) error {
+	if err := batch.GetError(index); err != nil {
+		return err
+	}
+	return p.decodeOutput(batch.results[index].Output, output)
+}
+
+func (b *Batch) decodeValue(index int, kind protocol.ValueKind) (protocol.Value, error) {
+	if err := b.GetError(index); err != nil {
+		return protocol.Value{}, err
+	}
+	value := protocol.DecodeOperationResult(b.results[index].Output)
+	if value.Kind == kind {
+		return value, nil
+	}
+	call := &b.calls[index]
+	key := protocol.GetOperationKey(call.Arguments)
+	return protocol.Value{}, newKindError(Key{Site: keyspace.GetSite(b.tx.layout, call.Shard, key), Name: key.Name}, value.Kind)
+}

@@ -1,0 +1,50 @@
+package activity
+
+import (
+	"bytes"
+
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// hostOperation hosts a call of one operation. It runs no user code, so it needs no task and its tree can
+// be recycled. Unless it has to wait, it is quiesced on return, and needs neither a timer nor an index entry.
+func (r *Runtime) hostOperation(from ident.NodeID, leader *shard.Leader, call *protocol.Call) {
+	t := r.treePool.Get()
+	r.initializeCallee(t, from, call)
+	leader.Admit(&t.residency, t, call)
+	t.isRecyclable = true
+	switch {
+	case t.top.phase == phaseRunning:
+		r.activities.addActivity(&t.top)
+		t.setTimer()
+	case !t.isReplyPending:
+		r.recycleTree(t)
+	}
+}
+
+// recycleTree frees the tree of an operation that has replied, and for which the shard has no callback left.
+func (r *Runtime) recycleTree(t *tree) {
+	*t = tree{}
+	r.treePool.Put(t)
+}
+
+// runOperation is the body of a call of one operation.
+func (t *tree) runOperation() {
+	access := &t.runtime.access
+	*access = lock.Access{Operation: protocol.GetOperation(&wire.Reader{Data: t.top.payload})}
+	// The record would otherwise keep the whole frame in memory.
+	access.Operation.Value.Bytes = bytes.Clone(access.Operation.Value.Bytes)
+	if t.top.tryAccess(access) {
+		t.finishOperation(access)
+	} else {
+		t.top.waitAccess(access, nil)
+	}
+}
+
+func (t *tree) finishOperation(access *lock.Access) {
+	t.top.handleReturn(protocol.AppendOperationResult(t.resultBuffer[:0], access.Value), access.Err)
+}
