@@ -9,11 +9,11 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// messages has one message of each kind, indexed by kind, into which frames are decoded.
+// messages has one message of each kind that a messageRun lacks, indexed by kind, into which frames are decoded.
 type messages [protocol.MessageForwardResult + 1]protocol.Message
 
 func newMessages() (all messages) {
-	for _, message := range []protocol.Message{&protocol.Raft{}, &protocol.Call{}, &protocol.Reply{}, &protocol.Quiesce{}, &protocol.AncestorQuery{},
+	for _, message := range []protocol.Message{&protocol.Raft{}, &protocol.Quiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{}} {
 		all[message.GetKind()] = message
@@ -72,18 +72,24 @@ func (l *linkListener) HandleConnect(peer ident.NodeID) { l.env.Routes.HandleCon
 func (e *Engine) dispatchMessages(from ident.NodeID, body []byte) {
 	r := &e.reader
 	for *r = (wire.Reader{Data: body}); r.HasMore(); {
-		kind := int(r.GetByte())
-		if kind == 0 || kind >= len(e.messages) {
-			r.Fail()
-		} else {
-			e.messages[kind].Decode(r)
+		kind := protocol.MessageKind(r.GetByte())
+		message := e.run.reserveMessage(kind)
+		isInRun := message != nil
+		if !isInRun && int(kind) < len(e.messages) {
+			message = e.messages[kind]
 		}
-		if r.Err != nil || !e.isValid(e.messages[kind]) {
-			e.env.Logger.Error("a peer sent a malformed message", "peer", e.env.Topology.GetNode(from).Name, "kind", kind)
-			return
+		if message != nil {
+			message.Decode(r)
 		}
-		e.handleMessage(from, e.messages[kind])
+		if message == nil || r.Err != nil || !e.isValid(message) {
+			e.env.Logger.Error("a peer sent a malformed message", "peer", e.env.Topology.GetNode(from).Name, "kind", int(kind))
+			break
+		}
+		if e.run.messages = append(e.run.messages, message); !isInRun || e.run.isFull() {
+			e.handleRun(from)
+		}
 	}
+	e.handleRun(from)
 }
 
 // isValid checks the IDs that handlers use as indexes.

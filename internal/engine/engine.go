@@ -98,6 +98,7 @@ type Engine struct {
 	batchers      []*replication.Batcher
 	proposalPacer timer.Pacer
 	messages      messages
+	run           messageRun
 	raft          protocol.Raft
 	reader        wire.Reader
 

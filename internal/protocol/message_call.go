@@ -94,6 +94,14 @@ func (m *Call) Decode(r *wire.Reader) {
 	}
 }
 
+// GetKeyHint returns the key of a record that the call will use. Its name is empty if none is known.
+func (m *Call) GetKeyHint() Key {
+	if m.Flags&CallOperation == 0 {
+		return Key{}
+	}
+	return GetOperationKey(m.Arguments)
+}
+
 // ReplyStatus is how a call ended.
 type ReplyStatus uint8
 

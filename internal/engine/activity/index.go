@@ -14,14 +14,14 @@ import (
 // activityIndex finds an activity by its ID until its parent can learn that it has ended. Most called
 // activities are never looked up, so they enter the map only when one is.
 type activityIndex struct {
-	roots     txmap.Map[*Activity]
+	roots     txmap.Map[*root]
 	indexed   map[protocol.ActivityID]*Activity
 	unindexed container.List[*Activity]
 }
 
 func (x *activityIndex) addActivity(a *Activity) {
 	if a.path == "" {
-		*x.roots.Insert(a.tree.id) = a
+		*x.roots.Insert(a.tree.id) = a.tree.root
 	} else {
 		x.unindexed.PushBack(&a.indexLink, a)
 	}
@@ -48,10 +48,13 @@ func (x *activityIndex) removeActivity(a *Activity) {
 
 // findCaller returns an activity that has made a remote call, or nil.
 func (x *activityIndex) findCaller(id protocol.ActivityID) *Activity {
-	if id.Path == "" {
-		return x.roots.Get(id.Transaction)
+	if id.Path != "" {
+		return x.indexed[id]
 	}
-	return x.indexed[id]
+	if t := x.roots.Get(id.Transaction); t != nil {
+		return &t.top
+	}
+	return nil
 }
 
 func (x *activityIndex) promoteAll() {
@@ -70,7 +73,7 @@ func (x *activityIndex) findActivity(id protocol.ActivityID) *Activity {
 func (x *activityIndex) listAll() []*Activity {
 	x.promoteAll()
 	all := slices.Collect(maps.Values(x.indexed))
-	x.roots.Visit(func(_ ident.TransactionID, root **Activity) { all = append(all, *root) })
+	x.roots.Visit(func(_ ident.TransactionID, t **root) { all = append(all, &(*t).top) })
 	slices.SortFunc(all, func(left, right *Activity) int {
 		return cmp.Or(left.tree.id.Compare(right.tree.id), cmp.Compare(left.path, right.path))
 	})

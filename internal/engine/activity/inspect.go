@@ -19,12 +19,7 @@ const maxInspectedChildren = 4 * protocol.MaxRunningChildren
 var rootStateNames = [...]string{rootRunning: "running", rootPreparing: "preparing", rootCommitting: "committing",
 	rootConfirming: "committing", rootAborting: "aborting", rootEnded: "ended"}
 
-func (r *Runtime) findRoot(id ident.TransactionID) *root {
-	if a := r.activities.findCaller(protocol.ActivityID{Transaction: id}); a != nil {
-		return a.tree.root
-	}
-	return nil
-}
+func (r *Runtime) findRoot(id ident.TransactionID) *root { return r.activities.roots.Get(id) }
 
 // DescribeRoot returns the state of a root that a Runtime has registered with a coordinator's leader.
 func DescribeRoot(registered coordinator.Root) inspection.Root {
