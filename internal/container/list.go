@@ -2,7 +2,11 @@
 // is deterministic, which the simulator needs.
 package container
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
+)
 
 // Link is the part of an element through which it is in one List. The zero value is in no list.
 type Link[T any] struct {
@@ -13,6 +17,12 @@ type Link[T any] struct {
 
 // IsLinked reports whether the element is in a list.
 func (l *Link[T]) IsLinked() bool { return l.list != nil }
+
+// PrefetchNeighbours prefetches the links that Remove changes.
+func (l *Link[T]) PrefetchNeighbours() {
+	prefetch.Value(l.previous)
+	prefetch.Value(l.next)
+}
 
 // Remove takes the element out of its list, if any.
 func (l *Link[T]) Remove() {

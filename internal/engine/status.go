@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -95,11 +96,13 @@ func (e *Engine) getUsage() []protocol.Usage {
 	for _, replica := range e.shards {
 		replica.VisitRestoring(func(id ident.TransactionID) { find(id.Coordinator, id.Term).LockHolders++ })
 		if leader := replica.GetLeader(); leader != nil {
-			leader.VisitHolderSets(func(coordinator ident.GroupID, term uint32, holders *lock.HolderSet) {
+			leader.VisitHolders(func(coordinator ident.GroupID, term uint32, counts lock.HolderCounts, holders iter.Seq[*lock.Transaction]) {
 				usage := find(coordinator, term)
-				holderCount, inDoubtCount := holders.GetCounts()
-				usage.LockHolders, usage.InDoubt = usage.LockHolders+holderCount, usage.InDoubt+inDoubtCount
-				usage.OldestAge = max(usage.OldestAge, now.Sub(holders.GetFirst().Age))
+				usage.LockHolders, usage.InDoubt = usage.LockHolders+counts.Holders, usage.InDoubt+counts.InDoubt
+				for first := range holders {
+					usage.OldestAge = max(usage.OldestAge, now.Sub(first.Age))
+					break
+				}
 			})
 		}
 	}

@@ -41,7 +41,7 @@ func (table *Table) Try(access *Access) (isFinished bool) {
 		return true
 	}
 	var older olderWaiters
-	if locks := access.Record.locks; locks != nil && len(locks.waiters) > 0 {
+	if locks := access.Record.locks; locks != nil && locks.waitQueue != nil {
 		older = locks.summarizeOlderWaiters(access.Transaction)
 	}
 	return table.evaluateAccess(access, older) == verdictFinished
@@ -61,7 +61,7 @@ func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 		}
 		// A holder does not queue: the older waiters may be waiting for it.
 		e.own, e.older, e.value = &e.holder.summary, olderWaiters{}, e.holder.getValue()
-		e.others.addTotals(&e.own.totals, -1)
+		e.others.addSummary(e.own, -1)
 	}
 	var granted entry
 	if e.others.writers == 0 && e.decideGrant(&granted) {
@@ -119,7 +119,7 @@ func (e *evaluation) decideGrant(granted *entry) (isGranted bool) {
 	}
 	switch {
 	case operation.Kind == protocol.OperationPut:
-		granted.mode, granted.value = granted.mode|modeValue, operation.Value
+		granted.mode, granted.value = granted.mode|modeValue, new(operation.Value)
 	case operation.Kind != protocol.OperationAdd:
 		access.Value = e.value
 	case e.value.Kind == protocol.ValueAbsent:
@@ -140,7 +140,7 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 		if result := newWide(e.value.Counter).addWide(delta); result.isBelow(floor) || ceiling.isBelow(result) {
 			access.Err = newOutOfBounds(operation, result.isBelow(floor))
 		} else {
-			granted.mode, granted.value = granted.mode|modeValue, protocol.Value{Kind: protocol.ValueCounter, Counter: result.clampToInt64()}
+			granted.mode, granted.value = granted.mode|modeValue, &protocol.Value{Kind: protocol.ValueCounter, Counter: result.clampToInt64()}
 		}
 		return true
 	}

@@ -9,8 +9,13 @@ import (
 
 func countBounds(s boundSet) map[int64]int32 {
 	counts := map[int64]int32{}
-	for _, bound := range s.heap {
-		counts[bound.value] = bound.count
+	if s.count > 0 {
+		counts[s.value] = s.count
+	}
+	if s.others != nil {
+		for _, bound := range s.others.heap {
+			counts[bound.value] = bound.count
+		}
 	}
 	return counts
 }

@@ -34,7 +34,9 @@ func (table *Table) applyFailure(t *Transaction, failure nesting.Fact) (hasLostL
 		hasLostLocks = hasLostLocks || isCovered
 		return isCovered
 	}
-	if t.failureCount++; t.subtrees == nil && t.failureCount > maxUnindexedFailures {
+	if t.failureCount < maxUnindexedFailures {
+		t.failureCount++
+	} else if t.subtrees == nil {
 		t.buildSubtreeIndex()
 	}
 	if t.subtrees == nil || int64(failure.Last-failure.First) >= int64(len(t.holders)) {
@@ -48,6 +50,6 @@ func (table *Table) applyFailure(t *Transaction, failure nesting.Fact) (hasLostL
 			}
 		}
 	}
-	t.updateSet()
+	t.updateCounts()
 	return hasLostLocks
 }

@@ -23,7 +23,8 @@ const (
 type entry struct {
 	owner ident.Path
 	mode  mode
-	value protocol.Value
+	// value is nil without modeValue. It is immutable.
+	value *protocol.Value
 	// delta is added to the counter, after value.
 	delta int64
 	// The activity's escrow results hold if the value before the transaction is in [low, high].
@@ -51,7 +52,7 @@ func (e *entry) undoWrites() {
 	if e.mode != 0 {
 		e.mode = modeShared
 	}
-	e.value, e.delta = protocol.Value{}, 0
+	e.value, e.delta = nil, 0
 }
 
 // holder is what one transaction has on one record. Its entries are in the order of their operations.
@@ -74,7 +75,7 @@ func (h *holder) getValue() protocol.Value {
 	for index := range h.entries {
 		e := &h.entries[index]
 		if e.mode&modeValue != 0 {
-			value = e.value
+			value = *e.value
 		}
 		value.Counter += e.delta
 	}
@@ -147,11 +148,10 @@ func (h *holder) dropObservations() {
 	}
 }
 
-func (h *holder) summarizeEntries() summary {
-	s := emptySummary
-	if len(h.entries) == 0 {
-		return s
-	}
+// summarizeEntries sets h.summary. h must have an entry.
+func (h *holder) summarizeEntries() {
+	s := &h.summary
+	*s = emptySummary
 	s.holders = 1
 	for index := range h.entries {
 		e := &h.entries[index]
@@ -174,5 +174,4 @@ func (h *holder) summarizeEntries() summary {
 	} else if t.IsInteractive && !t.isPrepared {
 		s.idle = 1
 	}
-	return s
 }

@@ -4,45 +4,32 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
-// HolderSet has those of the transactions that name it in Transaction.Set that hold a lock. The table
-// keeps it current, so that a status request need not visit them. The zero value is empty.
-type HolderSet struct {
-	holders      container.List[*Transaction]
-	inDoubtCount int
+// HolderCounts counts the transactions that name it in Transaction.Counts. The table keeps it current, so
+// that a status request need not visit them.
+type HolderCounts struct {
+	// Holders is the number of transactions with a lock, and InDoubt the number of those that are in doubt.
+	Holders, InDoubt int
 }
 
-// GetCounts returns the number of lock holders, and how many of them are in doubt.
-func (s *HolderSet) GetCounts() (holderCount, inDoubtCount int) {
-	return s.holders.GetLength(), s.inDoubtCount
+// updateCounts follows a change of t.holders or t.isInDoubt.
+func (t *Transaction) updateCounts() {
+	if t.Counts != nil {
+		updateCount(&t.Counts.Holders, &t.isCountedAsHolder, t.HasLocks())
+		updateCount(&t.Counts.InDoubt, &t.isCountedInDoubt, t.isInDoubt && t.HasLocks())
+	}
 }
 
-// GetFirst returns the transaction that has held locks longest. s must not be empty.
-func (s *HolderSet) GetFirst() *Transaction { return s.holders.GetFront() }
-
-// Iterate yields the lock holders in the order of their first locks.
-func (s *HolderSet) Iterate() iter.Seq[*Transaction] { return s.holders.Iterate() }
-
-// updateSet follows a change of t.holders or t.isInDoubt.
-func (t *Transaction) updateSet() {
-	if t.Set == nil {
-		return
+func updateCount(count *int, isCounted *bool, shouldCount bool) {
+	if *isCounted {
+		*count--
 	}
-	if !t.HasLocks() {
-		t.setLink.Remove()
-	} else if !t.setLink.IsLinked() {
-		t.Set.holders.PushBack(&t.setLink, t)
-	}
-	if t.isCountedInDoubt {
-		t.Set.inDoubtCount--
-	}
-	if t.isCountedInDoubt = t.isInDoubt && t.HasLocks(); t.isCountedInDoubt {
-		t.Set.inDoubtCount++
+	if *isCounted = shouldCount; shouldCount {
+		*count++
 	}
 }
 
@@ -88,7 +75,7 @@ func (h *holder) yieldLocks(yield func(*Transaction, inspection.Lock) bool) (sho
 			held.Mode = "shared"
 		}
 		if e.mode&modeValue != 0 {
-			held.Value = new(e.value)
+			held.Value = e.value
 		}
 		if !yield(h.transaction, held) {
 			return false
@@ -103,7 +90,10 @@ func (r *Record) GetQueue() (holderCount int, waiters []*Request) {
 	if r.locks == nil {
 		return 0, nil
 	}
-	return int(r.locks.totals.holders), r.locks.waiters
+	if r.locks.waitQueue != nil {
+		waiters = r.locks.waiters
+	}
+	return int(r.locks.totals.holders), waiters
 }
 
 // DescribeWait returns the lock that r waits for. The caller sets its Holder.

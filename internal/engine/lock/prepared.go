@@ -1,45 +1,14 @@
 package lock
 
 import (
-	"iter"
+	"math/bits"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// holderList is a doubly linked list. Unlike a container.List, it may move in memory.
-type holderList struct{ first, last *holder }
-
-func (l *holderList) pushBack(h *holder) {
-	if h.previous, h.next = l.last, nil; l.last == nil {
-		l.first = h
-	} else {
-		l.last.next = h
-	}
-	l.last = h
-}
-
-// unlinkInterior removes h from its list unless h is at an end of it, and reports whether it did.
-func (h *holder) unlinkInterior() bool {
-	if h.previous == nil || h.next == nil {
-		return false
-	}
-	h.previous.next, h.next.previous = h.next, h.previous
-	return true
-}
-
-func (l *holderList) removeHolder(h *holder) {
-	if h.previous == nil {
-		l.first = h.next
-	} else {
-		h.previous.next = h.next
-	}
-	if h.next == nil {
-		l.last = h.previous
-	} else {
-		h.next.previous = h.previous
-	}
-}
+// maxFullGroupSlots is the length up to which a writerGroups uses every slot. A longer one uses three quarters.
+const maxFullGroupSlots = 8
 
 // writerGroup has a record's prepared writers of one term of one coordinator, in the order in which they
 // became such. A commit timestamp is above both the transaction's vote and its writes' grants, so no
@@ -50,89 +19,124 @@ type writerGroup struct {
 	holderList
 }
 
-// listKind identifies the list of recordLocks that has a holder.
-type listKind uint8
+// writerGroups is a hash table with linear probing, so that a vote or a commit reads one cache line of it.
+// A slot without a holder is free.
+type writerGroups struct {
+	slots       []writerGroup
+	count       int
+	inlineSlots [2]writerGroup
+}
 
-const (
-	listNone listKind = iota
-	listOthers
-	listWriterGroup
-)
+// groupPool has the cleared slots of former writerGroups, by the logarithm of their length.
+type groupPool [8][][]writerGroup
 
-// findWriterGroup returns the index of the group of id, or len(l.writerGroups).
-func (l *recordLocks) findWriterGroup(id ident.TransactionID) int {
-	for index := range l.writerGroups {
-		if group := &l.writerGroups[index]; group.coordinator == id.Coordinator && group.term == id.Term {
+const maxPooledGroupTables = 256
+
+func (p *groupPool) getSlots(length int) (slots []writerGroup) {
+	class := bits.TrailingZeros(uint(length))
+	if class >= len(p) || len(p[class]) == 0 {
+		return make([]writerGroup, length)
+	}
+	last := len(p[class]) - 1
+	slots, p[class] = p[class][last], p[class][:last]
+	return slots
+}
+
+func (g *writerGroups) releaseSlots(slots []writerGroup, pool *groupPool) {
+	if class := bits.TrailingZeros(uint(len(slots))); len(slots) > len(g.inlineSlots) && class < len(pool) && len(pool[class]) < maxPooledGroupTables {
+		pool[class] = append(pool[class], slots)
+	}
+}
+
+// resetSlots returns an empty table to its inline slots.
+func (g *writerGroups) resetSlots(pool *groupPool) {
+	if len(g.slots) != len(g.inlineSlots) {
+		g.releaseSlots(g.slots, pool)
+		g.slots = g.inlineSlots[:]
+	}
+}
+
+// getHomeIndex returns the start of the probe sequence for coordinator, by Fibonacci hashing.
+func (g *writerGroups) getHomeIndex(coordinator ident.GroupID) int {
+	return int(uint64(uint32(coordinator)*0x9e3779b9) * uint64(len(g.slots)) >> 32)
+}
+
+// findIndex returns the index of the group, or else of the free slot for it, or else -1.
+func (g *writerGroups) findIndex(coordinator ident.GroupID, term uint32) int {
+	index := g.getHomeIndex(coordinator)
+	for range g.slots {
+		if group := &g.slots[index]; group.first == nil || (group.coordinator == coordinator && group.term == term) {
 			return index
 		}
+		index = (index + 1) & (len(g.slots) - 1)
 	}
-	return len(l.writerGroups)
+	return -1
 }
 
-// linkHolder puts h in the list that its state requires. A holder that stays in its list keeps its position.
-func (l *recordLocks) linkHolder(h *holder) {
-	t, kind := h.transaction, listOthers
-	if t.isPrepared && h.summary.writers+h.summary.adders > 0 {
-		kind = listWriterGroup
+func (g *writerGroups) addHolder(h *holder, pool *groupPool) {
+	id := h.transaction.ID
+	index := g.findIndex(id.Coordinator, id.Term)
+	if index < 0 || (len(g.slots) > maxFullGroupSlots && 4*g.count > 3*len(g.slots)) {
+		g.doubleSlots(pool)
+		index = g.findIndex(id.Coordinator, id.Term)
 	}
-	if kind == h.listKind {
-		return
+	group := &g.slots[index]
+	if group.first == nil {
+		group.coordinator, group.term = id.Coordinator, id.Term
+		g.count++
 	}
-	l.unlinkHolder(h)
-	if h.listKind = kind; kind == listOthers {
-		l.others.pushBack(h)
-		return
-	}
-	index := l.findWriterGroup(t.ID)
-	if index == len(l.writerGroups) {
-		l.writerGroups = append(l.writerGroups, writerGroup{coordinator: t.ID.Coordinator, term: t.ID.Term})
-	}
-	l.writerGroups[index].pushBack(h)
+	group.pushBack(h)
 }
 
-func (l *recordLocks) unlinkHolder(h *holder) {
-	if h.listKind == listOthers {
-		l.others.removeHolder(h)
-	} else if h.listKind == listWriterGroup && !h.unlinkInterior() {
-		group := &l.writerGroups[l.findWriterGroup(h.transaction.ID)]
-		if group.removeHolder(h); group.first == nil {
-			last := len(l.writerGroups) - 1
-			*group = l.writerGroups[last]
-			l.writerGroups[last], l.writerGroups = writerGroup{}, l.writerGroups[:last]
+func (g *writerGroups) doubleSlots(pool *groupPool) {
+	old := g.slots
+	g.slots = pool.getSlots(2 * len(old))
+	for _, group := range old {
+		if group.first != nil {
+			g.slots[g.findIndex(group.coordinator, group.term)] = group
 		}
 	}
+	clear(old)
+	g.releaseSlots(old, pool)
 }
 
-// iterateHolders yields the prepared writers and then the other holders.
-func (l *recordLocks) iterateHolders() iter.Seq[*holder] {
-	return func(yield func(*holder) bool) {
-		for index := range len(l.writerGroups) + 1 {
-			h := l.others.first
-			if index < len(l.writerGroups) {
-				h = l.writerGroups[index].first
-			}
-			for ; h != nil; h = h.next {
-				if !yield(h) {
-					return
-				}
-			}
+func (g *writerGroups) removeHolder(h *holder) {
+	hole, mask := g.findIndex(h.transaction.ID.Coordinator, h.transaction.ID.Term), len(g.slots)-1
+	if g.slots[hole].removeHolder(h); g.slots[hole].first != nil {
+		return
+	}
+	g.count--
+	// A later group moves into the hole if its probe sequence passes through it.
+	for index := (hole + 1) & mask; g.slots[index].first != nil; index = (index + 1) & mask {
+		if (index-g.getHomeIndex(g.slots[index].coordinator))&mask >= (index-hole)&mask {
+			g.slots[hole], g.slots[index], hole = g.slots[index], writerGroup{}, index
 		}
 	}
 }
 
 // FindUndecidedWriter returns a transaction that may still commit a write to the record at or below
-// timestamp, preferably one that is in doubt, or nil. mayCommit reports whether a coordinator's term may
-// have such a commit that the caller lacks. The cost depends on the number of those terms, not of writers.
-func (r *Record) FindUndecidedWriter(timestamp clock.Timestamp, mayCommit func(coordinator ident.GroupID, term uint32) bool) (writer *Transaction) {
+// timestamp, or nil. getClosed returns the timestamp up to which the caller has the commits of a
+// coordinator's term. It prefers a writer in doubt, and then the one with the lowest such timestamp,
+// which is likely to be decided last. The cost depends on the number of terms, not of writers.
+func (r *Record) FindUndecidedWriter(timestamp clock.Timestamp, getClosed func(coordinator ident.GroupID, term uint32) clock.Timestamp) (writer *Transaction) {
 	if r.locks == nil {
 		return nil
 	}
-	for _, group := range r.locks.writerGroups {
-		if !mayCommit(group.coordinator, group.term) || group.first.transaction.preparedAt > timestamp {
+	lowest, hasDoubt := timestamp, r.locks.totals.inDoubt > 0
+	for _, group := range r.locks.writerGroups.slots {
+		if group.first == nil {
 			continue
 		}
-		if writer = group.first.transaction; writer.isInDoubt || r.locks.totals.inDoubt == 0 {
-			break
+		closed := getClosed(group.coordinator, group.term)
+		if closed >= timestamp || (closed >= lowest && !hasDoubt) {
+			continue
+		}
+		switch t := group.first.transaction; {
+		case t.preparedAt > timestamp:
+		case t.isInDoubt:
+			return t
+		case closed < lowest:
+			writer, lowest = t, closed
 		}
 	}
 	return writer

@@ -21,7 +21,7 @@ func countPreparedWriters(locks *recordLocks) (count int) {
 
 // findWriter assumes that no coordinator has closed timestamp.
 func (f *fixture) findWriter(timestamp clock.Timestamp) *Transaction {
-	return f.record.FindUndecidedWriter(timestamp, func(ident.GroupID, uint32) bool { return true })
+	return f.record.FindUndecidedWriter(timestamp, func(ident.GroupID, uint32) clock.Timestamp { return 0 })
 }
 
 func (f *fixture) prepareWithdrawal(t *Transaction, now clock.Timestamp) {
@@ -73,7 +73,7 @@ func TestUndecidedWriterMatchesLinearSearch(t *testing.T) {
 			writers = slices.Delete(writers, index, index+1)
 		} else {
 			writer := newTransaction(int(now))
-			writer.ID.Coordinator, writer.ID.Term = ident.GroupID(random.IntN(4)), random.Uint32N(2)
+			writer.ID.Coordinator, writer.ID.Term = ident.GroupID(random.IntN(1+int(now)/1250)), random.Uint32N(2)
 			f.prepareWithdrawal(writer, now)
 			writers = append(writers, writer)
 		}
@@ -81,10 +81,19 @@ func TestUndecidedWriterMatchesLinearSearch(t *testing.T) {
 		mayCommit := func(coordinator ident.GroupID, term uint32) bool {
 			return openTerms>>(2*uint32(coordinator)+term)&1 == 1
 		}
+		getClosed := func(coordinator ident.GroupID, term uint32) clock.Timestamp {
+			if mayCommit(coordinator, term) {
+				return timestamp - 1 - clock.Timestamp(coordinator)
+			}
+			return timestamp
+		}
 		isUndecided := func(w *Transaction) bool { return w.preparedAt <= timestamp && mayCommit(w.ID.Coordinator, w.ID.Term) }
-		actual, isExpected := f.record.FindUndecidedWriter(timestamp, mayCommit), slices.ContainsFunc(writers, isUndecided)
+		actual, isExpected := f.record.FindUndecidedWriter(timestamp, getClosed), slices.ContainsFunc(writers, isUndecided)
 		if (actual != nil) != isExpected || (actual != nil && !isUndecided(actual)) {
 			t.Fatalf("step %d: writer at timestamp %d is %+v, expected an undecided one: %t", now, timestamp, actual, isExpected)
+		}
+		if slices.ContainsFunc(writers, func(w *Transaction) bool { return isUndecided(w) && w.ID.Coordinator > actual.ID.Coordinator }) {
+			t.Fatalf("step %d: writer %s does not have the lowest closed timestamp", now, actual.ID)
 		}
 	}
 }

@@ -8,12 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
+	"pgregory.net/rapid"
 )
 
 const (
@@ -315,7 +314,7 @@ func (m *machine) failOver() {
 	}
 	for _, t := range m.open {
 		previous := t.locks
-		t.log = append(t.log, previous.Changes.Data...)
+		t.log = append(t.log, previous.GetChanges()...)
 		t.locks = &Transaction{ID: previous.ID, Age: previous.Age, IsInteractive: previous.IsInteractive}
 		if previous.IsPrepared() {
 			m.table.Prepare(t.locks, 0)
@@ -342,7 +341,11 @@ func (m *machine) describeTable() string {
 	for _, t := range m.open {
 		lines = append(lines, fmt.Sprintf("%s knows %v", t.locks.ID, t.locks.knowledge))
 		for _, h := range t.locks.holders {
-			lines = append(lines, fmt.Sprintf("%s holds %s: %+v", t.locks.ID, h.record.Key.Name, h.entries))
+			for _, e := range h.entries {
+				value := e.value
+				e.value = nil
+				lines = append(lines, fmt.Sprintf("%s holds %s: %+v with value %+v", t.locks.ID, h.record.Key.Name, e, value))
+			}
 		}
 	}
 	return strings.Join(lines, "\n")

@@ -12,7 +12,6 @@ package lock
 import (
 	"math"
 
-	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -30,21 +29,19 @@ type Record struct {
 func (r *Record) IsLocked() bool { return r.locks != nil }
 
 // recordLocks exists while a record has holders or waiters. Its totals are the sum of their summaries.
+// It fills three cache lines.
 type recordLocks struct {
 	record *Record
 	// writerGroups has the prepared holders that change the record, and others the rest.
-	writerGroups     []writerGroup
-	firstWriterGroup [1]writerGroup
-	others           holderList
-	totals           totals
+	writerGroups writerGroups
+	others       holderList
+	totals       totals
 	// floors and ceilings have the bounds that protected escrow results put on the lowest and the
 	// highest value that the counter can reach. A ceiling is stored as its complement, which reverses the order.
 	floors, ceilings boundSet
-	firstFloor       [1]countedBound
-	// waiters is sorted by age, and oldestWaiters has its first element of each class, or nil.
-	waiters                  []*Request
-	oldestWaiters            [classCount]*Request
-	contendedLink, dirtyLink container.Link[*recordLocks]
+	// waitQueue is nil unless the record has a waiter.
+	*waitQueue
+	_ [16]byte
 }
 
 // totals count holders by what they have, and sum their pending deltas by sign. The sums may wrap,
@@ -54,27 +51,27 @@ type totals struct {
 	negative, positive                               int64
 }
 
-func (t *totals) addTotals(other *totals, sign int32) {
-	t.holders += sign * other.holders
-	t.readers += sign * other.readers
-	t.writers += sign * other.writers
-	t.adders += sign * other.adders
-	t.inDoubt += sign * other.inDoubt
-	t.idle += sign * other.idle
-	t.negative += int64(sign) * other.negative
-	t.positive += int64(sign) * other.positive
+func (t *totals) addSummary(s *summary, sign int32) {
+	t.holders += sign * int32(s.holders)
+	t.readers += sign * int32(s.readers)
+	t.writers += sign * int32(s.writers)
+	t.adders += sign * int32(s.adders)
+	t.inDoubt += sign * int32(s.inDoubt)
+	t.idle += sign * int32(s.idle)
+	t.negative += int64(sign) * s.negative
+	t.positive += int64(sign) * s.positive
 }
 
-// summary is one holder's contribution to recordLocks.
+// summary is one holder's contribution to recordLocks. Each count is 0 or 1.
 type summary struct {
-	totals
-	floor, ceiling int64
+	holders, readers, writers, adders, inDoubt, idle uint8
+	negative, positive, floor, ceiling               int64
 }
 
 var emptySummary = summary{floor: math.MinInt64, ceiling: math.MaxInt64}
 
 func (l *recordLocks) updateTotals(s *summary, sign int32) {
-	l.totals.addTotals(&s.totals, sign)
+	l.totals.addSummary(s, sign)
 	if s.floor != math.MinInt64 {
 		l.floors.addBound(s.floor, sign)
 	}

@@ -1,12 +1,9 @@
 package lock
 
 import (
-	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -17,39 +14,34 @@ import (
 // maxUnindexedHolders is the number of holders up to which a transaction searches them linearly.
 const maxUnindexedHolders = 16
 
-// Transaction is the locks of one top-level transaction and all its activities at one shard.
+// Transaction is the locks of one top-level transaction and all its activities at one shard. It must
+// not be copied while it has locks.
 type Transaction struct {
-	ID ident.TransactionID
-	// Age and IsInteractive must not change while the transaction has locks.
-	Age           clock.Timestamp
-	IsInteractive bool
-	// Changes has the grants and facts that the caller has not yet logged. Restore reads them.
-	Changes wire.Writer
-	// Set, if not nil, lists the transaction while it has locks. It must not change while it does.
-	Set *HolderSet
+	ID         ident.TransactionID
+	preparedAt clock.Timestamp
+	// IsInteractive and Age must not change while the transaction has locks.
+	IsInteractive                       bool
+	isPrepared, isInDoubt, hasNewGrants bool
+	isCountedAsHolder, isCountedInDoubt bool
+	// urgency is that with which a waiter last asked about the transaction, at questionedAt.
+	urgency protocol.Urgency
+	// failureCount stops at maxUnindexedFailures.
+	failureCount uint8
+	// inlineHolder is in use if its transaction is set. Most transactions need no other at a shard.
+	inlineHolder holder
 
-	isPrepared, isInDoubt, isCountedInDoubt bool
-	preparedAt                              clock.Timestamp
-	// questionedAt is when a waiter last asked about the transaction, with urgency.
-	questionedAt clock.Timestamp
-	urgency      protocol.Urgency
+	Age, questionedAt clock.Timestamp
+	// Counts may be nil. It must not change while the transaction has locks.
+	Counts       *HolderCounts
+	changes      *wire.Writer
+	changedBytes int
 	knowledge    nesting.Knowledge
 	holders      []*holder
 	firstHolders [2]*holder
 	index        map[*Record]*holder
-	// subtrees is nil until failureCount exceeds maxUnindexedFailures.
-	subtrees     subtreeIndex
-	failureCount int
-	changedBytes int
-	hasNewGrants bool
-	setLink      container.Link[*Transaction]
+	// subtrees is nil until the failures exceed maxUnindexedFailures.
+	subtrees subtreeIndex
 }
-
-// HasUnloggedGrants reports whether Changes has more than facts. No view depends on a fact being logged.
-func (t *Transaction) HasUnloggedGrants() bool { return t.hasNewGrants }
-
-// ClearChanges reports that Changes is logged.
-func (t *Transaction) ClearChanges() { t.Changes.Data, t.hasNewGrants = t.Changes.Data[:0], false }
 
 // IsPrepared reports whether the transaction has voted.
 func (t *Transaction) IsPrepared() bool { return t.isPrepared }
@@ -81,7 +73,7 @@ func (t *Transaction) addHolder(h *holder) {
 		t.holders = t.firstHolders[:0]
 	}
 	h.index, t.holders = int32(len(t.holders)), append(t.holders, h)
-	t.updateSet()
+	t.updateCounts()
 	if t.index != nil {
 		t.index[h.record] = h
 	} else if len(t.holders) > maxUnindexedHolders {
@@ -90,67 +82,6 @@ func (t *Transaction) addHolder(h *holder) {
 			t.index[h.record] = h
 		}
 	}
-}
-
-// The first byte of a change is changeFact, or a grant's mode with these bits.
-const (
-	changeHasLow  = 1 << 3
-	changeHasHigh = 1 << 4
-	changeFact    = 1 << 7
-)
-
-func (t *Transaction) logGrant(key protocol.Key, granted *entry) {
-	w, header := &t.Changes, byte(granted.mode)
-	start := len(w.Data)
-	if granted.low != math.MinInt64 {
-		header |= changeHasLow
-	}
-	if granted.high != math.MaxInt64 {
-		header |= changeHasHigh
-	}
-	w.PutByte(header)
-	protocol.PutPath(w, granted.owner)
-	protocol.PutKey(w, key)
-	w.PutInt(granted.delta)
-	if granted.mode&modeValue != 0 {
-		protocol.PutValue(w, granted.value)
-	}
-	if header&changeHasLow != 0 {
-		w.PutInt(granted.low)
-	}
-	if header&changeHasHigh != 0 {
-		w.PutInt(math.MaxInt64 - granted.high)
-	}
-	t.changedBytes, t.hasNewGrants = t.changedBytes+len(w.Data)-start, true
-}
-
-// Restore repeats the logged changes of t, without checking for conflicts. load returns a key's record.
-func (table *Table) Restore(t *Transaction, changes []byte, load func(protocol.Key) *Record) error {
-	r := &wire.Reader{Data: changes}
-	for r.HasMore() {
-		header := r.GetByte()
-		if header == changeFact {
-			table.Learn(t, []nesting.Fact{nesting.GetFact(r)})
-			continue
-		}
-		granted := newEntry(protocol.GetPath(r), mode(header)&(modeShared|modeExclusive|modeValue))
-		key := protocol.GetKey(r)
-		granted.delta = r.GetInt()
-		if granted.mode&modeValue != 0 {
-			granted.value = protocol.GetValue(r)
-			granted.value.Bytes = bytes.Clone(granted.value.Bytes)
-		}
-		if header&changeHasLow != 0 {
-			granted.low = r.GetInt()
-		}
-		if header&changeHasHigh != 0 {
-			granted.high = math.MaxInt64 - r.GetInt()
-		}
-		record := load(key)
-		table.grantLock(t, t.findHolder(record), record, &granted)
-	}
-	t.ClearChanges()
-	return r.Err
 }
 
 // Learn applies facts about the activities of t, and reports whether it lost locks or writes.
@@ -166,8 +97,9 @@ func (table *Table) Learn(t *Transaction, facts []nesting.Fact) (hasLostLocks bo
 			continue
 		}
 		isChanged = true
-		t.Changes.PutByte(changeFact)
-		nesting.PutFact(&t.Changes, fact)
+		w := table.getChangeWriter(t)
+		w.PutByte(changeFact)
+		nesting.PutFact(w, fact)
 		if fact.Status != nesting.Settled && table.applyFailure(t, fact) {
 			hasLostLocks = true
 		}
@@ -185,7 +117,7 @@ func (table *Table) changeHolders(t *Transaction, change func(*holder) (isChange
 			table.updateHolder(h)
 		}
 	}
-	t.updateSet()
+	t.updateCounts()
 }
 
 // updateHolder follows a change of h.entries. If none remains, the transaction's last holder takes the index of h.
@@ -210,7 +142,7 @@ func (table *Table) Prepare(t *Transaction, now clock.Timestamp) {
 		if t.IsInteractive {
 			table.refreshHolder(h)
 		} else {
-			h.locks.linkHolder(h)
+			table.linkHolder(h)
 		}
 	}
 }
@@ -253,30 +185,7 @@ func (table *Table) Release(t *Transaction) {
 		table.removeHolder(h)
 	}
 	t.holders = nil
-	t.updateSet()
-	changes := t.Changes.Data
-	if *t = (Transaction{}); cap(changes) <= maxReusedChangeBytes {
-		t.Changes.Data = changes[:0]
-	}
+	t.updateCounts()
+	table.ClearChanges(t)
+	*t = Transaction{}
 }
-
-// PrefetchLevels is the number of levels of Prefetch.
-const PrefetchLevels = 3
-
-// Prefetch reads one level of what a release of t touches, and returns a meaningless sum that the caller keeps.
-func (t *Transaction) Prefetch(level int) (sum int) {
-	for _, h := range t.holders[:min(len(t.holders), maxUnindexedHolders)] {
-		switch level {
-		case 0:
-			sum += int(t.ID.Term)
-		case 1:
-			sum += len(h.entries) + int(h.summary.holders) + int(h.firstEntry[0].delta)
-		default:
-			sum += int(h.record.LastVersion) + int(h.record.Key.Space) + int(h.locks.totals.holders) + len(h.locks.waiters)
-		}
-	}
-	return sum
-}
-
-// maxReusedChangeBytes bounds the buffer that a released Transaction keeps.
-const maxReusedChangeBytes = 1024

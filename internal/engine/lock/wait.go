@@ -39,6 +39,14 @@ type Request struct {
 	queriedOwner ident.Path
 }
 
+// waitQueue has the waiters of one record.
+type waitQueue struct {
+	// waiters is sorted by age, and oldestWaiters has its first element of each class, or nil.
+	waiters                  []*Request
+	oldestWaiters            [classCount]*Request
+	contendedLink, dirtyLink container.Link[*recordLocks]
+}
+
 // Inquirer receives what the waiting requests need from other nodes.
 type Inquirer interface {
 	// AskCoordinator asks whether holder has ended, or asks to abort it.
@@ -106,6 +114,9 @@ func (l *recordLocks) findWaiterIndex(t *Transaction) int {
 // Wait queues a request for which Try has just returned false. It fails with a conflict at deadline.
 func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquirer Inquirer) {
 	locks := table.getLocks(request.Record)
+	if locks.waitQueue == nil {
+		locks.waitQueue = &waitQueue{}
+	}
 	request.since, request.deadline, request.isQueued, request.inquirer = now, deadline, true, inquirer
 	locks.waiters = slices.Insert(locks.waiters, locks.findWaiterIndex(request.Transaction), request)
 	if oldest := &locks.oldestWaiters[request.getClassIndex()]; *oldest == nil || request.Transaction.compareAge((*oldest).Transaction) < 0 {
@@ -174,7 +185,9 @@ func (table *Table) retryWaiters(locks *recordLocks) {
 			return (request == oldest || isFollower) && table.retryWaiter(request, olderWaiters{})
 		})
 	}
-	table.finishWaiters(locks, table.retryWaiter)
+	if locks.waitQueue != nil {
+		table.finishWaiters(locks, table.retryWaiter)
+	}
 }
 
 func (table *Table) retryWaiter(request *Request, older olderWaiters) (isFinished bool) {

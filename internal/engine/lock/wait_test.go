@@ -123,7 +123,7 @@ func FuzzRestore(f *testing.F) {
 	seed.submitOperation(transaction, newPath(0), newAdd(-1, 0, 9))
 	seed.endChild(transaction, newPath(0), nesting.Undone)
 	seed.submitOperation(transaction, newPath(1, 200), newPut(7))
-	f.Add(transaction.Changes.Data)
+	f.Add(transaction.GetChanges())
 	f.Fuzz(func(t *testing.T, changes []byte) {
 		target, restored := newFixture(t, 5), newTransaction(1)
 		if target.table.Restore(restored, changes, func(protocol.Key) *Record { return &target.record }) != nil {

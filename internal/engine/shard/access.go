@@ -61,8 +61,8 @@ func (r *Residency) Cancel(wait *Wait) bool {
 // findUndecidedWriter returns a transaction that may still commit a write to record at or below timestamp,
 // or nil. One that has not voted will do so above the clock.
 func (l *Leader) findUndecidedWriter(record *lock.Record, timestamp clock.Timestamp) *lock.Transaction {
-	return record.FindUndecidedWriter(timestamp, func(coordinator ident.GroupID, term uint32) bool {
-		return l.origins[coordinator].mayCommit(term, timestamp)
+	return record.FindUndecidedWriter(timestamp, func(coordinator ident.GroupID, term uint32) clock.Timestamp {
+		return l.origins[coordinator].getClosed(term)
 	})
 }
 
@@ -94,7 +94,7 @@ func (l *Leader) queueSnapshotRead(wait *Wait) {
 // retrySnapshotRead repeats the read once its writer is decided.
 func (o *origin) retrySnapshotRead(wait *Wait) {
 	l := o.leader
-	if o.mayCommit(wait.writer.Term, wait.timestamp) {
+	if o.getClosed(wait.writer.Term) < wait.timestamp {
 		if t := l.transactions.Get(wait.writer); t != nil && t.IsPrepared() && !t.IsInDoubt() {
 			o.snapshotReads.PushBack(&wait.link, wait)
 			return

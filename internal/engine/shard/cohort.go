@@ -18,17 +18,17 @@ type cohort struct {
 }
 
 func (c *cohort) addMember(t *transaction) {
-	if len(t.callees) > 0 {
-		c.callers.PushBack(&t.memberLink, t)
+	if len(t.getCallees()) > 0 {
+		c.callers.PushBack(&t.getLongState().memberLink, t)
 	} else {
-		c.others.PushBack(&t.memberLink, t)
+		c.others.PushBack(&t.getLongState().memberLink, t)
 	}
 }
 
 // removeMember fixes the release time of t at its current value.
 func (l *Leader) removeMember(t *transaction) {
 	t.release, t.isHeaderDirty = t.getRelease(), true
-	t.memberLink.Remove()
+	t.long.memberLink.Remove()
 	l.logTransaction(t)
 	l.endIfUnused(t)
 }
@@ -79,7 +79,7 @@ func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
 	c.term, c.round, c.release = message.Term, message.Round, max(c.release, message.Release)
 	putCoordinatorTime(l.batcher.BeginRecord(recordCohort), o.coordinator, c.release)
 	for t := range c.callers.Iterate() {
-		ack.message.Callees = append(ack.message.Callees, protocol.MemberCallees{Sequence: t.ID.Sequence, Shards: t.callees})
+		ack.message.Callees = append(ack.message.Callees, protocol.MemberCallees{Sequence: t.ID.Sequence, Shards: t.getCallees()})
 	}
 	l.waitDurable(l.batcher.GetOpenBatch(), ack)
 

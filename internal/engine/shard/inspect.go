@@ -2,7 +2,6 @@ package shard
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
@@ -10,27 +9,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
-
-// termHolders has the lock holders of one term of a coordinator.
-type termHolders struct {
-	term uint32
-	lock.HolderSet
-}
-
-// getHolderSet returns the set for a new transaction of term, which is not yet in o.transactions.
-func (o *origin) getHolderSet(term uint32) *lock.HolderSet {
-	for _, holders := range slices.Backward(o.terms) {
-		if holders.term == term {
-			return &holders.HolderSet
-		}
-	}
-	if o.transactions.GetLength() == 0 {
-		o.terms = nil
-	}
-	holders := &termHolders{term: term}
-	o.terms = append(o.terms, holders)
-	return &holders.HolderSet
-}
 
 // observeAccess feeds the node's list of hot records.
 func (l *Leader) observeAccess(access *lock.Access, isFinished bool) {
@@ -57,13 +35,21 @@ func (l *Leader) observeCleanup(t *transaction) {
 	}
 }
 
-// VisitHolderSets calls visit for each coordinator and term that has a lock holder.
-func (l *Leader) VisitHolderSets(visit func(coordinator ident.GroupID, term uint32, holders *lock.HolderSet)) {
+// VisitHolders calls visit for each coordinator and term that has a lock holder. holders yields them in the order of their arrival.
+func (l *Leader) VisitHolders(visit func(coordinator ident.GroupID, term uint32, counts lock.HolderCounts, holders iter.Seq[*lock.Transaction])) {
 	for _, o := range l.originList {
-		for _, holders := range o.terms {
-			if count, _ := holders.GetCounts(); count > 0 {
-				visit(o.coordinator, holders.term, &holders.HolderSet)
+		for _, term := range o.terms {
+			if term.counts.Holders > 0 {
+				visit(o.coordinator, term.term, term.counts, term.yieldHolders)
 			}
+		}
+	}
+}
+
+func (s *termTransactions) yieldHolders(yield func(*lock.Transaction) bool) {
+	for t := range iterateTerms(s) {
+		if t.HasLocks() && !yield(&t.Transaction) {
+			return
 		}
 	}
 }
@@ -95,11 +81,11 @@ func (l *Leader) AppendOrphans(holders *[]inspection.Holder, isOrphaned func(coo
 			}
 		}
 	}
-	l.VisitHolderSets(func(coordinator ident.GroupID, term uint32, set *lock.HolderSet) {
+	l.VisitHolders(func(coordinator ident.GroupID, term uint32, _ lock.HolderCounts, transactions iter.Seq[*lock.Transaction]) {
 		if !isOrphaned(coordinator, term) {
 			return
 		}
-		for t := range set.Iterate() {
+		for t := range transactions {
 			if !t.IsInDoubt() && !inspection.AppendBounded(holders, l.describeHolder(t.ID), limit) {
 				return
 			}

@@ -67,6 +67,7 @@ type Leader struct {
 	versions     versionLog
 	transactions txmap.Map[*transaction]
 	pool         container.Pool[transaction]
+	longPool     container.Pool[longState]
 	// origins is indexed by coordinator, and originList has its non-nil elements.
 	origins, originList []*origin
 	// unrestored has the logged transactions that are not in the table yet. Until it is empty, the leader gets no message.
@@ -83,9 +84,6 @@ type Leader struct {
 	views             []*View
 	// undecided is the writer for which the last readSnapshot must wait.
 	undecided ident.TransactionID
-	// committing and sink serve the prefetch in HandleOutcomes.
-	committing []*transaction
-	sink       int
 }
 
 func newLeader(replica *Replica, term uint64) *Leader {
@@ -187,9 +185,7 @@ func (l *Leader) endTerm() {
 		l.views[0].Close()
 	}
 	for _, o := range l.originList {
-		for t := range o.transactions.Iterate() {
-			t.timer.Stop()
-		}
+		o.stopTimers()
 	}
 }
 

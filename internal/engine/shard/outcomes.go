@@ -1,11 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
-	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -22,8 +22,6 @@ const (
 	inquiryTimeout = 250 * time.Millisecond
 	// revokedBudget bounds the releases in one Advance, so that a dead coordinator's transactions do not stall live ones.
 	revokedBudget = 512
-	// maxPrefetchedCommits is the number of commits whose locks fit in the processor's cache.
-	maxPrefetchedCommits = 256
 )
 
 // origin is the leader's state for one coordinator.
@@ -34,10 +32,12 @@ type origin struct {
 	closed       clock.Timestamp
 	completeTerm uint32
 
-	transactions, inDoubt container.List[*transaction]
-	snapshotReads         container.List[*Wait]
-	cohort                cohort
-	terms                 []*termHolders
+	inDoubt       container.List[*transaction]
+	snapshotReads container.List[*Wait]
+	cohort        cohort
+	terms         []*termTransactions
+	// lastTerm is the last result of getTerm.
+	lastTerm *termTransactions
 
 	// ackTarget is the node that needs an acknowledgement of ackBatch, or 0.
 	ackTarget ident.NodeID
@@ -65,13 +65,18 @@ func (o *origin) getPair() protocol.Pair {
 	return protocol.Pair{Coordinator: o.coordinator, Shard: o.leader.replica.group}
 }
 
-// mayCommit reports whether the coordinator's term may have a commit at or below timestamp that the leader lacks.
-func (o *origin) mayCommit(term uint32, timestamp clock.Timestamp) bool {
-	return o.closed < timestamp && term >= o.completeTerm
+// getClosed returns the timestamp up to which the leader has every commit of the coordinator's term.
+func (o *origin) getClosed(term uint32) clock.Timestamp {
+	if term < o.completeTerm {
+		return clock.Never
+	}
+	return o.closed
 }
 
 // hasMissedCommit reports whether t has aborted: a commit timestamp is below the release time.
-func (o *origin) hasMissedCommit(t *transaction) bool { return !o.mayCommit(t.ID.Term, t.getRelease()) }
+func (o *origin) hasMissedCommit(t *transaction) bool {
+	return o.getClosed(t.ID.Term) >= t.getRelease()
+}
 
 func (o *origin) queueQuestion(id ident.TransactionID, urgency protocol.Urgency) {
 	o.questions = append(o.questions, protocol.Question{Term: id.Term, Sequence: id.Sequence, Urgency: urgency})
@@ -94,12 +99,8 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 		}
 		return
 	}
-	l.prefetchCommits(o.coordinator, message.Commits)
-	for index := range message.Commits {
-		commit := &message.Commits[index]
-		if t := l.transactions.Get(ident.TransactionID{Coordinator: o.coordinator, Term: commit.Term, Sequence: commit.Sequence}); t != nil {
-			l.commitTransaction(t, commit)
-		}
+	for commits := range slices.Chunk(message.Commits, maxPrefetchCount) {
+		o.applyCommits(commits)
 	}
 	o.closed, o.hasGap = max(o.closed, message.Closed), false
 	if len(message.Commits) > 0 {
@@ -130,24 +131,15 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 	o.retrySnapshotReads()
 }
 
-// prefetchCommits loads what the commits will touch, one level of pointers at a time. Their locks are a
-// round trip old and have left the cache, and separate loops let the processor overlap the misses.
-func (l *Leader) prefetchCommits(coordinator ident.GroupID, commits []protocol.Commit) {
-	if len(commits) > maxPrefetchedCommits {
-		return
-	}
-	l.committing = l.committing[:0]
+func (o *origin) getCommitID(commit *protocol.Commit) ident.TransactionID {
+	return ident.TransactionID{Coordinator: o.coordinator, Term: commit.Term, Sequence: commit.Sequence}
+}
+
+func (o *origin) applyCommits(commits []protocol.Commit) {
+	o.prefetchCommits(commits)
 	for index := range commits {
-		if t := l.transactions.Get(ident.TransactionID{Coordinator: coordinator, Term: commits[index].Term, Sequence: commits[index].Sequence}); t != nil {
-			l.committing = append(l.committing, t)
-		}
-	}
-	for _, t := range l.committing {
-		l.sink += t.residents.GetLength() + int(t.release) + t.Prefetch(0)
-	}
-	for level := 1; level < lock.PrefetchLevels; level++ {
-		for _, t := range l.committing {
-			l.sink += t.Prefetch(level)
+		if t := o.leader.transactions.Get(o.getCommitID(&commits[index])); t != nil {
+			o.leader.commitTransaction(t, &commits[index])
 		}
 	}
 }
@@ -162,7 +154,7 @@ func (l *Leader) HandleRevocation(revoked revocation.Revocation) {
 }
 
 func (o *origin) queueRevoked(term uint32) {
-	for t := range o.transactions.Iterate() {
+	for t := range o.iterateTransactions() {
 		if t.ID.Term < term {
 			o.leader.revoked.Push(t.ID)
 		}

@@ -2,11 +2,12 @@ package shard
 
 import (
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// maxPrefetchCount is the number of calls whose state is prefetched together. It fits in the processor's cache.
+// maxPrefetchCount is the number of calls, commits or reads whose state is prefetched together. It fits in the processor's cache.
 const maxPrefetchCount = 64
 
 // CallHint names what a call is about to use. The name of Key is empty if it is unknown.
@@ -17,18 +18,57 @@ type CallHint struct {
 
 // PrefetchCalls prefetches the state of the calls that follow. It keeps no part of hints.
 func (l *Leader) PrefetchCalls(hints []CallHint) {
-	hashes := make([]uint32, 0, maxPrefetchCount)
-	for _, hint := range hints[:min(len(hints), maxPrefetchCount)] {
-		l.transactions.Prefetch(hint.Transaction)
-		if hint.Key.Name != "" {
-			hash := hashKey(hint.Key)
-			l.cache.index.Prefetch(hash)
-			hashes = append(hashes, hash)
+	hints = hints[:min(len(hints), maxPrefetchCount)]
+	var hashes [maxPrefetchCount]uint32
+	for index, hint := range hints {
+		if l.transactions.Prefetch(hint.Transaction); hint.Key.Name != "" {
+			hashes[index] = hashKey(hint.Key)
+			l.cache.index.Prefetch(hashes[index])
 		}
 	}
-	for _, hash := range hashes {
-		if reference := l.cache.index.Peek(hash); reference != 0 {
-			prefetch.Value(l.cache.getRecord(reference))
+	var records [maxPrefetchCount]*cachedRecord
+	for index, hint := range hints {
+		if hint.Key.Name == "" {
+			continue
+		}
+		if reference := l.cache.index.Peek(hashes[index]); reference != 0 {
+			records[index] = l.cache.getRecord(reference)
+			prefetch.Value(records[index])
+		}
+	}
+	for level := range lock.PrefetchLevels {
+		for index, hint := range hints {
+			switch record := records[index]; {
+			case record == nil:
+			case hint.Transaction.Coordinator == 0:
+				record.PrefetchWriters(level)
+			default:
+				record.PrefetchGrant(hint.Transaction, level)
+			}
+		}
+	}
+}
+
+// prefetchCommits prefetches what at most maxPrefetchCount commits touch. Their locks are a round trip old
+// and have left the cache.
+func (o *origin) prefetchCommits(commits []protocol.Commit) {
+	l, transactions := o.leader, make([]*transaction, 0, maxPrefetchCount)
+	for index := range commits {
+		l.transactions.Prefetch(o.getCommitID(&commits[index]))
+	}
+	for index := range commits {
+		if t := l.transactions.Get(o.getCommitID(&commits[index])); t != nil {
+			prefetch.Value(t)
+			transactions = append(transactions, t)
+		}
+	}
+	for _, t := range transactions {
+		t.termLink.PrefetchNeighbours()
+		prefetch.Value(t.long)
+	}
+	for level := range lock.PrefetchLevels {
+		for _, t := range transactions {
+			t.PrefetchRelease(level)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -173,7 +174,7 @@ func TestNewLeaderRestoresLocksInStepsAndServesOnlyAfterwards(t *testing.T) {
 		r.commitProposals()
 		loggedCount := 0
 		r.transactions.Visit(func(ident.TransactionID, *loggedTransaction) { loggedCount++ })
-		if actualCount := r.leader.getOrigin(testID.Coordinator).transactions.GetLength(); actualCount != expectedCount || loggedCount != expectedCount {
+		if actualCount := len(slices.Collect(r.leader.getOrigin(testID.Coordinator).iterateTransactions())); actualCount != expectedCount || loggedCount != expectedCount {
 			t.Errorf("isRevoked=%t: %d transactions hold locks and %d are logged, expected %d", isRevoked, actualCount, loggedCount, expectedCount)
 		}
 	}

@@ -95,8 +95,8 @@ func (r *Residency) GetRelease() clock.Timestamp { return r.transaction.getRelea
 
 // AddCallee records that a tracked activity is about to call shard (rule F8).
 func (r *Residency) AddCallee(shard ident.GroupID) {
-	if t := r.transaction; !slices.Contains(t.callees, shard) {
-		t.callees, t.isHeaderDirty = append(t.callees, shard), true
+	if t := r.transaction; !slices.Contains(t.getCallees(), shard) {
+		t.getLongState().callees, t.isHeaderDirty = append(t.getCallees(), shard), true
 		if t.isMember() {
 			t.origin.cohort.addMember(t)
 		}

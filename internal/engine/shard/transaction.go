@@ -2,6 +2,8 @@ package shard
 
 import (
 	"errors"
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
@@ -11,7 +13,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
-	"slices"
 )
 
 var errUnknownGroup = errors.New("the topology lacks a group of the transaction")
@@ -30,21 +31,42 @@ type transaction struct {
 }
 
 type transactionState struct {
-	origin *origin
+	origin   *origin
+	term     *termTransactions
+	termLink container.Link[*transaction]
 	// release never decreases. A cohort member's release time is at least the cohort's.
 	release clock.Timestamp
-	// callees has the shards that tracked activities have called from here.
-	callees []ident.GroupID
 	// batch is the entry with the transaction's last record.
 	batch                   uint64
 	isLogged, isHeaderDirty bool
 	residents               container.List[*Residency]
-	timer                   timer.Timer
-
-	originLink, memberLink, inDoubtLink container.Link[*transaction]
+	// long is nil until getLongState is called.
+	long *longState
 }
 
-func (t *transaction) isMember() bool { return t.memberLink.IsLinked() }
+// longState is the state that a transaction of a few round trips does not need.
+type longState struct {
+	timer timer.Timer
+	// callees has the shards that tracked activities have called from here.
+	callees                 []ident.GroupID
+	memberLink, inDoubtLink container.Link[*transaction]
+}
+
+func (t *transaction) getLongState() *longState {
+	if t.long == nil {
+		t.long = t.origin.leader.longPool.Get()
+	}
+	return t.long
+}
+
+func (t *transaction) isMember() bool { return t.long != nil && t.long.memberLink.IsLinked() }
+
+func (t *transaction) getCallees() []ident.GroupID {
+	if t.long == nil {
+		return nil
+	}
+	return t.long.callees
+}
 
 func (t *transaction) getRelease() clock.Timestamp {
 	if t.isMember() {
@@ -53,18 +75,20 @@ func (t *transaction) getRelease() clock.Timestamp {
 	return t.release
 }
 
-func (t *transaction) isEmpty() bool { return !t.HasLocks() && !t.isMember() && len(t.callees) == 0 }
+func (t *transaction) isEmpty() bool {
+	return !t.HasLocks() && !t.isMember() && len(t.getCallees()) == 0
+}
 
 // getTransaction returns the transaction with the given ID, which it creates if necessary, with a
 // release time of at least release.
 func (l *Leader) getTransaction(id ident.TransactionID, release clock.Timestamp) *transaction {
-	t := l.transactions.Get(id)
+	slot := l.transactions.Insert(id)
+	t := *slot
 	if t == nil {
 		t = l.pool.Get()
 		t.ID, t.origin, t.release = id, l.getOrigin(id.Coordinator), release
-		*l.transactions.Insert(id), t.Set = t, t.origin.getHolderSet(id.Term)
-		t.origin.transactions.PushBack(&t.originLink, t)
-		t.setTimer()
+		*slot = t
+		t.origin.getTerm(id.Term).addTransaction(t)
 	}
 	if release > t.release {
 		t.release, t.isHeaderDirty = release, true
@@ -72,42 +96,11 @@ func (l *Leader) getTransaction(id ident.TransactionID, release clock.Timestamp)
 		// A message that was delayed past its own release time shows no such thing.
 		if t.IsInDoubt() && release > l.env.Clock.GetNow() {
 			l.table.SetInDoubt(&t.Transaction, false)
-			t.inDoubtLink.Remove()
+			t.long.inDoubtLink.Remove()
 			t.setTimer()
 		}
 	}
 	return t
-}
-
-func (t *transaction) setTimer() {
-	env := t.origin.leader.env
-	due := t.getRelease().Add(env.Policy.ReleaseDelay)
-	if !env.Policy.ExpiresLocks {
-		due = env.Clock.GetNow().Add(env.Policy.Deadline)
-	}
-	env.Timers.Set(&t.timer, due, t)
-}
-
-// HandleTimer handles the release time (rule F2). An extension does not move the timer, so it may be early.
-func (t *transaction) HandleTimer() {
-	o := t.origin
-	l := o.leader
-	switch policy := l.env.Policy; {
-	case !policy.ExpiresLocks:
-		o.queueQuestion(t.ID, protocol.UrgencyIdle)
-		t.setTimer()
-	case l.env.Clock.GetNow() < t.getRelease().Add(policy.ReleaseDelay):
-		t.setTimer()
-	case !t.IsPrepared() || o.hasMissedCommit(t):
-		l.env.Counters.ExpiredLockHolders++
-		l.observeCleanup(t)
-		l.endTransaction(t, txerror.Expired)
-	default:
-		t.evictResidents(txerror.Expired)
-		l.table.SetInDoubt(&t.Transaction, true)
-		o.inDoubt.PushBack(&t.inDoubtLink, t)
-		o.retrySnapshotReads()
-	}
 }
 
 func (t *transaction) evictResidents(code txerror.Code) {
@@ -118,7 +111,7 @@ func (t *transaction) evictResidents(code txerror.Code) {
 
 // logTransaction logs the changes of t since its last record.
 func (l *Leader) logTransaction(t *transaction) {
-	if t.isLogged && !t.isHeaderDirty && len(t.Changes.Data) == 0 || !t.isLogged && t.isEmpty() {
+	if t.isLogged && !t.isHeaderDirty && len(t.GetChanges()) == 0 || !t.isLogged && t.isEmpty() {
 		return
 	}
 	header := &l.scratch
@@ -136,9 +129,9 @@ func (l *Leader) logTransaction(t *transaction) {
 	header.PutByte(flags)
 	protocol.PutTimestamp(header, t.release)
 	header.PutInt(int64(t.release - t.Age))
-	wire.PutList(header, t.callees, protocol.PutGroup)
-	putLocks(l.batcher.BeginRecord(recordLocks), t.ID, header.Data, t.Changes.Data)
-	t.ClearChanges()
+	wire.PutList(header, t.getCallees(), protocol.PutGroup)
+	putLocks(l.batcher.BeginRecord(recordLocks), t.ID, header.Data, t.GetChanges())
+	l.table.ClearChanges(&t.Transaction)
 	t.batch, t.isLogged, t.isHeaderDirty = l.batcher.GetOpenBatch(), true, false
 }
 
@@ -151,7 +144,9 @@ func (l *Leader) restoreTransaction(id ident.TransactionID, logged *loggedTransa
 		return errUnknownGroup
 	}
 	t := l.getTransaction(id, release)
-	t.Age, t.callees = age, callees
+	if t.Age = age; len(callees) > 0 {
+		t.getLongState().callees = callees
+	}
 	t.IsInteractive, t.isLogged = flags&headerInteractive != 0, true
 	if flags&headerMember != 0 {
 		t.origin.cohort.addMember(t)
@@ -180,8 +175,7 @@ func (l *Leader) restoreTransaction(id ident.TransactionID, logged *loggedTransa
 	}
 	if l.env.Policy.ExpiresLocks {
 		// The release time may have passed while the shard had no leader.
-		t.timer.Stop()
-		t.HandleTimer()
+		t.startTimer()
 	}
 	return nil
 }
@@ -238,10 +232,14 @@ func (l *Leader) endTransaction(t *transaction, code txerror.Code) {
 
 func (l *Leader) freeTransaction(t *transaction) {
 	l.transactions.Delete(t.ID)
-	t.timer.Stop()
-	t.originLink.Remove()
-	t.memberLink.Remove()
-	t.inDoubtLink.Remove()
+	t.termLink.Remove()
+	if long := t.long; long != nil {
+		long.timer.Stop()
+		long.memberLink.Remove()
+		long.inDoubtLink.Remove()
+		*long = longState{}
+		l.longPool.Put(long)
+	}
 	l.table.Release(&t.Transaction)
 	t.transactionState = transactionState{}
 	l.pool.Put(t)
