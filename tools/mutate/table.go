@@ -226,12 +226,12 @@ func listLockMutants() []mutant {
 
 func listSnapshotMutants() []mutant {
 	return []mutant{
-		newMutant("snapshot-without-clock-merge", removeClockMerge, disableCondition("engine/shard/access.go", "timestamp > now")),
-		newMutant("snapshot-skips-prepared", replaceText("engine/shard/access.go", "record.FindUndecidedWriter(timestamp,", "record.FindUndecidedWriter(-1,")),
+		newMutant("snapshot-without-clock-merge", removeClockMerge, disableCondition("engine/shard/snapshot.go", "timestamp > now")),
+		newMutant("snapshot-skips-prepared", replaceText("engine/shard/snapshot.go", "record.FindUndecidedWriter(timestamp,", "record.FindUndecidedWriter(-1,")),
 		// A snapshot holds no lock to mix with, so each call takes a second snapshot.
 		newMutant("snapshot-mixed-with-locks",
 			insertBefore("engine/activity/call.go", "t.runtime.env.Counters.Calls++", "if t.isSnapshot() { message.Age = t.runtime.env.Clock.GetNow() }; ")),
-		newMutant("snapshot-out-of-range", insertAfter("engine/shard/access.go", "readSnapshot(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {",
+		newMutant("snapshot-out-of-range", insertAfter("engine/shard/snapshot.go", "readSnapshot(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {",
 			" timestamp = min(max(timestamp, l.versions.oldest), l.env.Clock.GetNow())")),
 	}
 }

@@ -122,6 +122,7 @@ func (t *transaction) HandleTimer() {
 		t.evictResidents(txerror.Expired)
 		l.table.SetInDoubt(&t.Transaction, true)
 		o.inDoubt.PushBack(&t.getLongState().inDoubtLink, t)
+		o.reads.markDecided(t.ID)
 		o.retrySnapshotReads()
 	}
 }

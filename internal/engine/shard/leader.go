@@ -84,6 +84,8 @@ type Leader struct {
 	views             []*View
 	// undecided is the writer for which the last readSnapshot must wait.
 	undecided ident.TransactionID
+	// lastTicket numbers the waits of snapshot reads.
+	lastTicket uint64
 }
 
 func newLeader(replica *Replica, term uint64) *Leader {

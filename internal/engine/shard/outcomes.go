@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -32,10 +33,10 @@ type origin struct {
 	closed       clock.Timestamp
 	completeTerm uint32
 
-	inDoubt       container.List[*transaction]
-	snapshotReads container.List[*Wait]
-	cohort        cohort
-	terms         []*termTransactions
+	inDoubt container.List[*transaction]
+	reads   snapshotReads
+	cohort  cohort
+	terms   []*termTransactions
 	// lastTerm is the last result of getTerm.
 	lastTerm *termTransactions
 
@@ -99,6 +100,7 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 		}
 		return
 	}
+	prefetch.Slice(o.reads.waiting)
 	for commits := range slices.Chunk(message.Commits, maxPrefetchCount) {
 		o.applyCommits(commits)
 	}
@@ -217,5 +219,5 @@ func (o *origin) needsInquiry() bool {
 	if o.hasGap || len(o.questions) > 0 || o.inDoubt.GetLength() > 0 {
 		return true
 	}
-	return o.snapshotReads.GetLength() > 0 && o.leader.env.Clock.GetNow().Sub(o.snapshotReads.GetFront().timestamp) > closedDelay
+	return len(o.reads.waiting) > 0 && o.leader.env.Clock.GetNow().Sub(o.reads.waiting[0].timestamp) > closedDelay
 }

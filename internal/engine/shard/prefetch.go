@@ -41,7 +41,7 @@ func (l *Leader) PrefetchCalls(hints []CallHint) {
 			switch record := records[index]; {
 			case record == nil:
 			case hint.Transaction.Coordinator == 0:
-				record.PrefetchWriters(level)
+				l.prefetchSnapshot(&record.Record, level)
 			default:
 				record.PrefetchGrant(hint.Transaction, level)
 			}
@@ -70,5 +70,27 @@ func (o *origin) prefetchCommits(commits []protocol.Commit) {
 		for _, t := range transactions {
 			t.PrefetchRelease(level)
 		}
+	}
+}
+
+// prefetchReads prefetches what the retry of at most maxPrefetchCount reads touches.
+func (l *Leader) prefetchReads(reads []snapshotRead) {
+	for index := range reads {
+		prefetch.Value(reads[index].wait)
+		prefetch.Value(reads[index].record)
+	}
+	for index := range reads {
+		prefetch.String(reads[index].wait.Operation.Key.Name)
+	}
+	for level := range lock.PrefetchLevels {
+		for index := range reads {
+			l.prefetchSnapshot(reads[index].record, level)
+		}
+	}
+}
+
+func (l *Leader) prefetchSnapshot(record *lock.Record, level int) {
+	if record.PrefetchWriters(level); level == 0 {
+		l.versions.prefetchVersion(record.LastVersion)
 	}
 }

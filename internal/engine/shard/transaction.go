@@ -232,6 +232,7 @@ func (l *Leader) endTransaction(t *transaction, code txerror.Code) {
 
 func (l *Leader) freeTransaction(t *transaction) {
 	l.transactions.Delete(t.ID)
+	t.origin.reads.markDecided(t.ID)
 	t.termLink.Remove()
 	if long := t.long; long != nil {
 		long.timer.Stop()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -47,6 +48,16 @@ type versionLog struct {
 
 func (l *versionLog) isRetained(number uint64) bool { return number > l.droppedCount }
 
+func (l *versionLog) getVersion(number uint64) *version {
+	return l.versions.Get(int(number - l.droppedCount - 1))
+}
+
+func (l *versionLog) prefetchVersion(number uint64) {
+	if l.isRetained(number) {
+		prefetch.Value(l.getVersion(number))
+	}
+}
+
 func (l *versionLog) addVersion(record *lock.Record, previous protocol.Value, isDelta bool, committedAt, now clock.Timestamp) {
 	v := version{committedAt: committedAt, installedAt: now, previous: record.LastVersion}
 	switch {
@@ -64,14 +75,14 @@ func (l *versionLog) addVersion(record *lock.Record, previous protocol.Value, is
 
 // hasVersionAbove reports whether record may have changed after timestamp, which is at least l.oldest.
 func (l *versionLog) hasVersionAbove(record *lock.Record, timestamp clock.Timestamp) bool {
-	return l.isRetained(record.LastVersion) && l.versions.Get(int(record.LastVersion-l.droppedCount-1)).installedAt > timestamp
+	return l.isRetained(record.LastVersion) && l.getVersion(record.LastVersion).installedAt > timestamp
 }
 
 // readVersion returns the value of record at timestamp, which is at least l.oldest.
 func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp) protocol.Value {
 	value := record.Value
 	for number := record.LastVersion; l.isRetained(number); {
-		v := l.versions.Get(int(number - l.droppedCount - 1))
+		v := l.getVersion(number)
 		switch {
 		case v.installedAt <= timestamp:
 			return value

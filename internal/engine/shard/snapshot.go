@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// closedDelay is how long a snapshot read waits before it asks for a coordinator's closed timestamp.
+// Under load the timestamp arrives sooner, with other outcomes.
+const closedDelay = 100 * time.Millisecond
+
+// typicalRetryCount is the number of reads that one retry continues without an allocation.
+const typicalRetryCount = 16
+
+// snapshotRead is a Wait for a prepared writer that may still commit at or below timestamp. It has what
+// decides whether the read can continue, so that the Wait is touched only then.
+type snapshotRead struct {
+	ticket    uint64
+	timestamp clock.Timestamp
+	writer    ident.TransactionID
+	// wait is nil if the read was cancelled.
+	wait *Wait
+	// record had the read's key when the wait began. It may have been evicted since.
+	record *lock.Record
+}
+
+// snapshotReads has the reads that wait for one coordinator.
+type snapshotReads struct {
+	// waiting is sorted by ticket. Its first element is not cancelled.
+	waiting []snapshotRead
+	// decided has a bit for each sequence number, modulo its size, of the writers that have ended or become in doubt since the last retry.
+	decided [4]uint64
+}
+
+func (s *snapshotReads) getDecidedBit(id ident.TransactionID) (word *uint64, mask uint64) {
+	return &s.decided[id.Sequence/64%uint64(len(s.decided))], 1 << (id.Sequence % 64)
+}
+
+func (s *snapshotReads) markDecided(id ident.TransactionID) {
+	word, mask := s.getDecidedBit(id)
+	*word |= mask
+}
+
+func (s *snapshotReads) cancelRead(ticket uint64) {
+	if index, exists := slices.BinarySearchFunc(s.waiting, ticket, func(read snapshotRead, ticket uint64) int { return cmp.Compare(read.ticket, ticket) }); exists {
+		s.waiting[index].wait = nil
+	}
+	for len(s.waiting) > 0 && s.waiting[0].wait == nil {
+		s.waiting = s.waiting[1:]
+	}
+}
+
+// checkTimestamp returns an error unless the leader has the versions of timestamp.
+func (l *Leader) checkTimestamp(timestamp clock.Timestamp) *txerror.Error {
+	if now := l.env.Clock.GetNow(); timestamp < l.versions.oldest || timestamp > now {
+		return txerror.New(txerror.Unavailable, "snapshot timestamp %d is outside the versions that shard %s retains, from %d to %d",
+			timestamp, l.getName(), l.versions.oldest, now)
+	}
+	return nil
+}
+
+// findUndecidedWriter returns a transaction that may still commit a write to record at or below timestamp,
+// or nil. One that has not voted will do so above the clock.
+func (l *Leader) findUndecidedWriter(record *lock.Record, timestamp clock.Timestamp) *lock.Transaction {
+	return record.FindUndecidedWriter(timestamp, func(coordinator ident.GroupID, term uint32) clock.Timestamp {
+		return l.origins[coordinator].getClosed(term)
+	})
+}
+
+// readSnapshot sets the result of access, or sets l.undecided to a writer that it must wait for.
+func (l *Leader) readSnapshot(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
+	if err := l.checkTimestamp(timestamp); err != nil {
+		access.Err = err
+		return true
+	}
+	record := access.Record
+	switch writer := l.findUndecidedWriter(record, timestamp); {
+	case writer == nil:
+		access.Value = l.versions.readVersion(record, timestamp)
+	case writer.IsInDoubt():
+		access.Err = txerror.New(txerror.Conflict, "record %q has an in-doubt intent, whose coordinator is unreachable", access.Operation.Key.Name)
+	default:
+		l.undecided = writer.ID
+		return false
+	}
+	return true
+}
+
+// queueSnapshotRead follows a readSnapshot without a result.
+func (l *Leader) queueSnapshotRead(wait *Wait, timestamp clock.Timestamp) {
+	l.lastTicket++
+	wait.reads, wait.ticket = &l.origins[l.undecided.Coordinator].reads, l.lastTicket
+	wait.reads.waiting = append(wait.reads.waiting, snapshotRead{ticket: wait.ticket, timestamp: timestamp, writer: l.undecided, wait: wait, record: wait.Record})
+}
+
+func (o *origin) isDecided(read *snapshotRead) bool {
+	if o.getClosed(read.writer.Term) >= read.timestamp {
+		return true
+	}
+	if word, mask := o.reads.getDecidedBit(read.writer); *word&mask == 0 {
+		return false
+	}
+	t := o.leader.transactions.Get(read.writer)
+	return t == nil || !t.IsPrepared() || t.IsInDoubt()
+}
+
+// takeDecidedReads removes the reads whose writers are decided, and appends them to decided.
+func (o *origin) takeDecidedReads(decided []snapshotRead) []snapshotRead {
+	waiting, length := o.reads.waiting, 0
+	for index := range waiting {
+		switch read := &waiting[index]; {
+		case read.wait == nil:
+		case o.isDecided(read):
+			decided = append(decided, *read)
+		default:
+			waiting[length] = *read
+			length++
+		}
+	}
+	clear(waiting[length:])
+	o.reads = snapshotReads{waiting: waiting[:length]}
+	return decided
+}
+
+// retrySnapshotReads continues the reads that wait for the coordinator.
+func (o *origin) retrySnapshotReads() {
+	l, decided := o.leader, o.takeDecidedReads(make([]snapshotRead, 0, typicalRetryCount))
+	for reads := range slices.Chunk(decided, maxPrefetchCount) {
+		l.prefetchReads(reads)
+		for index := range reads {
+			l.retrySnapshotRead(&reads[index])
+		}
+	}
+}
+
+func (l *Leader) retrySnapshotRead(read *snapshotRead) {
+	wait := read.wait
+	if wait.ticket != read.ticket {
+		// The OnFinish of an earlier read has cancelled it.
+		return
+	}
+	if wait.ticket = 0; wait.Record.Key != wait.Operation.Key {
+		wait.Record = l.loadRecord(wait.Operation.Key)
+	}
+	if l.readSnapshot(&wait.Access, read.timestamp) {
+		wait.OnFinish()
+	} else {
+		l.queueSnapshotRead(wait, read.timestamp)
+	}
+}
