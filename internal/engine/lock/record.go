@@ -20,9 +20,10 @@ type Record struct {
 	Key   protocol.Key
 	Value protocol.Value
 	locks *recordLocks
-	// LastVersion, LastBatch and IsReferenced belong to the cache that owns the record.
-	LastVersion, LastBatch uint64
-	IsReferenced           bool
+	// The other fields belong to the cache that owns the record.
+	LastVersion, LastBatch              uint64
+	VersionRunLength, SpareVersionCount uint8
+	IsReferenced                        bool
 }
 
 // IsLocked reports whether the record has a holder or a waiter.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -101,9 +100,7 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 		return
 	}
 	prefetch.Slice(o.reads.waiting)
-	for commits := range slices.Chunk(message.Commits, maxPrefetchCount) {
-		o.applyCommits(commits)
-	}
+	o.applyCommits(message.Commits)
 	o.closed, o.hasGap = max(o.closed, message.Closed), false
 	if len(message.Commits) > 0 {
 		putCoordinatorTime(l.batcher.BeginRecord(recordClosed), o.coordinator, o.closed)
@@ -138,8 +135,10 @@ func (o *origin) getCommitID(commit *protocol.Commit) ident.TransactionID {
 }
 
 func (o *origin) applyCommits(commits []protocol.Commit) {
-	o.prefetchCommits(commits)
 	for index := range commits {
+		if index%maxPrefetchCount == 0 {
+			o.prefetchCommits(commits[index:min(index+maxPrefetchCount, len(commits))])
+		}
 		if t := o.leader.transactions.Get(o.getCommitID(&commits[index])); t != nil {
 			o.leader.commitTransaction(t, &commits[index])
 		}

@@ -131,11 +131,11 @@ func (o *origin) takeDecidedReads(decided []snapshotRead) []snapshotRead {
 // retrySnapshotReads continues the reads that wait for the coordinator.
 func (o *origin) retrySnapshotReads() {
 	l, decided := o.leader, o.takeDecidedReads(make([]snapshotRead, 0, typicalRetryCount))
-	for reads := range slices.Chunk(decided, maxPrefetchCount) {
-		l.prefetchReads(reads)
-		for index := range reads {
-			l.retrySnapshotRead(&reads[index])
+	for index := range decided {
+		if index%maxPrefetchCount == 0 {
+			l.prefetchReads(decided[index:min(index+maxPrefetchCount, len(decided))])
 		}
+		l.retrySnapshotRead(&decided[index])
 	}
 }
 

@@ -14,6 +14,10 @@ const maxVersionBytes = 128 << 20
 // versionOverheadBytes is the size of a version.
 const versionOverheadBytes = 40
 
+// A record whose last version is among the last maxRunDistance of the log reserves a run of consecutive
+// versions, twice as long as its previous run, up to maxRunLength.
+const maxRunDistance, maxRunLength = 4096, 64
+
 // version undoes one committed change of a record.
 type version struct {
 	committedAt clock.Timestamp
@@ -35,9 +39,10 @@ func (v *version) getBytes() int {
 	return versionOverheadBytes + len(v.replaced.Bytes)
 }
 
-// versionLog has the recent versions of all records, numbered from 1 in the order of their
-// installation. Each record links its own, newest first. Deltas commute, so they may be installed out
-// of timestamp order; every other change is ordered by its exclusive lock.
+// versionLog has the recent versions of all records, numbered from 1 in the order of their allocation.
+// Each record links its own, newest first. Those of a hot record are in runs, so that a read does not miss
+// the cache for each. Deltas commute, so they may be installed out of timestamp order; every other change
+// is ordered by its exclusive lock.
 type versionLog struct {
 	versions container.Queue[version]
 	// droppedCount is the number of the last version dropped, and oldest the lowest readable timestamp.
@@ -68,9 +73,29 @@ func (l *versionLog) addVersion(record *lock.Record, previous protocol.Value, is
 	default:
 		v.replaced = new(previous)
 	}
-	l.versions.Push(v)
-	l.byteCount += v.getBytes()
-	record.LastVersion = l.droppedCount + uint64(l.versions.GetLength())
+	l.allocateVersion(record)
+	*l.getVersion(record.LastVersion) = v
+	l.byteCount += v.getBytes() - versionOverheadBytes
+}
+
+// allocateVersion advances record.LastVersion to a blank version.
+func (l *versionLog) allocateVersion(record *lock.Record) {
+	lastNumber := l.droppedCount + uint64(l.versions.GetLength())
+	switch {
+	case !l.isRetained(record.LastVersion) || lastNumber-record.LastVersion > maxRunDistance:
+		record.VersionRunLength = 1
+	case record.SpareVersionCount == 0:
+		record.VersionRunLength = min(2*record.VersionRunLength, maxRunLength)
+	default:
+		record.LastVersion++
+		record.SpareVersionCount--
+		return
+	}
+	for range record.VersionRunLength {
+		l.versions.Push(version{})
+	}
+	l.byteCount += int(record.VersionRunLength) * versionOverheadBytes
+	record.LastVersion, record.SpareVersionCount = lastNumber+1, record.VersionRunLength-1
 }
 
 // hasVersionAbove reports whether record may have changed after timestamp, which is at least l.oldest.
