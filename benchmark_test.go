@@ -17,6 +17,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
@@ -74,7 +75,7 @@ func startEngineCluster(b *testing.B, sites []string) *engineCluster {
 			arrivals[index] = append(arrivals[index], peerFrame{from: self.ID, data: bytes.Clone(data)})
 		}
 		node.engine, err = engine.New(engine.Config{Topology: layout, Self: self.ID, Settings: protocol.NewSettings(), Clock: c, Log: node.disk.GetLog(),
-			Store: node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Scheduler: node, Procedures: fencetx.BindProcedures(registry, layout), Seed: [32]byte{byte(self.ID)}})
+			Store: node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: [...]activity.Scheduler{node, node}, Procedures: fencetx.BindProcedures(registry, layout), Seed: [32]byte{byte(self.ID)}})
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -102,8 +103,13 @@ func (c *engineCluster) runUntil(b *testing.B, isDone func() bool) {
 				node.engine.HandleFrame(frame.from, frame.data)
 			}
 			*frames = (*frames)[:0]
-			node.Yield(time.Second)
-			if _, err := node.engine.Advance(); err != nil {
+			node.engine.Distribute()
+			for _, executor := range node.engine.GetExecutors() {
+				executor.Receive()
+				node.Yield(time.Second)
+				executor.Advance()
+			}
+			if _, err := node.engine.Flush(); err != nil {
 				b.Fatal(err)
 			}
 			node.disk.CompleteLog()

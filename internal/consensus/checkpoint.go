@@ -176,6 +176,12 @@ func (h *Host) startDueCheckpoint() {
 }
 
 func (g *group) startCheckpoint() {
+	if g.waitForApply != nil {
+		if err := g.waitForApply(); err != nil {
+			g.host.reportFailure(err)
+			return
+		}
+	}
 	state, changes := g.machine.BeginCheckpoint()
 	next := manifest{generation: g.manifest.generation, last: g.log.getID(g.appliedIndex), term: g.term}
 	if changes != nil {

@@ -20,6 +20,8 @@ type GroupConfig struct {
 	// SlotVersions has, for each element of Replicas, a number that grows whenever another node takes that slot. nil means zeros.
 	SlotVersions []uint64
 	Machine      Machine
+	// WaitForApply is nil unless Machine.Apply only queues its entry. It then returns once the queued entries are applied, with their error.
+	WaitForApply func() error
 }
 
 // Config configures a Host. A zero duration or size selects its default.

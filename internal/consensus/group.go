@@ -29,7 +29,9 @@ type group struct {
 	host    *Host
 	id      ident.GroupID
 	machine Machine
-	logger  *slog.Logger
+	// waitForApply may be nil.
+	waitForApply func() error
+	logger       *slog.Logger
 	// rank is this replica's index in GroupConfig.Replicas.
 	rank        int
 	slotVersion uint64
@@ -89,7 +91,7 @@ func (h *Host) newMember(config GroupConfig, rank int) *member {
 }
 
 func newGroup(h *Host, config GroupConfig) *group {
-	g := &group{host: h, id: config.ID, machine: config.Machine, logger: h.config.Logger.With("group", config.ID)}
+	g := &group{host: h, id: config.ID, machine: config.Machine, waitForApply: config.WaitForApply, logger: h.config.Logger.With("group", config.ID)}
 	for rank, id := range config.Replicas {
 		if id == h.config.Self {
 			g.rank, g.slotVersion = rank, config.getSlotVersion(rank)

@@ -100,7 +100,7 @@ func (h *Host) Propose(group ident.GroupID, data []byte) {
 		return
 	}
 	// With nothing else in flight the log is lightly loaded, and the round trip may be shorter than a lazy sync.
-	h.wal.isUrgent = h.wal.isUrgent || !h.isReplicating()
+	h.wal.isUrgent = h.wal.isUrgent || !h.IsReplicating()
 	g.isDirty = true
 	// Raft has no size limit or transfer configured, so it refuses only after it has lost the leadership.
 	if g.node.Propose(data) != nil {
@@ -142,7 +142,8 @@ func (h *Host) Advance(elapsed time.Duration) error {
 	return h.err
 }
 
-func (h *Host) isReplicating() bool {
+// IsReplicating reports whether a group that this node leads has an uncommitted entry.
+func (h *Host) IsReplicating() bool {
 	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.isServing && g.commitIndex < g.log.getLastIndex() })
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -13,7 +14,7 @@ import (
 type messages [protocol.MessageForwardResult + 1]protocol.Message
 
 func newMessages() (all messages) {
-	for _, message := range []protocol.Message{&protocol.Raft{}, &protocol.Quiesce{}, &protocol.AncestorQuery{},
+	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{}} {
 		all[message.GetKind()] = message
@@ -21,58 +22,14 @@ func newMessages() (all messages) {
 	return all
 }
 
-// HandleFrame handles a frame from a peer. The engine keeps frame, which must stay immutable.
-func (e *Engine) HandleFrame(from ident.NodeID, frame []byte) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isPeer(from) {
-		e.env.Clock.Update()
-		e.router.Receive(from, frame)
-	}
-}
-
-func (e *Engine) deliverFrame(source ident.NodeID, frame []byte) {
-	if e.isPeer(source) {
-		e.dispatchMessages(source, e.env.Links.Receive(source, frame))
-	}
-}
-
-// HandleLinkUp reports a new connection to peer.
-func (e *Engine) HandleLinkUp(peer ident.NodeID) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isPeer(peer) {
-		e.router.HandleLinkUp(peer)
-		e.env.Links.HandleLinkUp(peer)
-	}
-}
-
-// HandleLinkDown reports that the connection to peer broke or could not be made.
-func (e *Engine) HandleLinkDown(peer ident.NodeID) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isPeer(peer) {
-		e.router.HandleLinkDown(peer)
-		e.env.Links.HandleLinkDown(peer)
-		e.host.ReportUnreachable(peer)
-	}
-}
-
-func (e *Engine) isPeer(node ident.NodeID) bool {
-	return !e.isClosed && e.err == nil && node != e.env.Self && e.env.Topology.GetNode(node) != nil
-}
-
-// linkListener implements link.Listener.
-type linkListener Engine
-
-func (l *linkListener) HandleLoss(peer ident.NodeID) { l.env.Routes.HandleLoss(peer) }
-
-func (l *linkListener) HandleConnect(peer ident.NodeID) { l.env.Routes.HandleConnect(peer) }
-
-func (e *Engine) dispatchMessages(from ident.NodeID, body []byte) {
+func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
 	r := &e.reader
-	for *r = (wire.Reader{Data: body}); r.HasMore(); {
-		kind := protocol.MessageKind(r.GetByte())
+	for frame := (wire.Reader{Data: body}); frame.HasMore(); {
+		receivers, kind, fields := link.GetMessage(&frame)
+		if receivers&e.receiver == 0 {
+			continue
+		}
+		*r = wire.Reader{Data: fields}
 		message := e.run.reserveMessage(kind)
 		isInRun := message != nil
 		if !isInRun && int(kind) < len(e.messages) {
@@ -93,7 +50,7 @@ func (e *Engine) dispatchMessages(from ident.NodeID, body []byte) {
 }
 
 // isValid checks the IDs that handlers use as indexes.
-func (e *Engine) isValid(message protocol.Message) bool {
+func (e *Executor) isValid(message protocol.Message) bool {
 	env := &e.env
 	switch m := message.(type) {
 	case *protocol.Call:
@@ -124,10 +81,8 @@ func (e *Engine) isValid(message protocol.Message) bool {
 	}
 }
 
-func (e *Engine) handleMessage(from ident.NodeID, message protocol.Message) {
+func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 	switch m := message.(type) {
-	case *protocol.Raft:
-		e.host.Step(from, m.Payload)
 	case *protocol.Call:
 		if leader := e.requireShardLeader(from, m.Shard); leader != nil && leader.IsAccepting() {
 			e.runtime.HandleCall(from, leader, m)
@@ -163,7 +118,9 @@ func (e *Engine) handleMessage(from ident.NodeID, message protocol.Message) {
 	case *protocol.Inquiry:
 		e.handleInquiry(from, m)
 	case *protocol.RouteQuery:
-		e.sendRouteInfo(from, m.Group)
+		if e.env.HasRole(m.Group, e.role) {
+			e.sendRouteInfo(from, m.Group)
+		}
 	case *protocol.RouteInfo:
 		e.env.Routes.Update(m)
 	case *protocol.Forward:
@@ -177,7 +134,7 @@ func (e *Engine) handleMessage(from ident.NodeID, message protocol.Message) {
 	}
 }
 
-func (e *Engine) handleInquiry(from ident.NodeID, inquiry *protocol.Inquiry) {
+func (e *Executor) handleInquiry(from ident.NodeID, inquiry *protocol.Inquiry) {
 	e.env.Routes.Update(&protocol.RouteInfo{Group: inquiry.Shard, Leader: from, Term: inquiry.ShardTerm})
 	if replica := e.findCoordinator(inquiry.Coordinator); replica != nil {
 		replica.HandleInquiry(from, inquiry)
@@ -185,7 +142,7 @@ func (e *Engine) handleInquiry(from ident.NodeID, inquiry *protocol.Inquiry) {
 	}
 }
 
-func (e *Engine) findShardLeader(group ident.GroupID) *shard.Leader {
+func (e *Executor) findShardLeader(group ident.GroupID) *shard.Leader {
 	for _, replica := range e.shards {
 		if leader := replica.GetLeader(); leader != nil && leader.GetShard() == group {
 			return leader
@@ -195,7 +152,7 @@ func (e *Engine) findShardLeader(group ident.GroupID) *shard.Leader {
 }
 
 // requireShardLeader returns the shard's leader, or tells the sender of a misrouted message where it is.
-func (e *Engine) requireShardLeader(from ident.NodeID, group ident.GroupID) *shard.Leader {
+func (e *Executor) requireShardLeader(from ident.NodeID, group ident.GroupID) *shard.Leader {
 	leader := e.findShardLeader(group)
 	if leader == nil {
 		e.sendRouteInfo(from, group)
@@ -203,7 +160,7 @@ func (e *Engine) requireShardLeader(from ident.NodeID, group ident.GroupID) *sha
 	return leader
 }
 
-func (e *Engine) findCoordinator(group ident.GroupID) *coordinator.Replica {
+func (e *Executor) findCoordinator(group ident.GroupID) *coordinator.Replica {
 	for _, replica := range e.coordinators {
 		if replica.GetGroup() == group {
 			return replica
@@ -212,20 +169,22 @@ func (e *Engine) findCoordinator(group ident.GroupID) *coordinator.Replica {
 	return nil
 }
 
-func (e *Engine) findCoordinatorLeader(group ident.GroupID) *coordinator.Leader {
+func (e *Executor) findCoordinatorLeader(group ident.GroupID) *coordinator.Leader {
 	if replica := e.findCoordinator(group); replica != nil {
 		return replica.GetLeader()
 	}
 	return nil
 }
 
-func (e *Engine) newRouteInfo(group ident.GroupID) *protocol.RouteInfo {
+func (e *Executor) newRouteInfo(group ident.GroupID) *protocol.RouteInfo {
 	info := &protocol.RouteInfo{Group: group}
-	info.Leader, info.Term = e.host.GetLeader(group)
+	if m := e.machines[group]; m != nil {
+		info.Leader, info.Term = m.knownLeader.leader, m.knownLeader.term
+	}
 	return info
 }
 
-func (e *Engine) sendRouteInfo(to ident.NodeID, group ident.GroupID) {
+func (e *Executor) sendRouteInfo(to ident.NodeID, group ident.GroupID) {
 	info := e.newRouteInfo(group)
 	if leader := e.findShardLeader(group); leader != nil {
 		info.IsAccepting = leader.IsAccepting()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -34,7 +35,7 @@ func startLockstepCluster(t *testing.T) *lockstepCluster {
 	for _, node := range cluster.Nodes {
 		disk := memdisk.New()
 		e, err := New(Config{Topology: cluster, Self: node.ID, Settings: protocol.NewSettings(), Clock: &c.source, Log: disk.GetLog(), Store: disk.GetStore(),
-			Wake: func() {}, Scheduler: c, Seed: [32]byte{byte(node.ID)}, Send: func(peer ident.NodeID, frame []byte) {
+			Wake: func() {}, Schedulers: [...]activity.Scheduler{c, c}, Seed: [32]byte{byte(node.ID)}, Send: func(peer ident.NodeID, frame []byte) {
 				c.frames = append(c.frames, environmenttest.Frame{From: node.ID, To: peer, Data: bytes.Clone(frame)})
 			}})
 		if err != nil {
@@ -54,7 +55,12 @@ func (c *lockstepCluster) runSteps(stepCount int) {
 	for range stepCount {
 		c.source.Elapsed += maxAdvanceInterval
 		for index, e := range c.engines {
-			if _, err := e.Advance(); err != nil {
+			e.Distribute()
+			for _, executor := range e.GetExecutors() {
+				executor.Receive()
+				executor.Advance()
+			}
+			if _, err := e.Flush(); err != nil {
 				c.test.Fatalf("node %d stopped: %v", index+1, err)
 			}
 			c.disks[index].CompleteLog()
@@ -71,22 +77,10 @@ func (c *lockstepCluster) runSteps(stepCount int) {
 	}
 }
 
-// rawMessages puts arbitrary bytes after a valid message.
-type rawMessages struct {
-	protocol.RouteQuery
-	data []byte
-}
-
-func (m *rawMessages) Encode(w *wire.Writer) {
-	m.RouteQuery.Encode(w)
-	w.Data = append(w.Data, m.data...)
-}
-
 func encodeMessages(messages ...protocol.Message) []byte {
 	var w wire.Writer
 	for _, message := range messages {
-		w.PutByte(byte(message.GetKind()))
-		message.Encode(&w)
+		link.PutMessage(&w, message)
 	}
 	return w.Data
 }
@@ -125,7 +119,7 @@ func FuzzHandleFrame(f *testing.F) {
 	addSeedFrames(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := startLockstepCluster(t)
-		c.engines[1].env.Links.Send(1, &rawMessages{RouteQuery: protocol.RouteQuery{Group: 1}, data: data})
+		c.engines[0].distributeMessages(2, c.engines[0].links.GetPeerState(2), data)
 		c.runSteps(30)
 		c.engines[0].HandleFrame(3, data)
 		responseCount := 0

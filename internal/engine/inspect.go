@@ -18,7 +18,7 @@ import (
 // scanBudget is the number of records that a search examines in one acquisition of the mutex.
 const scanBudget = 1024
 
-func (e *Engine) getShardLeaders() (leaders []*shard.Leader) {
+func (e *Executor) getShardLeaders() (leaders []*shard.Leader) {
 	for _, replica := range e.shards {
 		if leader := replica.GetLeader(); leader != nil {
 			leaders = append(leaders, leader)
@@ -30,12 +30,13 @@ func (e *Engine) getShardLeaders() (leaders []*shard.Leader) {
 // ListRoots returns the limit read-write transactions that have been open longest at each coordinator
 // that the node leads.
 func (e *Engine) ListRoots(limit int) (roots []inspection.Root) {
-	e.mutex.Lock()
-	replicas := slices.Clone(e.coordinators)
-	e.mutex.Unlock()
+	executor := e.ports[coordinatorIndex].executor
+	executor.mutex.Lock()
+	replicas := slices.Clone(executor.coordinators)
+	executor.mutex.Unlock()
 	// The mutex is released between coordinators, of which there may be many.
 	for _, replica := range replicas {
-		e.mutex.Lock()
+		executor.mutex.Lock()
 		if leader, total := replica.GetLeader(), len(roots)+limit; leader != nil {
 			for root := range leader.IterateRoots() {
 				if !inspection.AppendBounded(&roots, activity.DescribeRoot(root), total) {
@@ -43,16 +44,17 @@ func (e *Engine) ListRoots(limit int) (roots []inspection.Root) {
 				}
 			}
 		}
-		e.mutex.Unlock()
+		executor.mutex.Unlock()
 	}
 	return roots
 }
 
 // ListOrphans returns at most limit lock holders that are in doubt or of a term that isOrphaned selects.
 func (e *Engine) ListOrphans(isOrphaned func(coordinator ident.GroupID, term uint32) bool, limit int) (holders []inspection.Holder) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, leader := range e.getShardLeaders() {
+	executor := e.ports[shardIndex].executor
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
+	for _, leader := range executor.getShardLeaders() {
 		leader.AppendOrphans(&holders, isOrphaned, limit)
 	}
 	return holders
@@ -60,10 +62,14 @@ func (e *Engine) ListOrphans(isOrphaned func(coordinator ident.GroupID, term uin
 
 // DescribeTransaction returns what the node has of a read-write transaction, with at most limit
 // activities and limit locks.
-func (e *Engine) DescribeTransaction(id ident.TransactionID, limit int) inspection.Transaction {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.runtime.DescribeTransaction(id, e.getShardLeaders(), limit)
+func (e *Engine) DescribeTransaction(id ident.TransactionID, limit int) (result inspection.Transaction) {
+	for _, index := range []int{coordinatorIndex, shardIndex} {
+		executor := e.ports[index].executor
+		executor.mutex.Lock()
+		executor.runtime.DescribeTransaction(id, executor.getShardLeaders(), &result, limit)
+		executor.mutex.Unlock()
+	}
+	return result
 }
 
 // RecordQuery selects the locked records of one shard.
@@ -79,9 +85,10 @@ type RecordQuery struct {
 // FindLockedRecords returns the records that query selects, sorted by name. isLeader is false if the
 // node does not lead the shard. A search by prefix releases the mutex regularly, and so does not see one instant.
 func (e *Engine) FindLockedRecords(ctx context.Context, query RecordQuery) (records []inspection.Record, isLeader bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	leader := e.findShardLeader(query.Shard)
+	executor := e.ports[shardIndex].executor
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
+	leader := executor.findShardLeader(query.Shard)
 	if leader == nil {
 		return nil, false
 	}
@@ -100,10 +107,10 @@ func (e *Engine) FindLockedRecords(ctx context.Context, query RecordQuery) (reco
 			}
 		}
 		if budget--; budget <= 0 {
-			e.mutex.Unlock()
+			executor.mutex.Unlock()
 			runtime.Gosched()
-			e.mutex.Lock()
-			if budget = scanBudget; ctx.Err() != nil || e.findShardLeader(query.Shard) != leader {
+			executor.mutex.Lock()
+			if budget = scanBudget; ctx.Err() != nil || executor.findShardLeader(query.Shard) != leader {
 				return nil, false
 			}
 		}
@@ -114,21 +121,23 @@ func (e *Engine) FindLockedRecords(ctx context.Context, query RecordQuery) (reco
 
 // FindHotRecords returns the limit records with the highest inspection.GetScore in the last seconds.
 func (e *Engine) FindHotRecords(limit int) []inspection.HotRecord {
+	executor := e.ports[shardIndex].executor
 	accesses := new(inspection.AccessLog)
-	e.mutex.Lock()
-	*accesses = e.env.Accesses
-	now := e.env.Clock.GetElapsed()
-	e.mutex.Unlock()
+	executor.mutex.Lock()
+	*accesses = executor.env.Accesses
+	now := executor.env.Clock.GetElapsed()
+	executor.mutex.Unlock()
 	return accesses.FindHotRecords(now, limit)
 }
 
 // AbortTransaction aborts a transaction whose root the node hosts. See activity.Runtime.AbortTransaction.
 func (e *Engine) AbortTransaction(id ident.TransactionID) *txerror.Error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isClosed {
-		return e.newStopped()
+	executor := e.ports[coordinatorIndex].executor
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
+	if executor.isClosed {
+		return executor.newStopped()
 	}
-	defer e.wakeLoop()
-	return e.runtime.AbortTransaction(id)
+	defer executor.wakeLoop()
+	return executor.runtime.AbortTransaction(id)
 }

@@ -37,7 +37,7 @@ func (r *messageRun) reserveMessage(kind protocol.MessageKind) protocol.Message 
 func (r *messageRun) isFull() bool { return max(r.callCount, r.replyCount) == maxRunLength }
 
 // handleRun handles the messages of e.run and empties it.
-func (e *Engine) handleRun(from ident.NodeID) {
+func (e *Executor) handleRun(from ident.NodeID) {
 	run := &e.run
 	if len(run.messages) > 1 {
 		e.prefetchCalls(run.calls[:run.callCount])
@@ -49,7 +49,7 @@ func (e *Engine) handleRun(from ident.NodeID) {
 	run.callCount, run.replyCount, run.messages = 0, 0, run.messages[:0]
 }
 
-func (e *Engine) prefetchCalls(calls []protocol.Call) {
+func (e *Executor) prefetchCalls(calls []protocol.Call) {
 	for _, replica := range e.shards {
 		leader := replica.GetLeader()
 		if leader == nil || len(calls) == 0 {

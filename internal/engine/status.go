@@ -45,34 +45,47 @@ type Status struct {
 // GetStatus returns the node's state. Its cost is independent of the number of transactions.
 func (e *Engine) GetStatus() Status {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	env := &e.env
-	health := env.Clock.GetHealth()
-	status := Status{IsReady: !e.isClosed, IsSettled: !e.isClosed, Now: env.Clock.GetNow(), ClockRate: health.Rate, ClockSkew: health.Skew,
-		IsClockDoubt: health.IsRateDoubt || health.IsAhead || health.Skew.Abs() > env.Settings.SkewBound,
-		Groups:       e.host.GetStatus(), Coordinators: e.getUsage(), Revocations: env.Revocations.GetSingleCount(), Counters: env.Counters}
-	status.IsReady = status.IsReady && !env.Topology.GetNode(env.Self).IsRemoved
-	status.Topology, status.TopologyVersion = env.Topology, e.placement.durable.GetVersion()
-	status.IsSettled = status.IsSettled && e.placement.durable == env.Topology
-	status.ConnectionCount = e.router.CountConnections()
-	status.AdmissionLimit, status.QueueingDelay = env.Gate.GetState()
+	health := e.clock.GetHealth()
+	status := Status{IsReady: !e.isClosed && !e.topology.GetNode(e.self).IsRemoved, IsSettled: e.placement.durable == e.topology,
+		Topology: e.topology, TopologyVersion: e.placement.durable.GetVersion(), Now: e.clock.GetNow(), ClockRate: health.Rate, ClockSkew: health.Skew,
+		IsClockDoubt: health.IsRateDoubt || health.IsAhead || health.Skew.Abs() > e.settings.SkewBound,
+		Groups:       e.host.GetStatus(), Revocations: e.revocations.GetSingleCount(), ConnectionCount: e.router.CountConnections(), Counters: e.counters}
+	e.mutex.Unlock()
 	for _, group := range status.Groups {
 		status.IsReady = status.IsReady && group.IsRecovered && group.Leader != 0
-		shardLeader := e.findShardLeader(group.Group)
-		isServing := (shardLeader != nil && shardLeader.IsServing()) || e.findCoordinatorLeader(group.Group) != nil
-		status.IsSettled = status.IsSettled && isServing == (env.Topology.GetGroup(group.Group).Replicas[0] == env.Self)
 	}
 	status.IsSettled = status.IsSettled && status.IsReady
+	byTerm := map[ident.TransactionID]*protocol.Usage{}
+	for _, p := range e.ports {
+		p.executor.addStatus(&status, byTerm)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(byTerm), ident.TransactionID.Compare) {
+		status.Coordinators = append(status.Coordinators, *byTerm[id])
+	}
+	return status
+}
+
+func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*protocol.Usage) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	status.Counters.Add(&e.env.Counters)
+	if e.role == topology.RoleCoordinator {
+		status.AdmissionLimit, status.QueueingDelay = e.env.Gate.GetState()
+	}
+	for group := range e.machines {
+		shardLeader := e.findShardLeader(group)
+		isServing := (shardLeader != nil && shardLeader.IsServing()) || e.findCoordinatorLeader(group) != nil
+		status.IsSettled = status.IsSettled && isServing == (e.env.Topology.GetGroup(group).Replicas[0] == e.env.Self)
+	}
 	for _, replica := range e.coordinators {
 		if replica.GetLeader() != nil {
 			status.PendingDecisions += replica.GetUndeliveredCount()
 		}
 	}
-	return status
+	e.addUsage(byTerm)
 }
 
-func (e *Engine) getUsage() []protocol.Usage {
-	byTerm := map[ident.TransactionID]*protocol.Usage{}
+func (e *Executor) addUsage(byTerm map[ident.TransactionID]*protocol.Usage) {
 	var last *protocol.Usage
 	find := func(coordinator ident.GroupID, term uint32) *protocol.Usage {
 		if last == nil || last.Coordinator != coordinator || last.Term != term {
@@ -106,9 +119,4 @@ func (e *Engine) getUsage() []protocol.Usage {
 			})
 		}
 	}
-	var usages []protocol.Usage
-	for _, id := range slices.SortedFunc(maps.Keys(byTerm), ident.TransactionID.Compare) {
-		usages = append(usages, *byTerm[id])
-	}
-	return usages
 }

@@ -35,12 +35,6 @@ type Message interface {
 	Decode(r *wire.Reader)
 }
 
-// Sender sends messages. Those to one process are delivered at most once and in order, and may be lost.
-type Sender interface {
-	// Send encodes message before it returns.
-	Send(to ident.NodeID, message Message)
-}
-
 // Raft carries a payload of the consensus layer.
 type Raft struct {
 	Payload []byte
@@ -52,10 +46,10 @@ type Raft struct {
 func (*Raft) GetKind() MessageKind { return MessageRaft }
 
 // Encode implements Message.
-func (m *Raft) Encode(w *wire.Writer) { w.PutBytes(m.Payload) }
+func (m *Raft) Encode(w *wire.Writer) { w.Data = append(w.Data, m.Payload...) }
 
-// Decode implements Message.
-func (m *Raft) Decode(r *wire.Reader) { *m = Raft{Payload: r.GetBytes()} }
+// Decode implements Message. The payload is all that remains in r.
+func (m *Raft) Decode(r *wire.Reader) { *m, r.Data = Raft{Payload: r.Data}, nil }
 
 // RouteQuery asks a replica for its group's leader.
 type RouteQuery struct{ Group ident.GroupID }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"reflect"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -49,4 +50,26 @@ type Counters struct {
 	// AbortCleanup has the time from each abort until its root released the locks. OrphanCleanup has, for each
 	// lock holder that a shard released as expired, revoked or in doubt, the time since its last call or extension.
 	AbortCleanup, OrphanCleanup Histogram
+}
+
+// Add adds every field of other to c.
+func (c *Counters) Add(other *Counters) {
+	addNumbers(reflect.ValueOf(c).Elem(), reflect.ValueOf(other).Elem())
+}
+
+func addNumbers(sum, term reflect.Value) {
+	switch sum.Kind() {
+	case reflect.Struct:
+		for index := range sum.NumField() {
+			addNumbers(sum.Field(index), term.Field(index))
+		}
+	case reflect.Array:
+		for index := range sum.Len() {
+			addNumbers(sum.Index(index), term.Index(index))
+		}
+	case reflect.Float64:
+		sum.SetFloat(sum.Float() + term.Float())
+	default:
+		sum.SetUint(sum.Uint() + term.Uint())
+	}
 }

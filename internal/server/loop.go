@@ -1,14 +1,10 @@
 package server
 
 import (
-	"runtime"
 	"time"
 )
 
 const (
-	// A yield timeout bounds how long an iteration lets tasks run before it sends their output. On several
-	// processors each switch between the loop and the tasks wakes a thread, so fewer are better (journal/separate-machines.md).
-	uniprocessorYieldTimeout, multiprocessorYieldTimeout = 2 * time.Millisecond, 8 * time.Millisecond
 	// burstIterationCount is the capacity of the loop's token bucket. It covers one transaction that
 	// calls 30 sites, so an otherwise idle node adds no tick to its latency.
 	burstIterationCount = 128
@@ -20,26 +16,22 @@ const (
 func (s *Server) runLoop() error {
 	origin := time.Now()
 	limiter := newRateLimiter(s.config.Tuning.TickInterval.Duration, burstIterationCount)
-	yieldTimeout := multiprocessorYieldTimeout
-	if runtime.GOMAXPROCS(0) == 1 {
-		yieldTimeout = uniprocessorYieldTimeout
-	}
 	for previousEnd := time.Duration(0); !s.isStopping.Load(); {
 		s.iterationCount.Add(1)
 		start := time.Since(origin)
 		s.transport.Poll(s.engine)
+		s.engine.Distribute()
 		pollEnd := time.Since(origin)
-		// The input has made tasks runnable. Their calls and replies should leave in this iteration's frames.
-		s.scheduler.Yield(yieldTimeout)
-		yieldEnd := time.Since(origin)
-		timeout, err := s.engine.Advance()
+		hasMore := s.executors.runExecutors(pollEnd)
+		executorsEnd := time.Since(origin)
+		timeout, err := s.engine.Flush()
 		if err != nil {
 			return err
 		}
 		timeout = min(timeout, s.transport.Flush())
 		end := time.Since(origin)
 		if end-previousEnd > slowIterationThreshold {
-			s.logger.Warn("loop iteration was slow", "wait", start-previousEnd, "input", pollEnd-start, "tasks", yieldEnd-pollEnd, "advance", end-yieldEnd)
+			s.logger.Warn("loop iteration was slow", "wait", start-previousEnd, "input", pollEnd-start, "executors", executorsEnd-pollEnd, "output", end-executorsEnd)
 		}
 		previousEnd = end
 		if delay := limiter.takeToken(end); delay > 0 {
@@ -49,7 +41,7 @@ func (s *Server) runLoop() error {
 		}
 		// Under load, input has arrived during the sleep and Wait returns at once. Otherwise it blocks
 		// and the bucket refills.
-		if timeout > 0 && !s.scheduler.HasRunnableTasks() {
+		if timeout > 0 && !hasMore {
 			s.transport.Wait(timeout)
 		}
 	}

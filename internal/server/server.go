@@ -1,7 +1,7 @@
 // Package server is the runtime of one node. It connects the deterministic engine to real clocks,
 // sockets, files and goroutines, and serves the client port.
 //
-// Invariant: only the loop goroutine calls Engine.Advance and the transport's Poll, Send, Flush and
+// Invariant: only the loop goroutine calls Engine.Distribute, Engine.Flush and the transport's Poll, Send, Flush and
 // Wait, and nothing is closed before that goroutine has left its loop. After Start succeeds, the
 // caller must call Shutdown, unless Wait has returned.
 package server
@@ -32,7 +32,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
-	"github.com/galloway-freight/fencetx/internal/server/scheduler"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 	"github.com/galloway-freight/fencetx/internal/storage/datadir"
 	"github.com/galloway-freight/fencetx/internal/transport"
@@ -51,7 +50,7 @@ type Server struct {
 	clock     *faultClock
 	directory *datadir.Directory
 	transport *transport.Transport
-	scheduler *scheduler.Scheduler
+	executors *executorPool
 	engine    *engine.Engine
 	monitor   *admin.Monitor
 
@@ -79,12 +78,11 @@ type Server struct {
 // readiness. The client port answers once Serve is called.
 func Start(cfg *config.Node, procedures map[string]activity.Procedure) (*Server, error) {
 	s := &Server{
-		config:    cfg,
-		logger:    telemetry.NewLogger(os.Stderr, cfg.LogLevel, cfg.LogFormat == config.LogFormatJSON).With("node", cfg.Name),
-		clock:     newFaultClock(),
-		scheduler: scheduler.New(),
-		budget:    limit.NewBudget(cfg.Tuning.MaxPendingBytes),
-		stopped:   make(chan struct{}),
+		config:  cfg,
+		logger:  telemetry.NewLogger(os.Stderr, cfg.LogLevel, cfg.LogFormat == config.LogFormatJSON).With("node", cfg.Name),
+		clock:   newFaultClock(),
+		budget:  limit.NewBudget(cfg.Tuning.MaxPendingBytes),
+		stopped: make(chan struct{}),
 	}
 	if err := s.openResources(procedures); err != nil {
 		return nil, fmt.Errorf("start node %s: %w", cfg.Name, errors.Join(err, s.closeResources()))
@@ -130,19 +128,21 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store,
-		Send: s.transport.Send, Wake: s.transport.Wake, Scheduler: s.scheduler, Procedures: procedures, Logger: s.logger, OnTopology: s.handleTopology,
+		Send: s.transport.Send, Wake: s.transport.Wake, Procedures: procedures, Logger: s.logger, OnTopology: s.handleTopology,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
 	}
+	s.executors, engineConfig.Schedulers = newExecutorPool(s.config.Tuning.ParallelUtilization)
 	_, _ = rand.Read(engineConfig.Seed[:]) // It never returns an error.
 	if s.engine, err = engine.New(engineConfig); err != nil {
 		return fmt.Errorf("recover from %s: %w", s.config.DataDirectory, err)
 	}
+	s.executors.startGoroutines(s.engine.GetExecutors(), s.transport.Wake)
 	// The engine closes before the client port, so that every pending request gets its error as a response.
 	s.closers = append(s.closers, func() error {
 		s.engine.Close()
-		s.scheduler.Close()
+		s.executors.Close()
 		return nil
 	})
 	s.startMonitoring()

@@ -2,7 +2,8 @@
 // Raft replicas share, and one ordered key-value store for checkpoints and cold records.
 //
 // Both are asynchronous and polled, so that their caller needs no goroutine and a simulator can
-// replace them. One goroutine at a time calls the methods. No method waits for a disk write.
+// replace them. One goroutine at a time calls the methods, except for Store.Get and Store.NewIterator.
+// No method waits for a disk write.
 package storage
 
 import "iter"

@@ -17,7 +17,7 @@ import (
 
 const (
 	// WireVersion must be equal on both ends. Raise it with any incompatible change to the content of frames.
-	WireVersion = 2
+	WireVersion = 3
 
 	helloMagic       = "FNTX"
 	helloHeaderBytes = 18

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 	"path/filepath"
 	"runtime"
@@ -55,6 +56,8 @@ type Node struct {
 type Tuning struct {
 	// TickInterval is the mean interval between iterations of the node's loop under load.
 	TickInterval Duration `toml:"tick-interval,omitzero"`
+	// ParallelUtilization is the share of one processor above which the engine's executors run on threads of their own.
+	ParallelUtilization float64 `toml:"parallel-utilization,omitzero"`
 	// DrainTimeout is how long a graceful shutdown waits for open interactive transactions.
 	DrainTimeout Duration `toml:"drain-timeout,omitzero"`
 	// BlockCacheBytes bounds the store's cache of file blocks and, separately, its filter of all keys.
@@ -81,6 +84,7 @@ type Tuning struct {
 }
 
 const (
+	defaultParallelUtilization  = 0.2
 	defaultMaxClientConnections = 16_384
 	defaultMaxClientStreams     = 1024
 	defaultMaxPendingBytes      = 256 << 20
@@ -176,6 +180,7 @@ func (n *Node) IsDevelopment() bool {
 
 func (n *Node) validateTuning() error {
 	n.Tuning.TickInterval = cmp.Or(n.Tuning.TickInterval, Duration{getDefaultTickInterval()})
+	n.Tuning.ParallelUtilization = cmp.Or(n.Tuning.ParallelUtilization, defaultParallelUtilization)
 	n.Tuning.MaxClientConnections = cmp.Or(n.Tuning.MaxClientConnections, defaultMaxClientConnections)
 	n.Tuning.MaxClientStreams = cmp.Or(n.Tuning.MaxClientStreams, defaultMaxClientStreams)
 	n.Tuning.MaxPendingBytes = cmp.Or(n.Tuning.MaxPendingBytes, defaultMaxPendingBytes)
@@ -185,6 +190,8 @@ func (n *Node) validateTuning() error {
 	switch {
 	case n.Tuning.MaxPendingBytes < minPendingBytes:
 		return fmt.Errorf("tuning.max-pending-bytes %d is below the minimum %d", n.Tuning.MaxPendingBytes, minPendingBytes)
+	case n.Tuning.ParallelUtilization < 0 || math.IsNaN(n.Tuning.ParallelUtilization):
+		return fmt.Errorf("tuning.parallel-utilization %g is not positive", n.Tuning.ParallelUtilization)
 	case n.Tuning.TickInterval.Duration > settings.HeartbeatInterval:
 		return fmt.Errorf("tuning.tick-interval %s exceeds tuning.heartbeat-interval %s", n.Tuning.TickInterval, settings.HeartbeatInterval)
 	case settings.ElectionTimeout < 2*settings.HeartbeatInterval:

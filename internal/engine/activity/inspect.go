@@ -39,21 +39,20 @@ func DescribeRoot(registered coordinator.Root) inspection.Root {
 	return result
 }
 
-// DescribeTransaction returns what the runtime and the given leaders have of the transaction id, with
+// DescribeTransaction adds to result what the runtime and the given leaders have of the transaction id, with
 // at most limit activities and limit locks.
-func (r *Runtime) DescribeTransaction(id ident.TransactionID, leaders []*shard.Leader, limit int) (result inspection.Transaction) {
+func (r *Runtime) DescribeTransaction(id ident.TransactionID, leaders []*shard.Leader, result *inspection.Transaction, limit int) {
 	if t := r.findRoot(id); t != nil {
 		result.Root = new(DescribeRoot(t))
-		t.top.describeSubtree(t.procedureName, &result, limit)
+		t.top.describeSubtree(t.procedureName, result, limit)
 	}
 	for _, leader := range leaders {
-		for resident := range leader.DescribeTransaction(id, &result, limit) {
-			if !resident.(*tree).top.describeSubtree("", &result, limit) {
+		for resident := range leader.DescribeTransaction(id, result, limit) {
+			if !resident.(*tree).top.describeSubtree("", result, limit) {
 				break
 			}
 		}
 	}
-	return result
 }
 
 // describeSubtree adds a, its waits, its local descendants and their calls to result. It reports whether they fit.

@@ -6,8 +6,8 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// Tracer receives a span for each activity of a sampled transaction. Its methods are called under the
-// engine's mutex, and must neither block nor call the engine.
+// Tracer receives a span for each activity of a sampled transaction. Its methods are called concurrently,
+// under an executor's mutex, and must neither block nor call the engine.
 type Tracer interface {
 	// IsSampled is called once for each transaction, at the node of its root.
 	IsSampled(id ident.TransactionID) bool

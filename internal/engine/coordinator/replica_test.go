@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -51,7 +52,8 @@ func TestStreamHasEveryCommitWhenBatchSpansEntries(t *testing.T) {
 		}
 		replica.leader.Advance()
 		var outcomes protocol.Outcomes
-		outcomes.Decode(&wire.Reader{Data: node.Links.TakeLoopback()[1:]})
+		_, _, fields := link.GetMessage(&wire.Reader{Data: node.TakeLoopback()})
+		outcomes.Decode(&wire.Reader{Data: fields})
 		deliveredCount += len(outcomes.Commits)
 	}
 	if len(node.Proposals) < 2 || deliveredCount != commitCount {

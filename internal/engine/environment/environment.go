@@ -1,4 +1,4 @@
-// Package environment bundles what the state machines of one node share.
+// Package environment bundles what the state machines of one executor share.
 package environment
 
 import (
@@ -18,7 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// Environment is used only under the engine's mutex.
+// Environment is used only under its executor's mutex.
 type Environment struct {
 	Self        ident.NodeID
 	Topology    *topology.Topology
@@ -26,7 +26,7 @@ type Environment struct {
 	Policy      protocol.Policy
 	Clock       *clock.Clock
 	Revocations *revocation.Set
-	Links       *link.Set
+	Links       *link.Outbox
 	Routes      *route.Table
 	Gate        *admission.Gate
 	Timers      timer.Wheel
@@ -34,7 +34,7 @@ type Environment struct {
 	Logger      *slog.Logger
 	// Random is a cryptographic generator. Its output is unpredictable if its seed is.
 	Random *rand.ChaCha8
-	// Propose appends data to the log of a group that this node leads. It may end the leadership.
+	// Propose appends data to the log of a group that this node leads.
 	Propose func(group ident.GroupID, data []byte)
 	// DrainDeadline is the Clock.GetElapsed at which a draining node stops waiting for interactive transactions, or 0.
 	DrainDeadline time.Duration

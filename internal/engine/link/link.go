@@ -147,74 +147,73 @@ func (s *Set) scheduleHello(l *link) {
 	s.scheduleFlush(l)
 }
 
-// Send implements protocol.Sender.
-func (s *Set) Send(to ident.NodeID, message protocol.Message) {
-	kind := message.GetKind()
-	if to == s.config.Self {
-		s.loopback.PutByte(byte(kind))
-		message.Encode(&s.loopback)
-		return
+// SendRaft sends a message of the Raft host to a peer.
+func (s *Set) SendRaft(to ident.NodeID, message *protocol.Raft) {
+	if l := s.getLink(to); s.beginMessage(l, 0) {
+		start := len(l.body.Data)
+		PutMessage(&l.body, message)
+		s.countMessage(l.body.Data[start:])
+		l.isUrgent = l.isUrgent || message.IsUrgent
 	}
-	l := s.getLink(to)
+}
+
+// beginMessage reports whether a message for addressee, or with 0 for any incarnation, may be appended to l.body.
+// Otherwise the message is lost, and a gap in the sequence numbers tells the peer.
+func (s *Set) beginMessage(l *link, addressee Incarnation) bool {
 	s.scheduleFlush(l)
-	if l.isBroken {
+	if l.isBroken || addressee != 0 && addressee != l.incarnation {
 		l.sequence++
-		return
+		return false
 	}
 	if len(l.body.Data) > maxBodyBytes {
 		if !l.isConnected() && len(l.fullBodies) >= maxUnconnectedBytes/maxBodyBytes {
 			l.discardUnsent()
 			l.isBroken = true
-			return
+			return false
 		}
 		l.fullBodies, l.body.Data = append(l.fullBodies, l.body.Data), nil
 	}
-	start := len(l.body.Data)
-	l.body.PutByte(byte(kind))
-	message.Encode(&l.body)
-	size, counters := uint64(len(l.body.Data)-start), s.config.Counters
+	return true
+}
+
+func (s *Set) countMessage(message []byte) {
+	size, counters := uint64(len(message)), s.config.Counters
 	counters.Sent.Messages++
 	counters.Sent.Bytes += size
-	switch kind {
-	case protocol.MessageRaft:
-		l.isUrgent = l.isUrgent || message.(*protocol.Raft).IsUrgent
-	case protocol.MessageExtend, protocol.MessageExtendAck:
+	if kind := getKind(message[0]); kind == protocol.MessageExtend || kind == protocol.MessageExtendAck {
 		counters.Extension.Messages++
 		counters.Extension.Bytes += size
 	}
 }
 
-// Connect returns the incarnation to which Send addresses messages for peer. If the link is not
-// connected it returns 0 and starts to connect.
-func (s *Set) Connect(peer ident.NodeID) Incarnation {
-	if peer == s.config.Self {
-		return s.config.Incarnation
+// Connect starts to connect the link to peer, unless it is connected or peer is this node.
+func (s *Set) Connect(peer ident.NodeID) {
+	if peer != s.config.Self && !s.getLink(peer).isConnected() {
+		s.scheduleFlush(s.getLink(peer))
 	}
-	l := s.getLink(peer)
-	if l.isConnected() {
-		return l.incarnation
-	}
-	s.scheduleFlush(l)
-	return 0
 }
 
 // SendHello makes Flush send peer a frame, even if there is no message for it.
 func (s *Set) SendHello(peer ident.NodeID) { s.scheduleHello(s.getLink(peer)) }
 
-// GetLastHeard returns the local time of the last frame from peer.
-func (s *Set) GetLastHeard(peer ident.NodeID) time.Duration {
-	if peer == s.config.Self {
-		return s.config.Clock.GetElapsed()
+// GetPeerState returns the state of the link to peer. It changes only in Receive and before a call of the Listener.
+func (s *Set) GetPeerState(peer ident.NodeID) PeerState {
+	l := s.getLink(peer)
+	if !l.isConnected() {
+		return PeerState{LastHeard: l.lastHeard}
 	}
-	return s.getLink(peer).lastHeard
+	return PeerState{Incarnation: l.incarnation, LastHeard: l.lastHeard}
 }
 
 // HasHeardPeer reports whether the clock of any peer has been merged.
 func (s *Set) HasHeardPeer() bool { return s.hasHeard }
 
-// IsIsolated reports that no peer has been heard for several heartbeats, although the node has Raft peers.
-func (s *Set) IsIsolated(timeout time.Duration) bool {
-	return !s.config.HasNoReplica && s.config.Clock.GetElapsed()-s.lastHeard > timeout
+// GetLastHeard returns the local time of the last frame from any peer, or the current one if the node has no Raft peers.
+func (s *Set) GetLastHeard() time.Duration {
+	if s.config.HasNoReplica {
+		return s.config.Clock.GetElapsed()
+	}
+	return s.lastHeard
 }
 
 // HandleLinkUp reports a new connection. The link is connected once a frame arrives on it.

@@ -70,9 +70,9 @@ func (n *network) flushLinks(p *process) {
 
 func (n *network) deliverFrame(frame environmenttest.Frame) {
 	p := n.processes[frame.To]
-	for r := (wire.Reader{Data: p.Links.Receive(frame.From, frame.Data)}); r.HasMore(); {
-		r.GetByte()
-		number := int(protocol.GetGroup(&r))
+	for r := (wire.Reader{Data: p.Receive(frame.From, frame.Data)}); r.HasMore(); {
+		_, _, fields := link.GetMessage(&r)
+		number := int(protocol.GetGroup(&wire.Reader{Data: fields}))
 		message := n.messages[number-1]
 		switch {
 		case message.isDelivered || number <= p.lastDelivered[message.sender]:
@@ -141,7 +141,7 @@ func TestDeliveryUnderLossDuplicationReorderingAndRestarts(test *testing.T) {
 			"restart": func(*rapid.T) { n.restartNode(drawProcess().Self) },
 			"disconnect": func(*rapid.T) {
 				p := drawProcess()
-				p.Links.HandleLinkDown(p.getPeer())
+				p.LinkSet.HandleLinkDown(p.getPeer())
 			},
 			"changeTopology": func(t *rapid.T) {
 				p := drawProcess()
@@ -196,6 +196,19 @@ func TestLossIsReportedDespiteLateFrameOfOldIncarnation(t *testing.T) {
 	}
 }
 
+func TestMessageOfStaleOutboxDoesNotReachNewIncarnation(t *testing.T) {
+	sender, _ := newConnectedPair(t)
+	sender.Links.Send(2, &protocol.RouteQuery{})
+	var delayed link.Output
+	delayed.MoveFrom(&sender.Links.Output)
+	restarted := environmenttest.NewNode(t, 2, 3)
+	restarted.ConnectTo(sender)
+	sender.LinkSet.SendOutput(&delayed)
+	if messages := sender.DeliverTo(restarted); len(messages) > 0 || len(sender.Losses) == 0 {
+		t.Errorf("the new incarnation received %v, and the sender has the losses %v", messages, sender.Losses)
+	}
+}
+
 func TestLargeMessagesSpanFramesWithoutLoss(t *testing.T) {
 	const messageCount, payloadBytes = 10, 600 << 10
 	sender, receiver := newConnectedPair(t)
@@ -226,7 +239,7 @@ func TestAcknowledgedRevocationsAreNotRepeated(t *testing.T) {
 	exchange := func() (frameBytes int) {
 		sender.Links.Send(2, &protocol.RouteQuery{})
 		frame := sender.TakeFrames()[0].Data
-		receiver.Links.Receive(1, frame)
+		receiver.Receive(1, frame)
 		receiver.Links.Send(1, &protocol.RouteQuery{})
 		receiver.DeliverTo(sender)
 		return len(frame)
@@ -242,9 +255,11 @@ func TestRestartDropsUnsentMessagesAndIsReportedToPeer(t *testing.T) {
 	sender, receiver := newConnectedPair(t)
 	sender.Links.Send(1, &protocol.RouteQuery{})
 	sender.Links.Send(2, &protocol.RouteQuery{})
+	sender.LinkSet.SendOutput(&sender.Links.Output)
+	sender.LinkSet.Restart(7)
 	sender.Links.Restart(7)
 	sender.ConnectTo(receiver)
-	if len(sender.DeliverTo(receiver)) > 0 || sender.Links.HasLoopback() || len(receiver.Losses) != 1 || receiver.Links.Connect(1) != 7 {
+	if len(sender.DeliverTo(receiver)) > 0 || sender.LinkSet.HasLoopback() || len(receiver.Losses) != 1 || receiver.Links.Connect(1) != 7 {
 		t.Errorf("the receiver has losses %v and incarnation %d, or a message survived the restart", receiver.Losses, receiver.Links.Connect(1))
 	}
 }
@@ -256,7 +271,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(seed.TakeFrames()[0].Data)
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		_, receiver := newConnectedPair(t)
-		if first, second := receiver.Links.Receive(1, frame), receiver.Links.Receive(1, frame); len(first) > 0 && len(second) > 0 {
+		if first, second := receiver.Receive(1, frame), receiver.Receive(1, frame); len(first) > 0 && len(second) > 0 {
 			t.Errorf("the messages %x were delivered twice", first)
 		}
 	})

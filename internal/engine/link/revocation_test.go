@@ -27,11 +27,11 @@ func TestRevocationsAreSentOnceAndAgainAfterALoss(t *testing.T) {
 	if len(second) > len(lost)-revocationCount {
 		t.Errorf("the frames have %d and %d bytes; expected the revocations only in the first", len(lost), len(second))
 	}
-	if body := receiver.Links.Receive(1, second); len(body) > 0 {
+	if body := receiver.Receive(1, second); len(body) > 0 {
 		t.Errorf("message %v was delivered without its revocations", body)
 	}
 	receiver.DeliverTo(sender)
-	if body := receiver.Links.Receive(1, sendFrame()); len(body) == 0 || receiver.Revocations.GetSingleCount() != revocationCount {
+	if body := receiver.Receive(1, sendFrame()); len(body) == 0 || receiver.Revocations.GetSingleCount() != revocationCount {
 		t.Errorf("after the loss report, %d bytes and %d revocations arrived, expected a message and %d", len(body), receiver.Revocations.GetSingleCount(), revocationCount)
 	}
 }

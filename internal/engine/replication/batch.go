@@ -115,7 +115,7 @@ func (b *Batcher) sealBatch(reading clock.Timestamp) {
 	}
 }
 
-// Flush proposes the records. The leadership may end during the call.
+// Flush proposes the records.
 func (b *Batcher) Flush() {
 	if b.HasRecords() {
 		b.sealBatch(b.env.Clock.GetNow())

@@ -67,7 +67,7 @@ type route struct {
 // Table has a route for every group.
 type Table struct {
 	topology      *topology.Topology
-	links         *link.Set
+	links         *link.Outbox
 	clock         *clock.Clock
 	routes        []*route
 	active        container.List[*route]
@@ -76,7 +76,7 @@ type Table struct {
 }
 
 // NewTable returns a table that expects each group's leader at its home node.
-func NewTable(cluster *topology.Topology, links *link.Set, fenceClock *clock.Clock) *Table {
+func NewTable(cluster *topology.Topology, links *link.Outbox, fenceClock *clock.Clock) *Table {
 	return &Table{topology: cluster, links: links, clock: fenceClock, routes: make([]*route, len(cluster.Groups)+1)}
 }
 

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // message records what the table does with one delivery.
@@ -59,6 +61,8 @@ func (f *fixture) announceLeader(leader ident.NodeID, term uint64, isAccepting b
 // runFor advances the table and returns the number of probes that the successor receives.
 func (f *fixture) runFor(duration time.Duration, isHomeSilent bool) (probeCount int) {
 	const step = 25 * time.Millisecond
+	var probe wire.Writer
+	link.PutMessage(&probe, &protocol.RouteQuery{Group: environmenttest.Shard})
 	for range duration / step {
 		if f.AdvanceClock(step); !isHomeSilent {
 			f.home.Links.Send(f.Self, &protocol.Raft{})
@@ -67,7 +71,7 @@ func (f *fixture) runFor(duration time.Duration, isHomeSilent bool) (probeCount 
 		f.successor.Links.Send(f.Self, &protocol.Raft{})
 		f.successor.DeliverTo(f.Node)
 		f.Routes.Advance()
-		probeCount += bytes.Count(f.DeliverTo(f.successor), []byte{byte(protocol.MessageRouteQuery), byte(environmenttest.Shard)})
+		probeCount += bytes.Count(f.DeliverTo(f.successor), probe.Data)
 	}
 	return probeCount
 }
@@ -83,7 +87,7 @@ func TestMessageWaitsForConnectionAndIsBoundToIncarnation(t *testing.T) {
 	f := newFixture(t)
 	m, canceled := f.dispatchMessage(), f.dispatchMessage()
 	canceled.delivery.Finish()
-	f.Links.HandleLinkDown(1)
+	f.LinkSet.HandleLinkDown(1)
 	f.requireState(m, 0)
 	f.ConnectTo(f.home)
 	f.requireState(m, 0, 1)
@@ -114,12 +118,12 @@ func TestLossFailsOnlyUnfinishedMessagesToThatPeer(t *testing.T) {
 	first.onLoss = second.delivery.Finish
 	f.announceLeader(2, 2, true)
 	third := f.dispatchMessage()
-	f.Links.HandleLinkDown(1)
-	f.Links.HandleLinkDown(1)
+	f.LinkSet.HandleLinkDown(1)
+	f.LinkSet.HandleLinkDown(1)
 	f.requireState(first, 1, 1)
 	f.requireState(second, 0, 1)
 	f.requireState(third, 0, 2)
-	f.Links.HandleLinkDown(2)
+	f.LinkSet.HandleLinkDown(2)
 	f.requireState(third, 1, 2)
 }
 

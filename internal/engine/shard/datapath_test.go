@@ -241,7 +241,7 @@ func (s *trafficShard) replicateEntries() {
 	}
 	s.node.Proposals = s.node.Proposals[:0]
 	s.node.TakeFrames()
-	s.node.Links.TakeLoopback()
+	s.node.TakeLoopback()
 }
 
 // BenchmarkDataPath measures a read-write call at a shard's three replicas, with its outcome and its share

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -71,14 +72,12 @@ func (r *testReplica) deliverCommit() {
 
 // takeAck returns the highest timestamp that the leader has acknowledged since the last call.
 func (r *testReplica) takeAck() (closed clock.Timestamp) {
-	for reader := (&wire.Reader{Data: r.node.Links.TakeLoopback()}); reader.HasMore(); {
-		if kind := protocol.MessageKind(reader.GetByte()); kind == protocol.MessageInquiry {
-			new(protocol.Inquiry).Decode(reader)
-		} else if kind == protocol.MessageOutcomeAck {
+	for reader := (&wire.Reader{Data: r.node.TakeLoopback()}); reader.HasMore(); {
+		if _, kind, fields := link.GetMessage(reader); kind == protocol.MessageOutcomeAck {
 			var ack protocol.OutcomeAck
-			ack.Decode(reader)
+			ack.Decode(&wire.Reader{Data: fields})
 			closed = max(closed, ack.Closed)
-		} else {
+		} else if kind != protocol.MessageInquiry {
 			r.test.Fatalf("the leader sent a message of kind %d", kind)
 		}
 	}

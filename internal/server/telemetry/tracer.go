@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"strings"
+	"sync"
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -42,7 +43,9 @@ type Tracer struct {
 	threshold uint64
 	provider  *sdktrace.TracerProvider
 	tracer    trace.Tracer
-	spans     map[protocol.ActivityID]trace.Span
+	// mutex protects spans.
+	mutex sync.Mutex
+	spans map[protocol.ActivityID]trace.Span
 }
 
 // NewTracer returns the tracer of a node whose Tracing.Endpoint is set. It does not connect yet. The
@@ -74,6 +77,8 @@ func (t *Tracer) hashActivity(id protocol.ActivityID) [sha256.Size]byte {
 
 // BeginSpan implements activity.Tracer.
 func (t *Tracer) BeginSpan(id protocol.ActivityID, name string, shard ident.GroupID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if len(t.spans) >= maxOpenSpans {
 		return
 	}
@@ -94,6 +99,8 @@ func (t *Tracer) BeginSpan(id protocol.ActivityID, name string, shard ident.Grou
 
 // EndSpan implements activity.Tracer.
 func (t *Tracer) EndSpan(id protocol.ActivityID, err *txerror.Error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	span := t.spans[id]
 	if span == nil {
 		return

@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
@@ -49,14 +50,16 @@ type process struct {
 	// connections has, by peer index, the connection that this process believes to be open.
 	connections []*connection
 	// wakeTime is the simulated time of the next iteration, if isWakeScheduled.
-	wakeTime        time.Duration
-	isWakeScheduled bool
-	isLogBusy       bool
-	isStoreBusy     bool
-	isPaused        bool
-	isCrashed       bool
-	pausedTasks     []*task
-	callCount       int
+	wakeTime             time.Duration
+	isWakeScheduled      bool
+	isLogBusy            bool
+	isStoreBusy          bool
+	isPaused             bool
+	isCrashed            bool
+	pausedTasks          []*task
+	callCount            int
+	hasParallelExecutors bool
+	isExecutorDelayed    [engine.ExecutorCount]bool
 }
 
 func newNode(c *Cluster, id ident.NodeID, layout *topology.Topology) *Node {
@@ -90,10 +93,10 @@ func (n *Node) Start() {
 	c.Tracef("node %d starts", n.id)
 	n.startCount++
 	n.clock.monotonicOffset = c.DrawDuration(time.Hour) - n.clock.getElapsed()
-	p := &process{node: n, connections: make([]*connection, len(c.nodes))}
+	p := &process{node: n, connections: make([]*connection, len(c.nodes)), hasParallelExecutors: c.random.IntN(4) != 0}
 	config := engine.Config{
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock,
-		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Scheduler: p,
+		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: [...]activity.Scheduler{p, p},
 		Procedures: c.config.Procedures, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 	}
 	for index := range config.Seed {
@@ -226,13 +229,18 @@ func (p *process) runLoop() {
 	}
 	clear(p.inputs)
 	p.inputs = p.inputs[:0]
-	next, err := p.engine.Advance()
+	p.engine.Distribute()
+	hasMore := p.runExecutors()
+	next, err := p.engine.Flush()
 	if errors.Is(err, errInjected) {
 		p.node.Crash(false)
 		return
 	} else if err != nil {
 		p.node.cluster.Failf("node %d stopped: %v", p.node.id, err)
 		return
+	}
+	if hasMore {
+		next = 0
 	}
 	p.startDiskWrites()
 	p.scheduleLoop(max(time.Duration(float64(min(next, maxLoopInterval))/p.node.clock.rate), minLoopInterval))

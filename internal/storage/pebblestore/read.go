@@ -15,6 +15,8 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 	if !s.filter.Load().mayContain(key) {
 		return nil, nil
 	}
+	s.readerMutex.Lock()
+	defer s.readerMutex.Unlock()
 	// One cursor serves all reads until the next batch, because opening it costs as much as the seek.
 	if durable := s.durable.Load(); s.reader == nil || s.readerTicket != durable {
 		err := s.closeReader()

@@ -29,8 +29,11 @@ type Store struct {
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
 
-	// These are owned by the caller's goroutine. reader has the batches up to readerTicket.
-	committed    storage.Ticket
+	// committed is owned by the caller's goroutine.
+	committed storage.Ticket
+
+	// readerMutex protects reader, which has the batches up to readerTicket.
+	readerMutex  sync.Mutex
 	reader       *pebble.Iterator
 	readerTicket uint64
 
@@ -104,10 +107,13 @@ func (s *Store) Commit(batch storage.Batch) storage.Ticket {
 // GetDurable implements storage.Store.
 func (s *Store) GetDurable() (storage.Ticket, error) {
 	durable := s.durable.Load()
-	if s.reader != nil && s.readerTicket != durable {
-		// The cursor would keep replaced tables on the disk until the next Get.
-		if err := s.closeReader(); err != nil {
-			s.recordFailure(err)
+	// The cursor would keep replaced tables on the disk until the next Get. One that is in use waits for a later call.
+	if s.readerMutex.TryLock() {
+		defer s.readerMutex.Unlock()
+		if s.readerTicket != durable {
+			if err := s.closeReader(); err != nil {
+				s.recordFailure(err)
+			}
 		}
 	}
 	return storage.Ticket(durable), s.getFailure()

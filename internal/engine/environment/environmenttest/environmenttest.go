@@ -54,6 +54,8 @@ type Frame struct {
 type Node struct {
 	environment.Environment
 	Source Source
+	// LinkSet receives the output of Links in TakeFrames and TakeLoopback.
+	LinkSet *link.Set
 	// Frames and Proposals have the output that the test has not taken yet.
 	Frames    []Frame
 	Proposals [][]byte
@@ -75,7 +77,8 @@ func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation l
 	n.Policy, n.Logger, n.Random = n.Settings.GetPolicy(), slog.New(slog.DiscardHandler), rand.NewChaCha8([32]byte{})
 	n.Clock = clock.New(&n.Source, false)
 	n.Revocations = revocation.NewSet(n.Clock, len(n.Topology.Groups), func(revocation.Revocation) {})
-	n.Links = link.NewSet(link.Config{Self: self, Incarnation: incarnation, NodeCount: len(n.Topology.Nodes), Clock: n.Clock, Revocations: n.Revocations,
+	n.Links = link.NewOutbox(self, incarnation, n.Clock)
+	n.LinkSet = link.NewSet(link.Config{Self: self, Incarnation: incarnation, NodeCount: len(n.Topology.Nodes), Clock: n.Clock, Revocations: n.Revocations,
 		Counters: &n.Counters, Listener: n, Transmit: func(peer ident.NodeID, frame []byte) {
 			n.Frames = append(n.Frames, Frame{From: self, To: peer, Data: bytes.Clone(frame)})
 		}})
@@ -88,18 +91,39 @@ func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation l
 // HandleLoss implements link.Listener.
 func (n *Node) HandleLoss(peer ident.NodeID) {
 	n.Losses = append(n.Losses, peer)
+	n.updateOutbox(peer)
 	n.Routes.HandleLoss(peer)
 }
 
 // HandleConnect implements link.Listener.
-func (n *Node) HandleConnect(peer ident.NodeID) { n.Routes.HandleConnect(peer) }
+func (n *Node) HandleConnect(peer ident.NodeID) {
+	n.updateOutbox(peer)
+	n.Routes.HandleConnect(peer)
+}
+
+func (n *Node) updateOutbox(peer ident.NodeID) {
+	n.Links.SetPeerState(peer, n.LinkSet.GetPeerState(peer))
+	n.Links.SetLastHeard(n.LinkSet.GetLastHeard())
+}
+
+// Receive returns the messages of a frame from peer, if the node accepts it.
+func (n *Node) Receive(peer ident.NodeID, frame []byte) []byte {
+	defer n.updateOutbox(peer)
+	return n.LinkSet.Receive(peer, frame)
+}
+
+// TakeLoopback returns the messages that the node has sent to itself since the last call.
+func (n *Node) TakeLoopback() []byte {
+	n.LinkSet.SendOutput(&n.Links.Output)
+	return n.LinkSet.TakeLoopback()
+}
 
 // HandleChanges implements link.Listener.
 func (n *Node) HandleChanges(changes []topology.Change) error {
 	next, err := n.Topology.ApplyChanges(changes...)
 	if err == nil {
 		n.Topology = next
-		n.Links.SetTopology(len(next.Nodes), next.Changes, false)
+		n.LinkSet.SetTopology(len(next.Nodes), next.Changes, false)
 	}
 	return err
 }
@@ -113,7 +137,8 @@ func (n *Node) AdvanceClock(duration time.Duration) {
 
 // TakeFrames flushes the links and returns the frames since the last call.
 func (n *Node) TakeFrames() []Frame {
-	n.Links.Flush(0)
+	n.LinkSet.SendOutput(&n.Links.Output)
+	n.LinkSet.Flush(0)
 	frames := n.Frames
 	n.Frames = nil
 	return frames
@@ -123,7 +148,7 @@ func (n *Node) TakeFrames() []Frame {
 func (n *Node) DeliverTo(peer *Node) (messages []byte) {
 	for _, frame := range n.TakeFrames() {
 		if frame.To == peer.Self {
-			messages = append(messages, peer.Links.Receive(n.Self, frame.Data)...)
+			messages = append(messages, peer.Receive(n.Self, frame.Data)...)
 		}
 	}
 	return messages

@@ -1,0 +1,211 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/galloway-freight/fencetx/internal/container/timer"
+	"github.com/galloway-freight/fencetx/txerror"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/admission"
+	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
+	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/gateway"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/replication"
+	"github.com/galloway-freight/fencetx/internal/engine/revocation"
+	"github.com/galloway-freight/fencetx/internal/engine/route"
+	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// timerBudget bounds the timers that one Advance runs, so that mass expiry does not stall live work.
+const timerBudget = 2048
+
+// Executor runs the state machines of one role, and the activities that they host: the shards with the
+// called activities, or the coordinators with the roots. Its methods may be called from any goroutine.
+//
+// It has its own clock and revocations, and exchanges them with the engine as a node does with a peer. So
+// it may lag behind the engine for any time. The engine waits for it only at the rare events that must
+// not overtake queued input, such as a change of leadership or a checkpoint.
+type Executor struct {
+	mutex sync.Mutex
+	fenceState
+	role     topology.Role
+	receiver link.Receivers
+	env      environment.Environment
+	runtime  *activity.Runtime
+	gateway  *gateway.Gateway
+
+	// The engine changes the next three fields, and holds both mutexes.
+	machines     map[ident.GroupID]*machine
+	shards       []*shard.Replica
+	coordinators []*coordinator.Replica
+
+	events   []event
+	messages messages
+	run      messageRun
+	reader   wire.Reader
+
+	batchers             []*replication.Batcher
+	proposals            []proposal
+	round, proposedRound uint64
+	revocationVersion    uint64
+
+	expiryTicker timer.Ticker
+	wakeDriver   func()
+	isAdvanceDue bool
+	isClosed     bool
+	err          error
+
+	mailbox mailbox
+}
+
+func (e *Engine) newExecutor(config *Config, role topology.Role, receiver link.Receivers, scheduler activity.Scheduler) *Executor {
+	executor := &Executor{role: role, receiver: receiver, machines: map[ident.GroupID]*machine{}, messages: newMessages(), wakeDriver: config.Wake}
+	env, groupCount := &executor.env, len(config.Topology.Groups)
+	var seed [32]byte
+	_, _ = e.random.Read(seed[:]) // It never returns an error.
+	*env = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: config.Settings, Policy: config.Settings.GetPolicy(),
+		Logger: e.logger, Random: rand.NewChaCha8(seed), Clock: &clock.Clock{}, Gate: admission.NewGate(groupCount),
+		Propose: executor.addProposal, Fail: executor.reportFailure}
+	env.Revocations = revocation.NewSet(env.Clock, groupCount, executor.handleRevocation)
+	env.Links = link.NewOutbox(config.Self, e.incarnation, env.Clock)
+	env.Routes = route.NewTable(config.Topology, env.Links, env.Clock)
+	executor.fenceState = fenceState{clock: env.Clock, revocations: env.Revocations}
+	executor.runtime = activity.NewRuntime(activity.Config{Environment: env, Mutex: &executor.mutex, Wake: executor.wakeLoop, Scheduler: scheduler,
+		Procedures: config.Procedures, Tracer: config.Tracer})
+	executor.gateway = gateway.New(env, executor.runtime)
+	return executor
+}
+
+func (e *Executor) wakeLoop() {
+	if !e.isAdvanceDue {
+		e.isAdvanceDue = true
+		e.wakeDriver()
+	}
+}
+
+func (e *Executor) reportFailure(err error) { e.err = cmp.Or(e.err, err) }
+
+func (e *Executor) addProposal(group ident.GroupID, data []byte) {
+	m := e.machines[group]
+	e.proposals = append(e.proposals, proposal{machine: m, leadership: m.leadership, data: data})
+}
+
+func (e *Executor) handleRevocation(revoked revocation.Revocation) {
+	for _, replica := range e.shards {
+		replica.HandleRevocation(revoked)
+	}
+}
+
+// Receive handles the input of Engine.Distribute, which may spawn tasks. Advance must follow.
+func (e *Executor) Receive() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isAdvanceDue = true
+	e.handleInput()
+}
+
+func (e *Executor) handleInput() {
+	e.takeInput()
+	for index := range e.events {
+		switch input := &e.events[index]; {
+		case !e.isClosed && e.err == nil:
+			e.handleEvent(input)
+		case input.kind == eventSubmit:
+			input.submission.refuseRequest(e.newStopped())
+		}
+	}
+	clearElements(&e.events)
+}
+
+func (e *Executor) handleEvent(input *event) {
+	switch env := &e.env; input.kind {
+	case eventFrame:
+		env.Links.SetPeerState(input.peer, input.peerState)
+		e.dispatchMessages(input.peer, input.data)
+	case eventLoss:
+		env.Links.SetPeerState(input.peer, input.peerState)
+		env.Routes.HandleLoss(input.peer)
+	case eventConnect:
+		env.Links.SetPeerState(input.peer, input.peerState)
+		env.Routes.HandleConnect(input.peer)
+	case eventEntry:
+		if err := input.machine.replica.Apply(input.term, input.data); err != nil {
+			e.reportFailure(fmt.Errorf("group %d: apply an entry of term %d: %w", input.machine.group, input.term, err))
+		}
+	case eventLeader:
+		input.machine.knownLeader = leaderTerm{leader: input.peer, term: input.term}
+	case eventSubmit:
+		input.submission.startRequest(e.gateway)
+	case eventCancel:
+		input.submission.cancelRequest()
+	}
+}
+
+// Advance runs timers and leaders, and publishes the messages and entries so far. With hasOutput, Engine.Flush is due.
+// With hasMore, the driver's next iteration is.
+func (e *Executor) Advance() (hasOutput, hasMore bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed {
+		return false, false
+	}
+	if env := &e.env; e.err == nil {
+		hasMore = env.Timers.Advance(env.Clock.GetNow(), timerBudget)
+		if e.expiryTicker.Fire(env.Clock.GetElapsed(), maintenanceInterval) {
+			env.Revocations.RemoveExpired()
+		}
+		env.Routes.Advance()
+		env.Gate.Advance(env.Clock.GetElapsed())
+		hasMore = e.advanceLeaders() || hasMore
+		e.proposeBatches()
+	}
+	e.isAdvanceDue = false
+	return e.publishOutput(), hasMore
+}
+
+// advanceLeaders also lists the leaders' batchers in e.batchers.
+func (e *Executor) advanceLeaders() (hasMore bool) {
+	e.batchers = e.batchers[:0]
+	for _, replica := range e.shards {
+		hasMore = replica.RestoreLocks() || hasMore
+		if leader := replica.GetLeader(); leader != nil {
+			hasMore, e.batchers = leader.Advance() || hasMore, append(e.batchers, leader.GetBatcher())
+		}
+	}
+	for _, replica := range e.coordinators {
+		if leader := replica.GetLeader(); leader != nil {
+			leader.Advance()
+			e.batchers = append(e.batchers, leader.GetBatcher())
+		}
+	}
+	return hasMore
+}
+
+func (e *Executor) proposeBatches() {
+	if e.proposedRound < e.round && slices.ContainsFunc(e.batchers, (*replication.Batcher).HasRecords) {
+		e.proposedRound = e.round
+		for _, batcher := range e.batchers {
+			batcher.Flush()
+		}
+	}
+}
+
+// resetActivities fences and forgets every activity, and fails every request. The executor must lead no group.
+func (e *Executor) resetActivities(cause *txerror.Error) {
+	e.gateway.Close()
+	e.runtime.Reset(cause)
+}
+
+func (e *Executor) newStopped() *txerror.Error {
+	return txerror.New(txerror.Unavailable, "node %s has stopped", e.env.Topology.GetNode(e.env.Self).Name)
+}

@@ -1,0 +1,59 @@
+package link
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// Receivers is a set of the executors of a node. A message with none is for its Raft host.
+type Receivers byte
+
+// A message is its Receivers and its kind in one byte, the length of its fields, and the fields.
+const (
+	ReceiverShards       Receivers = 1 << 7
+	ReceiverCoordinators Receivers = 1 << 6
+	allReceivers                   = ReceiverShards | ReceiverCoordinators
+)
+
+// getReceivers returns both executors if the sender cannot tell which has the state. The other one ignores the message.
+func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers {
+	switch kind {
+	case protocol.MessageRaft:
+		return 0
+	case protocol.MessageCall, protocol.MessageQuiesce, protocol.MessageFacts, protocol.MessageOutcomes, protocol.MessageExtend:
+		return ReceiverShards
+	case protocol.MessageOutcomeAck, protocol.MessageExtendAck, protocol.MessageInquiry, protocol.MessageForward, protocol.MessageForwardResult:
+		return ReceiverCoordinators
+	}
+	if reply, isReply := message.(*protocol.Reply); isReply && reply.Activity.Path.GetDepth() == 1 {
+		return ReceiverCoordinators
+	}
+	return allReceivers
+}
+
+// PutMessage appends message to a frame's body.
+func PutMessage(w *wire.Writer, message protocol.Message) {
+	kind := message.GetKind()
+	w.Data = append(w.Data, byte(getReceivers(message, kind))|byte(kind), 0)
+	start := len(w.Data)
+	message.Encode(w)
+	if length := len(w.Data) - start; length < 0x80 {
+		w.Data[start-1] = byte(length)
+	} else {
+		var buffer [binary.MaxVarintLen64]byte
+		w.Data = slices.Replace(w.Data, start-1, start, binary.AppendUvarint(buffer[:0], uint64(length))...)
+	}
+}
+
+// GetMessage reads the next message of a frame's body, without decoding its fields.
+func GetMessage(r *wire.Reader) (receivers Receivers, kind protocol.MessageKind, fields []byte) {
+	header := r.GetByte()
+	return Receivers(header) & allReceivers, getKind(header), r.GetBytes()
+}
+
+func getKind(header byte) protocol.MessageKind {
+	return protocol.MessageKind(header &^ byte(allReceivers))
+}

@@ -1,0 +1,142 @@
+package link
+
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// PeerState is what an Outbox knows of one link.
+type PeerState struct {
+	// Incarnation is 0 while the link is not connected.
+	Incarnation Incarnation
+	// LastHeard is the local time of the last frame.
+	LastHeard time.Duration
+}
+
+// envelope addresses the bytes of Output.data up to end. With no bytes it asks for a connection.
+type envelope struct {
+	peer        ident.NodeID
+	incarnation Incarnation
+	end         int
+}
+
+// Output is a sequence of messages on their way from an Outbox to a Set.
+type Output struct {
+	envelopes []envelope
+	data      wire.Writer
+}
+
+// IsEmpty reports whether Set.SendOutput would have nothing to do.
+func (o *Output) IsEmpty() bool { return len(o.envelopes) == 0 }
+
+// MoveFrom appends the messages of source and empties it.
+func (o *Output) MoveFrom(source *Output) {
+	if o.IsEmpty() {
+		*o, *source = *source, *o
+		return
+	}
+	for _, moved := range source.envelopes {
+		moved.end += len(o.data.Data)
+		o.envelopes = append(o.envelopes, moved)
+	}
+	o.data.Data = append(o.data.Data, source.data.Data...)
+	source.removeAll()
+}
+
+func (o *Output) removeAll() {
+	if o.envelopes, o.data.Data = o.envelopes[:0], o.data.Data[:0]; cap(o.data.Data) > maxBodyBytes {
+		*o = Output{}
+	}
+}
+
+// Outbox is an executor's view of the node's Set, which runs on another thread. The view may be stale.
+// Each message therefore names the incarnation that the Outbox knew, and the Set sends it to no other.
+type Outbox struct {
+	Output
+	self  ident.NodeID
+	clock *clock.Clock
+	peers []PeerState
+	// lastHeard is the result of Set.GetLastHeard.
+	lastHeard time.Duration
+}
+
+// NewOutbox returns the Outbox of a process that knows no peer.
+func NewOutbox(self ident.NodeID, incarnation Incarnation, fenceClock *clock.Clock) *Outbox {
+	o := &Outbox{self: self, clock: fenceClock}
+	o.Restart(incarnation)
+	return o
+}
+
+// Restart follows Set.Restart.
+func (o *Outbox) Restart(incarnation Incarnation) {
+	o.Output, o.peers = Output{}, nil
+	o.SetPeerState(o.self, PeerState{Incarnation: incarnation})
+}
+
+// SetPeerState applies a result of Set.GetPeerState.
+func (o *Outbox) SetPeerState(peer ident.NodeID, state PeerState) {
+	o.peers = container.Extend(o.peers, int(peer)+1)
+	o.peers[peer] = state
+}
+
+// SetLastHeard applies a result of Set.GetLastHeard.
+func (o *Outbox) SetLastHeard(lastHeard time.Duration) { o.lastHeard = lastHeard }
+
+func (o *Outbox) getPeerState(peer ident.NodeID) PeerState {
+	if int(peer) >= len(o.peers) {
+		return PeerState{}
+	}
+	return o.peers[peer]
+}
+
+// Send encodes message before it returns. The messages to one executor of one process are delivered at most once
+// and in order, and may be lost.
+func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
+	PutMessage(&o.data, message)
+	o.envelopes = append(o.envelopes, envelope{peer: to, incarnation: o.getPeerState(to).Incarnation, end: len(o.data.Data)})
+}
+
+// Connect returns the incarnation to which Send addresses messages for peer. If the link is not
+// connected it returns 0 and starts to connect.
+func (o *Outbox) Connect(peer ident.NodeID) Incarnation {
+	incarnation := o.getPeerState(peer).Incarnation
+	if incarnation == 0 {
+		o.envelopes = append(o.envelopes, envelope{peer: peer, end: len(o.data.Data)})
+	}
+	return incarnation
+}
+
+// GetLastHeard returns the local time of the last frame from peer.
+func (o *Outbox) GetLastHeard(peer ident.NodeID) time.Duration {
+	if peer == o.self {
+		return o.clock.GetElapsed()
+	}
+	return o.getPeerState(peer).LastHeard
+}
+
+// IsIsolated reports that no peer has been heard for timeout, although the node has Raft peers.
+func (o *Outbox) IsIsolated(timeout time.Duration) bool {
+	return o.clock.GetElapsed()-o.lastHeard > timeout
+}
+
+// SendOutput sends the messages of output and empties it. The caller has merged the clock and the revocations of their sender.
+func (s *Set) SendOutput(output *Output) {
+	start := 0
+	for _, e := range output.envelopes {
+		if message := output.data.Data[start:e.end]; e.peer == s.config.Self {
+			s.loopback.Data = append(s.loopback.Data, message...)
+		} else if l := s.getLink(e.peer); len(message) == 0 {
+			s.Connect(e.peer)
+		} else if s.beginMessage(l, e.incarnation) {
+			l.body.Data = append(l.body.Data, message...)
+			s.countMessage(message)
+		}
+		start = e.end
+	}
+	output.removeAll()
+}

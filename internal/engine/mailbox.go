@@ -1,0 +1,194 @@
+package engine
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/revocation"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+type eventKind uint8
+
+const (
+	// eventFrame has the messages of a frame from peer, or none if the frame only shows that peer is alive.
+	eventFrame eventKind = iota
+	eventLoss
+	eventConnect
+	// eventEntry is a committed entry of machine.
+	eventEntry
+	// eventLeader reports that peer leads the group of machine in term.
+	eventLeader
+	eventSubmit
+	eventCancel
+)
+
+// event is one input of an executor.
+type event struct {
+	kind       eventKind
+	peer       ident.NodeID
+	peerState  link.PeerState
+	machine    *machine
+	term       uint64
+	data       []byte
+	submission *submission
+}
+
+// fence is what a receiver merges before it acts on the rest of an input or an output (rules F1 and F6).
+type fence struct {
+	clock clock.State
+	// revocations has results of revocation.Set.Encode.
+	revocations wire.Writer
+}
+
+// fenceState is the clock and the revocations of the engine's loop or of one executor.
+type fenceState struct {
+	clock       *clock.Clock
+	revocations *revocation.Set
+}
+
+// writeFence adds to f the revocations after *sentVersion, which it updates.
+func (s fenceState) writeFence(f *fence, sentVersion *uint64) {
+	f.clock = s.clock.GetState()
+	if version := s.revocations.GetVersion(); version != *sentVersion {
+		s.revocations.Encode(&f.revocations, *sentVersion)
+		*sentVersion = version
+	}
+}
+
+// mergeFence empties f.
+func (s fenceState) mergeFence(f *fence) {
+	s.clock.MergeState(f.clock)
+	if len(f.revocations.Data) > 0 {
+		for r := (&wire.Reader{Data: f.revocations.Data}); r.HasMore(); {
+			s.revocations.Merge(r)
+		}
+	}
+	*f = fence{}
+}
+
+// proposal is an entry that a leader made while machine had the given leadership number.
+type proposal struct {
+	machine    *machine
+	leadership uint64
+	data       []byte
+}
+
+// mailbox is all that the engine's loop and an executor share while both run. Its mutex is taken last.
+type mailbox struct {
+	mutex sync.Mutex
+
+	// The loop writes these fields.
+	inputFence fence
+	events     []event
+	// postedAt is the local time at which the first of events was posted.
+	postedAt time.Duration
+	// lastHeard is the result of link.Set.GetLastHeard.
+	lastHeard time.Duration
+	// round numbers the proposal rounds. An executor proposes at most once in each.
+	round uint64
+
+	// The executor writes these fields.
+	outputFence fence
+	messages    link.Output
+	proposals   []proposal
+	// advancedRound is the round of the last Advance.
+	advancedRound uint64
+	err           error
+}
+
+// moveElements appends the elements of *source to *destination and empties *source.
+func moveElements[T any](destination, source *[]T) {
+	if len(*destination) == 0 {
+		*destination, *source = *source, *destination
+		return
+	}
+	*destination = append(*destination, *source...)
+	clearElements(source)
+}
+
+// clearElements empties *slice, and keeps its memory unless a burst has made that large.
+func clearElements[T any](slice *[]T) {
+	const maxIdleCapacity = 4096
+	if clear(*slice); cap(*slice) > maxIdleCapacity {
+		*slice = nil
+	}
+	*slice = (*slice)[:0]
+}
+
+// port is the loop's end of an executor's mailbox. The engine's mutex protects it.
+type port struct {
+	executor *Executor
+	// events has the input that is not in the mailbox yet.
+	events            []event
+	revocationVersion uint64
+	advancedRound     uint64
+}
+
+// postInput passes the events of p to its executor. It returns how long the oldest unhandled event has waited.
+func (e *Engine) postInput(p *port) (backlog time.Duration) {
+	m, now := &p.executor.mailbox, e.clock.GetElapsed()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.events) == 0 {
+		m.postedAt = now
+	}
+	e.writeFence(&m.inputFence, &p.revocationVersion)
+	moveElements(&m.events, &p.events)
+	m.lastHeard, m.round = e.links.GetLastHeard(), e.rounds.number
+	return now - m.postedAt
+}
+
+// collectOutput takes what the executors have published.
+func (e *Engine) collectOutput() {
+	for _, p := range e.ports {
+		m := &p.executor.mailbox
+		m.mutex.Lock()
+		e.mergeFence(&m.outputFence)
+		e.messages.MoveFrom(&m.messages)
+		moveElements(&e.rounds.proposals, &m.proposals)
+		p.advancedRound, e.err = m.advancedRound, cmp.Or(e.err, m.err)
+		m.mutex.Unlock()
+		e.links.SendOutput(&e.messages)
+	}
+}
+
+// lockExecutor returns the executor of p with its mutex held, once it has handled all earlier input.
+func (e *Engine) lockExecutor(p *port) *Executor {
+	e.postInput(p)
+	p.executor.mutex.Lock()
+	p.executor.handleInput()
+	return p.executor
+}
+
+// takeInput moves the mailbox's events to e.events, after their fence.
+func (e *Executor) takeInput() {
+	m := &e.mailbox
+	m.mutex.Lock()
+	input := m.inputFence
+	m.inputFence, e.round = fence{}, m.round
+	moveElements(&e.events, &m.events)
+	e.env.Links.SetLastHeard(m.lastHeard)
+	m.mutex.Unlock()
+	e.mergeFence(&input)
+}
+
+// publishOutput reports whether it has left work for the loop.
+func (e *Executor) publishOutput() (hasOutput bool) {
+	m := &e.mailbox
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.err = e.err; e.err != nil {
+		return true
+	}
+	hasOutput = !e.env.Links.IsEmpty() || len(e.proposals) > 0
+	e.writeFence(&m.outputFence, &e.revocationVersion)
+	m.messages.MoveFrom(&e.env.Links.Output)
+	moveElements(&m.proposals, &e.proposals)
+	m.advancedRound = e.round
+	return hasOutput
+}

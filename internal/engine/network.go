@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// HandleFrame handles a frame from a peer. The engine keeps frame, which must stay immutable.
+func (e *Engine) HandleFrame(from ident.NodeID, frame []byte) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isPeer(from) {
+		e.clock.Update()
+		e.router.Receive(from, frame)
+	}
+}
+
+func (e *Engine) deliverFrame(source ident.NodeID, frame []byte) {
+	if e.isPeer(source) {
+		body := e.links.Receive(source, frame)
+		e.distributeMessages(source, e.links.GetPeerState(source), body)
+	}
+}
+
+// distributeMessages passes the Raft messages of body to the host, and queues body for the executors that it addresses.
+func (e *Engine) distributeMessages(from ident.NodeID, state link.PeerState, body []byte) {
+	var addressed link.Receivers
+	for r := (wire.Reader{Data: body}); r.HasMore(); {
+		receivers, kind, fields := link.GetMessage(&r)
+		if addressed |= receivers; kind == protocol.MessageRaft {
+			e.host.Step(from, fields)
+		}
+	}
+	for _, p := range e.ports {
+		input := event{kind: eventFrame, peer: from, peerState: state}
+		if addressed&p.executor.receiver != 0 {
+			input.data = body
+		}
+		p.events = append(p.events, input)
+	}
+}
+
+// HandleLinkUp reports a new connection to peer.
+func (e *Engine) HandleLinkUp(peer ident.NodeID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isPeer(peer) {
+		e.router.HandleLinkUp(peer)
+		e.links.HandleLinkUp(peer)
+	}
+}
+
+// HandleLinkDown reports that the connection to peer broke or could not be made.
+func (e *Engine) HandleLinkDown(peer ident.NodeID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isPeer(peer) {
+		e.router.HandleLinkDown(peer)
+		e.links.HandleLinkDown(peer)
+		e.host.ReportUnreachable(peer)
+	}
+}
+
+func (e *Engine) isPeer(node ident.NodeID) bool {
+	return !e.isClosed && e.err == nil && node != e.self && e.topology.GetNode(node) != nil
+}
+
+// linkListener implements link.Listener.
+type linkListener Engine
+
+func (l *linkListener) HandleLoss(peer ident.NodeID) { l.queueEvent(eventLoss, peer) }
+
+func (l *linkListener) HandleConnect(peer ident.NodeID) { l.queueEvent(eventConnect, peer) }
+
+func (l *linkListener) queueEvent(kind eventKind, peer ident.NodeID) {
+	for _, p := range l.ports {
+		p.events = append(p.events, event{kind: kind, peer: peer, peerState: l.links.GetPeerState(peer)})
+	}
+}

@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/container/timer"
+)
+
+// proposalRounds makes all leaders of a node propose together, so that their entries share a frame and a follower's sync.
+type proposalRounds struct {
+	number    uint64
+	startedAt time.Duration
+	// isUsed reports that an executor has proposed since the round started, and so may wait for the next one.
+	isUsed    bool
+	pacer     timer.Pacer
+	proposals []proposal
+}
+
+// getRoundDelay returns the time until the next round starts, at most limit.
+func (e *Engine) getRoundDelay(limit time.Duration) time.Duration {
+	switch r := &e.rounds; {
+	case !r.isUsed:
+		return limit
+	case !e.host.IsReplicating():
+		// With no entry in flight, the commit latency already limits the rate.
+		return 0
+	default:
+		return min(limit, r.pacer.GetDelay(e.clock.GetElapsed(), e.settings.ProposalInterval))
+	}
+}
+
+func (e *Engine) startDueRound() {
+	if r := &e.rounds; e.getRoundDelay(maxAdvanceInterval) == 0 {
+		r.number, r.startedAt, r.isUsed = r.number+1, e.clock.GetElapsed(), false
+		r.pacer.Record(r.startedAt, e.settings.ProposalInterval)
+	}
+}
+
+// proposeEntries waits for a part of the interval if an executor has not yet run in this round. It returns the time
+// until it must be called again, at most limit.
+func (e *Engine) proposeEntries(limit time.Duration) time.Duration {
+	r := &e.rounds
+	if len(r.proposals) == 0 {
+		return limit
+	}
+	isLate := func(p *port) bool { return p.advancedRound < r.number }
+	if delay := r.startedAt + e.settings.ProposalInterval/4 - e.clock.GetElapsed(); delay > 0 && slices.ContainsFunc(e.ports[:], isLate) {
+		return min(limit, delay)
+	}
+	for _, entry := range r.proposals {
+		if entry.leadership == entry.machine.leadership {
+			e.host.Propose(entry.machine.group, entry.data)
+		}
+	}
+	clearElements(&r.proposals)
+	r.isUsed = true
+	return limit
+}

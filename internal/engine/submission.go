@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"sync"
+
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/gateway"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// Ticket identifies a submitted request, for Cancel. The zero value identifies none.
+type Ticket struct{ submission *submission }
+
+// submission is a client's request. Once queued, it belongs to the coordinators' executor.
+type submission struct {
+	request *protocol.Request
+	done    func(protocol.Response)
+	ticket  activity.Ticket
+}
+
+func (s *submission) startRequest(g *gateway.Gateway) {
+	*s = submission{ticket: g.Submit(s.request, s.done)}
+}
+
+func (s *submission) refuseRequest(cause *txerror.Error) {
+	s.done(protocol.Response{Err: cause, Age: s.request.Age})
+}
+
+func (s *submission) cancelRequest() {
+	if s.ticket != nil {
+		s.ticket.Cancel()
+	}
+}
+
+// submissionQueue has the clients' events that wait for Distribute, so that no client waits for an executor.
+type submissionQueue struct {
+	mutex    sync.Mutex
+	events   []event
+	isClosed bool
+}
+
+// queueClientEvent reports false after Close.
+func (e *Engine) queueClientEvent(kind eventKind, s *submission) bool {
+	q := &e.submissions
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		return false
+	}
+	if q.events = append(q.events, event{kind: kind, submission: s}); len(q.events) == 1 {
+		e.wakeDriver()
+	}
+	return true
+}
+
+func (e *Engine) takeClientEvents() {
+	q := &e.submissions
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	moveElements(&e.ports[coordinatorIndex].events, &q.events)
+	q.isClosed = e.isClosed
+}
+
+// Submit queues a client's request, which the engine keeps. done is called exactly once, under a
+// mutex and possibly before Submit returns, so it must not block or call the engine.
+func (e *Engine) Submit(request *protocol.Request, done func(protocol.Response)) Ticket {
+	s := &submission{request: request, done: done}
+	if !e.queueClientEvent(eventSubmit, s) {
+		executor := e.ports[coordinatorIndex].executor
+		executor.mutex.Lock()
+		defer executor.mutex.Unlock()
+		s.refuseRequest(executor.newStopped())
+	}
+	return Ticket{submission: s}
+}
+
+// Cancel abandons a request. A one-shot transaction aborts unless its commit is proposed.
+func (e *Engine) Cancel(ticket Ticket) {
+	if ticket.submission != nil {
+		e.queueClientEvent(eventCancel, ticket.submission)
+	}
+}

@@ -1,0 +1,23 @@
+package clock
+
+import "time"
+
+// State carries a node's clock to and from the copies that its executors have.
+type State struct {
+	now, floor        Timestamp
+	elapsed, jumpedAt time.Duration
+	isConfirmed       bool
+}
+
+// GetState returns the argument for another clock's MergeState.
+func (c *Clock) GetState() State {
+	return State{now: c.now, floor: c.floor, elapsed: c.elapsed, jumpedAt: c.jumpedAt, isConfirmed: c.isConfirmed}
+}
+
+// MergeState raises the clock to state, which is of the same process. The zero Clock is a copy that
+// advances only in this way, and by Tick and Merge.
+func (c *Clock) MergeState(state State) {
+	c.now, c.floor = max(c.now, state.now), max(c.floor, state.floor)
+	c.elapsed, c.jumpedAt = max(c.elapsed, state.elapsed), max(c.jumpedAt, state.jumpedAt)
+	c.isConfirmed = c.isConfirmed || state.isConfirmed
+}

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/server/scheduler"
+)
+
+const (
+	// yieldTimeout bounds how long a step lets tasks run before it publishes their output.
+	yieldTimeout = 2 * time.Millisecond
+	// utilizationInterval is the period over which the executors' utilization is measured.
+	utilizationInterval = 50 * time.Millisecond
+)
+
+// executorPool runs the engine's executors. Under light load the loop's goroutine runs them in turn, which wakes no
+// other thread. Under heavy load each runs on its own goroutine, in parallel with the loop.
+type executorPool struct {
+	runners [engine.ExecutorCount]*executorRunner
+	// parallelUtilization is config.Tuning.ParallelUtilization.
+	parallelUtilization float64
+	isParallel          bool
+	measuredAt          time.Duration
+	goroutines          sync.WaitGroup
+}
+
+type executorRunner struct {
+	// mutex is held during a step.
+	mutex     sync.Mutex
+	executor  *engine.Executor
+	scheduler *scheduler.Scheduler
+	// requests holds a request for one more step.
+	requests chan struct{}
+	// busyTime is the duration of the steps since the last measurement.
+	busyTime atomic.Int64
+}
+
+func newExecutorPool(parallelUtilization float64) (pool *executorPool, schedulers [engine.ExecutorCount]activity.Scheduler) {
+	pool = &executorPool{parallelUtilization: parallelUtilization}
+	for index := range pool.runners {
+		pool.runners[index] = &executorRunner{scheduler: scheduler.New(), requests: make(chan struct{}, 1)}
+		schedulers[index] = pool.runners[index].scheduler
+	}
+	return pool, schedulers
+}
+
+// startGoroutines precedes the first runExecutors. wakeLoop asks for an iteration of the loop.
+func (p *executorPool) startGoroutines(executors [engine.ExecutorCount]*engine.Executor, wakeLoop func()) {
+	for index, r := range p.runners {
+		r.executor = executors[index]
+		p.goroutines.Go(func() {
+			for range r.requests {
+				if hasOutput, hasMore := r.runStep(); hasOutput || hasMore {
+					wakeLoop()
+				}
+			}
+		})
+	}
+}
+
+// runExecutors runs or starts a step of each executor. It reports whether a step that it ran has left work.
+func (p *executorPool) runExecutors(now time.Duration) (hasMore bool) {
+	p.updateMode(now)
+	for _, r := range p.runners {
+		if !p.isParallel {
+			_, isUnfinished := r.runStep()
+			hasMore = hasMore || isUnfinished
+			continue
+		}
+		select {
+		case r.requests <- struct{}{}:
+		default:
+		}
+	}
+	return hasMore
+}
+
+func (p *executorPool) updateMode(now time.Duration) {
+	interval := now - p.measuredAt
+	if interval < utilizationInterval {
+		return
+	}
+	var busyTime int64
+	for _, r := range p.runners {
+		busyTime += r.busyTime.Swap(0)
+	}
+	p.measuredAt, p.isParallel = now, float64(busyTime) > p.parallelUtilization*float64(interval) && runtime.GOMAXPROCS(0) > 1
+}
+
+func (r *executorRunner) runStep() (hasOutput, hasMore bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	start := time.Now()
+	r.executor.Receive()
+	// The input has made tasks runnable. Their calls and replies should leave in this step.
+	r.scheduler.Yield(yieldTimeout)
+	hasOutput, hasMore = r.executor.Advance()
+	r.busyTime.Add(int64(time.Since(start)))
+	return hasOutput, hasMore || r.scheduler.HasRunnableTasks()
+}
+
+// Close follows Engine.Close and the last runExecutors.
+func (p *executorPool) Close() {
+	for _, r := range p.runners {
+		close(r.requests)
+	}
+	p.goroutines.Wait()
+	for _, r := range p.runners {
+		r.scheduler.Close()
+	}
+}

@@ -1,0 +1,53 @@
+package harness
+
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine"
+)
+
+const (
+	// A process with parallel executors delays one step in executorDelayOdds, by up to Config.TaskLatency.
+	executorDelayOdds = 3
+	// One delay in executorStallOdds is up to executorStallFactor times as long.
+	executorStallOdds, executorStallFactor = 64, 16
+)
+
+// runExecutors runs a step of each executor now or, as a thread of its own would, after later iterations of the loop.
+func (p *process) runExecutors() (hasMore bool) {
+	c := p.node.cluster
+	for index, executor := range p.engine.GetExecutors() {
+		switch {
+		case p.isExecutorDelayed[index]:
+		case p.hasParallelExecutors && c.random.IntN(executorDelayOdds) == 0:
+			p.delayExecutor(executor, &p.isExecutorDelayed[index])
+		default:
+			executor.Receive()
+			_, isUnfinished := executor.Advance()
+			hasMore = hasMore || isUnfinished
+		}
+	}
+	return hasMore
+}
+
+// delayExecutor delays either a whole step, or the output of one.
+func (p *process) delayExecutor(executor *engine.Executor, isDelayed *bool) {
+	c := p.node.cluster
+	maxDelay := c.config.TaskLatency
+	if c.random.IntN(executorStallOdds) == 0 {
+		maxDelay *= time.Duration(executorStallFactor)
+	}
+	if c.random.IntN(2) == 0 {
+		executor.Receive()
+	}
+	*isDelayed = true
+	c.Schedule(c.DrawDuration(maxDelay), func() {
+		if *isDelayed = false; p.isCrashed || p.isPaused {
+			return
+		}
+		executor.Receive()
+		if hasOutput, hasMore := executor.Advance(); hasOutput || hasMore {
+			p.wakeLoop()
+		}
+	})
+}
