@@ -47,10 +47,9 @@ type Replica struct {
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
 
 	// closed and term are those of the last applied entry.
-	closed clock.Timestamp
-	term   uint32
-	// undelivered is indexed by shard. It has the commits that the shard has not acknowledged, in order.
-	undelivered []container.Queue[*protocol.Commit]
+	closed      clock.Timestamp
+	term        uint32
+	undelivered undeliveredCommits
 	retained    retainedCommits
 
 	leader   *Leader
@@ -70,7 +69,8 @@ func (c *Replica) GetLeader() *Leader { return c.leader }
 
 // Restore implements consensus.Machine.
 func (c *Replica) Restore(state []byte, _ consensus.Records) error {
-	*c = Replica{env: c.env, group: c.group, OnCommit: c.OnCommit, undelivered: make([]container.Queue[*protocol.Commit], len(c.env.Topology.Groups)+1)}
+	*c = Replica{env: c.env, group: c.group, OnCommit: c.OnCommit}
+	c.undelivered.setGroupCount(len(c.env.Topology.Groups))
 	if len(state) == 0 {
 		return nil
 	}
@@ -87,6 +87,7 @@ func (c *Replica) Apply(term uint64, data []byte) error {
 	c.closed, c.term = reading, uint32(term)
 	c.env.Revocations.RevokeTerms(c.group, c.term)
 	c.retained.trimCommits(reading)
+	c.undelivered.queueDeferred(reading.Add(-deferralPeriod))
 	if c.leader != nil {
 		c.leader.handleApplied()
 	}
@@ -95,14 +96,14 @@ func (c *Replica) Apply(term uint64, data []byte) error {
 
 // SetGroupCount makes room for the groups of a later topology.
 func (c *Replica) SetGroupCount(groupCount int) {
-	c.undelivered = container.Extend(c.undelivered, groupCount+1)
+	c.undelivered.setGroupCount(groupCount)
 	if c.leader == nil {
 		return
 	}
 	knownCount := len(c.leader.streams)
 	c.leader.streams = container.Extend(c.leader.streams, groupCount+1)
 	for shard := knownCount; shard <= groupCount; shard++ {
-		if c.undelivered[shard].GetLength() > 0 {
+		if c.getUndelivered(ident.GroupID(shard)).GetLength() > 0 {
 			c.leader.getStream(ident.GroupID(shard)).markDirty()
 		}
 	}
@@ -112,31 +113,32 @@ func (c *Replica) SetGroupCount(groupCount int) {
 func (c *Replica) checkShard(shard ident.GroupID) bool {
 	isValid := c.env.MayHaveRole(shard, topology.RoleShard)
 	if isValid {
-		c.undelivered = container.Extend(c.undelivered, int(shard)+1)
+		c.undelivered.setGroupCount(int(shard))
 	}
 	return isValid
 }
 
-func (c *Replica) getUndelivered(shard ident.GroupID) *container.Queue[*protocol.Commit] {
-	return &c.undelivered[shard]
+func (c *Replica) getUndelivered(shard ident.GroupID) *container.Queue[queuedCommit] {
+	return &c.undelivered.getQueues()[shard]
 }
 
 func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 	switch kind {
 	case recordTick:
 	case recordDecision:
-		commit := new(protocol.GetCommit(r, 0))
+		fields := r.Data
+		commit := protocol.GetCommit(r, 0)
 		for range r.GetCount() {
 			shard := protocol.GetGroup(r)
 			if !c.checkShard(shard) {
 				r.Fail()
 				return
 			}
-			c.getUndelivered(shard).Push(commit)
 			if c.leader != nil {
 				c.leader.getStream(shard).markDirty()
 			}
 		}
+		c.undelivered.deferred.Push(deferredDecision{timestamp: commit.Timestamp, fields: fields})
 		if c.OnCommit != nil {
 			c.OnCommit(ident.TransactionID{Coordinator: c.group, Term: commit.Term, Sequence: commit.Sequence}, commit.Timestamp)
 		}
@@ -146,10 +148,7 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 			r.Fail()
 			return
 		}
-		queue := c.getUndelivered(shard)
-		for queue.GetLength() > 0 && (*queue.Get(0)).Timestamp <= closed {
-			queue.Pop()
-		}
+		c.undelivered.removeAcked(shard, closed)
 	case recordRetained:
 		c.retained.addCommit(getRetained(r))
 	case recordPosition:
@@ -171,10 +170,10 @@ func (c *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Writ
 	protocol.PutTimestamp(w, c.closed)
 	w.PutUint32(c.term)
 	protocol.PutTransactionID(w, c.retained.forgotten)
-	for shard, queue := range c.undelivered {
+	for shard, queue := range c.undelivered.getQueues() {
 		for index := range queue.GetLength() {
 			w.PutByte(recordDecision)
-			putDecision(w, *queue.Get(index), []ident.GroupID{ident.GroupID(shard)})
+			putDecision(w, queue.Get(index).commit, []ident.GroupID{ident.GroupID(shard)})
 		}
 	}
 	for index := range c.retained.order.GetLength() {
@@ -206,7 +205,7 @@ func (c *Replica) CancelHandover() { c.leader.handover = handover{} }
 // GetUndeliveredCount returns the number of (commit, shard) pairs without an acknowledgement.
 func (c *Replica) GetUndeliveredCount() int {
 	count := 0
-	for _, queue := range c.undelivered {
+	for _, queue := range c.undelivered.getQueues() {
 		count += queue.GetLength()
 	}
 	return count
@@ -217,16 +216,16 @@ func (c *Replica) GetUndeliveredCount() int {
 func (c *Replica) buildOutcomes(shard ident.GroupID, after clock.Timestamp) *protocol.Outcomes {
 	queue, message := c.getUndelivered(shard), &c.outcomes
 	*message = protocol.Outcomes{Pair: protocol.Pair{Coordinator: c.group, Shard: shard}, Closed: c.closed, Term: c.term, Commits: message.Commits[:0]}
-	index := sort.Search(queue.GetLength(), func(index int) bool { return (*queue.Get(index)).Timestamp > after })
+	index := sort.Search(queue.GetLength(), func(index int) bool { return queue.Get(index).timestamp > after })
 	if index > 0 {
-		message.From = (*queue.Get(index - 1)).Timestamp
+		message.From = queue.Get(index - 1).timestamp
 	}
 	for ; index < queue.GetLength(); index++ {
 		if len(message.Commits) == maxMessageCommits {
 			message.Closed, message.Term = message.Commits[maxMessageCommits-1].Timestamp, 0
 			break
 		}
-		message.Commits = append(message.Commits, **queue.Get(index))
+		message.Commits = append(message.Commits, *queue.Get(index).commit)
 	}
 	return message
 }

@@ -2,7 +2,12 @@ package coordinator
 
 import (
 	"bytes"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
@@ -58,6 +63,33 @@ func TestStreamHasEveryCommitWhenBatchSpansEntries(t *testing.T) {
 	}
 	if len(node.Proposals) < 2 || deliveredCount != commitCount {
 		t.Errorf("%d entries delivered %d commits, expected several entries and %d", len(node.Proposals), deliveredCount, commitCount)
+	}
+}
+
+func TestFollowerKeepsSameCommitsAsLeader(t *testing.T) {
+	replica, node := newTestReplica(t, nil)
+	follower, _ := newTestReplica(t, nil)
+	replica.BecomeLeader(1)
+	random, shards := rand.New(rand.NewPCG(1, 2)), []ident.GroupID{1, 3, 5}
+	for step := range 5000 {
+		node.AdvanceClock(10 * time.Millisecond)
+		entry, lag := &Entry{}, time.Duration(random.Int64N(int64(4*deferralPeriod)))
+		replica.leader.Begin(entry, &testRoot{}, false)
+		replica.leader.Commit(entry, node.Clock.Tick(), shards[random.IntN(3):], 0)
+		replica.leader.HandleAck(&protocol.OutcomeAck{Pair: protocol.Pair{Shard: shards[random.IntN(3)]}, Closed: replica.closed.Add(-lag)})
+		replica.leader.batcher.Flush()
+		if err := errors.Join(replica.Apply(1, node.Proposals[step]), follower.Apply(1, node.Proposals[step])); err != nil {
+			t.Fatal(err)
+		}
+		if random.IntN(100) > 0 {
+			continue
+		}
+		for _, shard := range shards {
+			actual, expected := follower.buildOutcomes(shard, 0).Commits, replica.buildOutcomes(shard, 0).Commits
+			if !slices.EqualFunc(actual, expected, func(left, right protocol.Commit) bool { return reflect.DeepEqual(left, right) }) {
+				t.Fatalf("step %d: the follower has the commits %v for shard %d, expected %v", step, actual, shard, expected)
+			}
+		}
 	}
 }
 

@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// deferralPeriod is how long a follower defers a decision. Nearly every shard acknowledges one sooner.
+const deferralPeriod = 500 * time.Millisecond
+
+// queuedCommit repeats the timestamp, so that a search of a queue follows no pointer.
+type queuedCommit struct {
+	timestamp clock.Timestamp
+	commit    *protocol.Commit
+}
+
+// deferredDecision is a valid recordDecision. fields aliases a log entry.
+type deferredDecision struct {
+	timestamp clock.Timestamp
+	fields    []byte
+}
+
+// undeliveredCommits has, for each shard, the commits that it has not acknowledged.
+//
+// A follower rarely needs them, so it defers each decision, and afterwards queues it only for the shards
+// that still lack it.
+type undeliveredCommits struct {
+	// queues and acked are indexed by shard. A queue is in timestamp order.
+	queues []container.Queue[queuedCommit]
+	// acked is the timestamp up to which a shard has acknowledged the deferred decisions.
+	acked    []clock.Timestamp
+	deferred container.Queue[deferredDecision]
+	reader   wire.Reader
+}
+
+func (u *undeliveredCommits) setGroupCount(groupCount int) {
+	if groupCount >= len(u.queues) {
+		u.queues, u.acked = container.Extend(u.queues, groupCount+1), container.Extend(u.acked, groupCount+1)
+	}
+}
+
+// queueDeferred ends the deferral of the decisions up to horizon.
+func (u *undeliveredCommits) queueDeferred(horizon clock.Timestamp) {
+	for u.deferred.GetLength() > 0 && u.deferred.Get(0).timestamp <= horizon {
+		r := &u.reader
+		*r = wire.Reader{Data: u.deferred.Pop().fields}
+		decoded := protocol.GetCommit(r, 0)
+		var commit *protocol.Commit
+		for range r.GetCount() {
+			if shard := protocol.GetGroup(r); decoded.Timestamp > u.acked[shard] {
+				if commit == nil {
+					commit = new(decoded)
+				}
+				u.queues[shard].Push(queuedCommit{timestamp: decoded.Timestamp, commit: commit})
+			}
+		}
+	}
+}
+
+// getQueues returns the complete queues.
+func (u *undeliveredCommits) getQueues() []container.Queue[queuedCommit] {
+	u.queueDeferred(clock.Never)
+	return u.queues
+}
+
+// removeAcked removes the commits for shard up to closed.
+func (u *undeliveredCommits) removeAcked(shard ident.GroupID, closed clock.Timestamp) {
+	for queue := &u.queues[shard]; queue.GetLength() > 0 && queue.Get(0).timestamp <= closed; {
+		queue.Pop()
+	}
+	if length := u.deferred.GetLength(); length > 0 {
+		u.acked[shard] = max(u.acked[shard], min(closed, u.deferred.Get(length-1).timestamp))
+	}
+}
