@@ -8,7 +8,7 @@ package prefetch
 import "unsafe"
 
 // maxSliceBytes bounds the prefix of a slice or string that is prefetched, and so the cost of a call.
-const maxSliceBytes = 1024
+const maxSliceBytes = 2048
 
 // Value prefetches *pointer.
 func Value[T any](pointer *T) {

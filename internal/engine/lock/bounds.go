@@ -55,7 +55,7 @@ func (s *boundSet) getMaximum(own int64) int64 {
 type boundHeap struct {
 	heap       []countedBound
 	indexes    map[int64]int
-	inlineHeap [2]countedBound
+	inlineHeap [6]countedBound
 }
 
 // findIndex returns len(s.heap) if value is absent.

@@ -57,10 +57,10 @@ func (e *entry) undoWrites() {
 
 // holder is what one transaction has on one record. Its entries are in the order of their operations.
 type holder struct {
+	previous, next *holder
 	transaction    *Transaction
 	record         *Record
 	locks          *recordLocks
-	previous, next *holder
 	listKind       listKind
 	// index is that of the holder in transaction.holders.
 	index      int32

@@ -16,6 +16,8 @@ const maxFullGroupSlots = 8
 type writerGroup struct {
 	coordinator ident.GroupID
 	term        uint32
+	// preparedAt is that of the first member.
+	preparedAt clock.Timestamp
 	holderList
 }
 
@@ -82,7 +84,7 @@ func (g *writerGroups) addHolder(h *holder, pool *groupPool) {
 	}
 	group := &g.slots[index]
 	if group.first == nil {
-		group.coordinator, group.term = id.Coordinator, id.Term
+		group.coordinator, group.term, group.preparedAt = id.Coordinator, id.Term, h.transaction.preparedAt
 		g.count++
 	}
 	group.pushBack(h)
@@ -102,7 +104,11 @@ func (g *writerGroups) doubleSlots(pool *groupPool) {
 
 func (g *writerGroups) removeHolder(h *holder) {
 	hole, mask := g.findIndex(h.transaction.ID.Coordinator, h.transaction.ID.Term), len(g.slots)-1
-	if g.slots[hole].removeHolder(h); g.slots[hole].first != nil {
+	group := &g.slots[hole]
+	if group.first == h {
+		group.preparedAt = h.next.transaction.preparedAt
+	}
+	if group.removeHolder(h); group.first != nil {
 		return
 	}
 	g.count--
@@ -118,26 +124,25 @@ func (g *writerGroups) removeHolder(h *holder) {
 // timestamp, or nil. getClosed returns the timestamp up to which the caller has the commits of a
 // coordinator's term. It prefers a writer in doubt, and then the one with the lowest such timestamp,
 // which is likely to be decided last. The cost depends on the number of terms, not of writers.
-func (r *Record) FindUndecidedWriter(timestamp clock.Timestamp, getClosed func(coordinator ident.GroupID, term uint32) clock.Timestamp) (writer *Transaction) {
+func (r *Record) FindUndecidedWriter(timestamp clock.Timestamp, getClosed func(coordinator ident.GroupID, term uint32) clock.Timestamp) *Transaction {
 	if r.locks == nil {
 		return nil
 	}
+	var writer *holder
 	lowest, hasDoubt := timestamp, r.locks.totals.inDoubt > 0
 	for _, group := range r.locks.writerGroups.slots {
-		if group.first == nil {
+		if group.first == nil || group.preparedAt > timestamp {
 			continue
 		}
-		closed := getClosed(group.coordinator, group.term)
-		if closed >= timestamp || (closed >= lowest && !hasDoubt) {
-			continue
-		}
-		switch t := group.first.transaction; {
-		case t.preparedAt > timestamp:
-		case t.isInDoubt:
-			return t
+		switch closed := getClosed(group.coordinator, group.term); {
+		case hasDoubt && closed < timestamp && group.first.transaction.isInDoubt:
+			return group.first.transaction
 		case closed < lowest:
-			writer, lowest = t, closed
+			writer, lowest = group.first, closed
 		}
 	}
-	return writer
+	if writer == nil {
+		return nil
+	}
+	return writer.transaction
 }

@@ -42,7 +42,6 @@ type recordLocks struct {
 	floors, ceilings boundSet
 	// waitQueue is nil unless the record has a waiter.
 	*waitQueue
-	_ [16]byte
 }
 
 // totals count holders by what they have, and sum their pending deltas by sign. The sums may wrap,

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -19,8 +20,9 @@ const (
 	// FormatVersion is the version of the entries and checkpoints that this release writes.
 	FormatVersion = 1
 	// maxBatchBytes is the size above which the next record starts a new entry.
-	maxBatchBytes = 1 << 20
-	headerBytes   = 16
+	maxBatchBytes  = 1 << 20
+	readAheadBytes = 1024
+	headerBytes    = 16
 )
 
 func putHeader(w *wire.Writer, env *environment.Environment, reading clock.Timestamp, revocationVersion uint64) {
@@ -46,7 +48,13 @@ func Read(env *environment.Environment, data []byte, apply func(kind byte, r *wi
 	reading := protocol.GetTimestamp(r)
 	env.Clock.MergeDurable(reading)
 	env.Revocations.Merge(r)
-	for r.HasMore() {
+	for unfetched := r.Data; r.HasMore(); {
+		// An entry has left the cache while it was replicated, and the processor's own prefetcher stops at each page.
+		if len(r.Data) < len(unfetched)+readAheadBytes && len(unfetched) > 0 {
+			length := min(len(unfetched), readAheadBytes)
+			prefetch.Slice(unfetched[:length])
+			unfetched = unfetched[length:]
+		}
 		apply(r.GetByte(), r, reading)
 	}
 	if r.Err != nil {
@@ -83,6 +91,12 @@ func (b *Batcher) BeginRecord(kind byte) *wire.Writer {
 	b.recordedAt = b.env.Clock.GetNow()
 	b.records.PutByte(kind)
 	return &b.records
+}
+
+// PrefetchSpace prefetches the memory of the next byteCount bytes of records.
+func (b *Batcher) PrefetchSpace(byteCount int) {
+	data := b.records.Data
+	prefetch.Slice(data[len(data):min(len(data)+byteCount, cap(data))])
 }
 
 // GetOpenBatch returns the number of the entry that has the last record begun, until the next Flush.

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/galloway-freight/fencetx/internal/container/hashindex"
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
@@ -48,8 +49,6 @@ func (c *cache) getRecord(reference uint32) *cachedRecord {
 	return &c.slabs[(reference-1)/recordsPerSlab][(reference-1)%recordsPerSlab]
 }
 
-func hashKey(key protocol.Key) uint32 { return hashindex.HashString(key.Name) + uint32(key.Space) }
-
 func (c *cache) findRecord(key protocol.Key, hash uint32) *lock.Record {
 	reference := c.index.Find(hash, func(reference uint32) bool { return c.getRecord(reference).Key == key })
 	if reference == 0 {
@@ -87,6 +86,9 @@ func (l *Leader) loadRecord(key protocol.Key) *lock.Record {
 	if record := c.findRecord(key, hash); record != nil {
 		record.IsReferenced = true
 		return record
+	}
+	if l.replica.store.prefetchKey(hash); len(c.free) > 0 {
+		prefetch.Value(c.getRecord(c.free[len(c.free)-1]))
 	}
 	c.keyBuffer = appendStoredKey(c.keyBuffer[:0], key)
 	value, err := l.replica.store.getValue(c.keyBuffer)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/container/hashindex"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -196,7 +195,7 @@ func (p *Pin) Merge() {
 			protocol.PutValue(&value, record.Value)
 		}
 		key = appendStoredKey(key[:0], record.Key)
-		p.putOverlay(&write{key: key, value: value.Data, hash: hashindex.HashBytes(key)})
+		p.putOverlay(&write{key: key, value: value.Data, hash: hashStoredKey(key)})
 	}
 	prefix := []byte(p.view.prefix)
 	for c := range iterateCells(p.copied) {
@@ -204,7 +203,7 @@ func (p *Pin) Merge() {
 			continue
 		}
 		// A captured value, and one of the newer write set, take precedence.
-		if hash := hashindex.HashBytes(c.getKey()); p.overlay.findReference(c.getKey(), hash) == 0 {
+		if hash := hashStoredKey(c.getKey()); p.overlay.findReference(c.getKey(), hash) == 0 {
 			p.putOverlay(&write{key: c.getKey(), value: c.getValue(), hash: hash})
 		}
 	}

@@ -10,6 +10,9 @@ import (
 // maxPrefetchCount is the number of calls, commits or reads whose state is prefetched together. It fits in the processor's cache.
 const maxPrefetchCount = 64
 
+// typicalRecordBytes estimates what a call or a commit adds to the log.
+const typicalRecordBytes = 40
+
 // CallHint names what a call is about to use. The name of Key is empty if it is unknown.
 type CallHint struct {
 	Transaction ident.TransactionID
@@ -26,6 +29,7 @@ func (l *Leader) PrefetchCalls(hints []CallHint) {
 			l.cache.index.Prefetch(hashes[index])
 		}
 	}
+	l.batcher.PrefetchSpace(len(hints) * typicalRecordBytes)
 	var records [maxPrefetchCount]*cachedRecord
 	for index, hint := range hints {
 		if hint.Key.Name == "" {
@@ -34,6 +38,8 @@ func (l *Leader) PrefetchCalls(hints []CallHint) {
 		if reference := l.cache.index.Peek(hashes[index]); reference != 0 {
 			records[index] = l.cache.getRecord(reference)
 			prefetch.Value(records[index])
+		} else {
+			l.replica.store.prefetchKey(hashes[index])
 		}
 	}
 	for level := range lock.PrefetchLevels {
@@ -62,6 +68,8 @@ func (o *origin) prefetchCommits(commits []protocol.Commit) {
 			transactions = append(transactions, t)
 		}
 	}
+	l.batcher.PrefetchSpace(len(commits) * typicalRecordBytes)
+	l.versions.versions.PrefetchSpace(len(commits))
 	for _, t := range transactions {
 		t.termLink.PrefetchNeighbours()
 		prefetch.Value(t.long)

@@ -28,6 +28,21 @@ func appendStoredKey(buffer []byte, key protocol.Key) []byte {
 	return append(append(buffer, byte(key.Space)), key.Name...)
 }
 
+func hashKey(key protocol.Key) uint32 { return hashindex.HashString(key.Name) + uint32(key.Space) }
+
+// hashStoredKey equals hashKey, so that one hash serves the cache and the write sets.
+func hashStoredKey(key []byte) uint32 {
+	if len(key) == 0 {
+		return 0
+	}
+	return hashindex.HashBytes(key[1:]) + uint32(key[0])
+}
+
+func (s *recordStore) prefetchKey(hash uint32) {
+	s.dirty.index.Prefetch(hash)
+	s.flushing.index.Prefetch(hash)
+}
+
 // stageWrite adds a write, which takes effect by the next applyStaged.
 func (s *recordStore) stageWrite(key, value []byte) {
 	if len(value) > 0 && protocol.ValueKind(value[0]) == protocol.ValueAbsent {
@@ -35,7 +50,7 @@ func (s *recordStore) stageWrite(key, value []byte) {
 	}
 	s.staged = append(s.staged, write{})
 	w := &s.staged[len(s.staged)-1]
-	w.key, w.value, w.hash = key, value, hashindex.HashBytes(key)
+	w.key, w.value, w.hash = key, value, hashStoredKey(key)
 	if s.dirty.index.Prefetch(w.hash); len(s.staged) == maxStagedRecords {
 		s.applyStaged()
 	}
@@ -47,7 +62,7 @@ func (s *recordStore) applyStaged() {
 }
 
 func (s *recordStore) getValue(key []byte) (protocol.Value, error) {
-	hash := hashindex.HashBytes(key)
+	hash := hashStoredKey(key)
 	stored, exists := s.dirty.getValue(key, hash)
 	if !exists {
 		stored, exists = s.flushing.getValue(key, hash)
