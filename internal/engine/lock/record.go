@@ -22,6 +22,7 @@ type Record struct {
 	locks *recordLocks
 	// The other fields belong to the cache that owns the record.
 	LastVersion, LastBatch              uint64
+	LastWriteOffset                     uint32
 	VersionRunLength, SpareVersionCount uint8
 	IsReferenced                        bool
 }

@@ -179,6 +179,25 @@ func TestNewLeaderRestoresLocksInStepsAndServesOnlyAfterwards(t *testing.T) {
 	}
 }
 
+// The encoding of the counter has one byte up to 63 and two above.
+func TestEntryHasLastValueOfRepeatedWrites(t *testing.T) {
+	r, id, key := newTestReplica(t, nil), testID, protocol.Key{Name: "x"}
+	r.BecomeLeader(1)
+	for _, counters := range [][]int64{{1, 2, 3}, {4}, {5, 64, 6}, {7, 65, 66}} {
+		for _, counter := range counters {
+			id.Sequence++
+			writer := r.leader.getTransaction(id, clock.Timestamp(time.Second))
+			operation := protocol.Operation{Kind: protocol.OperationPut, Key: key, Value: protocol.Value{Kind: protocol.ValueCounter, Counter: counter}}
+			r.leader.table.Try(&lock.Access{Transaction: &writer.Transaction, Record: r.leader.loadRecord(key), Operation: operation})
+			r.leader.commitTransaction(writer, &protocol.Commit{})
+		}
+		r.commitProposals()
+		if actual, err := r.GetCommitted(key); err != nil || actual.Counter != counters[len(counters)-1] {
+			t.Errorf("the replica has %d and error %v after the writes %v", actual.Counter, err, counters)
+		}
+	}
+}
+
 // FuzzApply requires an error or a state that survives a checkpoint and an election.
 func FuzzApply(f *testing.F) {
 	seed := newTestReplica(f, nil)

@@ -210,15 +210,29 @@ func (l *Leader) commitTransaction(t *transaction, commit *protocol.Commit) {
 	l.table.Commit(&t.Transaction, commit.Failures, func(record *lock.Record, previous protocol.Value, isDelta bool) {
 		l.versions.addVersion(record, previous, isDelta, commit.Timestamp, now)
 		l.cache.byteCount += len(record.Value.Bytes) - len(previous.Bytes)
-		record.LastBatch = batch
-		w.PutByte(recordWrite)
-		l.scratch.Data = appendStoredKey(l.scratch.Data[:0], record.Key)
-		w.PutBytes(l.scratch.Data)
-		l.scratch.Data = l.scratch.Data[:0]
-		protocol.PutValue(&l.scratch, record.Value)
-		w.PutBytes(l.scratch.Data)
+		l.logWrite(w, record, batch)
 	})
 	l.freeTransaction(t)
+}
+
+// logWrite adds the value of record to w, the records of batch. An entry is applied as a whole, so a value
+// of the same length overwrites the record's last one in it.
+func (l *Leader) logWrite(w *wire.Writer, record *lock.Record, batch uint64) {
+	value := &l.scratch
+	value.Data = value.Data[:0]
+	protocol.PutValue(value, record.Value)
+	if record.LastBatch == batch {
+		r := wire.Reader{Data: w.Data[record.LastWriteOffset:]}
+		if logged := r.GetBytes(); len(logged) == len(value.Data) {
+			copy(logged, value.Data)
+			return
+		}
+	}
+	w.PutByte(recordWrite)
+	w.PutCount(1 + len(record.Key.Name))
+	w.Data = appendStoredKey(w.Data, record.Key)
+	record.LastBatch, record.LastWriteOffset = batch, uint32(len(w.Data))
+	w.PutBytes(value.Data)
 }
 
 // endTransaction releases t without its writes. code is the cause for its remaining activities.
