@@ -13,8 +13,12 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// maxBatchBufferBytes bounds the buffer that a Batch keeps between uses.
-const maxBatchBufferBytes = 64 << 10
+const (
+	// A Batch's buffer doubles from minBatchBufferBytes to maxBatchBufferBytes, whenever fewer than
+	// minFreeBytes are unused. Arguments that do not fit get an allocation of their own.
+	minBatchBufferBytes, maxBatchBufferBytes = 512, 64 << 10
+	minFreeBytes                             = 256
+)
 
 // Batch runs calls of procedures and operations on single records in parallel, each as a subtransaction
 // that succeeds or fails by itself. An operation costs its shard much less than a procedure does, because it
@@ -26,9 +30,8 @@ type Batch struct {
 	tx      *Tx
 	calls   []activity.Call
 	results []activity.Result
-	// buffer has the arguments that fitted, and byteCount is the length of all arguments.
-	buffer    []byte
-	byteCount int
+	// buffer has the arguments of the latest steps.
+	buffer []byte
 	// err is the error of the first invalid step.
 	err error
 }
@@ -42,9 +45,6 @@ func (b *Batch) Reset(tx *Tx) {
 	// A step that failed may not have stopped, and may still read its arguments.
 	if slices.ContainsFunc(b.results, func(result activity.Result) bool { return result.Err != nil }) {
 		b.buffer = nil
-	}
-	if byteCount := min(b.byteCount, maxBatchBufferBytes); byteCount > cap(b.buffer) {
-		b.buffer = make([]byte, 0, min(2*byteCount, maxBatchBufferBytes))
 	}
 	clear(b.results)
 	*b = Batch{tx: tx, calls: b.calls[:0], results: b.results[:0], buffer: b.buffer[:0]}
@@ -62,25 +62,33 @@ func (b *Batch) QueueAdd(key Key, delta, floor, ceiling int64, options ...LockOp
 
 // Queue adds a Procedure.Call to batch. It encodes *input before it returns.
 func (p *Procedure[In, Out]) Queue(batch *Batch, at Key, input *In, options ...CallOption) {
-	batch.queueCall(p.encodeCall(batch.tx, at, input, applyOptions(options), batch.buffer[len(batch.buffer):]))
+	batch.queueCall(p.encodeCall(batch.tx, at, input, applyOptions(options), batch.getFreeBuffer()))
 }
 
 func (b *Batch) queueOperation(key Key, operation *protocol.Operation, options []LockOption) {
 	shard, err := b.tx.completeOperation(key, operation, options)
-	w := wire.Writer{Data: b.buffer[len(b.buffer):]}
+	w := wire.Writer{Data: b.getFreeBuffer()}
 	protocol.PutOperation(&w, operation)
 	b.queueCall(activity.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
 }
 
-// queueCall adds a call whose arguments were appended to the unused part of the buffer.
+func (b *Batch) getFreeBuffer() []byte {
+	if cap(b.buffer)-len(b.buffer) < minFreeBytes {
+		b.buffer = make([]byte, 0, min(max(2*cap(b.buffer), minBatchBufferBytes), maxBatchBufferBytes))
+	}
+	return b.buffer[len(b.buffer):]
+}
+
+// queueCall adds a call whose arguments were appended to the result of getFreeBuffer.
 func (b *Batch) queueCall(call activity.Call, err error) {
-	if length := len(b.buffer) + len(call.Arguments); length <= cap(b.buffer) {
-		b.buffer = b.buffer[:length]
+	// Arguments that would fit a larger buffer fill this one, so that it grows.
+	if length := len(b.buffer) + len(call.Arguments); length <= maxBatchBufferBytes {
+		b.buffer = b.buffer[:min(length, cap(b.buffer))]
 	}
 	if err != nil {
 		b.err = cmp.Or(b.err, err)
 	}
-	b.calls, b.byteCount = append(b.calls, call), b.byteCount+len(call.Arguments)
+	b.calls = append(b.calls, call)
 }
 
 // Run runs the steps and waits for all of them. If one has an invalid key or input, or if there are more than

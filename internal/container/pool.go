@@ -1,11 +1,13 @@
 package container
 
+import "github.com/galloway-freight/fencetx/internal/container/prefetch"
+
 // Pool is a bounded free list. The zero value is empty.
 type Pool[T any] struct{ free []*T }
 
 const maxPoolLength = 8192
 
-// Get returns a value that was given to Put, or a new zero value.
+// Get returns a value that was given to Put, or a new zero value. It prefetches the result of the next Get.
 func (p *Pool[T]) Get() *T {
 	last := len(p.free) - 1
 	if last < 0 {
@@ -13,6 +15,9 @@ func (p *Pool[T]) Get() *T {
 	}
 	value := p.free[last]
 	p.free[last], p.free = nil, p.free[:last]
+	if last > 0 {
+		prefetch.Value(p.free[last-1])
+	}
 	return value
 }
 

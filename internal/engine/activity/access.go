@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -99,6 +100,8 @@ func (w *accessWait) resumeActivity() {
 
 func (w *accessWait) finishWait() {
 	a := w.activity
+	prefetch.Value(a)
+	prefetch.Value(a.tree)
 	if index := slices.Index(a.waits.accesses, w); index >= 0 {
 		a.waits.accesses = slices.Delete(a.waits.accesses, index, index+1)
 		a.recordWrite(&w.Access)

@@ -46,6 +46,7 @@ func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result)
 		a.startProcedure(c, &calls[index])
 	}
 	a.waitChildren(ctx, childRange{first: uint32(first), end: uint32(first + len(calls))})
+	a.prefetchResume(results)
 	if err := a.checkFence(); err != nil {
 		for index := range calls {
 			results[index] = Result{Err: err}

@@ -37,3 +37,17 @@ func (r *Runtime) PrefetchReplies(replies []protocol.Reply) {
 		}
 	}
 }
+
+// PrefetchState implements shard.PrefetchingWaiter.
+func (t *tree) PrefetchState() { prefetch.Value(t) }
+
+// prefetchResume prefetches what the task of a uses when it resumes after a round trip.
+func (a *Activity) prefetchResume(results []Result) {
+	prefetch.Slice(results)
+	prefetch.Slice(a.children)
+	prefetch.Slice(a.tree.participants)
+	prefetch.Value(a.tree.root)
+	for index := range results {
+		prefetch.Slice(results[index].Output)
+	}
+}

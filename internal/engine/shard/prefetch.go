@@ -102,3 +102,20 @@ func (l *Leader) prefetchSnapshot(record *lock.Record, level int) {
 		l.versions.prefetchVersion(record.LastVersion)
 	}
 }
+
+// PrefetchingWaiter is a DurableWaiter that is told shortly before HandleDurable.
+type PrefetchingWaiter interface {
+	DurableWaiter
+	// PrefetchState prefetches what HandleDurable uses.
+	PrefetchState()
+}
+
+// prefetchDurableWaiter prefetches for a waiter some positions behind the first.
+func (l *Leader) prefetchDurableWaiter() {
+	const distance = 3
+	if l.durableWaits.GetLength() > distance {
+		if waiter, canPrefetch := l.durableWaits.Get(distance).waiter.(PrefetchingWaiter); canPrefetch {
+			waiter.PrefetchState()
+		}
+	}
+}

@@ -28,7 +28,13 @@ func (w *Writer) PutBool(value bool) {
 }
 
 // PutUint appends a uvarint.
-func (w *Writer) PutUint(value uint64) { w.Data = binary.AppendUvarint(w.Data, value) }
+func (w *Writer) PutUint(value uint64) {
+	// An append in place stores only the length, where binary.AppendUvarint would add a write barrier.
+	for ; value >= 0x80; value >>= 7 {
+		w.Data = append(w.Data, byte(value)|0x80)
+	}
+	w.Data = append(w.Data, byte(value))
+}
 
 // PutUint32 appends a uvarint that GetUint32 reads.
 func (w *Writer) PutUint32(value uint32) { w.PutUint(uint64(value)) }
@@ -37,10 +43,13 @@ func (w *Writer) PutUint32(value uint32) { w.PutUint(uint64(value)) }
 func (w *Writer) PutCount(count int) { w.PutUint(uint64(count)) }
 
 // PutInt appends a zigzag varint.
-func (w *Writer) PutInt(value int64) { w.Data = binary.AppendVarint(w.Data, value) }
+func (w *Writer) PutInt(value int64) { w.PutUint(uint64(value<<1 ^ value>>63)) }
 
 // PutFixed appends 8 little-endian bytes.
-func (w *Writer) PutFixed(value uint64) { w.Data = binary.LittleEndian.AppendUint64(w.Data, value) }
+func (w *Writer) PutFixed(value uint64) {
+	w.Data = append(w.Data, 0, 0, 0, 0, 0, 0, 0, 0)
+	binary.LittleEndian.PutUint64(w.Data[len(w.Data)-8:], value)
+}
 
 // PutBytes appends a length and the bytes.
 func (w *Writer) PutBytes(value []byte) {
@@ -83,6 +92,10 @@ func (r *Reader) GetBool() bool { return r.GetByte() != 0 }
 
 // GetUint reads a uvarint.
 func (r *Reader) GetUint() uint64 {
+	if data := r.Data; len(data) > 0 && data[0] < 0x80 {
+		r.Data = data[1:]
+		return uint64(data[0])
+	}
 	value, length := binary.Uvarint(r.Data)
 	if length <= 0 {
 		r.Fail()
