@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/bits"
-	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -19,6 +19,8 @@ const (
 	tableBytesPerWord = 512
 	// keysPerScanStep bounds the time for which the scan delays a batch or Close.
 	keysPerScanStep = 16 << 10
+	// maxStagedKeys is the number of additions whose cache misses are overlapped.
+	maxStagedKeys = 512
 )
 
 // keyFilter is a Bloom filter of all keys in the store, with each key's bits in one word. Pebble has a filter
@@ -49,7 +51,7 @@ func (f *keyFilter) stageKey(key []byte) {
 	if f == nil {
 		return
 	}
-	if f.staged = append(f.staged, maphash.Bytes(f.seed, key)); len(f.staged) == keysPerYield {
+	if f.staged = append(f.staged, maphash.Bytes(f.seed, key)); len(f.staged) == maxStagedKeys {
 		f.applyStaged()
 	}
 }
@@ -129,11 +131,15 @@ func (s *Store) scanKeys() (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	var pause time.Duration
+	if s.filter.Load() != nil {
+		pause = rescanPause
+	}
 	hasMore = cursor.SeekGE(s.scan.nextKey)
 	for count := 1; hasMore && count <= keysPerScanStep; count++ {
 		s.scan.filter.stageKey(cursor.Key())
-		if hasMore = cursor.Next(); count%keysPerYield == 0 {
-			runtime.Gosched()
+		if hasMore = cursor.Next(); count%maxStagedKeys == 0 {
+			s.paceWriter(pause)
 		}
 	}
 	if s.scan.filter.applyStaged(); hasMore {

@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -20,33 +21,29 @@ import (
 const batchTableName = "batch.ingest"
 
 func (s *Store) ingestBatch(batch storage.Batch) error {
+	s.slice.start = time.Now()
 	batch.DeleteRanges = mergeRanges(batch.DeleteRanges)
 	batch.Writes = s.collectWrites(batch)
 	defer clear(batch.Writes)
 	if len(batch.DeleteRanges) == 0 && len(batch.Writes) == 0 {
 		return nil
 	}
-	comparisonCount := 0
-	slices.SortFunc(batch.Writes, func(a, b storage.Write) int {
-		if comparisonCount++; comparisonCount%comparisonsPerYield == 0 {
-			runtime.Gosched()
-		}
-		return bytes.Compare(a.Key, b.Key)
-	})
 
 	path := s.options.FS.PathJoin(s.directory, batchTableName)
 	file, err := s.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("create table: %w", err)
 	}
+	file = newTableFile(file, func(int) { s.paceBatch() })
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat()))
 	// Close syncs the table.
-	if err := errors.Join(writeBatch(table, batch), table.Close()); err != nil {
+	if err := errors.Join(s.writeBatch(table, batch), table.Close()); err != nil {
 		return fmt.Errorf("write table %s: %w", path, err)
 	}
 	if err := s.db.Ingest(context.Background(), []string{path}); err != nil {
 		return fmt.Errorf("ingest table %s: %w", path, err)
 	}
+	s.updateCompactionRate()
 	return nil
 }
 
@@ -58,8 +55,8 @@ func (s *Store) collectWrites(batch storage.Batch) []storage.Write {
 			filter.stageKey(write.Key)
 			s.scan.filter.stageKey(write.Key)
 		}
-		if writes = append(writes, write); len(writes)%keysPerYield == 0 {
-			runtime.Gosched()
+		if writes = append(writes, write); len(writes)%maxStagedKeys == 0 {
+			s.paceBatch()
 		}
 	}
 	filter.applyStaged()
@@ -68,17 +65,19 @@ func (s *Store) collectWrites(batch storage.Batch) []storage.Write {
 	return writes
 }
 
-// writeBatch adds a sorted batch to table. All entries of an ingested table get one sequence number,
+// writeBatch adds batch to table, in order. All entries of an ingested table get one sequence number,
 // and a range deletion hides only lower ones, so the batch's own writes survive its deletions.
-func writeBatch(table *sstable.Writer, batch storage.Batch) error {
+func (s *Store) writeBatch(table *sstable.Writer, batch storage.Batch) error {
 	for _, keyRange := range batch.DeleteRanges {
 		if err := table.DeleteRange(keyRange.Lower, keyRange.Upper); err != nil {
 			return err
 		}
 	}
-	for _, write := range batch.Writes {
+	order := s.sorter.sortWrites(batch.Writes)
+	for position := range order {
+		prefetch.Slice(batch.Writes[order[min(position+prefetchDistance, len(order)-1)].index].Value)
 		var err error
-		if write.Value == nil {
+		if write := s.sorter.getWrite(order, position); write.Value == nil {
 			err = table.Delete(write.Key)
 		} else {
 			err = table.Set(write.Key, write.Value)

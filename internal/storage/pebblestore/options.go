@@ -46,9 +46,10 @@ func (o Options) applyDefaults() Options {
 	return o
 }
 
-func newPebbleOptions(options Options, recordFailure func(error)) *pebble.Options {
+func (s *Store) newPebbleOptions() *pebble.Options {
+	options := s.options
 	result := &pebble.Options{
-		FS:     yieldingFS{markerFS{options.FS}},
+		FS:     &compactionFS{FS: markerFS{options.FS}, newPacer: s.newCompactionPacer},
 		Logger: pebbleLogger{options.Logger.With("component", "pebble")},
 		// Pinned, so that upgrading the library does not silently change the files.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -58,14 +59,14 @@ func newPebbleOptions(options Options, recordFailure func(error)) *pebble.Option
 		MemTableSize: 256 << 10,
 		// Every batch spans the whole key space, so a compaction of level 0 rewrites all of the next
 		// level. Waiting for more batches divides that cost, and adds a filter probe per batch to Get.
-		L0CompactionThreshold: 16,
+		L0CompactionThreshold: 2 * compactionSublevels, // Pebble counts each sublevel twice.
 		L0StopWritesThreshold: 64,
 		LBaseMaxBytes:         512 << 20,
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a failed compaction without end.
-			BackgroundError: recordFailure,
+			BackgroundError: s.recordFailure,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				recordFailure(fmt.Errorf("table %s is corrupt: %w", info.Path, info.Details))
+				s.recordFailure(fmt.Errorf("table %s is corrupt: %w", info.Path, info.Details))
 			},
 		},
 	}

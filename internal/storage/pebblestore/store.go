@@ -43,11 +43,15 @@ type Store struct {
 	// These are owned by the background goroutine.
 	scan        filterScan
 	writeBuffer []storage.Write
+	sorter      writeSorter
+	slice       timeSlice
 
 	// filter has every visible key. It is nil until the first scan has finished.
 	filter  atomic.Pointer[keyFilter]
 	durable atomic.Uint64
 	failure atomic.Pointer[error]
+	// compactionRate is in bytes a second.
+	compactionRate atomic.Int64
 
 	wake chan struct{} // holds one request; Close closes it
 	done chan struct{}
@@ -76,6 +80,7 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
 	s.startFilterScan(int(s.db.Metrics().Total().TablesSize / tableBytesPerWord))
+	s.updateCompactionRate()
 	go s.runWriter()
 	return s, nil
 }
@@ -87,7 +92,10 @@ func newStore(directory string, options Options) *Store {
 		wake:      make(chan struct{}, 1),
 		done:      make(chan struct{}),
 	}
-	s.pebbleOptions = newPebbleOptions(s.options, s.recordFailure)
+	s.pebbleOptions = s.newPebbleOptions()
+	s.sorter.pace = s.paceBatch
+	// pebble.Open may wait for a compaction.
+	s.compactionRate.Store(maxCompactionRate)
 	return s
 }
 
@@ -124,6 +132,8 @@ func (s *Store) GetDurable() (storage.Ticket, error) {
 func (s *Store) Close() error {
 	close(s.wake)
 	<-s.done
+	// Pebble waits for the running compaction.
+	s.compactionRate.Store(maxCompactionRate)
 	return errors.Join(s.getFailure(), s.closeReader(), s.db.Close())
 }
 
