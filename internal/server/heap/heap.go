@@ -48,7 +48,9 @@ func paceCollector(ctx context.Context) {
 			currentPercent = percent
 		}
 		if heapBytes >= liveBytes+growthBytes {
+			stopInterrupts := startMarkInterrupts()
 			runtime.GC()
+			stopInterrupts()
 		}
 		select {
 		case <-ctx.Done():
