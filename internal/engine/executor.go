@@ -165,7 +165,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 			env.Revocations.RemoveExpired()
 		}
 		env.Routes.Advance()
-		env.Gate.Advance(env.Clock.GetElapsed())
+		env.Gate.Advance(env.Clock.GetElapsed(), env.Clock.GetNow())
 		hasMore = e.advanceLeaders() || hasMore
 		e.proposeBatches()
 	}

@@ -69,7 +69,7 @@ type root struct {
 // newRoot returns a root whose timeout is set, and that is otherwise ready for start.
 func (r *Runtime) newRoot(age clock.Timestamp, timeout time.Duration, flags protocol.CallFlags) *root {
 	now := r.env.Clock.GetNow()
-	t := &root{hasSlot: true, timeout: timeout, timeoutAt: clock.Never, renewedUntil: clock.Never}
+	t := &root{hasSlot: true, delay: r.env.Gate.StartSample(), timeout: timeout, timeoutAt: clock.Never, renewedUntil: clock.Never}
 	if timeout > 0 {
 		t.timeoutAt = addTimeout(now, timeout)
 	}

@@ -40,7 +40,11 @@ func (b *baseline) updateMinimum(now time.Duration, node ident.NodeID, overhead 
 type Sample struct {
 	// overhead and baseline are the highest of any call.
 	overhead, baseline time.Duration
+	startedAt          time.Duration
 }
+
+// StartSample returns the sample of a transaction that has just been admitted.
+func (g *Gate) StartSample() Sample { return Sample{startedAt: g.now} }
 
 // ObserveCall adds a call to the leader on node. overhead is its duration without the time that its
 // procedure took, so that slow user code and lock waits do not look like overload.
@@ -56,10 +60,19 @@ func (g *Gate) ObserveCall(sample *Sample, now time.Duration, path Path, node id
 // the call's duration could become a baseline that no later call reaches.
 func (s *Sample) ObserveStalledCall() { s.overhead = max(s.overhead, s.baseline+2*targetDelay) }
 
-// Record counts the queueing delay of a finished transaction, if it made a call.
+// intervalTotals describe the transactions that finished in one adjustmentInterval.
+type intervalTotals struct {
+	duration, delay time.Duration
+	// delayCount of the count transactions made a call.
+	count, delayCount int
+}
+
+// Record counts the duration of a finished transaction and, if it made a call, its queueing delay.
 func (g *Gate) Record(sample Sample) {
+	g.finished.count++
+	g.finished.duration += g.now - sample.startedAt
 	if sample.overhead > 0 {
-		g.delaySum += min(sample.overhead-sample.baseline, maxDelay)
-		g.delayCount++
+		g.finished.delay += min(sample.overhead-sample.baseline, maxDelay)
+		g.finished.delayCount++
 	}
 }

@@ -7,21 +7,30 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
 const (
 	// targetDelay is the mean queueing delay of transactions above which the limit falls. Batching alone adds about 35 ms.
-	targetDelay = 90 * time.Millisecond
+	targetDelay = 75 * time.Millisecond
 	// maxDelay caps a sample, so that a slow shard that few transactions call does not throttle the others.
 	maxDelay = 5 * targetDelay
-	// adjustmentInterval is about one transaction's duration, so that each change is seen before the next.
-	adjustmentInterval = 100 * time.Millisecond
-	// The limit returns to baseLimit while the delay is low, and exceeds it only when it is used.
+	// In each adjustmentInterval the limit moves by smoothingFactor of the distance to its estimate.
+	adjustmentInterval  = 100 * time.Millisecond
+	smoothingFactor     = 0.25
 	minLimit, baseLimit = 16, 512
+	// After headroomDelay without a waiting request, or without a delay above the target, the limit rises to
+	// headroomFactor times the estimate, and at least to baseLimit. A short stall then makes no request wait.
+	headroomDelay  = 2 * time.Second
+	headroomFactor = 1.5
+	// In a lasting overload every second released slot is withheld for the first drainDuration of each drainPeriod, so
+	// that the baselines see calls that did not queue. They would otherwise rise by targetDelay again and again.
+	drainPeriod, drainDuration = baselinePeriod * 4 / 5, 300 * time.Millisecond
 	// burstTimeout is how long a request waits after the queue has been empty. Once it has not been
 	// empty for that long, waiting would only add latency, and overloadTimeout applies.
 	burstTimeout, overloadTimeout = 250 * time.Millisecond, 20 * time.Millisecond
@@ -45,17 +54,20 @@ func (w *Waiter) Withdraw() bool {
 	return wasQueued
 }
 
-// Gate is one node's admission control. All times are local.
+// Gate is one node's admission control. A time.Duration is a local time.
 type Gate struct {
-	baselines  []baseline
-	delaySum   time.Duration
-	delayCount int
-	// delay is the mean of the last interval, and wasCongested reports that it was above the target.
-	delay        time.Duration
-	wasCongested bool
-	ticker       timer.Ticker
+	baselines []baseline
+	finished  intervalTotals
+	// delay is the mean of the last interval.
+	delay time.Duration
+	// now is the time of the last Advance, waitedAt that of the last one at which a request waited, and
+	// congestedAt that of the last adjustment with a delay above the target, or 0.
+	now, adjustedAt, waitedAt, congestedAt time.Duration
+	ticker                                 timer.Ticker
 
 	limit, activeCount int
+	drainReleaseCount  int
+	isDraining         bool
 	queue              container.List[*Waiter]
 	emptyAt            time.Duration
 	// An overload starts at a refusal and lasts until maxRetryAfter passes without one. The queue is no
@@ -73,9 +85,13 @@ func (g *Gate) SetGroupCount(groupCount int) {
 	g.baselines = container.Extend(g.baselines, 2*(groupCount+1))
 }
 
+func (g *Gate) hasFreeSlot() bool {
+	return g.activeCount+min(g.drainReleaseCount/2, g.limit*3/4) < g.limit
+}
+
 // TryAcquire takes a slot if one is free and no request waits.
 func (g *Gate) TryAcquire() bool {
-	if g.activeCount >= g.limit || g.queue.GetLength() > 0 {
+	if !g.hasFreeSlot() || g.queue.GetLength() > 0 {
 		return false
 	}
 	g.activeCount++
@@ -83,7 +99,11 @@ func (g *Gate) TryAcquire() bool {
 }
 
 // Release returns a slot.
-func (g *Gate) Release() { g.activeCount-- }
+func (g *Gate) Release() {
+	if g.activeCount--; g.isDraining {
+		g.drainReleaseCount++
+	}
+}
 
 // Enqueue makes waiter wait for a slot.
 func (g *Gate) Enqueue(now time.Duration, waiter *Waiter) {
@@ -94,8 +114,15 @@ func (g *Gate) Enqueue(now time.Duration, waiter *Waiter) {
 // GetState returns the limit and the mean queueing delay of transactions.
 func (g *Gate) GetState() (limit int, delay time.Duration) { return g.limit, g.delay }
 
-// Advance adapts the limit, and admits or refuses waiting requests.
-func (g *Gate) Advance(now time.Duration) {
+// Advance adapts the limit, and admits or refuses waiting requests. clusterTime lets all nodes drain together.
+func (g *Gate) Advance(now time.Duration, clusterTime clock.Timestamp) {
+	g.isDraining = now < g.overloadEnd && now-g.overloadStart > 2*maxRetryAfter && (time.Duration(clusterTime)%drainPeriod).Abs() < drainDuration
+	if !g.isDraining {
+		g.drainReleaseCount = 0
+	}
+	if g.now = now; g.queue.GetLength() > 0 {
+		g.waitedAt = now
+	}
 	if g.ticker.Fire(now, adjustmentInterval) {
 		g.adjustLimit()
 	}
@@ -105,7 +132,7 @@ func (g *Gate) Advance(now time.Duration) {
 	}
 	for g.queue.GetLength() > 0 {
 		switch {
-		case g.activeCount < g.limit:
+		case g.hasFreeSlot():
 			g.activeCount++
 			g.queue.PopFront().Admit()
 		case now-g.queue.GetFront().queuedAt > timeout:
@@ -114,7 +141,7 @@ func (g *Gate) Advance(now time.Duration) {
 			return
 		}
 	}
-	if g.activeCount < g.limit {
+	if g.hasFreeSlot() {
 		g.emptyAt = now
 	}
 }
@@ -128,24 +155,29 @@ func (g *Gate) recordRefusal(now time.Duration) time.Duration {
 	return min(max((now-g.overloadStart)/2, minRetryAfter), maxRetryAfter)
 }
 
+// adjustLimit scales the concurrency that the finished transactions met, which Little's law gives, by their
+// delay. Scaling the current limit would apply one delay again in each interval until its effect is seen, and oscillate.
 func (g *Gate) adjustLimit() {
-	// Without replies, the active transactions may be stuck behind a queue that no sample shows yet.
-	if g.delayCount == 0 && g.wasCongested && g.activeCount > 0 {
-		g.wasCongested = false
+	concurrency := float64(g.finished.duration) / float64(max(g.now-g.adjustedAt, adjustmentInterval))
+	g.delay = g.finished.delay / time.Duration(max(g.finished.delayCount, 1))
+	meanDuration := g.finished.duration / time.Duration(max(g.finished.count, 1))
+	g.finished, g.adjustedAt = intervalTotals{}, g.now
+	// The square root favors small limits, so those of nodes that share a bottleneck converge.
+	estimate := concurrency + 2*math.Sqrt(concurrency)
+	if g.delay > targetDelay {
+		estimate -= concurrency * float64(g.delay-targetDelay) / float64(g.delay+targetDelay)
+		g.limit, g.congestedAt = max(min(g.limit, int(g.smoothEstimate(estimate))), minLimit), g.now
 		return
 	}
-	g.delay = g.delaySum / time.Duration(max(g.delayCount, 1))
-	g.delaySum, g.delayCount = 0, 0
-	isCongested := g.delay > targetDelay
-	switch {
-	case !isCongested && (g.limit < baseLimit || (g.activeCount > g.limit*2/3 && g.delay < targetDelay*3/4)):
-		g.limit += max(g.limit/10, 4)
-	case isCongested && g.wasCongested && g.activeCount <= g.limit:
-		// One slow interval is a pause, such as a checkpoint. The previous cut must also have taken effect.
-		factor := max(float64(3*targetDelay)/float64(2*targetDelay+g.delay), 0.5)
-		g.limit = max(int(factor*0.95*float64(g.activeCount)), g.limit/2, minLimit)
+	estimate += concurrency * float64(targetDelay-g.delay) / float64(max(meanDuration, targetDelay+g.delay))
+	if g.now-min(g.waitedAt, g.congestedAt) > headroomDelay || g.congestedAt == 0 {
+		estimate = max(headroomFactor*estimate, baseLimit)
 	}
-	g.wasCongested = isCongested
+	g.limit = min(max(g.limit, int(math.Ceil(g.smoothEstimate(estimate)))), g.limit+g.limit/10+minLimit)
+}
+
+func (g *Gate) smoothEstimate(estimate float64) float64 {
+	return float64(g.limit) + smoothingFactor*(estimate-float64(g.limit))
 }
 
 // RefuseAll empties the queue.

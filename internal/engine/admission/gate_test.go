@@ -27,7 +27,7 @@ func (f *fixture) runIntervals(count, callCount int, getDelay func(shard ident.G
 			isAcquired = f.TryAcquire()
 		}
 		for first := range 40 {
-			var sample Sample
+			sample := Sample{startedAt: f.now - time.Duration(f.activeCount)*adjustmentInterval/40}
 			for offset := range callCount {
 				shard := ident.GroupID((first+offset)%40 + 1)
 				f.ObserveCall(&sample, f.now, Path{Shard: shard}, 1, roundTrip+getDelay(shard))
@@ -35,7 +35,7 @@ func (f *fixture) runIntervals(count, callCount int, getDelay func(shard ident.G
 			f.Record(sample)
 		}
 		f.now += adjustmentInterval
-		f.Advance(f.now)
+		f.Advance(f.now, 0)
 	}
 }
 
@@ -59,16 +59,12 @@ func TestLimitFallsForOneSlowShardOnlyIfManyTransactionsCallIt(t *testing.T) {
 	}
 }
 
-func TestLimitIgnoresOneSlowIntervalAndRecoversFromOverload(t *testing.T) {
+func TestLimitFallsInOverloadAndRecovers(t *testing.T) {
 	f := newFixture()
 	getOverload := func(ident.GroupID) time.Duration { return time.Second }
 	f.runIntervals(1, 5, getNoDelay)
-	before, _ := f.GetState()
-	if f.runIntervals(1, 5, getOverload); f.limit != before {
-		t.Errorf("one slow interval changed the limit from %d to %d", before, f.limit)
-	}
-	if f.runIntervals(20, 5, getOverload); f.limit != minLimit {
-		t.Errorf("the limit is %d in a lasting overload, expected %d", f.limit, minLimit)
+	if f.runIntervals(40, 5, getOverload); f.limit < minLimit || f.limit > 2*minLimit {
+		t.Errorf("the limit is %d in a lasting overload, expected %d to %d", f.limit, minLimit, 2*minLimit)
 	}
 	if f.runIntervals(40, 5, getNoDelay); f.limit < baseLimit {
 		t.Errorf("the limit is %d after the overload, expected at least %d", f.limit, baseLimit)
@@ -102,10 +98,10 @@ func TestQueueAdmitsInOrderAndRefusesAtItsTimeout(t *testing.T) {
 	}
 	// No adjustment is due, so the limit stays.
 	f.ticker.Fire(0, time.Hour)
-	if f.Advance(burstTimeout); len(admitted) != 1 || admitted[0] != 1 || len(refused) != 0 {
+	if f.Advance(burstTimeout, 0); len(admitted) != 1 || admitted[0] != 1 || len(refused) != 0 {
 		t.Fatalf("admitted %v and refused %v at the timeout, expected [1] and []", admitted, refused)
 	}
-	if f.Advance(burstTimeout + 1); len(refused) != 1 || refused[0] != 2 {
+	if f.Advance(burstTimeout+1, 0); len(refused) != 1 || refused[0] != 2 {
 		t.Errorf("refused %v after the timeout, expected [2]", refused)
 	}
 }
@@ -118,11 +114,11 @@ func TestRetryHintGrowsAlthoughQueueEmptiesBetweenRefusals(t *testing.T) {
 	}
 	refuseRequest := func() (hint time.Duration) {
 		f.Release()
-		f.Advance(f.now)
+		f.Advance(f.now, 0)
 		f.TryAcquire()
 		f.Enqueue(f.now, &Waiter{Refuse: func(retryAfter time.Duration) { hint = retryAfter }})
 		f.now += 2 * burstTimeout
-		f.Advance(f.now)
+		f.Advance(f.now, 0)
 		return hint
 	}
 	for f.now < 2*maxRetryAfter {
