@@ -49,6 +49,8 @@ func BenchmarkCheckpoint(b *testing.B) {
 		store.Commit(batch)
 		for isBusy := true; isBusy; {
 			time.Sleep(20 * time.Millisecond)
+			// The polling of a paced compaction would cost more than the compaction.
+			store.compactionRate.Store(maxCompactionRate)
 			durable, err := store.GetDurable()
 			storagetest.RequireNoError(b, err)
 			isBusy = durable < store.committed || store.db.Metrics().Compact.NumInProgress > 0

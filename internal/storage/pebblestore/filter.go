@@ -132,7 +132,7 @@ func (s *Store) scanKeys() (hasMore bool, err error) {
 		return false, err
 	}
 	var pause time.Duration
-	if s.filter.Load() != nil {
+	if current := s.filter.Load(); current != nil && current.keyCount < 3*keysPerWord/2*len(current.words) {
 		pause = rescanPause
 	}
 	hasMore = cursor.SeekGE(s.scan.nextKey)

@@ -14,7 +14,7 @@ const (
 	sliceDuration = time.Millisecond
 	// batchPause follows each slice of a batch, unless another batch waits.
 	batchPause = time.Millisecond
-	// rescanPause follows each slice of a scan that replaces a working filter.
+	// rescanPause follows each slice of a scan that replaces a filter, until that is overfull by half.
 	rescanPause = 10 * time.Millisecond
 
 	// compactionSublevels is the depth of level 0 at which its compaction starts.

@@ -46,6 +46,9 @@ func (s *writeSorter) sortWrites(writes []storage.Write) []sortEntry {
 // sortFromOffset sorts entries whose keys have the same first offset bytes.
 func (s *writeSorter) sortFromOffset(entries []sortEntry, offset int) {
 	if s.pace(); len(entries) <= maxComparisonSortLength {
+		for _, entry := range entries {
+			prefetch.Slice(s.writes[entry.index].Key[offset:])
+		}
 		slices.SortFunc(entries, func(a, b sortEntry) int {
 			return bytes.Compare(s.writes[a.index].Key[offset:], s.writes[b.index].Key[offset:])
 		})
