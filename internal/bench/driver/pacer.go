@@ -3,14 +3,20 @@ package driver
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 )
 
-// minSleep batches the arrivals of a high rate into one wake-up. The delay counts as latency.
-const minSleep = 500 * time.Microsecond
+const (
+	// minSleep batches the arrivals of a high rate into one wake-up. The delay counts as latency.
+	minSleep = 500 * time.Microsecond
+	// batchLength is the number of idle workers that the pacer takes at once, and the most that it wakes itself
+	// between two sleeps. A wake-up may be a system call, so one goroutine makes only about 100,000 a second.
+	batchLength = 32
+)
 
 // pacer hands each event to a worker at its scheduled time, whether or not earlier ones have finished.
 type pacer struct {
@@ -32,17 +38,27 @@ type pacer struct {
 type task struct {
 	ctx   context.Context
 	event workload.Event
+	inbox chan task
+}
+
+func startTasks(tasks []task) {
+	for _, next := range tasks {
+		next.inbox <- next
+	}
 }
 
 // runEvents returns when all events have finished, or when ctx has ended and those in flight have finished.
 func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) {
-	var inboxes []chan task
-	var workers sync.WaitGroup
+	var inboxes, reserved []chan task
+	var dueTasks []task
+	var workers, starters sync.WaitGroup
 	deadlines := deadlineCache{parent: ctx, start: p.start.Add(p.timeout)}
 	var now time.Duration
 	for event := range events {
 		if event.At > now {
 			if now = time.Since(p.start); event.At > now {
+				startTasks(dueTasks)
+				dueTasks = dueTasks[:0]
 				SleepUntil(ctx, p.start.Add(max(event.At, now+minSleep)))
 				now = time.Since(p.start)
 			}
@@ -50,34 +66,43 @@ func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) 
 		if ctx.Err() != nil {
 			break
 		}
-		inbox := p.takeIdleWorker()
-		if inbox == nil {
+		if len(reserved) == 0 {
+			reserved = p.takeIdleWorkers(reserved)
+		}
+		if len(reserved) == 0 {
 			if len(inboxes) == p.maxWorkers {
+				startTasks(dueTasks)
+				dueTasks = dueTasks[:0]
 				p.dropEvent(event)
 				continue
 			}
-			inbox = make(chan task, 1)
-			inboxes = append(inboxes, inbox)
+			inbox := make(chan task, 1)
+			inboxes, reserved = append(inboxes, inbox), append(reserved, inbox)
 			workers.Go(func() { p.runWorker(inbox) })
 		}
-		inbox <- task{ctx: deadlines.getContext(event.At), event: event}
+		last := len(reserved) - 1
+		dueTasks, reserved = append(dueTasks, task{ctx: deadlines.getContext(event.At), event: event, inbox: reserved[last]}), reserved[:last]
+		if len(dueTasks) == batchLength {
+			batch := slices.Clone(dueTasks)
+			dueTasks = dueTasks[:0]
+			starters.Go(func() { startTasks(batch) })
+		}
 	}
+	startTasks(dueTasks)
+	starters.Wait()
 	for _, inbox := range inboxes {
 		close(inbox)
 	}
 	workers.Wait()
 }
 
-func (p *pacer) takeIdleWorker() chan task {
+// takeIdleWorkers appends up to batchLength workers to inboxes.
+func (p *pacer) takeIdleWorkers(inboxes []chan task) []chan task {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	last := len(p.idleWorkers) - 1
-	if last < 0 {
-		return nil
-	}
-	inbox := p.idleWorkers[last]
-	p.idleWorkers = p.idleWorkers[:last]
-	return inbox
+	keptCount := max(len(p.idleWorkers)-batchLength, 0)
+	inboxes, p.idleWorkers = append(inboxes, p.idleWorkers[keptCount:]...), p.idleWorkers[:keptCount]
+	return inboxes
 }
 
 func (p *pacer) runWorker(inbox chan task) {
