@@ -33,34 +33,41 @@ func (e activityExecutor) runCalls(ctx context.Context, calls []activity.Call, r
 	e.activity.RunCalls(ctx, calls, results)
 }
 
+// childFrame gives the values of a local child, which all escape to the heap, a single allocation.
+type childFrame struct {
+	parent *activity.Activity
+	ctx    context.Context
+	body   func(context.Context, *Tx) error
+	tx     Tx
+	err    error
+}
+
 func (e activityExecutor) runChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) error {
-	var bodyErr error
-	_, err := e.activity.RunChild(func(a *activity.Activity) ([]byte, error) {
-		bodyErr = e.runBody(ctx, a, layout, body)
-		return nil, bodyErr
-	})
+	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, tx: Tx{layout: layout}}
+	_, err := e.activity.RunChild(frame.runBody)
 	// The engine keeps only the fields of an Error, but the caller may look for its own error types.
-	if bodyErr != nil && err != nil && *txerror.Convert(bodyErr) == *txerror.Convert(err) {
-		return bodyErr
+	if frame.err != nil && err != nil && *txerror.Convert(frame.err) == *txerror.Convert(err) {
+		return frame.err
 	}
 	return err
 }
 
 func (e activityExecutor) startChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) child {
-	return e.bindContext(ctx, e.activity.StartChild(func(a *activity.Activity) ([]byte, error) {
-		return nil, e.runBody(ctx, a, layout, body)
-	}))
+	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, tx: Tx{layout: layout}}
+	return e.bindContext(ctx, e.activity.StartChild(frame.runBody))
 }
 
-// runBody runs body in the child a, with a context that has the values of ctx and ends with ctx or a.
-func (e activityExecutor) runBody(ctx context.Context, a *activity.Activity, layout *topology.Topology, body func(context.Context, *Tx) error) error {
-	tx := newActivityTx(a, layout)
-	if ctx == e.activity.GetContext() {
-		return body(a.GetContext(), &tx)
+// runBody runs f.body in the child a, with a context that has the values of f.ctx and ends with f.ctx or a.
+func (f *childFrame) runBody(a *activity.Activity) ([]byte, error) {
+	ctx := a.GetContext()
+	if f.ctx != f.parent.GetContext() {
+		var cancel context.CancelFunc
+		ctx, cancel = mergeContexts(f.ctx, ctx)
+		defer cancel()
 	}
-	bodyContext, cancel := mergeContexts(ctx, a.GetContext())
-	defer cancel()
-	return body(bodyContext, &tx)
+	f.tx = newActivityTx(a, f.tx.layout)
+	f.err = f.body(ctx, &f.tx)
+	return nil, f.err
 }
 
 // bindContext cancels child when ctx ends. The engine already does that for the activity's context.

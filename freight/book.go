@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/galloway-freight/fencetx"
 )
+
+// planPool has the buffers of planBooking.
+var planPool = sync.Pool{New: func() any { return new([]operation) }}
 
 // runBooking is the root of a booking. It takes one wide-area round: the insert of the booking's ID runs in
 // parallel with every reservation, and an existing ID aborts them all.
@@ -16,7 +21,10 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (booki
 		return bookingState{}, err
 	}
 	choices := make([]byte, len(booking.Berths), MaxBerthRequests)
-	if err := runBookingRound(ctx, tx, booking, planBooking(&request), choices); err != nil {
+	plan := planPool.Get().(*[]operation)
+	defer planPool.Put(plan)
+	*plan = planBooking((*plan)[:0], &request)
+	if err := runBookingRound(ctx, tx, booking, *plan, choices); err != nil {
 		return bookingState{}, err
 	}
 	// Parallel claims of one window would race, so such a request waits for the earlier ones.
@@ -31,8 +39,8 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (booki
 	return bookingState{status: StatusCommitted, choices: string(choices)}, nil
 }
 
-// planBooking returns the operations of the first round. The insert of the ID is the first.
-func planBooking(request *bookRequest) []operation {
+// planBooking appends the operations of the first round. The insert of the ID is the first.
+func planBooking(operations []operation, request *bookRequest) []operation {
 	booking := &request.booking
 	operationCount := 2 + len(booking.Slots) + len(booking.Berths)
 	for _, berth := range booking.Berths {
@@ -41,7 +49,7 @@ func planBooking(request *bookRequest) []operation {
 	var keys keyBuilder
 	keys.names.Grow(typicalNameBytes * operationCount)
 
-	operations := append(make([]operation, 0, operationCount), operation{
+	operations = append(slices.Grow(operations, operationCount), operation{
 		kind: operationInsertID, key: keys.buildKey("", bookingPrefix, booking.ID), data: encodeBookingRecord(StatusCommitted, booking)})
 	addKind := operationAddNoWait
 	if request.isStockContended {

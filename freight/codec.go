@@ -8,6 +8,9 @@ import (
 // recordVersion is the first byte of every stored booking, adjustment and berth.
 const recordVersion = 1
 
+// typicalRecordBytes sizes the buffers of a booking record. A longer one costs another allocation.
+const typicalRecordBytes = 1024
+
 // decoder reads the values that the append functions wrote. Its strings share the memory of data, so
 // decoding a message allocates once for all of them. After a failure every read returns a zero value.
 type decoder struct {
@@ -150,7 +153,7 @@ func (d *decoder) readContent(booking *Booking) {
 // encodeBookingRecord returns the stored form of a booking: the version, the status and the content.
 // The ID is in the key.
 func encodeBookingRecord(status Status, booking *Booking) string {
-	var buffer [1024]byte
+	var buffer [typicalRecordBytes]byte
 	return string(appendContent(append(buffer[:0], recordVersion, byte(status)), booking))
 }
 

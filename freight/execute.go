@@ -121,7 +121,8 @@ func classifyError(success outcome, err error) (outcome, error) {
 func insertID(ctx context.Context, tx *fencetx.Tx, op *operation) (outcome, error) {
 	existing, err := tx.Get(ctx, op.key, fencetx.ForUpdate())
 	if errors.Is(err, fencetx.ErrNotFound) {
-		return outcome{}, tx.Put(ctx, op.key, []byte(op.data))
+		// Put copies the value, so this copy can stay on the stack.
+		return outcome{}, tx.Put(ctx, op.key, append(make([]byte, 0, typicalRecordBytes), op.data...))
 	}
 	return outcome{status: outcomeExists, data: string(existing)}, err
 }

@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -84,10 +85,24 @@ func GetValue(r *wire.Reader) Value {
 	return value
 }
 
+// The flags of an encoded operation.
+const (
+	operationNoWait = 1 << iota
+	// operationNoCeiling stands for the ceiling math.MaxInt64, whose varint has 10 bytes.
+	operationNoCeiling
+)
+
 // PutOperation encodes operation.
 func PutOperation(w *wire.Writer, operation *Operation) {
+	var flags byte
+	if operation.NoWait {
+		flags |= operationNoWait
+	}
+	if operation.Ceiling == math.MaxInt64 {
+		flags |= operationNoCeiling
+	}
 	w.PutByte(byte(operation.Kind))
-	w.PutBool(operation.NoWait)
+	w.PutByte(flags)
 	PutKey(w, operation.Key)
 	switch operation.Kind {
 	case OperationPut:
@@ -95,18 +110,24 @@ func PutOperation(w *wire.Writer, operation *Operation) {
 	case OperationAdd:
 		w.PutInt(operation.Delta)
 		w.PutInt(operation.Floor)
-		w.PutInt(operation.Ceiling)
+		if flags&operationNoCeiling == 0 {
+			w.PutInt(operation.Ceiling)
+		}
 	}
 }
 
 // GetOperation decodes the result of PutOperation. The name of the key aliases the input too.
 func GetOperation(r *wire.Reader) Operation {
-	operation := Operation{Kind: OperationKind(r.GetByte()), NoWait: r.GetBool(), Key: getSharedKey(r)}
+	kind, flags := OperationKind(r.GetByte()), r.GetByte()
+	operation := Operation{Kind: kind, NoWait: flags&operationNoWait != 0, Key: getSharedKey(r)}
 	switch operation.Kind {
 	case OperationPut:
 		operation.Value = GetValue(r)
 	case OperationAdd:
-		operation.Delta, operation.Floor, operation.Ceiling = r.GetInt(), r.GetInt(), r.GetInt()
+		operation.Delta, operation.Floor, operation.Ceiling = r.GetInt(), r.GetInt(), math.MaxInt64
+		if flags&operationNoCeiling == 0 {
+			operation.Ceiling = r.GetInt()
+		}
 	}
 	return operation
 }

@@ -76,14 +76,20 @@ func (a *Activity) recordWrite(access *lock.Access) {
 type accessWait struct {
 	shard.Wait
 	activity *Activity
-	// parker is nil in the call of an operation, which has no task.
-	parker Parker
+	// parker is nil in the call of an operation, which has no task. Its activity's waits are then ownWaits.
+	parker   Parker
+	ownWaits waits
 }
 
 // waitAccess continues a copy of access, for which tryAccess returned false.
 func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
-	wait := &accessWait{activity: a, parker: parker}
-	wait.Access, wait.OnFinish = *access, wait.finishWait
+	wait := a.tree.runtime.waitPool.Get()
+	if wait.OnFinish == nil {
+		wait.OnFinish = wait.finishWait
+	}
+	if wait.activity, wait.parker, wait.Access = a, parker, *access; parker == nil {
+		a.waits = wait.ownWaits.initializeSlices()
+	}
 	a.getWaits().accesses = append(a.getWaits().accesses, wait)
 	a.tree.residency.Wait(&wait.Wait, a.tree.age)
 	return wait
@@ -102,14 +108,29 @@ func (w *accessWait) finishWait() {
 	a := w.activity
 	prefetch.Value(a)
 	prefetch.Value(a.tree)
-	if index := slices.Index(a.waits.accesses, w); index >= 0 {
-		a.waits.accesses = slices.Delete(a.waits.accesses, index, index+1)
-		a.recordWrite(&w.Access)
-		if w.Err != nil && w.Err.Code == txerror.Conflict {
-			a.tree.runtime.env.Counters.Conflicts++
-		}
-		w.resumeActivity()
+	index := slices.Index(a.waits.accesses, w)
+	if index < 0 {
+		return
 	}
+	r := a.tree.runtime
+	a.waits.accesses = slices.Delete(a.waits.accesses, index, index+1)
+	a.recordWrite(&w.Access)
+	if w.Err != nil && w.Err.Code == txerror.Conflict {
+		r.env.Counters.Conflicts++
+	}
+	if w.parker == nil {
+		// Only the shard finishes the wait of an operation's call, and it has no reference left then.
+		a.waits = nil
+		defer r.recycleWait(w)
+	}
+	w.resumeActivity()
+}
+
+func (r *Runtime) recycleWait(w *accessWait) {
+	onFinish := w.OnFinish
+	*w = accessWait{}
+	w.OnFinish = onFinish
+	r.waitPool.Put(w)
 }
 
 // withdrawRequest fails the wait with cause, unless the operation has already been executed.

@@ -39,7 +39,13 @@ func (r *Runtime) PrefetchReplies(replies []protocol.Reply) {
 }
 
 // PrefetchState implements shard.PrefetchingWaiter.
-func (t *tree) PrefetchState() { prefetch.Value(t) }
+func (t *tree) PrefetchState(level int) {
+	if level == 0 {
+		prefetch.Value(t)
+	} else {
+		t.residency.PrefetchLeave()
+	}
+}
 
 // prefetchResume prefetches what the task of a uses when it resumes after a round trip.
 func (a *Activity) prefetchResume(results []Result) {

@@ -62,6 +62,7 @@ type Runtime struct {
 
 	childPool container.Pool[Child]
 	treePool  container.Pool[tree]
+	waitPool  container.Pool[accessWait]
 }
 
 // NewRuntime returns a runtime with no activity.

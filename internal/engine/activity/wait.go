@@ -16,10 +16,14 @@ type waits struct {
 	firstAccessWait [1]*accessWait
 }
 
+func (w *waits) initializeSlices() *waits {
+	w.children, w.accesses = w.firstChildWait[:0], w.firstAccessWait[:0]
+	return w
+}
+
 func (a *Activity) getWaits() *waits {
 	if a.waits == nil {
-		w := &waits{}
-		w.children, w.accesses, a.waits = w.firstChildWait[:0], w.firstAccessWait[:0], w
+		a.waits = new(waits).initializeSlices()
 	}
 	return a.waits
 }

@@ -204,7 +204,7 @@ func (l *Leader) waitDurable(batch uint64, waiter DurableWaiter) {
 // whether work remains.
 func (l *Leader) Advance() (hasMore bool) {
 	for l.durableWaits.GetLength() > 0 && l.batcher.IsApplied(l.durableWaits.Get(0).batch) {
-		l.prefetchDurableWaiter()
+		l.prefetchDurableWaiters()
 		l.durableWaits.Pop().waiter.HandleDurable()
 	}
 	for l.deferred.GetLength() > 0 && l.canStartCalls() {

@@ -106,16 +106,24 @@ func (l *Leader) prefetchSnapshot(record *lock.Record, level int) {
 // PrefetchingWaiter is a DurableWaiter that is told shortly before HandleDurable.
 type PrefetchingWaiter interface {
 	DurableWaiter
-	// PrefetchState prefetches what HandleDurable uses.
-	PrefetchState()
+	// PrefetchState prefetches what HandleDurable uses: at level 0 the waiter, and at level 1 what it points to.
+	PrefetchState(level int)
 }
 
-// prefetchDurableWaiter prefetches for a waiter some positions behind the first.
-func (l *Leader) prefetchDurableWaiter() {
-	const distance = 3
-	if l.durableWaits.GetLength() > distance {
+// prefetchDurableWaiters prefetches for waiters some positions behind the first.
+func (l *Leader) prefetchDurableWaiters() {
+	for level, distance := range [...]int{6, 3} {
+		if l.durableWaits.GetLength() <= distance {
+			continue
+		}
 		if waiter, canPrefetch := l.durableWaits.Get(distance).waiter.(PrefetchingWaiter); canPrefetch {
-			waiter.PrefetchState()
+			waiter.PrefetchState(level)
 		}
 	}
+}
+
+// PrefetchLeave prefetches what Leave uses.
+func (r *Residency) PrefetchLeave() {
+	prefetch.Value(r.transaction)
+	r.leaderLink.PrefetchNeighbours()
 }
