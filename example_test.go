@@ -67,6 +67,16 @@ func openAccounts(ctx context.Context, client *fencetx.Client) error {
 	})
 }
 
+// chargeFee debits alice with a procedure and credits bob with an operation, in one round.
+func chargeFee(ctx context.Context, tx *fencetx.Tx) error {
+	batch := tx.NewBatch()
+	changeBalance.Queue(batch, alice, &Change{alice, -5})
+	batch.QueueAdd(bob, 5, 0, math.MaxInt64)
+	batch.Run(ctx)
+	_, err := changeBalance.GetOutput(batch, 0)
+	return errors.Join(err, batch.GetError(1))
+}
+
 // payBob transfers amount at most once for paymentID and describes the result.
 func payBob(ctx context.Context, client *fencetx.Client, paymentID string, amount int64) (string, error) {
 	_, err := transfer.Run(ctx, client, Transfer{alice, bob, amount}, fencetx.WithIdempotencyKey(paymentID))
@@ -88,6 +98,18 @@ func TestBankExample(t *testing.T) {
 	for _, payment := range [][2]string{{"p-1", "bob has 60"}, {"p-1", "bob has 60"}, {"p-2", "rejected"}} {
 		if result, err := payBob(t.Context(), client, payment[0], 60); err != nil || result != payment[1] {
 			t.Errorf("payment %s: %q, %v; expected %q", payment[0], result, err, payment[1])
+		}
+	}
+}
+
+func TestBatchExample(t *testing.T) {
+	client := fencetxtest.Start(t, fencetx.Application{Registry: newBankRegistry()}, fencetxtest.Options{}).GetClient(0)
+	if err := errors.Join(openAccounts(t.Context(), client), client.RunTransaction(t.Context(), chargeFee)); err != nil {
+		t.Fatal(err)
+	}
+	for account, expected := range map[fencetx.Key]int64{alice: 95, bob: 5} {
+		if balance, err := getBalance.Run(t.Context(), client, account); err != nil || balance != expected {
+			t.Errorf("account %s has %d, %v; expected %d", account, balance, err, expected)
 		}
 	}
 }

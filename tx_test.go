@@ -43,6 +43,7 @@ func TestTx(t *testing.T) {
 		"nested calls":       testNestedCalls,
 		"call all":           testCallAll,
 		"batch":              testBatch,
+		"batch cancel":       testBatchCancel,
 		"panic":              testPanic,
 		"call timeout":       testCallTimeout,
 		"future cancel":      testFutureCancel,
@@ -248,6 +249,28 @@ func testBatch(ctx context.Context, t *testing.T, f txFixture) {
 		return nil
 	}))
 	checkCounters(ctx, t, f.client, map[fencetx.Key]int64{first: 2, second: math.MaxInt64, third: 6})
+}
+
+func testBatchCancel(ctx context.Context, t *testing.T, f txFixture) {
+	first, _, third := newKeys(t)
+	requireNoError(t, f.run(func(ctx context.Context, tx *fencetx.Tx) error {
+		batchContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		batch := tx.NewBatch()
+		closureProcedure.Queue(batch, third, new(storeClosure(func(ctx context.Context, tx *fencetx.Tx) error {
+			err := tx.PutCounter(ctx, third, 1)
+			cancel()
+			<-ctx.Done()
+			return err
+		})))
+		batch.Run(batchContext)
+		checkError(t, batch.GetError(0), fencetx.ErrCanceled)
+		batch.Reset(tx)
+		incrementProcedure.Queue(batch, first, &increment{first, 2})
+		batch.Run(ctx)
+		return batch.GetError(0)
+	}))
+	checkCounters(ctx, t, f.client, map[fencetx.Key]int64{first: 2, third: absent})
 }
 
 func testPanic(ctx context.Context, t *testing.T, f txFixture) {

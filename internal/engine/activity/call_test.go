@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -105,5 +106,44 @@ func TestCallWithoutLockDoesNotRaiseQuiesceTime(t *testing.T) {
 	response := executeRequest(t, cluster, 1, &protocol.Request{Kind: protocol.RequestRun, Procedure: "root"})
 	if !errors.Is(refusal, &txerror.Error{Code: txerror.Conflict}) || response.Err == nil || response.Err.Code != txerror.Expired {
 		t.Errorf("the refused call has error %v and the root %v, expected a conflict and an expiry", refusal, response.Err)
+	}
+}
+
+func newOperationCall(shard ident.GroupID, operation protocol.Operation) activity.Call {
+	var w wire.Writer
+	protocol.PutOperation(&w, &operation)
+	return activity.Call{Shard: shard, IsOperation: true, Arguments: w.Data}
+}
+
+// The cancellation arrives after the operation has voted, and before its log entry is committed.
+func TestOperationCancelledBeforeItsReplyLeavesNoWriteAndNoLock(t *testing.T) {
+	cancelled, kept := protocol.Key{Name: "cancelled"}, protocol.Key{Name: "kept"}
+	value := protocol.Value{Kind: protocol.ValueCounter, Counter: 7}
+	for _, keptShard := range []ident.GroupID{shardX, shardY} {
+		var cancelErr error
+		reads := make([]activity.Result, 2)
+		cluster := startCluster(t, map[string]activity.Procedure{
+			"write": func(a *activity.Activity, _ []byte) ([]byte, error) {
+				child := a.StartCall(newOperationCall(shardX, protocol.Operation{Kind: protocol.OperationPut, Key: cancelled, Value: value}))
+				child.Cancel()
+				_, cancelErr = child.Wait(a.GetContext())
+				_, err := a.Access(a.GetContext(), keptShard, protocol.Operation{Kind: protocol.OperationPut, Key: kept, Value: value})
+				return nil, err
+			},
+			"read": func(a *activity.Activity, _ []byte) ([]byte, error) {
+				a.RunCalls(a.GetContext(), []activity.Call{
+					newOperationCall(shardX, protocol.Operation{Kind: protocol.OperationGetForUpdate, NoWait: true, Key: cancelled}),
+					newOperationCall(keptShard, protocol.Operation{Kind: protocol.OperationGetForUpdate, NoWait: true, Key: kept})}, reads)
+				return nil, errors.Join(reads[0].Err, reads[1].Err)
+			}})
+		for _, procedure := range []string{"write", "read"} {
+			if response := executeRequest(t, cluster, 1, &protocol.Request{Kind: protocol.RequestRun, Procedure: procedure}); response.Err != nil {
+				t.Fatalf("procedure %s failed: %v", procedure, response.Err)
+			}
+			cluster.RunFor(200 * time.Millisecond)
+		}
+		if !errors.Is(cancelErr, &txerror.Error{Code: txerror.Canceled}) || len(reads[0].Output) > 0 || protocol.DecodeOperationResult(reads[1].Output).Counter != value.Counter {
+			t.Errorf("the cancelled write has error %v and the reads are %v, expected a cancellation, no record and %d", cancelErr, reads, value.Counter)
+		}
 	}
 }
