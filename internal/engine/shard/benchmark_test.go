@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
 // BenchmarkSnapshotRead measures a read that waits for the closed timestamp of a counter's prepared writers.
@@ -74,5 +77,47 @@ func BenchmarkOldVersionRead(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkLongHolders measures the memory of 100,000 cohort members with one escrow lock each, a garbage
+// collection beside them, and their release once they have expired.
+func BenchmarkLongHolders(b *testing.B) {
+	const holderCount = 100_000
+	collectGarbage := func() (liveBytes float64, duration time.Duration) {
+		var statistics runtime.MemStats
+		runtime.GC()
+		start := time.Now()
+		runtime.GC()
+		duration = time.Since(start)
+		runtime.ReadMemStats(&statistics)
+		return float64(statistics.HeapAlloc), duration
+	}
+	for range b.N {
+		b.StopTimer()
+		initialBytes, _ := collectGarbage()
+		r, zipf := newTestReplica(b, nil), rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.01, 1, 50_000)
+		r.store.checkpointed = counterRecords{}
+		r.BecomeLeader(1)
+		for l, id := r.leader, testID; id.Sequence <= holderCount; id.Sequence++ {
+			t, key := l.getTransaction(id, clock.Timestamp(3*time.Second)), protocol.Key{Name: fmt.Sprint("v/", zipf.Uint64())}
+			add := protocol.Operation{Kind: protocol.OperationAdd, Key: key, Delta: -1, Ceiling: math.MaxInt64}
+			l.table.Try(&lock.Access{Transaction: &t.Transaction, Record: l.loadRecord(key), Operation: add})
+			l.addMember(id, t.release)
+		}
+		runTimers := func() {
+			for r.node.AdvanceClock(2 * time.Second); r.node.Timers.Advance(r.node.Clock.GetNow(), 2048); {
+				r.commitProposals()
+			}
+			r.commitProposals()
+		}
+		runTimers()
+		liveBytes, collectionTime := collectGarbage()
+		b.ReportMetric((liveBytes-initialBytes)/holderCount, "bytes/holder")
+		b.ReportMetric(float64(collectionTime.Nanoseconds())/holderCount, "gc-ns/holder")
+		b.StartTimer()
+		if runTimers(); r.node.Counters.ExpiredLockHolders != holderCount {
+			b.Fatalf("%d holders expired, expected %d", r.node.Counters.ExpiredLockHolders, holderCount)
+		}
 	}
 }
