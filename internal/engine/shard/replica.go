@@ -101,7 +101,7 @@ func (s *Replica) RestoreLocks() (hasMore bool) {
 // VisitRestoring calls visit for each logged transaction if the replica is restoring its locks.
 func (s *Replica) VisitRestoring(visit func(id ident.TransactionID)) {
 	if s.isRestoring() {
-		s.transactions.getAll().Visit(func(id ident.TransactionID, _ *loggedTransaction) { visit(id) })
+		s.transactions.Visit(func(id ident.TransactionID, _ *loggedTransaction) { visit(id) })
 	}
 }
 
@@ -134,32 +134,27 @@ func (s *Replica) Apply(_ uint64, data []byte) error {
 }
 
 func (s *Replica) applyRecords(data []byte) error {
-	reading, err := replication.Read(s.env, data, s.applyRecord)
-	s.transactions.isRunOpen = false
-	s.transactions.applyDeferred(reading.Add(-replication.DeferralPeriod))
+	_, err := replication.Read(s.env, data, s.applyRecord)
+	s.transactions.applyStaged()
 	s.store.applyStaged()
 	return err
 }
 
-func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp) {
-	if kind != recordLocks {
-		s.transactions.isRunOpen = false
-	}
+func (s *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 	switch kind {
 	case recordLease:
 		s.lease = protocol.GetTimestamp(r)
 	case recordLocks:
-		fields := r.Data
-		id, _ := getLocks(r)
+		id, header, changes := protocol.GetTransactionID(r), r.GetBytes(), r.GetBytes()
 		if !s.env.MayHaveRole(id.Coordinator, topology.RoleCoordinator) {
 			r.Fail()
 		} else if r.Err == nil {
-			s.transactions.deferLocks(id, fields, reading)
+			s.transactions.stageRecord(id, header, changes)
 		}
 	case recordWrite:
 		s.store.stageWrite(r.GetBytes(), r.GetBytes())
 	case recordEnd:
-		s.transactions.applyEnd(protocol.GetTransactionID(r))
+		s.transactions.stageRecord(protocol.GetTransactionID(r), nil, nil)
 	case recordClosed:
 		coordinator := protocol.GetGroup(r)
 		s.closed[coordinator] = protocol.GetTimestamp(r)

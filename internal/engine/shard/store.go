@@ -12,8 +12,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// maxStagedWrites is the number of writes whose cache misses are overlapped.
-const maxStagedWrites = 64
+// maxStagedRecords is the number of log records of one kind whose cache misses are overlapped.
+const maxStagedRecords = 64
 
 // recordStore is a replica's committed records: the checkpointed ones under two layers of newer writes.
 // A stored key is the space and the name. A stored value is the result of protocol.PutValue, and an
@@ -51,7 +51,7 @@ func (s *recordStore) stageWrite(key, value []byte) {
 	s.staged = append(s.staged, write{})
 	w := &s.staged[len(s.staged)-1]
 	w.key, w.value, w.hash = key, value, hashStoredKey(key)
-	if s.dirty.index.Prefetch(w.hash); len(s.staged) == maxStagedWrites {
+	if s.dirty.index.Prefetch(w.hash); len(s.staged) == maxStagedRecords {
 		s.applyStaged()
 	}
 }
