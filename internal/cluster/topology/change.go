@@ -173,7 +173,8 @@ func (t *Topology) FindMember(name string) (*Node, error) {
 }
 
 func (t *Topology) addNode(change Change) error {
-	siteIndex, exists := t.siteIndexes[change.Site]
+	entry, exists := t.siteEntries[change.Site]
+	siteIndex := entry.index
 	if !exists {
 		return fmt.Errorf("site %.64q is unknown", change.Site)
 	}
@@ -199,14 +200,14 @@ func (t *Topology) addSite(change Change) error {
 	home := len(t.Sites)
 	replicaSites := []int{home}
 	for _, name := range change.ReplicaSites {
-		index, exists := t.siteIndexes[name]
-		if !exists || slices.Contains(replicaSites, index) {
+		entry, exists := t.siteEntries[name]
+		if !exists || slices.Contains(replicaSites, entry.index) {
 			return fmt.Errorf("replica site %.64q is unknown or repeated", name)
 		}
-		replicaSites = append(replicaSites, index)
+		replicaSites = append(replicaSites, entry.index)
 	}
-	t.Sites, t.siteIndexes = append(t.Sites, Site{Name: change.Site, IsAdded: true, initialSite: t.Sites[replicaSites[1]].initialSite}), maps.Clone(t.siteIndexes)
-	t.siteIndexes[change.Site] = home
+	t.Sites, t.siteEntries = append(t.Sites, Site{Name: change.Site, IsAdded: true, initialSite: t.Sites[replicaSites[1]].initialSite}), maps.Clone(t.siteEntries)
+	t.siteEntries[change.Site] = siteEntry{index: home}
 	if err := t.addNode(change); err != nil {
 		return err
 	}

@@ -93,8 +93,14 @@ type Topology struct {
 	getRoundTrip func(from, to int) time.Duration
 	// initial is nil in version 0.
 	initial     *Topology
-	siteIndexes map[string]int
+	siteEntries map[string]siteEntry
 	partitions  []ident.GroupID
+}
+
+type siteEntry struct {
+	index int
+	// onlyShard is 0 if the site has several. It saves LocateKey two cache misses.
+	onlyShard ident.GroupID
 }
 
 // Build assigns IDs and places each group's replicas on its home site and the two nearest sites.
@@ -103,17 +109,17 @@ func Build(sites []SiteSpec, getRoundTrip func(from, to int) time.Duration) (*To
 	if len(sites) < ReplicaCount {
 		return nil, fmt.Errorf("site count %d is below the minimum %d", len(sites), ReplicaCount)
 	}
-	t := &Topology{getRoundTrip: getRoundTrip, siteIndexes: make(map[string]int, len(sites))}
+	t := &Topology{getRoundTrip: getRoundTrip, siteEntries: make(map[string]siteEntry, len(sites))}
 	nodeNames := map[string]bool{}
 	for index, spec := range sites {
-		if _, exists := t.siteIndexes[spec.Name]; exists || spec.Name == "" {
+		if _, exists := t.siteEntries[spec.Name]; exists || spec.Name == "" {
 			return nil, fmt.Errorf("site name %q is empty or repeated, in site %d of %d", spec.Name, index+1, len(sites))
 		}
 		if len(spec.Nodes) == 0 || spec.ShardCount < 0 || spec.CoordinatorCount < 0 {
 			return nil, fmt.Errorf("site %q has %d nodes, %d shards and %d coordinators; each count must be positive",
 				spec.Name, len(spec.Nodes), spec.ShardCount, spec.CoordinatorCount)
 		}
-		t.siteIndexes[spec.Name] = index
+		t.siteEntries[spec.Name] = siteEntry{index: index}
 		site := Site{Name: spec.Name, initialSite: index}
 		for _, name := range spec.Nodes {
 			if nodeNames[name] || name == "" {
@@ -163,6 +169,9 @@ func (t *Topology) addSiteGroups(shardCount, coordinatorCount int, replicaSites 
 	site := &t.Sites[replicaSites[0]]
 	site.Shards = t.addGroups(RoleShard, "shard", shardCount, replicaSites)
 	site.Coordinators = t.addGroups(RoleCoordinator, "coordinator", coordinatorCount, replicaSites)
+	if shardCount == 1 {
+		t.siteEntries[site.Name] = siteEntry{index: replicaSites[0], onlyShard: site.Shards[0]}
+	}
 }
 
 func (t *Topology) addGroups(role Role, roleName string, count int, replicaSites []int) []ident.GroupID {
@@ -211,11 +220,11 @@ func (t *Topology) GetGroup(id ident.GroupID) *Group {
 
 // FindSite returns the site with the given name, or nil.
 func (t *Topology) FindSite(name string) *Site {
-	index, exists := t.siteIndexes[name]
+	entry, exists := t.siteEntries[name]
 	if !exists {
 		return nil
 	}
-	return &t.Sites[index]
+	return &t.Sites[entry.index]
 }
 
 // LocateKey returns the shard that owns the record name at site. An empty site selects the global
@@ -224,14 +233,12 @@ func (t *Topology) LocateKey(site, name string) ident.GroupID {
 	if site == "" {
 		return t.partitions[hashName(name)%PartitionCount]
 	}
-	owner := t.FindSite(site)
-	if owner == nil {
-		return 0
+	entry, exists := t.siteEntries[site]
+	if !exists || entry.onlyShard != 0 {
+		return entry.onlyShard
 	}
-	if len(owner.Shards) == 1 {
-		return owner.Shards[0]
-	}
-	return owner.Shards[uint64(hashName(name))*uint64(len(owner.Shards))>>32]
+	shards := t.Sites[entry.index].Shards
+	return shards[uint64(hashName(name))*uint64(len(shards))>>32]
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
