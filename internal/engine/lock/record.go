@@ -24,7 +24,6 @@ type Record struct {
 	LastVersion, LastBatch              uint64
 	LastWriteOffset                     uint32
 	VersionRunLength, SpareVersionCount uint8
-	IsReferenced                        bool
 }
 
 // IsLocked reports whether the record has a holder or a waiter.

@@ -16,16 +16,20 @@ const (
 	recordOverheadBytes = 160
 	// maxEvictionSteps bounds the records that one call of evictRecords examines.
 	maxEvictionSteps = 2048
-	recordsPerSlab   = 256
+	// maxHitCount bounds how long a record outlasts its popularity.
+	maxHitCount    = 7
+	recordsPerSlab = 256
 )
 
 // cachedRecord fills two cache lines. A short name is stored in it, so that a lookup touches no others.
 // Record.Key.Name is therefore valid only until the record is evicted.
 type cachedRecord struct {
 	lock.Record
-	hash      uint32
-	isUsed    bool
-	nameBytes [27]byte
+	hash   uint32
+	isUsed bool
+	// hitCount is the number of times that the eviction skips the record.
+	hitCount  uint8
+	nameBytes [26]byte
 }
 
 func (r *cachedRecord) getBytes() int {
@@ -39,7 +43,7 @@ type cache struct {
 	// A pointer to an array would need a nil check, which reads the slab's first line.
 	slabs [][]cachedRecord
 	free  []uint32
-	// hand is the reference that the second-chance eviction examined last.
+	// hand is the reference that the eviction, a generalized CLOCK, examined last.
 	hand      uint32
 	byteCount int
 	keyBuffer []byte
@@ -49,12 +53,12 @@ func (c *cache) getRecord(reference uint32) *cachedRecord {
 	return &c.slabs[(reference-1)/recordsPerSlab][(reference-1)%recordsPerSlab]
 }
 
-func (c *cache) findRecord(key protocol.Key, hash uint32) *lock.Record {
+func (c *cache) findRecord(key protocol.Key, hash uint32) *cachedRecord {
 	reference := c.index.Find(hash, func(reference uint32) bool { return c.getRecord(reference).Key == key })
 	if reference == 0 {
 		return nil
 	}
-	return &c.getRecord(reference).Record
+	return c.getRecord(reference)
 }
 
 func (c *cache) addRecord(key protocol.Key, hash uint32, value protocol.Value) *lock.Record {
@@ -84,8 +88,11 @@ func (c *cache) addRecord(key protocol.Key, hash uint32, value protocol.Value) *
 func (l *Leader) loadRecord(key protocol.Key) *lock.Record {
 	c, hash := &l.cache, hashKey(key)
 	if record := c.findRecord(key, hash); record != nil {
-		record.IsReferenced = true
-		return record
+		// An insertion reads the absent record and then writes it, which predicts no later use.
+		if record.Value.Kind != protocol.ValueAbsent {
+			record.hitCount = min(record.hitCount+1, maxHitCount)
+		}
+		return &record.Record
 	}
 	if l.replica.store.prefetchKey(hash); len(c.free) > 0 {
 		prefetch.Value(c.getRecord(c.free[len(c.free)-1]))
@@ -104,8 +111,8 @@ func (l *Leader) evictRecords() {
 	for steps := min(capacity, maxEvictionSteps); steps > 0 && c.byteCount > l.env.Settings.CacheBytes; steps-- {
 		c.hand = c.hand%uint32(capacity) + 1
 		record := c.getRecord(c.hand)
-		if !record.isUsed || record.IsReferenced || record.IsLocked() || l.versions.isRetained(record.LastVersion) || !l.batcher.IsApplied(record.LastBatch) {
-			record.IsReferenced = false
+		if !record.isUsed || record.hitCount > 0 || record.IsLocked() || l.versions.isRetained(record.LastVersion) || !l.batcher.IsApplied(record.LastBatch) {
+			record.hitCount = max(record.hitCount, 1) - 1
 			continue
 		}
 		c.index.Delete(record.hash, c.hand)

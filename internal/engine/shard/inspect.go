@@ -128,7 +128,10 @@ func (l *Leader) DescribeWait(request *lock.Request) inspection.Lock {
 
 // FindCachedRecord returns the record of key if it is in memory, as every locked record is, or nil.
 func (l *Leader) FindCachedRecord(key protocol.Key) *lock.Record {
-	return l.cache.findRecord(key, hashKey(key))
+	if record := l.cache.findRecord(key, hashKey(key)); record != nil {
+		return &record.Record
+	}
+	return nil
 }
 
 // GetCachedRecord returns the record in the cache's slot index, which has no lock if the slot is free.
