@@ -135,7 +135,8 @@ func New(config Config) (*Engine, error) {
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, Deliver: e.deliverFrame})
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
 		Changes: config.Topology.Changes, HasNoReplica: len(config.Topology.ListHostedGroups(config.Self)) == 0,
-		GetFrameInterval: e.getFrameInterval, Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send})
+		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval,
+		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send})
 	e.ports[shardIndex] = &port{executor: e.newExecutor(&config, topology.RoleShard, link.ReceiverShards, config.Schedulers[shardIndex])}
 	e.ports[coordinatorIndex] = &port{executor: e.newExecutor(&config, topology.RoleCoordinator, link.ReceiverCoordinators, config.Schedulers[coordinatorIndex])}
 

@@ -43,7 +43,6 @@ func newSampleRequests() []*Request {
 
 func newSampleMessages() []Message {
 	messages := []Message{
-		&Raft{Payload: []byte("payload")},
 		&Call{Activity: sampleActivity, Shard: 3, Flags: CallPrepare | CallTracked, Age: 4, Quiesce: math.MaxInt64, Release: 6, Ancestors: []ident.NodeID{7, 8},
 			Facts: sampleFacts, Procedure: "procedure", Arguments: []byte("arguments")},
 		&Reply{Activity: sampleActivity, Status: ReplyFailed, HasWrites: true, BusyTime: 4 * time.Millisecond, Participants: []Participant{{Shard: 3, Flags: ParticipantPrepared}},

@@ -52,7 +52,7 @@ func decodeTrailer(r *wire.Reader) trailer {
 // Flush transmits the frames that are due, and returns the time until the next one is, at most limit.
 func (s *Set) Flush(limit time.Duration) time.Duration {
 	now := s.config.Clock.GetElapsed()
-	isLoaded := s.pacer.GetBurstDelay(now, idleFrameInterval, idleFrameBurst*3/4) > 0
+	isLoaded := s.isLoaded(now)
 	for l := range s.pending.Iterate() {
 		if !l.isConnected() {
 			if s.helloThrottle.Fire(&l.helloTicker, now, helloInterval) {
@@ -63,12 +63,11 @@ func (s *Set) Flush(limit time.Duration) time.Duration {
 			}
 			continue
 		}
-		if delay := l.pacer.GetDelay(now, l.interval); delay > 0 && isLoaded && !l.isUrgent && !l.needsHello && len(l.fullBodies) == 0 {
+		if delay := s.getFrameDelay(l, now); delay > 0 && isLoaded {
 			limit = min(limit, delay)
 			continue
 		}
-		l.pacer.Record(now, l.interval)
-		s.pacer.RecordBurst(now, idleFrameInterval, idleFrameBurst)
+		s.recordFrame(l, now)
 		for _, body := range l.fullBodies {
 			s.transmitFrame(l, body)
 		}
@@ -78,6 +77,7 @@ func (s *Set) Flush(limit time.Duration) time.Duration {
 		l.fullBodies, l.isUrgent, l.needsHello = nil, false, false
 		l.pending.Remove()
 	}
+	s.hasNewCommit = false
 	return limit
 }
 

@@ -22,9 +22,6 @@ import (
 const (
 	// helloInterval separates the attempts to reach a peer that is not connected.
 	helloInterval = 100 * time.Millisecond
-	// While a node sends less than one frame per idleFrameInterval, in bursts of up to idleFrameBurst,
-	// frames cost it little and none waits.
-	idleFrameInterval, idleFrameBurst = 2 * time.Millisecond, 64
 	// maxBodyBytes is the size above which the next message starts a new frame.
 	maxBodyBytes = 1 << 20
 	// maxUnconnectedBytes bounds the messages that wait for the first frame from a peer.
@@ -55,10 +52,12 @@ type Config struct {
 	HasNoReplica bool
 	// GetFrameInterval returns the mean interval between frames to peer under load. It may be nil.
 	GetFrameInterval func(peer ident.NodeID) time.Duration
-	Clock            *clock.Clock
-	Revocations      *revocation.Set
-	Counters         *protocol.Counters
-	Listener         Listener
+	// CommitInterval is the mean interval between the commits of a loaded leader.
+	CommitInterval time.Duration
+	Clock          *clock.Clock
+	Revocations    *revocation.Set
+	Counters       *protocol.Counters
+	Listener       Listener
 	// Transmit sends a frame, which it copies.
 	Transmit func(peer ident.NodeID, frame []byte)
 }
@@ -84,14 +83,14 @@ type link struct {
 	// topologyVersion is that of the peer's last frame.
 	topologyVersion int
 
-	fullBodies  [][]byte
-	body        wire.Writer
-	isUrgent    bool
-	needsHello  bool
-	interval    time.Duration
-	pacer       timer.Pacer
-	helloTicker timer.Ticker
-	pending     container.Link[*link]
+	fullBodies       [][]byte
+	body             wire.Writer
+	isUrgent         bool
+	needsHello       bool
+	interval, sentAt time.Duration
+	pacer            timer.Pacer
+	helloTicker      timer.Ticker
+	pending          container.Link[*link]
 }
 
 func (l *link) isConnected() bool { return l.incarnation != 0 && !l.isBroken }
@@ -116,7 +115,10 @@ type Set struct {
 	// lastHeard is the local time of the last frame from any peer.
 	lastHeard time.Duration
 	// pacer counts the frames to all peers.
-	pacer         timer.Pacer
+	pacer, expeditedPacer timer.Pacer
+	// committedAt is the local time of the last message with hintCommitted, and hasNewCommit reports one since the last Flush.
+	committedAt   time.Duration
+	hasNewCommit  bool
 	helloThrottle timer.Throttle
 }
 

@@ -21,6 +21,7 @@ type PeerState struct {
 // envelope addresses the bytes of Output.data up to end. With no bytes it asks for a connection.
 type envelope struct {
 	peer        ident.NodeID
+	hints       pacingHints
 	incarnation Incarnation
 	end         int
 }
@@ -98,7 +99,7 @@ func (o *Outbox) getPeerState(peer ident.NodeID) PeerState {
 // and in order, and may be lost.
 func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
 	PutMessage(&o.data, message)
-	o.envelopes = append(o.envelopes, envelope{peer: to, incarnation: o.getPeerState(to).Incarnation, end: len(o.data.Data)})
+	o.envelopes = append(o.envelopes, envelope{peer: to, hints: getPacingHints(message), incarnation: o.getPeerState(to).Incarnation, end: len(o.data.Data)})
 }
 
 // Connect returns the incarnation to which Send addresses messages for peer. If the link is not
@@ -135,6 +136,7 @@ func (s *Set) SendOutput(output *Output) {
 		} else if s.beginMessage(l, e.incarnation) {
 			l.body.Data = append(l.body.Data, message...)
 			s.countMessage(message)
+			s.applyPacingHints(l, e.hints)
 		}
 		start = e.end
 	}
