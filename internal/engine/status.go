@@ -97,7 +97,7 @@ func (e *Executor) addUsage(byTerm map[ident.TransactionID]*protocol.Usage) {
 		}
 		return last
 	}
-	e.runtime.VisitBodyCounts(func(coordinator ident.GroupID, term uint32, count int) { find(coordinator, term).Activities = count })
+	e.runtime.VisitBodyCounts(func(coordinator ident.GroupID, term uint32, count int) { find(coordinator, term).Activities += count })
 	for _, replica := range e.coordinators {
 		if leader := replica.GetLeader(); leader != nil {
 			if oneShotCount, interactiveCount := leader.GetCounts(); oneShotCount+interactiveCount > 0 {

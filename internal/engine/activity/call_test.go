@@ -147,3 +147,20 @@ func TestOperationCancelledBeforeItsReplyLeavesNoWriteAndNoLock(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusCountsRootAndCalleeOnOneNode(t *testing.T) {
+	var cluster *harness.Cluster
+	var usage []protocol.Usage
+	cluster = startCluster(t, map[string]activity.Procedure{
+		"callee": func(*activity.Activity, []byte) ([]byte, error) {
+			usage = cluster.GetNode(2).GetEngine().GetStatus().Coordinators
+			return nil, nil
+		},
+		"root": func(a *activity.Activity, _ []byte) ([]byte, error) {
+			return a.StartCall(activity.Call{Shard: shardX, Procedure: "callee"}).Wait(a.GetContext())
+		}})
+	response := executeRequest(t, cluster, 2, &protocol.Request{Kind: protocol.RequestRun, Procedure: "root"})
+	if response.Err != nil || len(usage) != 1 || usage[0].Activities != 2 {
+		t.Errorf("the usage is %+v with error %v, expected one coordinator with 2 activities", usage, response.Err)
+	}
+}
