@@ -43,6 +43,7 @@ func newSampleRequests() []*Request {
 
 func newSampleMessages() []Message {
 	messages := []Message{
+		&Raft{Payload: []byte("payload")},
 		&Call{Activity: sampleActivity, Shard: 3, Flags: CallPrepare | CallTracked, Age: 4, Quiesce: math.MaxInt64, Release: 6, Ancestors: []ident.NodeID{7, 8},
 			Facts: sampleFacts, Procedure: "procedure", Arguments: []byte("arguments")},
 		&Reply{Activity: sampleActivity, Status: ReplyFailed, HasWrites: true, BusyTime: 4 * time.Millisecond, Participants: []Participant{{Shard: 3, Flags: ParticipantPrepared}},
@@ -95,6 +96,10 @@ func TestMessagesRoundTripAndRefuseTruncation(t *testing.T) {
 		data, actual := encodeMessage(expected), newEmptyMessage(expected)
 		if r := decodeMessage(actual, data); r.Err != nil || r.HasMore() || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v with error %v and %d bytes left, expected %+v", actual, r.Err, len(r.Data), expected)
+		}
+		if expected.GetKind() == MessageRaft {
+			// Its only field takes its length from the frame, so every prefix is a valid encoding.
+			continue
 		}
 		for length := range data {
 			if decodeMessage(actual, data[:length]).Err == nil {
