@@ -11,32 +11,29 @@ import (
 // maxVersionBytes bounds the versions of one shard. Above it, old snapshots are refused sooner.
 const maxVersionBytes = 128 << 20
 
-// versionOverheadBytes is the size of a version.
-const versionOverheadBytes = 40
+// versionBytes is the size of a version, and replacedOverheadBytes that of a replacedBytes.
+const versionBytes, replacedOverheadBytes = 32, 32
 
 // A record whose last version is among the last maxRunDistance of the log reserves a run of consecutive
 // versions, twice as long as its previous run, up to maxRunLength.
 const maxRunDistance, maxRunLength = 4096, 64
 
-// version undoes one committed change of a record.
+// version undoes one committed change of a record. It has no pointer, so the collector does not scan the log.
 type version struct {
 	committedAt clock.Timestamp
 	// installedAt is at least committedAt and, unlike it, ascends along a record's versions.
 	installedAt clock.Timestamp
-	previous    uint64
-	// replaced is nil for a delta.
-	replaced *protocol.Value
-	delta    int64
+	// operand is the delta if isDelta. Otherwise it is the replaced counter, or the number of the replacedBytes.
+	operand int64
+	// previousDistance is the difference from the number of the record's previous version, or 0.
+	previousDistance uint32
+	isDelta          bool
+	replacedKind     protocol.ValueKind
 }
 
-// absentValue is shared by the versions that undo the creation of a record.
-var absentValue protocol.Value
-
-func (v *version) getBytes() int {
-	if v.replaced == nil {
-		return versionOverheadBytes
-	}
-	return versionOverheadBytes + len(v.replaced.Bytes)
+type replacedBytes struct {
+	installedAt clock.Timestamp
+	bytes       []byte
 }
 
 // versionLog has the recent versions of all records, numbered from 1 in the order of their allocation.
@@ -49,6 +46,9 @@ type versionLog struct {
 	droppedCount uint64
 	oldest       clock.Timestamp
 	byteCount    int
+	// replaced is in the order of installation, and its first element has the number firstReplaced.
+	replaced      container.Queue[replacedBytes]
+	firstReplaced int64
 }
 
 func (l *versionLog) isRetained(number uint64) bool { return number > l.droppedCount }
@@ -64,18 +64,19 @@ func (l *versionLog) prefetchVersion(number uint64) {
 }
 
 func (l *versionLog) addVersion(record *lock.Record, previous protocol.Value, isDelta bool, committedAt, now clock.Timestamp) {
-	v := version{committedAt: committedAt, installedAt: now, previous: record.LastVersion}
-	switch {
-	case isDelta:
-		v.delta = record.Value.Counter - previous.Counter
-	case previous.Kind == protocol.ValueAbsent:
-		v.replaced = &absentValue
-	default:
-		v.replaced = new(previous)
+	v := version{committedAt: committedAt, installedAt: now, operand: previous.Counter, isDelta: isDelta, replacedKind: previous.Kind}
+	if isDelta {
+		v.operand = record.Value.Counter - previous.Counter
+	} else if previous.Kind == protocol.ValueBytes {
+		v.operand = l.firstReplaced + int64(l.replaced.GetLength())
+		l.replaced.Push(replacedBytes{installedAt: now, bytes: previous.Bytes})
+		l.byteCount += replacedOverheadBytes + len(previous.Bytes)
 	}
-	l.allocateVersion(record)
+	previousNumber := record.LastVersion
+	if l.allocateVersion(record); l.isRetained(previousNumber) {
+		v.previousDistance = uint32(record.LastVersion - previousNumber)
+	}
 	*l.getVersion(record.LastVersion) = v
-	l.byteCount += v.getBytes() - versionOverheadBytes
 }
 
 // allocateVersion advances record.LastVersion to a blank version.
@@ -94,7 +95,7 @@ func (l *versionLog) allocateVersion(record *lock.Record) {
 	for range record.VersionRunLength {
 		l.versions.Push(version{})
 	}
-	l.byteCount += int(record.VersionRunLength) * versionOverheadBytes
+	l.byteCount += int(record.VersionRunLength) * versionBytes
 	record.LastVersion, record.SpareVersionCount = lastNumber+1, record.VersionRunLength-1
 }
 
@@ -112,12 +113,17 @@ func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp)
 		case v.installedAt <= timestamp:
 			return value
 		case v.committedAt <= timestamp:
-		case v.replaced != nil:
-			value = *v.replaced
+		case v.isDelta:
+			value.Counter -= v.operand
+		case v.replacedKind == protocol.ValueBytes:
+			value = protocol.Value{Kind: protocol.ValueBytes, Bytes: l.replaced.Get(int(v.operand - l.firstReplaced)).bytes}
 		default:
-			value.Counter -= v.delta
+			value = protocol.Value{Kind: v.replacedKind, Counter: v.operand}
 		}
-		number = v.previous
+		if v.previousDistance == 0 {
+			break
+		}
+		number -= uint64(v.previousDistance)
 	}
 	return value
 }
@@ -127,6 +133,11 @@ func (l *versionLog) trimVersions(horizon clock.Timestamp) {
 	for l.versions.GetLength() > 0 && (l.versions.Get(0).installedAt < horizon || l.byteCount > maxVersionBytes) {
 		v := l.versions.Pop()
 		l.droppedCount++
-		l.oldest, l.byteCount = max(l.oldest, v.installedAt), l.byteCount-v.getBytes()
+		l.oldest, l.byteCount = max(l.oldest, v.installedAt), l.byteCount-versionBytes
+		// No read undoes a version that was installed at or below l.oldest.
+		for l.replaced.GetLength() > 0 && l.replaced.Get(0).installedAt <= l.oldest {
+			l.firstReplaced++
+			l.byteCount -= replacedOverheadBytes + len(l.replaced.Pop().bytes)
+		}
 	}
 }
