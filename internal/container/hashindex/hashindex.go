@@ -8,6 +8,7 @@ package hashindex
 
 import (
 	"hash/maphash"
+	"unsafe"
 
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 )
@@ -32,6 +33,9 @@ type Index struct {
 
 // GetCount returns the number of references.
 func (x *Index) GetCount() int { return x.count }
+
+// GetMemoryBytes returns the size of the slots.
+func (x *Index) GetMemoryBytes() int { return len(x.slots) * int(unsafe.Sizeof(slot{})) }
 
 // Prefetch prefetches the first slot for hash.
 func (x *Index) Prefetch(hash uint32) {

@@ -5,16 +5,18 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/hashindex"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
 const (
 	// recordOverheadBytes is the memory of a cached record and its index slots, apart from its value.
 	recordOverheadBytes = 160
-	// maxEvictionSteps bounds the records that one call of evictRecords examines.
+	// maxEvictionSteps bounds the records that one call of evictRecords or endProbations examines.
 	maxEvictionSteps = 2048
 	// maxHitCount bounds how long a record outlasts its popularity.
 	maxHitCount    = 7
@@ -36,6 +38,12 @@ func (r *cachedRecord) getBytes() int {
 	return recordOverheadBytes + max(len(r.Key.Name)-len(r.nameBytes), 0) + len(r.Value.Bytes)
 }
 
+// probation is a record that was absent when it was loaded. Most such are inserted and then not used for long.
+type probation struct {
+	reference uint32
+	loadedAt  clock.Timestamp
+}
+
 // cache has the leader's records. They are ahead of the replica's store by the entries in flight.
 // A reference numbers a record in slabs, from 1.
 type cache struct {
@@ -44,9 +52,10 @@ type cache struct {
 	slabs [][]cachedRecord
 	free  []uint32
 	// hand is the reference that the eviction, a generalized CLOCK, examined last.
-	hand      uint32
-	byteCount int
-	keyBuffer []byte
+	hand       uint32
+	byteCount  int
+	keyBuffer  []byte
+	probations container.Queue[probation]
 }
 
 func (c *cache) getRecord(reference uint32) *cachedRecord {
@@ -61,7 +70,7 @@ func (c *cache) findRecord(key protocol.Key, hash uint32) *cachedRecord {
 	return c.getRecord(reference)
 }
 
-func (c *cache) addRecord(key protocol.Key, hash uint32, value protocol.Value) *lock.Record {
+func (c *cache) addRecord(key protocol.Key, hash uint32, value protocol.Value, now clock.Timestamp) *lock.Record {
 	if len(c.free) == 0 {
 		c.slabs = append(c.slabs, make([]cachedRecord, recordsPerSlab))
 		for offset := range recordsPerSlab {
@@ -80,6 +89,9 @@ func (c *cache) addRecord(key protocol.Key, hash uint32, value protocol.Value) *
 	record.Key, record.Value, record.hash, record.isUsed = key, value, hash, true
 	c.index.Insert(hash, reference)
 	c.byteCount += record.getBytes()
+	if value.Kind == protocol.ValueAbsent && c.probations.GetLength() < len(c.slabs)*recordsPerSlab {
+		c.probations.Push(probation{reference: reference, loadedAt: now})
+	}
 	return &record.Record
 }
 
@@ -102,21 +114,45 @@ func (l *Leader) loadRecord(key protocol.Key) *lock.Record {
 	if err != nil {
 		l.reportFailure(fmt.Errorf("read record %q: %w", key.Name, err))
 	}
-	return c.addRecord(key, hash, value)
+	return c.addRecord(key, hash, value, l.env.Clock.GetNow())
 }
 
-func (l *Leader) evictRecords() {
+// evictIfIdle evicts the record in a slot unless it has hits, or state that the store lacks.
+func (l *Leader) evictIfIdle(reference uint32) {
 	c := &l.cache
+	record := c.getRecord(reference)
+	if !record.isUsed || record.hitCount > 0 || record.IsLocked() || l.versions.isRetained(record.LastVersion) || !l.batcher.IsApplied(record.LastBatch) {
+		return
+	}
+	c.index.Delete(record.hash, reference)
+	c.byteCount -= record.getBytes()
+	*record, c.free = cachedRecord{}, append(c.free, reference)
+}
+
+// evictRecords enforces CacheBytes, which the store's flushed write sets share.
+func (l *Leader) evictRecords() {
+	c, maxBytes := &l.cache, l.env.Settings.CacheBytes-l.replica.store.flushedBytes
 	capacity := len(c.slabs) * recordsPerSlab
-	for steps := min(capacity, maxEvictionSteps); steps > 0 && c.byteCount > l.env.Settings.CacheBytes; steps-- {
+	for steps := min(capacity, maxEvictionSteps); steps > 0 && c.byteCount > maxBytes; steps-- {
 		c.hand = c.hand%uint32(capacity) + 1
-		record := c.getRecord(c.hand)
-		if !record.isUsed || record.hitCount > 0 || record.IsLocked() || l.versions.isRetained(record.LastVersion) || !l.batcher.IsApplied(record.LastBatch) {
-			record.hitCount = max(record.hitCount, 1) - 1
-			continue
+		if record := c.getRecord(c.hand); record.hitCount > 0 {
+			record.hitCount--
+		} else {
+			l.evictIfIdle(c.hand)
 		}
-		c.index.Delete(record.hash, c.hand)
-		c.byteCount -= record.getBytes()
-		*record, c.free = cachedRecord{}, append(c.free, c.hand)
+	}
+}
+
+// endProbations evicts the idle records that were loaded as absent before horizon, also from a cache
+// that is not full. That keeps the slabs, which the collector scans, and the index small.
+func (l *Leader) endProbations(horizon clock.Timestamp) {
+	const distance = 4
+	c := &l.cache
+	for steps := maxEvictionSteps; steps > 0 && c.probations.GetLength() > 0 && c.probations.Get(0).loadedAt < horizon; steps-- {
+		if c.probations.GetLength() > 2*distance {
+			prefetch.Value(c.getRecord(c.probations.Get(2 * distance).reference))
+			c.index.Prefetch(c.getRecord(c.probations.Get(distance).reference).hash)
+		}
+		l.evictIfIdle(c.probations.Pop().reference)
 	}
 }

@@ -2,9 +2,12 @@ package shard
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
 func TestInsertionsDisplaceReusedRecordOnlyOnceItIsIdle(t *testing.T) {
@@ -35,5 +38,38 @@ func TestInsertionsDisplaceReusedRecordOnlyOnceItIsIdle(t *testing.T) {
 	}
 	if r.leader.cache.byteCount > r.node.Settings.CacheBytes {
 		t.Errorf("the cache has %d bytes, above its limit %d", r.leader.cache.byteCount, r.node.Settings.CacheBytes)
+	}
+}
+
+func TestRecordsMatchModelAcrossProbationsAndFlushedWriteSets(t *testing.T) {
+	f, maxFlushedCount, hasEvicted := newPinFixture(t, 1), 0, false
+	f.node.Settings.CacheBytes = 1 << 20
+	for round := range 100 {
+		cachedCount := f.leader.cache.index.GetCount()
+		f.runRandomEvents(300, 50*time.Millisecond)
+		for f.installedCount < len(f.writes) {
+			f.installNextWrite()
+		}
+		f.commitProposals()
+		maxFlushedCount, hasEvicted = max(maxFlushedCount, len(f.store.flushed)), hasEvicted || f.leader.cache.index.GetCount() < cachedCount
+		expected := map[protocol.Key]protocol.Value{}
+		for _, write := range f.writes {
+			expected[write.operation.Key] = protocol.Value{}
+		}
+		for _, record := range f.getExpectedRecords("", clock.Never) {
+			expected[record.Key] = record.Value
+		}
+		for key, value := range expected {
+			if actual, err := f.GetCommitted(key); err != nil || !reflect.DeepEqual(actual, value) {
+				t.Fatalf("round %d: record %q is %v with error %v, expected %v", round, key.Name, actual, err, value)
+			}
+		}
+	}
+	if maxFlushedCount != maxFlushedSets || !hasEvicted {
+		t.Errorf("the store kept at most %d write sets and hasEvicted=%t, expected %d and true", maxFlushedCount, hasEvicted, maxFlushedSets)
+	}
+	f.StepDown()
+	if f.EndCheckpoint(); len(f.store.flushed) != 0 || f.store.flushedBytes != 0 {
+		t.Errorf("a follower keeps %d write sets of %d bytes", len(f.store.flushed), f.store.flushedBytes)
 	}
 }

@@ -26,6 +26,8 @@ const (
 	// restoreBudget bounds the transactions that a new leader restores at a time, about 20 ms of work, so
 	// that the node's other groups keep their leaders (journal/orphans-at-scale.md).
 	restoreBudget = 2048
+	// probationMargin lets an insertion commit, so that its version is dropped before its probation ends.
+	probationMargin = time.Second
 	// MaxStaleness is how far a snapshot's timestamp may be below the clock when it is chosen.
 	MaxStaleness = 250 * time.Millisecond
 )
@@ -217,7 +219,9 @@ func (l *Leader) Advance() (hasMore bool) {
 		for _, o := range l.originList {
 			o.sendDueMessages()
 		}
-		l.versions.trimVersions(now.Add(-l.env.Settings.Deadline - MaxStaleness))
+		horizon := now.Add(-l.env.Settings.Deadline - MaxStaleness)
+		l.versions.trimVersions(horizon)
+		l.endProbations(horizon.Add(-probationMargin))
 	}
 	l.table.Advance()
 	l.evictRecords()

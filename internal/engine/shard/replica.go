@@ -189,7 +189,13 @@ func (s *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Writ
 }
 
 // EndCheckpoint implements consensus.Machine.
-func (s *Replica) EndCheckpoint() { s.store.endCheckpoint() }
+func (s *Replica) EndCheckpoint() {
+	maxBytes := 0
+	if s.leader != nil {
+		maxBytes = s.env.Settings.CacheBytes / 2
+	}
+	s.store.endCheckpoint(maxBytes)
+}
 
 // BecomeLeader implements consensus.Machine.
 func (s *Replica) BecomeLeader(term uint64) { s.leader = newLeader(s, term) }

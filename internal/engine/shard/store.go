@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container/hashindex"
@@ -15,6 +16,9 @@ import (
 // maxStagedRecords is the number of log records of one kind whose cache misses are overlapped.
 const maxStagedRecords = 64
 
+// maxFlushedSets bounds the extra lookups for a record that is in none of them.
+const maxFlushedSets = 6
+
 // recordStore is a replica's committed records: the checkpointed ones under two layers of newer writes.
 // A stored key is the space and the name. A stored value is the result of protocol.PutValue, and an
 // absent record has none.
@@ -22,6 +26,10 @@ type recordStore struct {
 	checkpointed    consensus.Records
 	dirty, flushing writeSet
 	staged          []write
+	// flushed has the write sets of the last checkpoints, newest first and without a gap. They are a
+	// leader's cache of recently written records that the collector need not scan.
+	flushed      []writeSet
+	flushedBytes int
 }
 
 func appendStoredKey(buffer []byte, key protocol.Key) []byte {
@@ -41,6 +49,9 @@ func hashStoredKey(key []byte) uint32 {
 func (s *recordStore) prefetchKey(hash uint32) {
 	s.dirty.index.Prefetch(hash)
 	s.flushing.index.Prefetch(hash)
+	for index := range s.flushed {
+		s.flushed[index].index.Prefetch(hash)
+	}
 }
 
 // stageWrite adds a write, which takes effect by the next applyStaged.
@@ -67,6 +78,9 @@ func (s *recordStore) getValue(key []byte) (protocol.Value, error) {
 	if !exists {
 		stored, exists = s.flushing.getValue(key, hash)
 	}
+	for index := 0; !exists && index < len(s.flushed); index++ {
+		stored, exists = s.flushed[index].getValue(key, hash)
+	}
 	var err error
 	if stored = bytes.Clone(stored); !exists {
 		stored, err = s.checkpointed.Get(key)
@@ -88,4 +102,14 @@ func (s *recordStore) beginCheckpoint() iter.Seq[storage.Write] {
 	return s.flushing.iterateWrites()
 }
 
-func (s *recordStore) endCheckpoint() { s.flushing = writeSet{} }
+// endCheckpoint keeps at most maxBytes of flushed write sets.
+func (s *recordStore) endCheckpoint(maxBytes int) {
+	if s.flushing.byteCount > 0 {
+		s.flushed, s.flushedBytes = slices.Insert(s.flushed, 0, s.flushing), s.flushedBytes+s.flushing.getMemoryBytes()
+	}
+	s.flushing = writeSet{}
+	for last := len(s.flushed) - 1; last >= maxFlushedSets || s.flushedBytes > maxBytes; last-- {
+		s.flushedBytes -= s.flushed[last].getMemoryBytes()
+		s.flushed = slices.Delete(s.flushed, last, last+1)
+	}
+}

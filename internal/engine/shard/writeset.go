@@ -57,6 +57,8 @@ type write struct {
 	hash       uint32
 }
 
+func (s *writeSet) getMemoryBytes() int { return s.byteCount + s.index.GetMemoryBytes() }
+
 func (s *writeSet) getCell(reference uint32) cell {
 	return s.blocks[(reference-1)/cellsPerBlock][(reference-1)%cellsPerBlock*cellAlignment:]
 }
