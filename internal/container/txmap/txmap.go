@@ -24,20 +24,31 @@ type slot[V any] struct {
 	value V
 }
 
+// watermark is the highest of some IDs of one coordinator.
+type watermark struct {
+	term     uint32
+	sequence uint64
+}
+
+func (w *watermark) covers(id ident.TransactionID) bool {
+	return id.Term < w.term || (id.Term == w.term && id.Sequence <= w.sequence)
+}
+
+func (w *watermark) raiseTo(id ident.TransactionID) {
+	if !w.covers(id) {
+		*w = watermark{term: id.Term, sequence: id.Sequence}
+	}
+}
+
 type ring[V any] struct {
 	slots []slot[V]
 	count int
-	// No transaction of the coordinator above this term and sequence number is in the hash table.
-	overflowTerm     uint32
-	overflowSequence uint64
+	// inserted covers every transaction of the coordinator in the map, and overflowed those in the hash table.
+	inserted, overflowed watermark
 }
 
 func (r *ring[V]) getSlot(id ident.TransactionID) *slot[V] {
 	return &r.slots[id.Sequence&uint64(len(r.slots)-1)]
-}
-
-func (r *ring[V]) mayHaveOverflowed(id ident.TransactionID) bool {
-	return id.Term < r.overflowTerm || (id.Term == r.overflowTerm && id.Sequence <= r.overflowSequence)
 }
 
 func (r *ring[V]) doubleLength() {
@@ -77,13 +88,13 @@ func (m *Map[V]) Prefetch(id ident.TransactionID) {
 // Find returns the value of id, or nil.
 func (m *Map[V]) Find(id ident.TransactionID) *V {
 	r := m.getRing(id.Coordinator)
-	if r == nil {
+	if r == nil || !r.inserted.covers(id) {
 		return nil
 	}
 	if s := r.getSlot(id); s.id == id && id.Sequence != 0 {
 		return &s.value
 	}
-	if r.mayHaveOverflowed(id) {
+	if r.overflowed.covers(id) {
 		if index, exists := m.overflowIndexes[id]; exists {
 			return &m.overflow[index].value
 		}
@@ -108,10 +119,10 @@ func (m *Map[V]) Insert(id ident.TransactionID) *V {
 		m.rings = container.Extend(m.rings, int(id.Coordinator)+1)
 		m.rings[id.Coordinator].doubleLength()
 	}
-	if id.Sequence == 0 {
+	r := &m.rings[id.Coordinator]
+	if r.inserted.raiseTo(id); id.Sequence == 0 {
 		return m.addOverflow(slot[V]{id: id})
 	}
-	r := &m.rings[id.Coordinator]
 	for r.getSlot(id).id.Sequence != 0 && len(r.slots) < maxRingLength && len(r.slots) <= maxSlotsPerElement*r.count {
 		r.doubleLength()
 	}
@@ -129,9 +140,7 @@ func (m *Map[V]) addOverflow(s slot[V]) *V {
 	if m.overflowIndexes == nil {
 		m.overflowIndexes = map[ident.TransactionID]int{}
 	}
-	if r := &m.rings[s.id.Coordinator]; !r.mayHaveOverflowed(s.id) {
-		r.overflowTerm, r.overflowSequence = s.id.Term, s.id.Sequence
-	}
+	m.rings[s.id.Coordinator].overflowed.raiseTo(s.id)
 	m.overflowIndexes[s.id], m.overflow = len(m.overflow), append(m.overflow, s)
 	return &m.overflow[len(m.overflow)-1].value
 }
@@ -139,7 +148,7 @@ func (m *Map[V]) addOverflow(s slot[V]) *V {
 // Delete removes id, if it is present.
 func (m *Map[V]) Delete(id ident.TransactionID) {
 	r := m.getRing(id.Coordinator)
-	if r == nil {
+	if r == nil || !r.inserted.covers(id) {
 		return
 	}
 	if s := r.getSlot(id); s.id == id && id.Sequence != 0 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -73,7 +74,7 @@ func TestFollowerKeepsSameCommitsAsLeader(t *testing.T) {
 	random, shards := rand.New(rand.NewPCG(1, 2)), []ident.GroupID{1, 3, 5}
 	for step := range 5000 {
 		node.AdvanceClock(10 * time.Millisecond)
-		entry, lag := &Entry{}, time.Duration(random.Int64N(int64(4*deferralPeriod)))
+		entry, lag := &Entry{}, time.Duration(random.Int64N(int64(4*replication.DeferralPeriod)))
 		replica.leader.Begin(entry, &testRoot{}, false)
 		replica.leader.Commit(entry, node.Clock.Tick(), shards[random.IntN(3):], 0)
 		replica.leader.HandleAck(&protocol.OutcomeAck{Pair: protocol.Pair{Shard: shards[random.IntN(3)]}, Closed: replica.closed.Add(-lag)})

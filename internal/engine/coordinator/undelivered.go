@@ -1,17 +1,12 @@
 package coordinator
 
 import (
-	"time"
-
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
-
-// deferralPeriod is how long a follower defers a decision. Nearly every shard acknowledges one sooner.
-const deferralPeriod = 500 * time.Millisecond
 
 // queuedCommit repeats the timestamp, so that a search of a queue follows no pointer.
 type queuedCommit struct {

@@ -6,6 +6,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
@@ -19,6 +20,8 @@ import (
 const (
 	// FormatVersion is the version of the entries and checkpoints that this release writes.
 	FormatVersion = 1
+	// DeferralPeriod is how long a replica defers a record that a later one is likely to cancel.
+	DeferralPeriod = 500 * time.Millisecond
 	// maxBatchBytes is the size above which the next record starts a new entry.
 	maxBatchBytes  = 1 << 20
 	readAheadBytes = 1024

@@ -95,7 +95,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group), inheritedLease: replica.lease,
 		origins: make([]*origin, len(env.Topology.Groups)+1)}
 	l.versions.oldest = env.Clock.GetNow()
-	replica.transactions.Visit(func(id ident.TransactionID, _ *loggedTransaction) { l.unrestored.Push(id) })
+	replica.transactions.getAll().Visit(func(id ident.TransactionID, _ *loggedTransaction) { l.unrestored.Push(id) })
 	l.restoreLocks()
 	return l
 }
@@ -105,7 +105,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 func (l *Leader) restoreLocks() {
 	for budget := restoreBudget; budget > 0 && l.unrestored.GetLength() > 0; budget-- {
 		id := l.unrestored.Pop()
-		if err := l.restoreTransaction(id, l.replica.transactions.Find(id)); errors.Is(err, errUnknownGroup) {
+		if err := l.restoreTransaction(id, l.replica.transactions.getAll().Find(id)); errors.Is(err, errUnknownGroup) {
 			l.unrestored.Push(id)
 			return
 		} else if err != nil {

@@ -3,8 +3,10 @@ package shard
 import (
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/txmap"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -16,58 +18,120 @@ const typicalLocksOverhead = 12
 // last checkpoint.
 type loggedTransaction struct{ header, changes []byte }
 
-// lockRecord is a recordLocks or, with a nil header, a recordEnd.
-type lockRecord struct {
-	id ident.TransactionID
-	loggedTransaction
+// lockRun is count consecutive recordLocks of one block. records starts at the fields of the first.
+type lockRun struct {
+	block   ident.TransactionID
+	mask    uint64
+	reading clock.Timestamp
+	records []byte
+	count   int
+}
+
+// lockBlock describes 64 consecutive transactions while they have deferred runs.
+type lockBlock struct {
+	// ended has the transactions whose deferred records are all followed by a recordEnd.
+	ended    uint64
+	runCount int
+}
+
+func getBlock(id ident.TransactionID) (block ident.TransactionID, mask uint64) {
+	return ident.TransactionID{Coordinator: id.Coordinator, Term: id.Term, Sequence: id.Sequence/64 + 1}, 1 << (id.Sequence % 64)
 }
 
 // loggedTransactions is a replica's copy of the locks in the log.
+//
+// Only a checkpoint or an election reads it, and most transactions end within a round trip. So a
+// recordLocks is deferred, a recordEnd sets a bit, and a record whose bit is set is never applied.
 type loggedTransactions struct {
-	txmap.Map[loggedTransaction]
-	staged []lockRecord
+	applied  txmap.Map[loggedTransaction]
+	deferred container.Queue[lockRun]
+	blocks   txmap.Map[lockBlock]
+	// isRunOpen reports that the previous record of the entry was a recordLocks. The caller clears it.
+	isRunOpen bool
 }
 
-// stageRecord adds a lockRecord, which takes effect by the next applyStaged.
-func (l *loggedTransactions) stageRecord(id ident.TransactionID, header, changes []byte) {
-	l.Prefetch(id)
-	l.staged = append(l.staged, lockRecord{})
-	record := &l.staged[len(l.staged)-1]
-	if record.id, record.header, record.changes = id, header, changes; len(l.staged) == maxStagedRecords {
-		l.applyStaged()
+// deferLocks adds a valid recordLocks of id, which starts at fields, in an entry with the given clock reading.
+func (l *loggedTransactions) deferLocks(id ident.TransactionID, fields []byte, reading clock.Timestamp) {
+	blockID, mask := getBlock(id)
+	block := l.blocks.Insert(blockID)
+	if block.ended&mask != 0 {
+		// The transaction lost all its locks and has new ones.
+		l.applyDeferred(clock.Never)
+		block, l.isRunOpen = l.blocks.Insert(blockID), false
 	}
+	if !l.isRunOpen || l.deferred.Get(l.deferred.GetLength()-1).block != blockID {
+		l.deferred.Push(lockRun{block: blockID, reading: reading, records: fields})
+		block.runCount++
+	}
+	run := l.deferred.Get(l.deferred.GetLength() - 1)
+	run.mask, run.count, l.isRunOpen = run.mask|mask, run.count+1, true
 }
 
-func (l *loggedTransactions) applyStaged() {
-	for index := range l.staged {
-		if record := &l.staged[index]; record.header == nil {
-			l.Delete(record.id)
-		} else if logged := l.Insert(record.id); logged.header == nil {
-			*logged = record.loggedTransaction
-		} else {
-			logged.header, logged.changes = record.header, append(logged.changes, record.changes...)
+func (l *loggedTransactions) applyEnd(id ident.TransactionID) {
+	blockID, mask := getBlock(id)
+	if block := l.blocks.Find(blockID); block != nil {
+		block.ended |= mask
+	}
+	l.applied.Delete(id)
+}
+
+// applyDeferred ends the deferral of the entries with a clock reading up to horizon.
+func (l *loggedTransactions) applyDeferred(horizon clock.Timestamp) {
+	for l.deferred.GetLength() > 0 && l.deferred.Get(0).reading <= horizon {
+		run := l.deferred.Pop()
+		block := l.blocks.Find(run.block)
+		if run.mask&^block.ended != 0 {
+			l.applyRun(&run, block.ended)
+		}
+		if block.runCount--; block.runCount == 0 {
+			l.blocks.Delete(run.block)
 		}
 	}
-	l.staged = l.staged[:0]
+}
+
+func (l *loggedTransactions) applyRun(run *lockRun, ended uint64) {
+	r := wire.Reader{Data: run.records}
+	for index := range run.count {
+		if index > 0 {
+			r.GetByte()
+		}
+		id, record := getLocks(&r)
+		if _, mask := getBlock(id); ended&mask != 0 {
+			continue
+		}
+		logged := l.applied.Insert(id)
+		if logged.header != nil {
+			record.changes = append(logged.changes, record.changes...)
+		}
+		*logged = record
+	}
+}
+
+// getAll returns every transaction that has locks.
+func (l *loggedTransactions) getAll() *txmap.Map[loggedTransaction] {
+	l.applyDeferred(clock.Never)
+	return &l.applied
 }
 
 // putCheckpoint writes a recordLocks for each transaction.
 func (l *loggedTransactions) putCheckpoint(w *wire.Writer) {
 	// Growth by append would allocate five times the size, and the loop would pay for that in garbage collection.
 	byteCount := 0
-	l.Visit(func(_ ident.TransactionID, logged *loggedTransaction) {
+	l.getAll().Visit(func(_ ident.TransactionID, logged *loggedTransaction) {
 		byteCount += len(logged.header) + len(logged.changes) + typicalLocksOverhead
 	})
 	w.Data = slices.Grow(w.Data, byteCount)
-	l.Visit(func(id ident.TransactionID, logged *loggedTransaction) {
+	l.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
 		w.PutByte(recordLocks)
 		start := len(w.Data)
 		putLocks(w, id, logged.header, logged.changes)
 		// A long transaction would otherwise keep its whole log entry in memory.
-		r := wire.Reader{Data: w.Data[start:]}
-		protocol.GetTransactionID(&r)
-		*logged = loggedTransaction{header: r.GetBytes(), changes: r.GetBytes()}
+		_, *logged = getLocks(&wire.Reader{Data: w.Data[start:]})
 	})
+}
+
+func getLocks(r *wire.Reader) (ident.TransactionID, loggedTransaction) {
+	return protocol.GetTransactionID(r), loggedTransaction{header: r.GetBytes(), changes: r.GetBytes()}
 }
 
 func putLocks(w *wire.Writer, id ident.TransactionID, header, changes []byte) {

@@ -101,7 +101,7 @@ func (s *Replica) RestoreLocks() (hasMore bool) {
 // VisitRestoring calls visit for each logged transaction if the replica is restoring its locks.
 func (s *Replica) VisitRestoring(visit func(id ident.TransactionID)) {
 	if s.isRestoring() {
-		s.transactions.Visit(func(id ident.TransactionID, _ *loggedTransaction) { visit(id) })
+		s.transactions.getAll().Visit(func(id ident.TransactionID, _ *loggedTransaction) { visit(id) })
 	}
 }
 
@@ -134,27 +134,32 @@ func (s *Replica) Apply(_ uint64, data []byte) error {
 }
 
 func (s *Replica) applyRecords(data []byte) error {
-	_, err := replication.Read(s.env, data, s.applyRecord)
-	s.transactions.applyStaged()
+	reading, err := replication.Read(s.env, data, s.applyRecord)
+	s.transactions.isRunOpen = false
+	s.transactions.applyDeferred(reading.Add(-replication.DeferralPeriod))
 	s.store.applyStaged()
 	return err
 }
 
-func (s *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
+func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp) {
+	if kind != recordLocks {
+		s.transactions.isRunOpen = false
+	}
 	switch kind {
 	case recordLease:
 		s.lease = protocol.GetTimestamp(r)
 	case recordLocks:
-		id, header, changes := protocol.GetTransactionID(r), r.GetBytes(), r.GetBytes()
+		fields := r.Data
+		id, _ := getLocks(r)
 		if !s.env.MayHaveRole(id.Coordinator, topology.RoleCoordinator) {
 			r.Fail()
 		} else if r.Err == nil {
-			s.transactions.stageRecord(id, header, changes)
+			s.transactions.deferLocks(id, fields, reading)
 		}
 	case recordWrite:
 		s.store.stageWrite(r.GetBytes(), r.GetBytes())
 	case recordEnd:
-		s.transactions.stageRecord(protocol.GetTransactionID(r), nil, nil)
+		s.transactions.applyEnd(protocol.GetTransactionID(r))
 	case recordClosed:
 		coordinator := protocol.GetGroup(r)
 		s.closed[coordinator] = protocol.GetTimestamp(r)

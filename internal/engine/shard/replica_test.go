@@ -172,7 +172,7 @@ func TestNewLeaderRestoresLocksInStepsAndServesOnlyAfterwards(t *testing.T) {
 		}
 		r.commitProposals()
 		loggedCount := 0
-		r.transactions.Visit(func(ident.TransactionID, *loggedTransaction) { loggedCount++ })
+		r.transactions.getAll().Visit(func(ident.TransactionID, *loggedTransaction) { loggedCount++ })
 		if actualCount := len(slices.Collect(r.leader.getOrigin(testID.Coordinator).iterateTransactions())); actualCount != expectedCount || loggedCount != expectedCount {
 			t.Errorf("isRevoked=%t: %d transactions hold locks and %d are logged, expected %d", isRevoked, actualCount, loggedCount, expectedCount)
 		}

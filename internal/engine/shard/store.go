@@ -13,8 +13,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// maxStagedRecords is the number of log records of one kind whose cache misses are overlapped.
-const maxStagedRecords = 64
+// maxStagedWrites is the number of writes whose cache misses are overlapped.
+const maxStagedWrites = 64
 
 // maxFlushedSets bounds the extra lookups for a record that is in none of them.
 const maxFlushedSets = 6
@@ -62,7 +62,7 @@ func (s *recordStore) stageWrite(key, value []byte) {
 	s.staged = append(s.staged, write{})
 	w := &s.staged[len(s.staged)-1]
 	w.key, w.value, w.hash = key, value, hashStoredKey(key)
-	if s.dirty.index.Prefetch(w.hash); len(s.staged) == maxStagedRecords {
+	if s.dirty.index.Prefetch(w.hash); len(s.staged) == maxStagedWrites {
 		s.applyStaged()
 	}
 }
