@@ -1,7 +1,5 @@
 package container
 
-import "github.com/galloway-freight/fencetx/internal/container/prefetch"
-
 // Queue is a first-in, first-out queue on a ring buffer. The zero value is empty.
 type Queue[T any] struct {
 	ring         []T
@@ -23,14 +21,6 @@ func (q *Queue[T]) Push(value T) {
 	}
 	q.length++
 	*q.Get(q.length - 1) = value
-}
-
-// PrefetchSpace prefetches the memory of the next count calls of Push.
-func (q *Queue[T]) PrefetchSpace(count int) {
-	if q.length < len(q.ring) {
-		tail := (q.head + q.length) & (len(q.ring) - 1)
-		prefetch.Slice(q.ring[tail:min(tail+count, len(q.ring))])
-	}
 }
 
 // Pop removes and returns the first element. q must not be empty.

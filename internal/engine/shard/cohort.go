@@ -81,7 +81,7 @@ func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
 	for t := range c.callers.Iterate() {
 		ack.message.Callees = append(ack.message.Callees, protocol.MemberCallees{Sequence: t.ID.Sequence, Shards: t.getCallees()})
 	}
-	l.waitDurable(l.batcher.GetOpenBatch(), ack)
+	l.waitDurable(durableWait{batch: l.batcher.GetOpenBatch(), waiter: ack})
 
 	for _, raise := range message.Raises {
 		for _, sequence := range raise.Sequences {

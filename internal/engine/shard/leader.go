@@ -41,6 +41,8 @@ type DurableWaiter interface {
 type durableWait struct {
 	batch  uint64
 	waiter DurableWaiter
+	// transaction is only prefetched. It may be nil or have ended.
+	transaction *transaction
 }
 
 type handover struct {
@@ -88,6 +90,7 @@ type Leader struct {
 	undecided ident.TransactionID
 	// lastTicket numbers the waits of snapshot reads.
 	lastTicket uint64
+	readBuffer []snapshotRead
 }
 
 func newLeader(replica *Replica, term uint64) *Leader {
@@ -193,13 +196,13 @@ func (l *Leader) endTerm() {
 	}
 }
 
-// waitDurable calls waiter once batch is applied, and after every earlier waiter.
-func (l *Leader) waitDurable(batch uint64, waiter DurableWaiter) {
-	if l.batcher.IsApplied(batch) {
-		waiter.HandleDurable()
+// waitDurable calls wait.waiter once wait.batch is applied, and after every earlier waiter.
+func (l *Leader) waitDurable(wait durableWait) {
+	if l.batcher.IsApplied(wait.batch) {
+		wait.waiter.HandleDurable()
 		return
 	}
-	l.durableWaits.Push(durableWait{batch: batch, waiter: waiter})
+	l.durableWaits.Push(wait)
 }
 
 // Advance does the work that applied entries, released locks and the clock have enabled. It reports

@@ -69,7 +69,7 @@ func (o *origin) prefetchCommits(commits []protocol.Commit) {
 		}
 	}
 	l.batcher.PrefetchSpace(len(commits) * typicalRecordBytes)
-	l.versions.versions.PrefetchSpace(len(commits))
+	l.versions.prefetchSpace(len(commits))
 	for _, t := range transactions {
 		t.termLink.PrefetchNeighbours()
 		prefetch.Value(t.long)
@@ -116,6 +116,7 @@ func (l *Leader) prefetchDurableWaiters() {
 		if l.durableWaits.GetLength() <= distance {
 			continue
 		}
+		prefetch.Value(l.durableWaits.Get(distance).transaction)
 		if waiter, canPrefetch := l.durableWaits.Get(distance).waiter.(PrefetchingWaiter); canPrefetch {
 			waiter.PrefetchState(level)
 		}

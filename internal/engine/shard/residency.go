@@ -120,5 +120,5 @@ func (r *Residency) WaitDurable(waiter DurableWaiter) {
 		}
 		batch = t.batch
 	}
-	r.leader.waitDurable(batch, waiter)
+	r.leader.waitDurable(durableWait{batch: batch, waiter: waiter, transaction: r.transaction})
 }

@@ -15,9 +15,6 @@ import (
 // Under load the timestamp arrives sooner, with other outcomes.
 const closedDelay = 100 * time.Millisecond
 
-// typicalRetryCount is the number of reads that one retry continues without an allocation.
-const typicalRetryCount = 16
-
 // snapshotRead is a Wait for a prepared writer that may still commit at or below timestamp. It has what
 // decides whether the read can continue, so that the Wait is touched only then.
 type snapshotRead struct {
@@ -130,13 +127,17 @@ func (o *origin) takeDecidedReads(decided []snapshotRead) []snapshotRead {
 
 // retrySnapshotReads continues the reads that wait for the coordinator.
 func (o *origin) retrySnapshotReads() {
-	l, decided := o.leader, o.takeDecidedReads(make([]snapshotRead, 0, typicalRetryCount))
+	l := o.leader
+	decided := o.takeDecidedReads(l.readBuffer)
+	l.readBuffer = nil
 	for index := range decided {
 		if index%maxPrefetchCount == 0 {
 			l.prefetchReads(decided[index:min(index+maxPrefetchCount, len(decided))])
 		}
 		l.retrySnapshotRead(&decided[index])
 	}
+	clear(decided)
+	l.readBuffer = decided[:0]
 }
 
 func (l *Leader) retrySnapshotRead(read *snapshotRead) {

@@ -14,6 +14,8 @@ const maxVersionBytes = 128 << 20
 // versionBytes is the size of a version, and replacedOverheadBytes that of a replacedBytes.
 const versionBytes, replacedOverheadBytes = 32, 32
 
+const versionsPerChunk = 1024
+
 // A record whose last version is among the last maxRunDistance of the log reserves a run of consecutive
 // versions, twice as long as its previous run, up to maxRunLength.
 const maxRunDistance, maxRunLength = 4096, 64
@@ -41,7 +43,10 @@ type replacedBytes struct {
 // the cache for each. Deltas commute, so they may be installed out of timestamp order; every other change
 // is ordered by its exclusive lock.
 type versionLog struct {
-	versions container.Queue[version]
+	// chunks has the versions from droppedCount+1 to lastNumber. Unlike one ring, they grow without a pause.
+	chunks     container.Queue[[]version]
+	spareChunk []version
+	lastNumber uint64
 	// droppedCount is the number of the last version dropped, and oldest the lowest readable timestamp.
 	droppedCount uint64
 	oldest       clock.Timestamp
@@ -54,7 +59,33 @@ type versionLog struct {
 func (l *versionLog) isRetained(number uint64) bool { return number > l.droppedCount }
 
 func (l *versionLog) getVersion(number uint64) *version {
-	return l.versions.Get(int(number - l.droppedCount - 1))
+	return &l.getChunkSuffix(number)[0]
+}
+
+// getChunkSuffix returns the versions from number to the end of its chunk.
+func (l *versionLog) getChunkSuffix(number uint64) []version {
+	return (*l.chunks.Get(int((number-1)/versionsPerChunk - l.droppedCount/versionsPerChunk)))[(number-1)%versionsPerChunk:]
+}
+
+func (l *versionLog) appendBlank() {
+	if l.lastNumber%versionsPerChunk == 0 {
+		if l.spareChunk == nil {
+			l.spareChunk = make([]version, versionsPerChunk)
+		}
+		l.chunks.Push(l.spareChunk)
+		l.spareChunk = nil
+	}
+	l.lastNumber++
+	*l.getVersion(l.lastNumber) = version{}
+	l.byteCount += versionBytes
+}
+
+// prefetchSpace prefetches the next count versions.
+func (l *versionLog) prefetchSpace(count int) {
+	if l.lastNumber%versionsPerChunk != 0 {
+		space := l.getChunkSuffix(l.lastNumber + 1)
+		prefetch.Slice(space[:min(count, len(space))])
+	}
 }
 
 func (l *versionLog) prefetchVersion(number uint64) {
@@ -81,9 +112,8 @@ func (l *versionLog) addVersion(record *lock.Record, previous protocol.Value, is
 
 // allocateVersion advances record.LastVersion to a blank version.
 func (l *versionLog) allocateVersion(record *lock.Record) {
-	lastNumber := l.droppedCount + uint64(l.versions.GetLength())
 	switch {
-	case !l.isRetained(record.LastVersion) || lastNumber-record.LastVersion > maxRunDistance:
+	case !l.isRetained(record.LastVersion) || l.lastNumber-record.LastVersion > maxRunDistance:
 		record.VersionRunLength = 1
 	case record.SpareVersionCount == 0:
 		record.VersionRunLength = min(2*record.VersionRunLength, maxRunLength)
@@ -92,11 +122,10 @@ func (l *versionLog) allocateVersion(record *lock.Record) {
 		record.SpareVersionCount--
 		return
 	}
+	record.LastVersion, record.SpareVersionCount = l.lastNumber+1, record.VersionRunLength-1
 	for range record.VersionRunLength {
-		l.versions.Push(version{})
+		l.appendBlank()
 	}
-	l.byteCount += int(record.VersionRunLength) * versionBytes
-	record.LastVersion, record.SpareVersionCount = lastNumber+1, record.VersionRunLength-1
 }
 
 // hasVersionAbove reports whether record may have changed after timestamp, which is at least l.oldest.
@@ -130,10 +159,11 @@ func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp)
 
 // trimVersions drops the versions that were installed before horizon.
 func (l *versionLog) trimVersions(horizon clock.Timestamp) {
-	for l.versions.GetLength() > 0 && (l.versions.Get(0).installedAt < horizon || l.byteCount > maxVersionBytes) {
-		v := l.versions.Pop()
-		l.droppedCount++
-		l.oldest, l.byteCount = max(l.oldest, v.installedAt), l.byteCount-versionBytes
+	for l.droppedCount < l.lastNumber && (l.getVersion(l.droppedCount+1).installedAt < horizon || l.byteCount > maxVersionBytes) {
+		l.oldest, l.byteCount = max(l.oldest, l.getVersion(l.droppedCount+1).installedAt), l.byteCount-versionBytes
+		if l.droppedCount++; l.droppedCount%versionsPerChunk == 0 {
+			l.spareChunk = l.chunks.Pop()
+		}
 		// No read undoes a version that was installed at or below l.oldest.
 		for l.replaced.GetLength() > 0 && l.replaced.Get(0).installedAt <= l.oldest {
 			l.firstReplaced++
