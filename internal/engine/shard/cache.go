@@ -38,10 +38,10 @@ func (r *cachedRecord) getBytes() int {
 	return recordOverheadBytes + max(len(r.Key.Name)-len(r.nameBytes), 0) + len(r.Value.Bytes)
 }
 
-// probation is a record that was absent when it was loaded. Most such are inserted and then not used for long.
+// probation is a record that was loaded as absent, or deleted. Most such are not used again for long, even if they are then inserted.
 type probation struct {
 	reference uint32
-	loadedAt  clock.Timestamp
+	startedAt clock.Timestamp
 }
 
 // cache has the leader's records. They are ahead of the replica's store by the entries in flight.
@@ -62,8 +62,12 @@ func (c *cache) getRecord(reference uint32) *cachedRecord {
 	return &c.slabs[(reference-1)/recordsPerSlab][(reference-1)%recordsPerSlab]
 }
 
+func (c *cache) findReference(key protocol.Key, hash uint32) uint32 {
+	return c.index.Find(hash, func(reference uint32) bool { return c.getRecord(reference).Key == key })
+}
+
 func (c *cache) findRecord(key protocol.Key, hash uint32) *cachedRecord {
-	reference := c.index.Find(hash, func(reference uint32) bool { return c.getRecord(reference).Key == key })
+	reference := c.findReference(key, hash)
 	if reference == 0 {
 		return nil
 	}
@@ -89,10 +93,23 @@ func (c *cache) addRecord(key protocol.Key, hash uint32, value protocol.Value, n
 	record.Key, record.Value, record.hash, record.isUsed = key, value, hash, true
 	c.index.Insert(hash, reference)
 	c.byteCount += record.getBytes()
-	if value.Kind == protocol.ValueAbsent && c.probations.GetLength() < len(c.slabs)*recordsPerSlab {
-		c.probations.Push(probation{reference: reference, loadedAt: now})
+	if value.Kind == protocol.ValueAbsent {
+		c.beginProbation(reference, now)
 	}
 	return &record.Record
+}
+
+func (c *cache) beginProbation(reference uint32, now clock.Timestamp) {
+	if c.getRecord(reference).hitCount = 0; c.probations.GetLength() < len(c.slabs)*recordsPerSlab {
+		c.probations.Push(probation{reference: reference, startedAt: now})
+	}
+}
+
+// handleWrite follows a change of a record's value from previous.
+func (c *cache) handleWrite(record *lock.Record, previous protocol.Value, now clock.Timestamp) {
+	if c.byteCount += len(record.Value.Bytes) - len(previous.Bytes); record.Value.Kind == protocol.ValueAbsent {
+		c.beginProbation(c.findReference(record.Key, hashKey(record.Key)), now)
+	}
 }
 
 // loadRecord returns the record of key, which may be absent. A read error stops the node, and ends
@@ -143,12 +160,12 @@ func (l *Leader) evictRecords() {
 	}
 }
 
-// endProbations evicts the idle records that were loaded as absent before horizon, also from a cache
+// endProbations evicts the idle records whose probation began before horizon, also from a cache
 // that is not full. That keeps the slabs, which the collector scans, and the index small.
 func (l *Leader) endProbations(horizon clock.Timestamp) {
 	const distance = 4
 	c := &l.cache
-	for steps := maxEvictionSteps; steps > 0 && c.probations.GetLength() > 0 && c.probations.Get(0).loadedAt < horizon; steps-- {
+	for steps := maxEvictionSteps; steps > 0 && c.probations.GetLength() > 0 && c.probations.Get(0).startedAt < horizon; steps-- {
 		if c.probations.GetLength() > 2*distance {
 			prefetch.Value(c.getRecord(c.probations.Get(2 * distance).reference))
 			c.index.Prefetch(c.getRecord(c.probations.Get(distance).reference).hash)

@@ -209,7 +209,7 @@ func (l *Leader) commitTransaction(t *transaction, commit *protocol.Commit) {
 	now, batch := l.env.Clock.GetNow(), l.batcher.GetOpenBatch()
 	l.table.Commit(&t.Transaction, commit.Failures, func(record *lock.Record, previous protocol.Value, isDelta bool) {
 		l.versions.addVersion(record, previous, isDelta, commit.Timestamp, now)
-		l.cache.byteCount += len(record.Value.Bytes) - len(previous.Bytes)
+		l.cache.handleWrite(record, previous, now)
 		l.logWrite(w, record, batch)
 	})
 	l.freeTransaction(t)
