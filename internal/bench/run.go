@@ -129,6 +129,7 @@ func (r *run) connectCluster(ctx context.Context) (err error) {
 		r.progress.Printf("starting %d nodes on %d sites", r.cluster.SiteCount*r.cluster.NodesPerSite, r.cluster.SiteCount)
 		r.cluster.EnableFaults = scenarios[r.scenario].needsFaults || r.storedBookingCount > 0
 		r.cluster.FirstSiteProcessorCount = scenarios[r.scenario].faultSiteProcessorCount
+		r.cluster.HasLowPriority = scenarios[r.scenario].isSaturating
 		r.bed, err = testbed.Start(ctx, r.cluster)
 	}
 	if err != nil {
@@ -249,7 +250,7 @@ func (r *run) runLoad(ctx context.Context) error {
 		case r.plan.sendEvents != nil:
 			r.plan.sendEvents(taskContext)
 		default:
-			r.driver.RunEvents(taskContext, driver.Stream{Events: r.source.GetEvents(), MaxInFlight: r.maxInFlight})
+			r.driver.RunEvents(taskContext, driver.Stream{Events: r.source.GetEvents(), MaxInFlight: r.maxInFlight, MaxLag: r.plan.maxLag})
 		}
 		elapsed = time.Since(r.driver.GetStart())
 		return err

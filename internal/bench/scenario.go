@@ -20,6 +20,8 @@ type plan struct {
 	spec workload.Spec
 	// affectedSites are hit by the fault. divertedSites lose their traffic at the fault.
 	affectedSites, divertedSites []int
+	// maxLag is driver.Stream.MaxLag for the workload's events.
+	maxLag time.Duration
 	// sendEvents, unless nil, replaces the open loop over the workload's events.
 	sendEvents func(ctx context.Context)
 	// runScript, unless nil, runs beside the load. It must undo its faults before it returns.
@@ -31,6 +33,8 @@ type plan struct {
 type scenario struct {
 	adjustPlan  func(*run) error
 	needsFaults bool
+	// isSaturating means that local nodes would take the processors that the generator needs for its schedule.
+	isSaturating bool
 	// faultSiteProcessorCount, unless 0, is the minimum GOMAXPROCS of the local nodes of faultSite.
 	faultSiteProcessorCount int
 }
@@ -44,7 +48,7 @@ var scenarios = addShapeScenarios(map[string]scenario{
 	"long-bookings":     {adjustPlan: planLongBookings},
 	scenarioFaults:      {adjustPlan: planFaults, needsFaults: true},
 	"node-rebuild":      {adjustPlan: planNodeRebuild},
-	"overload":          {adjustPlan: planOverload},
+	"overload":          {adjustPlan: planOverload, isSaturating: true},
 	"idle":              {adjustPlan: planIdle},
 })
 

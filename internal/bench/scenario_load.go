@@ -95,6 +95,10 @@ const (
 	overloadStart, overloadEnd = 0.25, 0.75
 	goalOverloadRecovery       = 2 * time.Second
 	memoryPollInterval         = 250 * time.Millisecond
+	// maxGeneratorLag keeps a backlog in the generator from prolonging the overload.
+	maxGeneratorLag = 500 * time.Millisecond
+	// minSentRatio is the share of the overload's bookings that the generator must send for a run to be valid.
+	minSentRatio = 0.95
 	// maxMemoryGrowth bounds the peak of the overload's second half relative to that of its first. A
 	// queue without a bound approaches 2; stored bookings and garbage collection account for the rest.
 	maxMemoryGrowth = 1.5
@@ -106,6 +110,7 @@ func planOverload(r *run) error {
 	r.plan.spec.Phases = []workload.Phase{
 		{Rate: r.rate, Duration: start}, {Rate: overloadFactor * r.rate, Duration: end - start}, {Rate: r.rate, Duration: r.getTime(1) - end},
 	}
+	r.plan.maxLag = maxGeneratorLag
 	var peakMemory [2]uint64
 	r.plan.runScript = func(ctx context.Context) error {
 		if err := r.waitUntil(ctx, start); err != nil {
@@ -127,6 +132,8 @@ func planOverload(r *run) error {
 		details.Recovery = findRecovery(bookings, end, r.getTime(1), 1-measure.MaxFailureRatio)
 		details.addHealthyCounts(bookings.SumCounts(r.getTime(0), start-r.timeout))
 		goodputRatio := measure.Divide(details.DisturbedGoodput, details.BaselineGoodput)
+		sentRatio := 1 - measure.Divide(r.recorder.GetSummary(measure.Book).Failures[driver.FailureNotSent], bookings.SumCounts(start, end).Arrivals)
+		details.addCriterion(columnRequired, "95% of the overload sent", sentRatio >= minSentRatio, "%s", formatRatio(sentRatio))
 		details.addCriterion(columnRequired, "80% of peak goodput", goodputRatio >= 0.8, "%s", formatRatio(goodputRatio))
 		details.addCriterion(columnRequired, "bounded memory", peakMemory[1] > 0 && float64(peakMemory[1]) <= maxMemoryGrowth*float64(peakMemory[0]),
 			"largest node %d MiB in the first half, %d MiB in the second", peakMemory[0]>>20, peakMemory[1]>>20)

@@ -114,6 +114,8 @@ func (d *Driver) DivertTraffic() { d.startDiversion() }
 type Stream struct {
 	Events      iter.Seq[workload.Event]
 	MaxInFlight int
+	// MaxLag, unless 0, is the delay after its scheduled time beyond which an event is not sent.
+	MaxLag time.Duration
 	// Timeout, unless 0, replaces Config.Timeout.
 	Timeout time.Duration
 	// IsProbe records the bookings as measure.Probe.
@@ -129,7 +131,7 @@ func (d *Driver) RunEvents(ctx context.Context, stream Stream) {
 	}
 	dropper := newWorker()
 	events := pacer{
-		start: d.start, timeout: cmp.Or(stream.Timeout, d.Timeout), maxWorkers: stream.MaxInFlight,
+		start: d.start, timeout: cmp.Or(stream.Timeout, d.Timeout), maxWorkers: stream.MaxInFlight, maxLag: stream.MaxLag,
 		newWorker: func() func(context.Context, workload.Event) { return newWorker().executeEvent },
 		dropEvent: dropper.recordDrop,
 	}

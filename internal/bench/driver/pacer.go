@@ -27,8 +27,9 @@ type pacer struct {
 	maxWorkers int
 	// newWorker returns the function with which one goroutine executes its events.
 	newWorker func() func(context.Context, workload.Event)
-	// dropEvent receives the events that find all workers busy.
+	// dropEvent receives the events that find all workers busy, or are more than a non-zero maxLag late.
 	dropEvent func(workload.Event)
+	maxLag    time.Duration
 
 	mutex sync.Mutex
 	// idleWorkers is a stack, so that the workers with warm caches and grown stacks run first.
@@ -55,13 +56,10 @@ func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) 
 	deadlines := deadlineCache{parent: ctx, start: p.start.Add(p.timeout)}
 	var now time.Duration
 	for event := range events {
-		if event.At > now {
-			if now = time.Since(p.start); event.At > now {
-				startTasks(dueTasks)
-				dueTasks = dueTasks[:0]
-				SleepUntil(ctx, p.start.Add(max(event.At, now+minSleep)))
-				now = time.Since(p.start)
-			}
+		if now = time.Since(p.start); event.At > now {
+			startTasks(dueTasks)
+			dueTasks = dueTasks[:0]
+			SleepUntil(ctx, p.start.Add(max(event.At, now+minSleep)))
 		}
 		if ctx.Err() != nil {
 			break
@@ -69,13 +67,13 @@ func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) 
 		if len(reserved) == 0 {
 			reserved = p.takeIdleWorkers(reserved)
 		}
+		if len(reserved) == 0 && len(inboxes) == p.maxWorkers || p.maxLag > 0 && now-event.At > p.maxLag {
+			startTasks(dueTasks)
+			dueTasks = dueTasks[:0]
+			p.dropEvent(event)
+			continue
+		}
 		if len(reserved) == 0 {
-			if len(inboxes) == p.maxWorkers {
-				startTasks(dueTasks)
-				dueTasks = dueTasks[:0]
-				p.dropEvent(event)
-				continue
-			}
 			inbox := make(chan task, 1)
 			inboxes, reserved = append(inboxes, inbox), append(reserved, inbox)
 			workers.Go(func() { p.runWorker(inbox) })

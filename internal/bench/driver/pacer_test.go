@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,27 @@ func TestPacerKeepsItsScheduleAndBoundsTheWorkers(t *testing.T) {
 		})
 		if !slices.Equal(started, []int{0, 1, 2, 3, 10, 11}) || !slices.Equal(dropped, []int{4, 5, 6, 7, 8, 9}) {
 			t.Errorf("started %v and dropped %v, expected events 4 to 9 to be dropped", started, dropped)
+		}
+	})
+}
+
+func TestPacerDropsOnlyEventsBeyondMaxLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const eventCount, lateCount = 10 * batchLength, 100
+		var startedCount, droppedCount atomic.Int64
+		p := pacer{
+			start: time.Now().Add(-eventCount * time.Millisecond), maxLag: (eventCount - lateCount) * time.Millisecond, timeout: time.Second, maxWorkers: eventCount,
+			dropEvent: func(workload.Event) { droppedCount.Add(1) },
+			newWorker: func() func(context.Context, workload.Event) {
+				return func(context.Context, workload.Event) { startedCount.Add(1) }
+			},
+		}
+		p.runEvents(t.Context(), func(yield func(workload.Event) bool) {
+			for index := 0; index < eventCount && yield(workload.Event{At: time.Duration(index) * time.Millisecond}); index++ {
+			}
+		})
+		if startedCount.Load() != eventCount-lateCount || droppedCount.Load() != lateCount {
+			t.Errorf("started %d and dropped %d of %d events, expected %d dropped", startedCount.Load(), droppedCount.Load(), eventCount, lateCount)
 		}
 	})
 }

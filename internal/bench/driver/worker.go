@@ -11,6 +11,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 )
 
+// FailureNotSent is the measure.Sample.Failure of an event beyond Stream.MaxInFlight or Stream.MaxLag.
+const FailureNotSent = "not_sent"
+
 // worker is the state of one goroutine of a Stream.
 type worker struct {
 	*Driver
@@ -48,7 +51,7 @@ func (w *worker) prepareEvent(event workload.Event) (sample measure.Sample, book
 // recordDrop records an event that was never sent as a timeout.
 func (w *worker) recordDrop(event workload.Event) {
 	sample, _ := w.prepareEvent(event)
-	sample.Finished, sample.Failure = event.At+w.Timeout, "not_sent"
+	sample.Finished, sample.Failure = event.At+w.Timeout, FailureNotSent
 	w.Recorder.Record(sample)
 }
 

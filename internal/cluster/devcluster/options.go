@@ -51,6 +51,8 @@ type Options struct {
 	Executable string
 	// Environment adds KEY=VALUE entries to the environment that the nodes inherit.
 	Environment []string
+	// HasLowPriority makes the nodes yield their processors to the calling process, on Linux.
+	HasLowPriority bool
 	// FirstSiteProcessorCount, unless 0, is the minimum default GOMAXPROCS of the first site's nodes.
 	FirstSiteProcessorCount int
 	// OnExit, if set, is called from any goroutine when a node's process ends, except through Kill, Drain or Stop.

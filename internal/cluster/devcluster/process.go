@@ -37,8 +37,11 @@ func startProcess(node Node, options Options) (*process, error) {
 	startResult := make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the forking thread ends, so that thread waits for the child.
+		// It is never unlocked, so that no other goroutine inherits its priority.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if options.HasLowPriority {
+			lowerThreadPriority()
+		}
 		startErr := command.Start()
 		startResult <- startErr
 		if startErr != nil {
