@@ -1,20 +1,34 @@
 package container
 
-import "github.com/galloway-freight/fencetx/internal/container/prefetch"
+import (
+	"slices"
 
-// Pool is a bounded free list. The zero value is empty.
-type Pool[T any] struct{ free []*T }
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
+)
 
-const maxPoolLength = 8192
+// Pool is a bounded free list. It drops the values that a burst left behind, because the collector scans
+// them. The zero value is empty.
+type Pool[T any] struct {
+	free []*T
+	// unusedCount is the lowest length of free in the last getCount calls of Get.
+	unusedCount, getCount int
+}
+
+const maxPoolLength, getsPerTrim = 8192, 1 << 16
 
 // Get returns a value that was given to Put, or a new zero value. It prefetches the result of the next Get.
 func (p *Pool[T]) Get() *T {
+	if p.getCount++; p.getCount == getsPerTrim {
+		p.free = slices.Delete(p.free, 0, p.unusedCount/2)
+		p.unusedCount, p.getCount = len(p.free), 0
+	}
 	last := len(p.free) - 1
 	if last < 0 {
 		return new(T)
 	}
 	value := p.free[last]
 	p.free[last], p.free = nil, p.free[:last]
+	p.unusedCount = min(p.unusedCount, last)
 	if last > 0 {
 		prefetch.Value(p.free[last-1])
 	}

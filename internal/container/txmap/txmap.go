@@ -16,6 +16,8 @@ const (
 	minRingLength, maxRingLength = 8, 4096
 	// A collision grows a ring that has at most maxSlotsPerElement, so that a few long transactions do not spread the short ones over more memory.
 	maxSlotsPerElement = 8
+	// A ring above maxRetainedLength halves at a quarter of that load, because the collector scans its free slots too.
+	maxRetainedLength = 1024
 )
 
 // slot is free if id is zero. A transaction's sequence number never is.
@@ -49,16 +51,6 @@ type ring[V any] struct {
 
 func (r *ring[V]) getSlot(id ident.TransactionID) *slot[V] {
 	return &r.slots[id.Sequence&uint64(len(r.slots)-1)]
-}
-
-func (r *ring[V]) doubleLength() {
-	old := r.slots
-	r.slots = make([]slot[V], max(2*len(old), minRingLength))
-	for _, s := range old {
-		if s.id.Sequence != 0 {
-			*r.getSlot(s.id) = s
-		}
-	}
 }
 
 // Map is a map whose iteration order is deterministic. The zero value is empty. A pointer to a value
@@ -117,15 +109,19 @@ func (m *Map[V]) Insert(id ident.TransactionID) *V {
 	}
 	if m.getRing(id.Coordinator) == nil {
 		m.rings = container.Extend(m.rings, int(id.Coordinator)+1)
-		m.rings[id.Coordinator].doubleLength()
+		m.resizeRing(&m.rings[id.Coordinator], minRingLength)
 	}
 	r := &m.rings[id.Coordinator]
 	if r.inserted.raiseTo(id); id.Sequence == 0 {
 		return m.addOverflow(slot[V]{id: id})
 	}
 	for r.getSlot(id).id.Sequence != 0 && len(r.slots) < maxRingLength && len(r.slots) <= maxSlotsPerElement*r.count {
-		r.doubleLength()
+		m.resizeRing(r, 2*len(r.slots))
 	}
+	return m.claimSlot(r, id)
+}
+
+func (m *Map[V]) claimSlot(r *ring[V], id ident.TransactionID) *V {
 	s := r.getSlot(id)
 	if s.id.Sequence != 0 {
 		m.addOverflow(*s)
@@ -134,6 +130,16 @@ func (m *Map[V]) Insert(id ident.TransactionID) *V {
 	}
 	*s = slot[V]{id: id}
 	return &s.value
+}
+
+func (m *Map[V]) resizeRing(r *ring[V], length int) {
+	old := r.slots
+	r.slots, r.count = make([]slot[V], length), 0
+	for _, s := range old {
+		if s.id.Sequence != 0 {
+			*m.claimSlot(r, s.id) = s.value
+		}
+	}
 }
 
 func (m *Map[V]) addOverflow(s slot[V]) *V {
@@ -153,7 +159,9 @@ func (m *Map[V]) Delete(id ident.TransactionID) {
 	}
 	if s := r.getSlot(id); s.id == id && id.Sequence != 0 {
 		*s = slot[V]{}
-		r.count--
+		if r.count--; len(r.slots) > max(maxRetainedLength, 4*maxSlotsPerElement*r.count) {
+			m.resizeRing(r, len(r.slots)/2)
+		}
 		return
 	}
 	index, exists := m.overflowIndexes[id]

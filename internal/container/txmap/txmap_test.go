@@ -4,10 +4,9 @@ import (
 	"maps"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/galloway-freight/fencetx/internal/container/txmap"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"pgregory.net/rapid"
 )
 
 func TestMapMatchesBuiltInMap(t *testing.T) {
@@ -39,4 +38,26 @@ func TestMapMatchesBuiltInMap(t *testing.T) {
 			t.Fatalf("Visit yields %v, expected %v", visited, expected)
 		}
 	})
+}
+
+// The survivors collide in each shorter ring.
+func TestMapKeepsSurvivorsOfBurst(t *testing.T) {
+	const burstLength, stride = 4096, 512
+	var actual txmap.Map[uint64]
+	getID := func(index uint64) ident.TransactionID {
+		return ident.TransactionID{Coordinator: 1, Term: 1, Sequence: index + 1}
+	}
+	for index := range uint64(burstLength) {
+		*actual.Insert(getID(index)) = index
+	}
+	for index := range uint64(burstLength) {
+		if index%stride != 0 {
+			actual.Delete(getID(index))
+		}
+	}
+	for index := range uint64(burstLength) {
+		if value := actual.Find(getID(index)); (value != nil) != (index%stride == 0) || (value != nil && *value != index) {
+			t.Errorf("Find(%s) = %v after the deletion of all but every %dth", getID(index), value, stride)
+		}
+	}
 }
