@@ -7,13 +7,14 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"runtime/debug"
 	"strings"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/server/heap"
 
 	"github.com/spf13/cobra"
 
@@ -26,9 +27,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 )
-
-// garbageCollectionPercent trades the generator's memory for CPU, which it shares with local nodes.
-const garbageCollectionPercent = 400
 
 // clusterFlags configure the command's own cluster.
 var clusterFlags = []string{"sites", "nodes-per-site", "rtt", "orphan-elimination", "deadline", "tuning", "data-dir", "keep-data"}
@@ -70,7 +68,7 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&o.recordsPerSite, "records-per-site", workload.StandardRecordsPerSite, "voyages (80%), berths and accounts at each site")
 	flags.IntVar(&o.storedBookingCount, "stored-bookings", 0, "past bookings to write before the load; any value, also 0, gives all bookings IDs in random order")
 	flags.DurationVar(&o.timeout, "timeout", 5*time.Second, "time limit of one operation, with its retries")
-	flags.IntVar(&o.maxInFlight, "max-in-flight", 100_000, "operations in flight beyond which arrivals count as failed")
+	flags.IntVar(&o.maxInFlight, "max-in-flight", 200_000, "operations in flight beyond which arrivals count as failed")
 	flags.Float64Var(&o.scale, "scale", 1, "factor on a scenario's number of open bookings")
 	flags.StringVar(&o.fault, "fault", "", "kill, cut-off or cut-off-site (default kill; cut-off with --url)")
 	flags.StringSliceVar(&o.faultKinds, "faults", nil, "`kinds` of faults in the scenario faults, or none (default all of "+strings.Join(faults.ListKinds(true), ", ")+")")
@@ -119,9 +117,9 @@ func executeCommand(command *cobra.Command, o *options) error {
 	if err := o.validateFlags(); err != nil {
 		return newUsageError(err)
 	}
-	if os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(garbageCollectionPercent))
-	}
+	tuningContext, stopTuning := context.WithCancel(command.Context())
+	defer stopTuning()
+	heap.Tune(tuningContext)
 	if o.joinAddress != "" {
 		return runGenerator(command.Context(), o, command.ErrOrStderr())
 	}

@@ -59,7 +59,7 @@ func (r *run) sendPartition(ctx context.Context) error {
 	defer cancel(nil)
 	// The goroutine ends when runGenerator closes the connection.
 	go func() { cancel(r.generator.WatchPrimary(context.WithoutCancel(ctx), r.driver.DivertTraffic)) }()
-	r.driver.RunEvents(trafficContext, driver.Stream{Events: r.partition.SelectEvents(r.source.GetEvents()), MaxInFlight: r.maxInFlight, MaxLag: r.plan.maxLag})
+	r.driver.RunEvents(trafficContext, driver.Stream{Events: r.partition.SelectEvents(r.source.GetEvents()), MaxInFlight: r.maxInFlight})
 	return context.Cause(trafficContext)
 }
 

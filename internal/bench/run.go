@@ -28,6 +28,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/server/heap"
 )
 
 const (
@@ -69,7 +70,7 @@ type run struct {
 func runBenchmark(ctx context.Context, o *options, progress io.Writer) (_ *report, err error) {
 	r := &run{options: o, progress: log.New(progress, "", 0), partition: fleet.Partition{Count: 1}}
 	defer func() { err = errors.Join(err, r.releaseResources(ctx.Err() != nil)) }()
-	for _, step := range []func(context.Context) error{r.readReplay, r.createHistory, r.connectCluster, r.planWorkload, r.storeBookings, r.loadInventory, r.acceptGenerators, r.runLoad} {
+	for _, step := range []func(context.Context) error{r.readReplay, r.createHistory, r.connectCluster, r.planWorkload, r.storeBookings, r.loadInventory, r.reserveMemory, r.acceptGenerators, r.runLoad} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -283,8 +284,26 @@ func (r *run) selectProcessorCount() int {
 	if r.replay != nil || r.history != nil || !r.bed.IsLocal() || os.Getenv("GOMAXPROCS") != "" {
 		return available
 	}
-	peak := slices.MaxFunc(r.plan.spec.Phases, func(left, right workload.Phase) int { return cmp.Compare(left.Rate, right.Rate) })
-	return min(available, minProcessorCount+int(peak.Rate/bookingsPerProcessor))
+	return min(available, minProcessorCount+int(r.getPeakRate()/bookingsPerProcessor))
+}
+
+// getPeakRate returns the highest rate of this process's scheduled bookings, or 0 if it has no schedule.
+func (r *run) getPeakRate() (rate float64) {
+	if r.generatorCount > 0 {
+		return 0
+	}
+	for _, phase := range r.plan.spec.Phases {
+		rate = max(rate, phase.Rate)
+	}
+	return rate
+}
+
+// reserveMemory makes the generator's collections about 30 s apart. Each scans the stack of every operation in
+// flight and delays arrivals by about 100 ms, which counts as the cluster's latency.
+func (r *run) reserveMemory(context.Context) error {
+	const bytesPerBookingRate, maxBytes = 64 << 10, 4 << 30
+	heap.Reserve(int(min(r.getPeakRate()*bytesPerBookingRate, maxBytes)))
+	return nil
 }
 
 // waitUntil sleeps until the given time since the start of the run.

@@ -42,7 +42,7 @@ func paceCollector(ctx context.Context) {
 		liveBytes, stackBytes, heapBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 		// The collector scales its roots by GOGC too.
 		scaledBytes := max(liveBytes+stackBytes, minLiveBytes)
-		growthBytes := max(scaledBytes, minGrowthBytes)
+		growthBytes := max(scaledBytes, minGrowthBytes, reservedBytes.Load())
 		if percent := int(100 * goalFactor * growthBytes / scaledBytes); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent

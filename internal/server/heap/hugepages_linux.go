@@ -13,7 +13,11 @@ const advisedBytes = 1 << 30
 // grant only on request. The runtime has no such setting, but it allocates the lowest free addresses
 // first, and the mark outlives the object. journal/cpu-per-booking.md has the gain.
 func adviseHugePages() {
-	// A kernel without transparent huge pages refuses the advice, which changes only the speed.
-	_ = unix.Madvise(make([]byte, advisedBytes), unix.MADV_HUGEPAGE)
+	markHugePages(make([]byte, advisedBytes))
 	debug.FreeOSMemory()
+}
+
+func markHugePages(memory []byte) {
+	// A kernel without transparent huge pages refuses the advice, which changes only the speed.
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 }

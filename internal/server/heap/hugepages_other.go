@@ -4,3 +4,5 @@ package heap
 
 // adviseHugePages does nothing, because only Linux has the request.
 func adviseHugePages() {}
+
+func markHugePages([]byte) {}

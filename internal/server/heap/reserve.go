@@ -1,0 +1,31 @@
+package heap
+
+import (
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// reservedBytes is the argument of the last Reserve.
+var reservedBytes atomic.Uint64
+
+// Reserve lets a tuned heap grow by at least byteCount between collections, and makes that much memory resident.
+// On a virtual machine the first use of a page can take milliseconds, during which other allocations wait.
+func Reserve(byteCount int) {
+	const chunkBytes = 64 << 20
+	reservedBytes.Store(uint64(byteCount))
+	memory, pageBytes := make([]byte, byteCount), os.Getpagesize()
+	markHugePages(memory)
+	var writers sync.WaitGroup
+	for chunk := range slices.Chunk(memory, chunkBytes) {
+		writers.Go(func() {
+			for offset := 0; offset < len(chunk); offset += pageBytes {
+				chunk[offset] = 1
+			}
+		})
+	}
+	writers.Wait()
+	runtime.GC()
+}
