@@ -164,6 +164,9 @@ func (o *origin) queueRevoked(term uint32) {
 
 func (l *Leader) releaseRevoked() {
 	for budget := revokedBudget; budget > 0 && l.revoked.GetLength() > 0; budget-- {
+		if budget%maxPrefetchCount == 0 {
+			l.prefetchRevoked()
+		}
 		t := l.transactions.Get(l.revoked.Pop())
 		if t == nil {
 			continue

@@ -70,6 +70,23 @@ func (o *origin) prefetchCommits(commits []protocol.Commit) {
 	}
 	l.batcher.PrefetchSpace(len(commits) * typicalRecordBytes)
 	l.versions.prefetchSpace(len(commits))
+	prefetchReleases(transactions)
+}
+
+// prefetchRevoked prefetches what the release of the next maxPrefetchCount revoked transactions touches.
+func (l *Leader) prefetchRevoked() {
+	transactions := make([]*transaction, 0, maxPrefetchCount)
+	for index := range min(l.revoked.GetLength(), maxPrefetchCount) {
+		if t := l.transactions.Get(*l.revoked.Get(index)); t != nil {
+			prefetch.Value(t)
+			transactions = append(transactions, t)
+		}
+	}
+	prefetchReleases(transactions)
+}
+
+// prefetchReleases follows a prefetch of the transactions themselves.
+func prefetchReleases(transactions []*transaction) {
 	for _, t := range transactions {
 		t.termLink.PrefetchNeighbours()
 		prefetch.Value(t.long)

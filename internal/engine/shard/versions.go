@@ -59,12 +59,11 @@ type versionLog struct {
 func (l *versionLog) isRetained(number uint64) bool { return number > l.droppedCount }
 
 func (l *versionLog) getVersion(number uint64) *version {
-	return &l.getChunkSuffix(number)[0]
+	return &l.getChunk(number)[(number-1)%versionsPerChunk]
 }
 
-// getChunkSuffix returns the versions from number to the end of its chunk.
-func (l *versionLog) getChunkSuffix(number uint64) []version {
-	return (*l.chunks.Get(int((number-1)/versionsPerChunk - l.droppedCount/versionsPerChunk)))[(number-1)%versionsPerChunk:]
+func (l *versionLog) getChunk(number uint64) []version {
+	return *l.chunks.Get(int((number-1)/versionsPerChunk - l.droppedCount/versionsPerChunk))
 }
 
 func (l *versionLog) appendBlank() {
@@ -83,7 +82,7 @@ func (l *versionLog) appendBlank() {
 // prefetchSpace prefetches the next count versions.
 func (l *versionLog) prefetchSpace(count int) {
 	if l.lastNumber%versionsPerChunk != 0 {
-		space := l.getChunkSuffix(l.lastNumber + 1)
+		space := l.getChunk(l.lastNumber)[l.lastNumber%versionsPerChunk:]
 		prefetch.Slice(space[:min(count, len(space))])
 	}
 }
@@ -149,10 +148,15 @@ func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp)
 		default:
 			value = protocol.Value{Kind: v.replacedKind, Counter: v.operand}
 		}
-		if v.previousDistance == 0 {
-			break
+		// Within a run the branch is predicted, so the next load does not wait for this one.
+		switch v.previousDistance {
+		case 0:
+			return value
+		case 1:
+			number--
+		default:
+			number -= uint64(v.previousDistance)
 		}
-		number -= uint64(v.previousDistance)
 	}
 	return value
 }
