@@ -8,6 +8,7 @@ package txmap
 
 import (
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/container/hashindex"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -57,9 +58,22 @@ func (r *ring[V]) getSlot(id ident.TransactionID) *slot[V] {
 // is valid until the next Insert or Delete.
 type Map[V any] struct {
 	// rings is indexed by coordinator.
-	rings           []ring[V]
-	overflow        []slot[V]
-	overflowIndexes map[ident.TransactionID]int
+	rings []ring[V]
+	// overflow and overflowIndex are the hash table. A reference numbers a slot from 1, and free has the unused ones.
+	overflow      []slot[V]
+	overflowIndex hashindex.Index
+	free          []uint32
+}
+
+func hashID(id ident.TransactionID) uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	mixed := ((uint64(id.Coordinator)<<32|uint64(id.Term))*multiplier + id.Sequence) * multiplier
+	return uint32((mixed ^ mixed>>32) * multiplier >> 32)
+}
+
+// findOverflow returns the reference of id, or 0.
+func (m *Map[V]) findOverflow(id ident.TransactionID) uint32 {
+	return m.overflowIndex.Find(hashID(id), func(reference uint32) bool { return m.overflow[reference-1].id == id })
 }
 
 // getRing returns nil if nothing was ever inserted for coordinator.
@@ -87,8 +101,8 @@ func (m *Map[V]) Find(id ident.TransactionID) *V {
 		return &s.value
 	}
 	if r.overflowed.covers(id) {
-		if index, exists := m.overflowIndexes[id]; exists {
-			return &m.overflow[index].value
+		if reference := m.findOverflow(id); reference != 0 {
+			return &m.overflow[reference-1].value
 		}
 	}
 	return nil
@@ -143,12 +157,17 @@ func (m *Map[V]) resizeRing(r *ring[V], length int) {
 }
 
 func (m *Map[V]) addOverflow(s slot[V]) *V {
-	if m.overflowIndexes == nil {
-		m.overflowIndexes = map[ident.TransactionID]int{}
-	}
 	m.rings[s.id.Coordinator].overflowed.raiseTo(s.id)
-	m.overflowIndexes[s.id], m.overflow = len(m.overflow), append(m.overflow, s)
-	return &m.overflow[len(m.overflow)-1].value
+	var reference uint32
+	if last := len(m.free) - 1; last >= 0 {
+		reference, m.free = m.free[last], m.free[:last]
+		m.overflow[reference-1] = s
+	} else {
+		m.overflow = append(m.overflow, s)
+		reference = uint32(len(m.overflow))
+	}
+	m.overflowIndex.Insert(hashID(s.id), reference)
+	return &m.overflow[reference-1].value
 }
 
 // Delete removes id, if it is present.
@@ -164,20 +183,24 @@ func (m *Map[V]) Delete(id ident.TransactionID) {
 		}
 		return
 	}
-	index, exists := m.overflowIndexes[id]
-	if !exists {
+	reference := m.findOverflow(id)
+	if reference == 0 {
 		return
 	}
-	last := len(m.overflow) - 1
-	m.overflow[index], m.overflowIndexes[m.overflow[last].id] = m.overflow[last], index
-	m.overflow[last], m.overflow = slot[V]{}, m.overflow[:last]
-	delete(m.overflowIndexes, id)
+	m.overflowIndex.Delete(hashID(id), reference)
+	m.overflow[reference-1], m.free = slot[V]{}, append(m.free, reference)
+	if len(m.free) == len(m.overflow) && len(m.overflow) > maxRetainedLength {
+		*m = Map[V]{rings: m.rings}
+	}
 }
 
 // Visit calls visit for each element. visit must not insert or delete.
 func (m *Map[V]) Visit(visit func(id ident.TransactionID, value *V)) {
 	for index := range m.overflow {
-		visit(m.overflow[index].id, &m.overflow[index].value)
+		// A free slot has the zero ID, which one element may have too.
+		if s := &m.overflow[index]; s.id.Sequence != 0 || m.findOverflow(s.id) == uint32(index+1) {
+			visit(s.id, &s.value)
+		}
 	}
 	for _, r := range m.rings {
 		for index := range r.slots {
