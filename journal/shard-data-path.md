@@ -30,14 +30,14 @@ machines and rates, and the second also has the changes of `call-path.md`.
 
 ## Changes for processor time
 
-Each pair ran once, side by side. Repeats differ by up to 15%, so only the first three rows and the two with a named function are certain.
+Each pair ran once, side by side. Repeats differ by up to 15%, so a smaller difference is no evidence by itself.
 
 | change | ns a call before | after |
 | --- | --- | --- |
 | Prefetch a replica's slots, and the records of a frame's calls | 5,881 | 4,938 |
 | One object of 7 lines for a transaction and its first lock; one list, not three; one timer a coordinator; hashed writer groups; prefetch every level | 4,739 | 4,223 |
 | A coordinator's waiting snapshot reads in an array, with a bitmap of its decided writers | 3,682 | 3,087 |
-| A hot record's versions in consecutive slots (`readVersion` alone) | 360 | 100 |
+| A hot record's versions in consecutive slots (`readVersion` alone; that pair's totals were 3,087 and 3,208) | 360 | 100 |
 | Prefetch entries and buffer tails; a writer group's first vote in its slot (two runs) | 3,791, 4,234 | 3,518, 4,296 |
 | A record's later write overwrites its earlier one in the same entry (two runs) | 3,518, 4,296 | 3,442, 4,080 |
 | A coordinator's follower queues a decision after 500 ms, only for shards that lack it (package `coordinator` in `BenchmarkEngines`) | 3.0% | 1.9% |

@@ -21,7 +21,7 @@ type Usage struct {
 	LockHolders int
 	// InDoubt counts the LockHolders whose locks are in-doubt intents.
 	InDoubt int
-	// OldestAge is the highest age among the transactions that have held locks longest at each shard.
+	// OldestAge is the highest age among the lock holders that reached each shard first.
 	OldestAge time.Duration
 }
 

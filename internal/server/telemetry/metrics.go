@@ -68,7 +68,7 @@ func (s scrape) addLocks(status *engine.Status) {
 	counters, usage := &status.Counters, sumUsage(status)
 	s.addGauge("lock_holders", "Pairs of a transaction and a shard with locks, at the shards that the node leads.", float64(usage.LockHolders))
 	s.addGauge("lock_in_doubt_holders", "Lock holders whose locks are in-doubt intents.", float64(usage.InDoubt))
-	s.addGauge("lock_oldest_holder_age_seconds", "Age of the transaction that has held locks longest.", usage.OldestAge.Seconds())
+	s.addGauge("lock_oldest_holder_age_seconds", "Age of the lock holder that reached its shard first.", usage.OldestAge.Seconds())
 	s.addCounter("lock_waits_total", "Operations that waited for a lock.", counters.LockWaits)
 	s.addCounter("lock_conflicts_total", "Operations refused because of another transaction's lock.", counters.Conflicts)
 	s.addCounter("lock_preemptions_total", "Transactions aborted for an older one.", counters.Preemptions)
