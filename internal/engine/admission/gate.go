@@ -170,6 +170,10 @@ func (g *Gate) adjustLimit() {
 		return
 	}
 	estimate += concurrency * float64(targetDelay-g.delay) / float64(max(meanDuration, targetDelay+g.delay))
+	if activeCount := float64(g.activeCount); concurrency < activeCount/4 && g.delay < targetDelay/2 {
+		// Most slots wait for something other than a queue, such as an unreachable site.
+		estimate = headroomFactor * activeCount
+	}
 	if g.now-min(g.waitedAt, g.congestedAt) > headroomDelay || g.congestedAt == 0 {
 		estimate = max(headroomFactor*estimate, baseLimit)
 	}

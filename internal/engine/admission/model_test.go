@@ -107,3 +107,14 @@ func TestHealthyLoadAboveBaseLimitDoesNotWaitDuringShortStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitGrowsPastTransactionsThatDoNotFinish(t *testing.T) {
+	const capacity = 12_000
+	m := newClusterModel(capacity, 130*time.Millisecond)
+	m.runLoad(2, 3*time.Second)
+	clear(m.completions)
+	m.runLoad(0.5, time.Second)
+	if m.runLoad(0.5, time.Second); slices.Min(m.finishedCounts) < 0.45*capacity/modelGateCount {
+		t.Errorf("the gates finished %v transactions in a second, expected about %d each", m.finishedCounts, capacity/2/modelGateCount)
+	}
+}
