@@ -301,7 +301,7 @@ func (r *run) getPeakRate() (rate float64) {
 // reserveMemory makes the generator's collections about 30 s apart. Each scans the stack of every operation in
 // flight and delays arrivals by about 100 ms, which counts as the cluster's latency.
 func (r *run) reserveMemory(context.Context) error {
-	const bytesPerBookingRate, maxBytes = 64 << 10, 4 << 30
+	const bytesPerBookingRate, maxBytes = 64 << 10, 3 << 30
 	heap.Reserve(int(min(r.getPeakRate()*bytesPerBookingRate, maxBytes)))
 	return nil
 }
