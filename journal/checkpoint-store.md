@@ -48,11 +48,34 @@ The first experiment took 16 to 21 µs per absent key in spite of bloom filters.
 iterator with `UseL6Filters` and `SeekPrefixGE` does: 3.2 to 6.8 µs. Reusing one iterator saved another 1 to 2 µs, but would pin obsolete tables, so
 each `Get` opens its own. With the chosen options, an absent key takes 3.4 µs just after a compaction and 10 µs with seven batches in level 0.
 
+## Compactions beside the log
+
+`plain` at 40,000 a second slowed after about 110 s in every run. That is not a number of bookings but eight checkpoint intervals: Pebble compacts level 0
+at eight sublevels. All 120 shard replicas then wrote 5.5 GB within 25 s, to a disk that gives about 620 MB/s and of which the logs and checkpoints use 310.
+Staggering would not last, because later compactions are larger.
+
+A compaction now writes at the pending bytes divided by two minutes, and twice as fast for every four further sublevels, so a bulk load is not held back.
+Tables go to the disk in pieces of 256 KiB. One run each, on a machine that ran nothing else; the second also has a faster engine.
+
+| `plain`, 40,000 a second, after 105 s | before | after |
+| --- | --- | --- |
+| Most disk writes in 5 s, MB/s | 625 | 410 |
+| Most log syncs above 25 ms in 5 s | 638 | 12 |
+| Most bookings above 250 ms in 5 s | 33% | 1.9% |
+| Refused bookings | 84,540 | 0 |
+
+Background work used to call `runtime.Gosched` every 100 µs. On several processors each call woke a thread, which was a fifth of the store's CPU time. On one, it kept
+the processor from polling the network. It now sleeps after each millisecond. With that, writes of 64 KiB instead of 4, and a radix sort with prefetching,
+`BenchmarkCheckpoint` at `-benchtime 10x` on three processors went from 2.90 / 3.61 / 3.55 to 1.54 / 1.72 / 1.67 µs a key, in alternating runs.
+By the profiles, the yields were about 0.65 µs of that, the sort 0.45 and the writes 0.15.
+
+The scan that enlarges the key filter is paced too. At first it was so always, and under a bulk load an absent key then took 2.1 µs instead of 0.4.
+
 ## What did not work
 
 - **Larger blocks.** 16 KiB looked 18% cheaper in one run with columnar blocks. With row blocks and three runs, the gain was gone.
 - **A faster sort** (commit 636845b). Sorting on cached 7-byte digits instead of following key pointers gave 3.01 / 3.02 / 2.99 µs against
-  3.09 / 3.06 / 3.17 µs. Three percent does not pay for the code.
+  3.09 / 3.06 / 3.17 µs. Three percent did not pay for the code.
 
 ## A crash window in Pebble
 

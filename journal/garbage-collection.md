@@ -5,10 +5,44 @@
 At 40,000 `plain` bookings a second on 32 cores, 1 to 5% of bookings took over 250 ms although a third of the machine was idle. Each node
 has one processor, and collected about every 3 s, for a median of 185 ms.
 
+All runs here are on a 32-core AMD EPYC virtual machine that ran nothing else, with 40 nodes and the generator.
+
+## Timers during a collection
+
 A processor without a runnable goroutine marks the heap. In Go 1.26 it stops for a runnable goroutine or a network event (`pollWork`), but
-not for a timer. A loaded loop sleeps until its next tick, so during a collection each 2 ms sleep lasted until the marking was preempted,
-after 10 to 20 ms. A call needs several iterations at its leader and at a follower.
+not for a timer. A loaded loop sleeps until its next tick, so a 2 ms sleep can last until the marking is preempted, after 10 to 20 ms.
+A call needs several iterations at its leader and at a follower.
 
-## Change
+During a collection, a kernel timer now produces a network event every millisecond (7026917). Three alternating pairs of `mix` at 38,000 a
+second for 25 s gave a p99 of 5,001, 1,712 and 414 ms without it, and 956, 763 and 343 ms with it. The host took up to two processors and
+grew quieter throughout, which favors the second of each pair, so the size of the gain is uncertain.
 
-During a collection, a kernel timer (`timerfd`) produces a network event every millisecond.
+## A second processor during a collection
+
+On one processor the background marker takes a quarter of the time, in slices that grow to 20 ms. A node that is half busy, and waits for the
+operating system besides, then falls behind for the whole collection. With 40 nodes, most bookings meet such a node. A node with
+`GOMAXPROCS=1` now raises it to 2 while it collects. Two processors all the time would cost more in wake-ups (cpu-per-booking.md).
+
+| one pair of runs each | one processor | two |
+| --- | --- | --- |
+| `mix`, 44,000 a second, 25 s: p99, ms | 248 | 210 |
+| median collection, ms | 121 | 45 |
+| node CPU per booking, ms | 0.508 | 0.508 |
+| `long-bookings`, 36,000 a second, 70 s: goodput | 83.1% | 99.3% |
+| median collection, ms | 253 | 87 |
+
+## The generator
+
+The generator has a goroutine for each operation in flight, 20,000 to 100,000, and a collection scans and shrinks their stacks. In each
+collection, arrivals started 75 to 650 ms late, and sometimes over 2 s. That is counted as the cluster's latency, and one such stall lost 15,084 holds for
+lack of renewals. The long stalls came only while the virtual machine's memory was being touched for the first time.
+
+The generator now touches its memory before the load, and collects about every 30 s (3dd4eaf). The latest start in 28 s of `mix` at 42,000
+a second, in alternating runs, was 646, 564 and 119 ms before, and 379 (on a busy host), 38 and 18 ms after. Those runs are too short to contain a collection.
+
+## Not built
+
+| idea | why not |
+| --- | --- |
+| Start a cycle by lowering `GOGC` for a moment, to avoid the sweep that `runtime.GC` does itself | A goroutine that allocates in that moment would have to mark the whole heap. |
+| Encode a checkpoint's open transactions off the loop | With 75,000 holders it takes about 23 ms. `long-bookings` meets its goal without it. |

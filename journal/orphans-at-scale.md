@@ -55,11 +55,16 @@ The retry hint grew with the time since the admission queue was last empty. In a
 the refusals, so clients kept retrying until their timeout. The hint now grows for as long as refusals are less than 1 s apart. Before, at 48,000
 offered, 4,766 bookings ended with an unknown outcome and 51,132 were never sent, because 100,000 operations were in flight. After, at 72,000, two runs
 had neither, and recovered in 0.55 and 4.75 s. In a third, on a busy host, 1.4 million bookings timed out and recovery took 8.85 s. We suspect that
-the generator, which then paces 152,000 operations a second from one goroutine, fell behind its schedule. That is not confirmed.
+the generator, which then paces 152,000 operations a second from one goroutine, fell behind its schedule. admission.md confirms it.
+
+## Holds that did not open
+
+One run of `coordinator-crash` at 24,000 a second opened only 47,728 of 50,000 holds and refused 1.7% of healthy bookings. The same code opened all of them, with no
+refusal, when we repeated it. At 36,000 a second we saw it once more (45,574), in the first run on a new virtual machine. System time rose by 3 processors and loop iterations stalled
+while the heaps grew into memory that the host had not yet backed, and admission control took those stalls for overload. A later run on the same machine opened all.
+The measurements now begin by touching the machine's memory. garbage-collection.md has the cost of collections with millions of locks.
 
 ## What remains
 
-- With millions of live locks a collection lasts 500 to 800 ms and takes a quarter of a node's only processor. Near the peak that breaks the 250 ms
-  limit, so holds lower the rate that the machine sustains. Lock holders without pointers would remove the cost.
 - A running orphan is a goroutine, 25,000 on each node, and each must run once more to end. The last lock goes later than for idle orphans.
 - A cut-off coordinator group takes three adjacent sites with it, so 81% of bookings fail until it returns. Their retries load the other nodes.

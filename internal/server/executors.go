@@ -24,9 +24,11 @@ type executorPool struct {
 	runners [engine.ExecutorCount]*executorRunner
 	// parallelUtilization is config.Tuning.ParallelUtilization.
 	parallelUtilization float64
-	isParallel          bool
-	measuredAt          time.Duration
-	goroutines          sync.WaitGroup
+	// isMultiprocessor ignores the processor that a garbage collection adds.
+	isMultiprocessor bool
+	isParallel       bool
+	measuredAt       time.Duration
+	goroutines       sync.WaitGroup
 }
 
 type executorRunner struct {
@@ -41,7 +43,7 @@ type executorRunner struct {
 }
 
 func newExecutorPool(parallelUtilization float64) (pool *executorPool, schedulers [engine.ExecutorCount]activity.Scheduler) {
-	pool = &executorPool{parallelUtilization: parallelUtilization}
+	pool = &executorPool{parallelUtilization: parallelUtilization, isMultiprocessor: runtime.GOMAXPROCS(0) > 1}
 	for index := range pool.runners {
 		pool.runners[index] = &executorRunner{scheduler: scheduler.New(), requests: make(chan struct{}, 1)}
 		schedulers[index] = pool.runners[index].scheduler
@@ -89,7 +91,7 @@ func (p *executorPool) updateMode(now time.Duration) {
 	for _, r := range p.runners {
 		busyTime += r.busyTime.Swap(0)
 	}
-	p.measuredAt, p.isParallel = now, float64(busyTime) > p.parallelUtilization*float64(interval) && runtime.GOMAXPROCS(0) > 1
+	p.measuredAt, p.isParallel = now, float64(busyTime) > p.parallelUtilization*float64(interval) && p.isMultiprocessor
 }
 
 func (r *executorRunner) runStep() (hasOutput, hasMore bool) {

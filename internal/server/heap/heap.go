@@ -48,9 +48,7 @@ func paceCollector(ctx context.Context) {
 			currentPercent = percent
 		}
 		if heapBytes >= liveBytes+growthBytes {
-			stopInterrupts := startMarkInterrupts()
-			runtime.GC()
-			stopInterrupts()
+			collectGarbage()
 		}
 		select {
 		case <-ctx.Done():
@@ -58,4 +56,15 @@ func paceCollector(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
+}
+
+// collectGarbage gives a process with one processor a second for the collection, if the machine has one. The marking
+// would otherwise stop the node's loop for a quarter of the time, in slices of up to 20 ms (journal/garbage-collection.md).
+func collectGarbage() {
+	if runtime.GOMAXPROCS(0) == 1 && runtime.NumCPU() > 1 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	}
+	stopInterrupts := startMarkInterrupts()
+	defer stopInterrupts()
+	runtime.GC()
 }
