@@ -14,6 +14,9 @@ const (
 	// minGrowthBytes is how much the process allocates between garbage collections while its live heap
 	// is smaller than that. Go's default would collect a small heap many times a second.
 	minGrowthBytes = 128 << 20
+	// A process that would collect more often than once per collectionInterval lets its heap grow by up to
+	// extraGrowthBytes more for each processor but the first, of at most maxProcessorCount. Each collection delays the requests in flight.
+	collectionInterval, extraGrowthBytes, maxProcessorCount = 20 * time.Second, 384 << 20, 3
 	// minLiveBytes is the runtime's own lower bound of the heap that GOGC scales.
 	minLiveBytes = 4 << 20
 	// goalFactor times the growth at which a collection starts is the runtime's goal for its end.
@@ -37,18 +40,23 @@ func paceCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(tuningInterval)
 	defer ticker.Stop()
-	for currentPercent := 0; ; {
+	for currentPercent, collectedAt := 0, time.Now(); ; {
 		metrics.Read(samples)
 		liveBytes, stackBytes, heapBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 		// The collector scales its roots by GOGC too.
 		scaledBytes := max(liveBytes+stackBytes, minLiveBytes)
 		growthBytes := max(scaledBytes, minGrowthBytes, reservedBytes.Load())
-		if percent := int(100 * goalFactor * growthBytes / scaledBytes); percent != currentPercent {
+		maxGrowthBytes := max(growthBytes, minGrowthBytes+extraGrowthBytes*uint64(min(runtime.GOMAXPROCS(0), maxProcessorCount)-1))
+		if time.Since(collectedAt) < collectionInterval {
+			growthBytes = maxGrowthBytes
+		}
+		if percent := int(100 * goalFactor * maxGrowthBytes / scaledBytes); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
 		if heapBytes >= liveBytes+growthBytes {
 			collectGarbage()
+			collectedAt = time.Now()
 		}
 		select {
 		case <-ctx.Done():
