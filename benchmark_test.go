@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -105,7 +106,7 @@ func (c *engineCluster) runUntil(b *testing.B, isDone func() bool) {
 			*frames = (*frames)[:0]
 			node.engine.Distribute()
 			for _, executor := range node.engine.GetExecutors() {
-				executor.Receive()
+				executor.Receive(math.MaxInt)
 				node.Yield(time.Second)
 				executor.Advance()
 			}

@@ -29,6 +29,7 @@ func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
 		if receivers&e.receiver == 0 {
 			continue
 		}
+		e.budget--
 		*r = wire.Reader{Data: fields}
 		message := e.run.reserveMessage(kind)
 		isInRun := message != nil

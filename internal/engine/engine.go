@@ -42,7 +42,7 @@ const (
 	overlayInterval = 500 * time.Millisecond
 	// maxBacklog is how long input may wait for an executor before the engine waits too. That bounds the queued
 	// input, and makes a node whose executor is blocked lose its leaderships.
-	maxBacklog = 100 * time.Millisecond
+	maxBacklog = 200 * time.Millisecond
 )
 
 // The indexes of a node's executors.
@@ -259,7 +259,7 @@ func (e *Engine) Flush() (next time.Duration, err error) {
 		return 0, e.err
 	}
 	next = e.router.Flush(e.links.Flush(e.host.GetSyncDelay(e.getRoundDelay(next))))
-	if e.links.HasLoopback() || slices.ContainsFunc(e.ports[:], func(p *port) bool { return len(p.events) > 0 }) {
+	if e.links.HasLoopback() || slices.ContainsFunc(e.ports[:], func(p *port) bool { return !p.isEmpty() }) {
 		next = 0
 	}
 	return next, nil

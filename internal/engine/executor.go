@@ -49,10 +49,12 @@ type Executor struct {
 	shards       []*shard.Replica
 	coordinators []*coordinator.Replica
 
-	events   []event
-	messages messages
-	run      messageRun
-	reader   wire.Reader
+	input
+	// handledCount is the position in input.events, and budget what remains of the argument of the last handleInput.
+	handledCount, budget int
+	messages             messages
+	run                  messageRun
+	reader               wire.Reader
 
 	batchers             []*replication.Batcher
 	proposals            []proposal
@@ -106,28 +108,40 @@ func (e *Executor) handleRevocation(revoked revocation.Revocation) {
 	}
 }
 
-// Receive handles the input of Engine.Distribute, which may spawn tasks. Advance must follow.
-func (e *Executor) Receive() {
+// Receive handles the input of Engine.Distribute, up to about budget messages and requests. That may spawn tasks. Advance must follow.
+func (e *Executor) Receive(budget int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isAdvanceDue = true
-	e.handleInput()
+	e.handleInput(budget)
 }
 
-func (e *Executor) handleInput() {
-	e.takeInput()
-	for index := range e.events {
-		switch input := &e.events[index]; {
-		case !e.isClosed && e.err == nil:
-			e.handleEvent(input)
-		case input.kind == eventSubmit:
-			input.submission.refuseRequest(e.newStopped())
+func (e *Executor) handleInput(budget int) {
+	e.budget = budget
+	for hasRemainder := true; hasRemainder && e.budget > 0; {
+		hasRemainder = len(e.events) > 0
+		e.takeInput()
+		for index := range e.commits {
+			e.handleEvent(&e.commits[index])
+		}
+		clearElements(&e.commits)
+		for ; e.handledCount < len(e.events) && e.budget > 0; e.handledCount++ {
+			e.handleEvent(&e.events[e.handledCount])
+		}
+		if e.handledCount == len(e.events) {
+			clearElements(&e.events)
+			e.handledCount = 0
 		}
 	}
-	clearElements(&e.events)
 }
 
 func (e *Executor) handleEvent(input *event) {
+	if e.isClosed || e.err != nil {
+		if input.kind == eventSubmit {
+			input.submission.refuseRequest(e.newStopped())
+		}
+		return
+	}
 	switch env := &e.env; input.kind {
 	case eventFrame:
 		env.Links.SetPeerState(input.peer, input.peerState)
@@ -145,6 +159,7 @@ func (e *Executor) handleEvent(input *event) {
 	case eventLeader:
 		input.machine.knownLeader = leaderTerm{leader: input.peer, term: input.term}
 	case eventSubmit:
+		e.budget--
 		input.submission.startRequest(e.gateway)
 	case eventCancel:
 		input.submission.cancelRequest()
@@ -166,7 +181,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 		}
 		env.Routes.Advance()
 		env.Gate.Advance(env.Clock.GetElapsed(), env.Clock.GetNow())
-		hasMore = e.advanceLeaders() || hasMore
+		hasMore = e.advanceLeaders() || hasMore || e.budget <= 0
 		e.proposeBatches()
 	}
 	e.isAdvanceDue = false

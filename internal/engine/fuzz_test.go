@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -57,7 +58,7 @@ func (c *lockstepCluster) runSteps(stepCount int) {
 		for index, e := range c.engines {
 			e.Distribute()
 			for _, executor := range e.GetExecutors() {
-				executor.Receive()
+				executor.Receive(math.MaxInt)
 				executor.Advance()
 			}
 			if _, err := e.Flush(); err != nil {

@@ -36,7 +36,11 @@ func (m *machine) Restore(state []byte, records consensus.Records) error {
 }
 
 func (m *machine) Apply(term uint64, data []byte) error {
-	m.port.events = append(m.port.events, event{kind: eventEntry, machine: m, term: term, data: data})
+	queue := &m.port.events
+	if m.isLeading {
+		queue = &m.port.commits
+	}
+	*queue = append(*queue, event{kind: eventEntry, machine: m, term: term, data: data})
 	return nil
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 	"sync"
 	"time"
 
@@ -37,6 +38,16 @@ type event struct {
 	data       []byte
 	submission *submission
 }
+
+// input has two queues, each in order.
+type input struct {
+	events []event
+	// commits has the entries of the groups that the node leads. They overtake events, because their
+	// transactions have already waited in that queue.
+	commits []event
+}
+
+func (i *input) isEmpty() bool { return len(i.events)+len(i.commits) == 0 }
 
 // fence is what a receiver merges before it acts on the rest of an input or an output (rules F1 and F6).
 type fence struct {
@@ -84,7 +95,7 @@ type mailbox struct {
 
 	// The loop writes these fields.
 	inputFence fence
-	events     []event
+	input
 	// postedAt is the local time at which the first of events was posted.
 	postedAt time.Duration
 	// lastHeard is the result of link.Set.GetLastHeard.
@@ -123,8 +134,8 @@ func clearElements[T any](slice *[]T) {
 // port is the loop's end of an executor's mailbox. The engine's mutex protects it.
 type port struct {
 	executor *Executor
-	// events has the input that is not in the mailbox yet.
-	events            []event
+	// input is not in the mailbox yet.
+	input
 	revocationVersion uint64
 	advancedRound     uint64
 }
@@ -134,11 +145,12 @@ func (e *Engine) postInput(p *port) (backlog time.Duration) {
 	m, now := &p.executor.mailbox, e.clock.GetElapsed()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.events) == 0 {
+	if m.isEmpty() {
 		m.postedAt = now
 	}
 	e.writeFence(&m.inputFence, &p.revocationVersion)
 	moveElements(&m.events, &p.events)
+	moveElements(&m.commits, &p.commits)
 	m.lastHeard, m.round = e.links.GetLastHeard(), e.rounds.number
 	return now - m.postedAt
 }
@@ -161,20 +173,22 @@ func (e *Engine) collectOutput() {
 func (e *Engine) lockExecutor(p *port) *Executor {
 	e.postInput(p)
 	p.executor.mutex.Lock()
-	p.executor.handleInput()
+	p.executor.handleInput(math.MaxInt)
 	return p.executor
 }
 
-// takeInput moves the mailbox's events to e.events, after their fence.
+// takeInput merges the mailbox's fence and takes its commits. It takes its events once e.events is empty, so that the loop sees a backlog.
 func (e *Executor) takeInput() {
 	m := &e.mailbox
 	m.mutex.Lock()
-	input := m.inputFence
+	taken := m.inputFence
 	m.inputFence, e.round = fence{}, m.round
-	moveElements(&e.events, &m.events)
+	if moveElements(&e.commits, &m.commits); len(e.events) == 0 {
+		moveElements(&e.events, &m.events)
+	}
 	e.env.Links.SetLastHeard(m.lastHeard)
 	m.mutex.Unlock()
-	e.mergeFence(&input)
+	e.mergeFence(&taken)
 }
 
 // publishOutput reports whether it has left work for the loop.

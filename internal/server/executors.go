@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 const (
 	// yieldTimeout bounds how long a step lets tasks run before it publishes their output.
 	yieldTimeout = 2 * time.Millisecond
+	// parallelStepBudget is about 1 ms of input. An executor with a backlog then publishes output all the time, and not only at its end.
+	parallelStepBudget = 64
 	// utilizationInterval is the period over which the executors' utilization is measured.
 	utilizationInterval = 50 * time.Millisecond
 )
@@ -38,6 +41,7 @@ type executorRunner struct {
 	scheduler *scheduler.Scheduler
 	// requests holds a request for one more step.
 	requests chan struct{}
+	isClosed atomic.Bool
 	// busyTime is the duration of the steps since the last measurement.
 	busyTime atomic.Int64
 }
@@ -57,9 +61,7 @@ func (p *executorPool) startGoroutines(executors [engine.ExecutorCount]*engine.E
 		r.executor = executors[index]
 		p.goroutines.Go(func() {
 			for range r.requests {
-				if hasOutput, hasMore := r.runStep(); hasOutput || hasMore {
-					wakeLoop()
-				}
+				r.runUntilIdle(wakeLoop)
 			}
 		})
 	}
@@ -70,7 +72,7 @@ func (p *executorPool) runExecutors(now time.Duration) (hasMore bool) {
 	p.updateMode(now)
 	for _, r := range p.runners {
 		if !p.isParallel {
-			_, isUnfinished := r.runStep()
+			_, isUnfinished := r.runStep(math.MaxInt)
 			hasMore = hasMore || isUnfinished
 			continue
 		}
@@ -94,11 +96,19 @@ func (p *executorPool) updateMode(now time.Duration) {
 	p.measuredAt, p.isParallel = now, float64(busyTime) > p.parallelUtilization*float64(interval) && p.isMultiprocessor
 }
 
-func (r *executorRunner) runStep() (hasOutput, hasMore bool) {
+func (r *executorRunner) runUntilIdle(wakeLoop func()) {
+	for hasOutput, hasMore := false, true; hasMore && !r.isClosed.Load(); {
+		if hasOutput, hasMore = r.runStep(parallelStepBudget); hasOutput {
+			wakeLoop()
+		}
+	}
+}
+
+func (r *executorRunner) runStep(budget int) (hasOutput, hasMore bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	start := time.Now()
-	r.executor.Receive()
+	r.executor.Receive(budget)
 	// The input has made tasks runnable. Their calls and replies should leave in this step.
 	r.scheduler.Yield(yieldTimeout)
 	hasOutput, hasMore = r.executor.Advance()
@@ -109,6 +119,7 @@ func (r *executorRunner) runStep() (hasOutput, hasMore bool) {
 // Close follows Engine.Close and the last runExecutors.
 func (p *executorPool) Close() {
 	for _, r := range p.runners {
+		r.isClosed.Store(true)
 		close(r.requests)
 	}
 	p.goroutines.Wait()

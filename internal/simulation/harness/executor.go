@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"math"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -22,12 +23,20 @@ func (p *process) runExecutors() (hasMore bool) {
 		case p.hasParallelExecutors && c.random.IntN(executorDelayOdds) == 0:
 			p.delayExecutor(executor, &p.isExecutorDelayed[index])
 		default:
-			executor.Receive()
+			executor.Receive(p.drawBudget())
 			_, isUnfinished := executor.Advance()
 			hasMore = hasMore || isUnfinished
 		}
 	}
 	return hasMore
+}
+
+// drawBudget returns an argument for Executor.Receive. A small one leaves input for commits to overtake.
+func (p *process) drawBudget() int {
+	if !p.hasParallelExecutors {
+		return math.MaxInt
+	}
+	return 1 << p.node.cluster.random.IntN(10)
 }
 
 // delayExecutor delays either a whole step, or the output of one.
@@ -38,14 +47,14 @@ func (p *process) delayExecutor(executor *engine.Executor, isDelayed *bool) {
 		maxDelay *= time.Duration(executorStallFactor)
 	}
 	if c.random.IntN(2) == 0 {
-		executor.Receive()
+		executor.Receive(p.drawBudget())
 	}
 	*isDelayed = true
 	c.Schedule(c.DrawDuration(maxDelay), func() {
 		if *isDelayed = false; p.isCrashed || p.isPaused {
 			return
 		}
-		executor.Receive()
+		executor.Receive(p.drawBudget())
 		if hasOutput, hasMore := executor.Advance(); hasOutput || hasMore {
 			p.wakeLoop()
 		}
