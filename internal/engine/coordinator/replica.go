@@ -75,6 +75,8 @@ func (c *Replica) Restore(state []byte, _ consensus.Records) error {
 		return nil
 	}
 	_, err := replication.Read(c.env, state, c.applyRecord)
+	// The deferred decisions must be in timestamp order, and those of a checkpoint are in the order of shards.
+	c.undelivered.queueDeferred(clock.Never)
 	return err
 }
 

@@ -94,6 +94,31 @@ func TestFollowerKeepsSameCommitsAsLeader(t *testing.T) {
 	}
 }
 
+func TestRestoredFollowerDropsAcknowledgedCommit(t *testing.T) {
+	replica, node := newTestReplica(t, nil)
+	replica.BecomeLeader(1)
+	// A checkpoint is in the order of shards, which here reverses that of timestamps.
+	for _, shard := range []ident.GroupID{3, 1} {
+		entry := &Entry{}
+		replica.leader.Begin(entry, &testRoot{}, false)
+		replica.leader.Commit(entry, node.Clock.Tick(), []ident.GroupID{shard}, 0)
+	}
+	replica.leader.batcher.Flush()
+	if err := replica.Apply(1, node.Proposals[0]); err != nil {
+		t.Fatal(err)
+	}
+	checkpoint, _ := replica.BeginCheckpoint()
+	follower, _ := newTestReplica(t, checkpoint)
+	replica.leader.HandleAck(&protocol.OutcomeAck{Pair: protocol.Pair{Shard: 1}, Closed: replica.closed})
+	replica.leader.batcher.Flush()
+	if err := errors.Join(replica.Apply(1, node.Proposals[1]), follower.Apply(1, node.Proposals[1])); err != nil {
+		t.Fatal(err)
+	}
+	if leaderCount, followerCount := replica.GetUndeliveredCount(), follower.GetUndeliveredCount(); leaderCount != 1 || followerCount != 1 {
+		t.Errorf("the leader has %d undelivered commits and the follower %d, expected 1", leaderCount, followerCount)
+	}
+}
+
 // FuzzApply requires an error or a state that survives a checkpoint and an election.
 func FuzzApply(f *testing.F) {
 	seed, node := newTestReplica(f, nil)
