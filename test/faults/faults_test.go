@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,9 +35,15 @@ func TestMain(m *testing.M) {
 // runCommand requires the exit code, and returns stdout and stderr.
 func runCommand(t *testing.T, expectedCode int, arguments ...string) (stdout []byte, stderr string) {
 	t.Helper()
+	return runWithEnvironment(t, nil, expectedCode, arguments...)
+}
+
+// runWithEnvironment is runCommand with variables that override childEnvironment.
+func runWithEnvironment(t *testing.T, environment []string, expectedCode int, arguments ...string) (stdout []byte, stderr string) {
+	t.Helper()
 	var output, diagnostics bytes.Buffer
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
-	command.Env = append(os.Environ(), childEnvironment...)
+	command.Env = slices.Concat(os.Environ(), childEnvironment, environment)
 	command.Stdout, command.Stderr = &output, &diagnostics
 	if err := command.Run(); command.ProcessState.ExitCode() != expectedCode {
 		t.Fatalf("fencetx %q: %v, expected exit code %d\n%s%s", arguments, err, expectedCode, &output, &diagnostics)
@@ -87,6 +94,17 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 			checkHistory(t, path)
 		})
 	}
+}
+
+// The other tests' nodes are too lightly loaded to run their executors on threads of their own.
+func TestParallelExecutorsKeepThePromises(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	path := filepath.Join(directory, "history.jsonl")
+	runWithEnvironment(t, []string{"GOMAXPROCS=3"}, 0, append(strings.Fields("bench --scenario faults --seed 1 --sites 4 --rtt 2ms-10ms --records-per-site 100 "+
+		"--rate 40 --scale 0.4 --warm-up 1s --duration 15s --tuning checkpoint-interval='1s' --tuning drain-timeout='1s' "+
+		"--tuning parallel-utilization=0.000001 --faults kill,drain,wipe,partition,disk-stall"), "--history", path, "--data-dir", directory)...)
+	checkHistory(t, path)
 }
 
 // checkHistory requires that the history at path has something of each kind to check, and that `verify`
