@@ -1,13 +1,9 @@
 package engine
 
 import (
-	"bytes"
-	"math"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -15,68 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
-	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
-
-// lockstepCluster advances three engines together. It registers no procedure, so no task parks.
-type lockstepCluster struct {
-	activity.Scheduler
-	test    *testing.T
-	source  environmenttest.Source
-	engines []*Engine
-	disks   []*memdisk.Disk
-	frames  []environmenttest.Frame
-	tasks   []activity.Task
-}
-
-func (c *lockstepCluster) Spawn(task activity.Task) { c.tasks = append(c.tasks, task) }
-
-func startLockstepCluster(t *testing.T) *lockstepCluster {
-	c, cluster := &lockstepCluster{test: t}, environmenttest.NewTopology(t)
-	for _, node := range cluster.Nodes {
-		disk := memdisk.New()
-		e, err := New(Config{Topology: cluster, Self: node.ID, Settings: protocol.NewSettings(), Clock: &c.source, Log: disk.GetLog(), Store: disk.GetStore(),
-			Wake: func() {}, Schedulers: [...]activity.Scheduler{c, c}, Seed: [32]byte{byte(node.ID)}, Send: func(peer ident.NodeID, frame []byte) {
-				c.frames = append(c.frames, environmenttest.Frame{From: node.ID, To: peer, Data: bytes.Clone(frame)})
-			}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.engines, c.disks = append(c.engines, e), append(c.disks, disk)
-	}
-	for slices.ContainsFunc(c.engines, func(e *Engine) bool { return !e.GetStatus().IsSettled }) {
-		if c.runSteps(5); c.source.Elapsed > time.Minute {
-			t.Fatal("the cluster has not settled after one minute")
-		}
-	}
-	return c
-}
-
-func (c *lockstepCluster) runSteps(stepCount int) {
-	for range stepCount {
-		c.source.Elapsed += maxAdvanceInterval
-		for index, e := range c.engines {
-			e.Distribute()
-			for _, executor := range e.GetExecutors() {
-				executor.Receive(math.MaxInt)
-				executor.Advance()
-			}
-			if _, err := e.Flush(); err != nil {
-				c.test.Fatalf("node %d stopped: %v", index+1, err)
-			}
-			c.disks[index].CompleteLog()
-			c.disks[index].CompleteStore()
-		}
-		frames, tasks := c.frames, c.tasks
-		c.frames, c.tasks = nil, nil
-		for _, frame := range frames {
-			c.engines[frame.To-1].HandleFrame(frame.From, frame.Data)
-		}
-		for _, task := range tasks {
-			task.Run()
-		}
-	}
-}
 
 func encodeMessages(messages ...protocol.Message) []byte {
 	var w wire.Writer
@@ -119,7 +54,7 @@ func addSeedFrames(f *testing.F) {
 func FuzzHandleFrame(f *testing.F) {
 	addSeedFrames(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		c := startLockstepCluster(t)
+		c := startLockstepCluster(t, protocol.NewSettings())
 		c.engines[0].distributeMessages(2, c.engines[0].links.GetPeerState(2), data)
 		c.runSteps(30)
 		c.engines[0].HandleFrame(3, data)

@@ -14,7 +14,7 @@ var (
 // listMutants returns one mutant for each hazard, in the order of docs/hazards.md.
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(),
-		listExtensionMutants(), listCommitMutants(), listRecoveryMutants(), listLockMutants(), listSnapshotMutants())
+		listExtensionMutants(), listCommitMutants(), listRecoveryMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants())
 }
 
 func listDeadlineMutants() []mutant {
@@ -233,5 +233,26 @@ func listSnapshotMutants() []mutant {
 			insertBefore("engine/activity/call.go", "t.runtime.env.Counters.Calls++", "if t.isSnapshot() { message.Age = t.runtime.env.Clock.GetNow() }; ")),
 		newMutant("snapshot-out-of-range", insertAfter("engine/shard/snapshot.go", "readSnapshot(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {",
 			" timestamp = min(max(timestamp, l.versions.oldest), l.env.Clock.GetNow())")),
+	}
+}
+
+func listExecutorMutants() []mutant {
+	const directory, mailboxFile, machineFile = "internal/engine", "engine/mailbox.go", "engine/machine.go"
+	const mergeInput, writeOutput = "e.mergeFence(&taken)", "e.writeFence(&m.outputFence, &e.revocationVersion)"
+	skipQueuedEntries := func(call string) edit {
+		return replaceText(machineFile, "defer m.lockExecutor().Unlock()\n\t"+call, call)
+	}
+	removeWaitForApply := disableCondition("consensus/checkpoint.go", "g.waitForApply != nil")
+	return []mutant{
+		newMutant("executor-input-before-clock", insertAfter(mailboxFile, "m.inputFence, e.round = fence{}, m.round", "; m.inputFence.clock, taken.clock = taken.clock, clock.State{}"),
+			insertBefore("engine/executor.go", "hasMore = env.Timers.Advance(", "e.clock.MergeState(e.mailbox.inputFence.clock); ")).withTestDirectory(directory),
+		newMutant("executor-output-without-clock", insertAfter(mailboxFile, writeOutput, "; m.outputFence.clock = clock.State{}")).withTestDirectory(directory),
+		newMutant("executor-input-without-revocation", insertBefore(mailboxFile, mergeInput, "taken.revocations.Data = nil; ")),
+		newMutant("executor-output-without-revocation", insertAfter(mailboxFile, writeOutput, "; m.outputFence.revocations.Data = nil")),
+		newMutant("leader-skips-queued-entries", skipQueuedEntries("m.isLeading, m.knownLeader = true")),
+		newMutant("stale-proposal-after-reelection", replaceText("engine/rounds.go", "entry.leadership == entry.machine.leadership", "true")).withTestDirectory(directory),
+		newMutant("checkpoint-skips-queued-entries", removeWaitForApply, skipQueuedEntries("return m.replica.BeginCheckpoint()")).withTestDirectory(directory),
+		newMutant("checkpoint-after-failed-apply", removeWaitForApply).withTestDirectory(directory),
+		newMutant("stale-outbox-reaches-new-incarnation", disableCondition("engine/link/link.go", "addressee != l.incarnation")).withTestDirectory("internal/engine/link"),
 	}
 }

@@ -196,7 +196,7 @@ func TestLossIsReportedDespiteLateFrameOfOldIncarnation(t *testing.T) {
 	}
 }
 
-func TestMessageOfStaleOutboxDoesNotReachNewIncarnation(t *testing.T) {
+func TestStaleOutboxReachesNewIncarnation(t *testing.T) {
 	sender, _ := newConnectedPair(t)
 	sender.Links.Send(2, &protocol.RouteQuery{})
 	var delayed link.Output
