@@ -43,6 +43,7 @@ var faultKinds = []faultKind{
 	{"disk_error", 5, false, (*injector).failDisk},
 	{"drain", 8, false, (*injector).drainNode},
 	{"pause", 10, false, (*injector).pauseNode},
+	{"executor_stall", 15, false, (*injector).stallExecutor},
 	{"partition", 20, false, (*injector).partitionBothWays},
 	{"one_way_partition", 10, false, (*injector).partitionOneWay},
 	{"link_cut", 30, false, (*injector).cutLinks},

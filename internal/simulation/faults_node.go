@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -117,9 +118,22 @@ func (i *injector) pauseNode(target faultTarget) func() {
 		return nil
 	}
 	target.Pause()
+	return i.recordPause(target.Resume)
+}
+
+func (i *injector) stallExecutor(target faultTarget) func() {
+	if !target.IsRunning() {
+		return nil
+	}
+	random := i.cluster.GetRandom()
+	return i.recordPause(target.ThrottleExecutor(random.IntN(engine.ExecutorCount), 4*time.Millisecond<<random.IntN(11)))
+}
+
+// recordPause suspends the cleanup bound until the result is called, which calls resume.
+func (i *injector) recordPause(resume func()) func() {
 	i.pausedCount++
 	return func() {
-		target.Resume()
+		resume()
 		i.pausedCount--
 		i.lastResume = i.cluster.GetTime()
 	}

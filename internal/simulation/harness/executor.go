@@ -14,12 +14,34 @@ const (
 	executorStallOdds, executorStallFactor = 64, 16
 )
 
+// throttle separates the steps of an executor by up to maxInterval, unless that is 0.
+type throttle struct{ maxInterval, nextStepAt time.Duration }
+
+// ThrottleExecutor separates the steps of one executor of a running node by up to maxInterval, while the loop
+// and the other executor continue. The result ends that.
+func (n *Node) ThrottleExecutor(index int, maxInterval time.Duration) (removeThrottle func()) {
+	n.cluster.Tracef("node %d throttles executor %d to intervals of up to %s", n.id, index, maxInterval)
+	t := &n.process.throttles[index]
+	t.maxInterval = maxInterval
+	return func() { *t = throttle{} }
+}
+
+func (t *throttle) tryStep(c *Cluster) (isAllowed bool) {
+	if c.now < t.nextStepAt {
+		return false
+	}
+	if t.maxInterval > 0 {
+		t.nextStepAt = c.now + c.DrawDuration(t.maxInterval)
+	}
+	return true
+}
+
 // runExecutors runs a step of each executor now or, as a thread of its own would, after later iterations of the loop.
 func (p *process) runExecutors() (hasMore bool) {
 	c := p.node.cluster
 	for index, executor := range p.engine.GetExecutors() {
 		switch {
-		case p.isExecutorDelayed[index]:
+		case p.isExecutorDelayed[index] || !p.throttles[index].tryStep(c):
 		case p.hasParallelExecutors && c.random.IntN(executorDelayOdds) == 0:
 			p.delayExecutor(executor, &p.isExecutorDelayed[index])
 		default:

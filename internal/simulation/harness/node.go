@@ -60,6 +60,7 @@ type process struct {
 	callCount            int
 	hasParallelExecutors bool
 	isExecutorDelayed    [engine.ExecutorCount]bool
+	throttles            [engine.ExecutorCount]throttle
 }
 
 func newNode(c *Cluster, id ident.NodeID, layout *topology.Topology) *Node {
