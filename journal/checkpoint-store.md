@@ -64,6 +64,10 @@ Tables go to the disk in pieces of 256 KiB. One run each, on a machine that ran 
 | Most bookings above 250 ms in 5 s | 33% | 1.9% |
 | Refused bookings | 84,540 | 0 |
 
+At 62,000 to 64,000 a second the logs and checkpoints alone write 450 to 480 MB/s, and the one disk is the limit: syncs slow down for 10 to 20 s at a time. A run of 295 s at 64,000
+committed 59,217 a second and refused 5.0%. One at 62,000 with `checkpoint-bytes` doubled compacted 12 GB instead of 29, committed 59,208 and refused 2.0%. The default stays, because
+it also bounds memory and the replay at a restart. More sublevels would save as much, but reads of cold records, which probe each sublevel, are already 4.6% of a node's CPU time in `mix`.
+
 Background work used to call `runtime.Gosched` every 100 µs. On several processors each call woke a thread, which was a fifth of the store's CPU time. On one, it kept
 the processor from polling the network. It now sleeps after each millisecond. With that, writes of 64 KiB instead of 4, and a radix sort with prefetching,
 `BenchmarkCheckpoint` at `-benchtime 10x` on three processors went from 2.90 / 3.61 / 3.55 to 1.54 / 1.72 / 1.67 µs a key, in alternating runs.
