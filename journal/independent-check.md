@@ -24,6 +24,22 @@ The check was repeated, with new seeds, after the work on speed, storage and rel
 
 Bugs 11 to 16 of the simulator's journal were found by seeds or by reading. No run on real processes showed any of them.
 
+## The review of the split into three threads
+
+A model that wrote none of the changes since 0454574 read them; the findings are model-labelled. It read the engine's threads, the recycling of
+activities, `Batch`, the deferred records, the shard's and the lock table's layouts, admission and the store's pacing. It found no wrong answer and no data loss.
+
+| finding | change |
+| --- | --- |
+| A checkpoint lists a coordinator's decisions by shard, and the deferred queue assumes timestamp order. A follower that restored one could keep a commit that the shard had acknowledged, until the next acknowledgement. Delivery is idempotent, so only memory and a repeated message were at stake. | `Restore` ends the deferral; `TestRestoredFollowerDropsAcknowledgedCommit`. |
+| No test forced a node's executors onto their own threads, so CI's race detector did not reliably see that mode. | `TestParallelExecutorsKeepThePromises`. The tests of the library, the application, the cluster and the deployment also passed once with `-race -short` and `parallel-utilization` at 0.000001. |
+| A simulated executor lagged by at most 16 task latencies, although the design allows any lag. | The fault `executor_stall`. |
+| No mutant covered the boundary between the threads. | [Nine mutants](mutation-run.md#the-split-into-three-threads). |
+
+The lock table's property test had once failed because it compared printed pointers, and that output was reported to have a differing escrow bound too.
+The output was not kept. 900,000 cases passed at 82df664. With the pointers printed again, each of three failures differed only in them. One possible
+misreading: the test prints a ceiling as its complement, so `high:3` appears beside `ceilings=map[-4:1]`. That explanation is a guess.
+
 ## Views on real processes
 
 | option | outcome |

@@ -63,6 +63,7 @@ Seeds 1 to 200, about 6 minutes on 4 cores for all mutants:
 | 00e03f6 | 41 of 63 | The tool printed 42. One was a false alarm: the simulator's final read exceeded the fan-out limit. |
 | 139532c | 40 of 64 | Two snapshot mutants ran separately, after their anchors were repaired. |
 | 208b5b8 | 45 of 76 | With parallel probes and two more kinds of fault. Of the first 64, also 45. It took 47 minutes of CPU. |
+| bfc7dc6 | 51 of 85 | After the split into three threads. Of the first 76, 46. The tests caught all 85. |
 
 The first two runs disagree on three mutants (`quiesce-raised-before-release-ack`, `cohort-delta-lost` and
 `escrow-undo-drops-observation`), so 200 seeds are a sample and not a limit.
@@ -74,3 +75,15 @@ and the scripted tests are the check. The third run found one lease mutant, two 
 Two unrelated mutants first failed on the same seed, 148, and the same counter, which suggested a fault of
 the engine that any perturbation exposes. That guess was wrong as far as measured: the unchanged engine
 passed 400 runs of that seed's configuration with different event timing.
+
+## The split into three threads
+
+The split made the boundary between the loop and each executor a place where F1 and F6 can break, and let a replica's state lag behind its
+applied index. None of the 76 mutants touched that code, so nine were added, with eight new tests and one that existed.
+
+- Three of the tests use the scripted harness. Five must act between two steps of one iteration, which the harness cannot, so they are in `internal/engine`.
+- The simulator finds five of the nine in 200 seeds. It misses `executor-output-without-clock`, `stale-proposal-after-reelection`,
+  `checkpoint-after-failed-apply` and `stale-outbox-reaches-new-incarnation`. Probable causes: an executor's ticks lead the loop by nanoseconds,
+  a proposal waits for far less than two elections, no seed has an entry that fails to apply, and a message waits for less than a restart.
+- Wrong guess: a checkpoint without `WaitForApply` loses entries. `BeginCheckpoint` drains the queue too, so that mutant needs both edits.
+  `WaitForApply` alone keeps a checkpoint from covering an entry that failed.
