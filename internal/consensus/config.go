@@ -30,6 +30,8 @@ type Config struct {
 	Groups []GroupConfig
 	Log    storage.Log
 	Store  storage.Store
+	// HedgesAppends makes an append urgent for every follower, and not only for the fastest quorum.
+	HedgesAppends bool
 	// Send copies payload and delivers it to Host.Step on the node to. It may lose, duplicate and
 	// reorder payloads. An urgent payload is on the commit latency path; others may wait about 10 ms.
 	Send func(to ident.NodeID, payload []byte, isUrgent bool)

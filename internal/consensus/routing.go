@@ -127,7 +127,7 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 		if len(message.Entries) == 0 && m.isReplicating && !m.isProbeAllowed {
 			return
 		}
-		isUrgent = len(message.Entries) > 0 && g.isInFastestQuorum(m)
+		isUrgent = len(message.Entries) > 0 && (g.host.config.HedgesAppends || g.isInFastestQuorum(m))
 		m.sentAt, m.isProbeAllowed = g.host.now, false
 	case raftpb.MsgAppResp:
 		isUrgent = m.isAckUrgent

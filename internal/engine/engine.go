@@ -147,7 +147,7 @@ func New(config Config) (*Engine, error) {
 		groups = append(groups, e.addReplica(group))
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
-		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, LazySyncInterval: settings.ProposalInterval * 5 / 4,
+		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
 		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128,
 		Random: rand.New(rand.NewPCG(e.random.Uint64(), e.random.Uint64())), Logger: e.logger})
@@ -197,7 +197,7 @@ func (e *Engine) getFrameInterval(peer ident.NodeID) time.Duration {
 	for other := range cluster.Sites {
 		farthest = max(farthest, cluster.GetRoundTrip(site, other))
 	}
-	return interval + min((farthest-cluster.GetRoundTrip(site, cluster.GetNode(peer).Site))/4, 2*interval)
+	return interval + min((farthest-cluster.GetRoundTrip(site, cluster.GetNode(peer).Site))/2, 2*interval)
 }
 
 func (e *Engine) newIncarnation() link.Incarnation {

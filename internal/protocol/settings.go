@@ -54,6 +54,9 @@ type Settings struct {
 	FrameInterval time.Duration
 	// ProposalInterval is the mean interval between a node's batches of log entries under load. 0 disables batching.
 	ProposalInterval time.Duration
+	// HedgesAppends makes both followers sync each entry at once, so that a pause of one does not delay the commit. It
+	// adds syncs, so it is off for nodes with one processor, which usually share a disk (journal/batching.md).
+	HedgesAppends bool
 	// CheckpointInterval and CheckpointBytes start a group's checkpoint, whichever is reached first.
 	CheckpointInterval time.Duration
 	CheckpointBytes    int

@@ -58,6 +58,8 @@ type Tuning struct {
 	TickInterval Duration `toml:"tick-interval,omitzero"`
 	// ParallelUtilization is the share of one processor above which the engine's executors run on threads of their own.
 	ParallelUtilization float64 `toml:"parallel-utilization,omitzero"`
+	// HedgeAppends, unless nil, sets protocol.Settings.HedgesAppends.
+	HedgeAppends *bool `toml:"hedge-appends,omitempty"`
 	// DrainTimeout is how long a graceful shutdown waits for open interactive transactions.
 	DrainTimeout Duration `toml:"drain-timeout,omitzero"`
 	// BlockCacheBytes bounds the store's cache of file blocks and, separately, its filter of all keys.
@@ -213,6 +215,9 @@ func (n *Node) GetSettings() protocol.Settings {
 	settings.CohortPeriod = cmp.Or(tuning.CohortPeriod.Duration, settings.CohortPeriod)
 	settings.HeartbeatInterval = cmp.Or(tuning.HeartbeatInterval.Duration, settings.HeartbeatInterval)
 	settings.ElectionTimeout = cmp.Or(tuning.ElectionTimeout.Duration, settings.ElectionTimeout)
+	if settings.HedgesAppends = runtime.GOMAXPROCS(0) > 1; tuning.HedgeAppends != nil {
+		settings.HedgesAppends = *tuning.HedgeAppends
+	}
 	settings.FrameInterval = cmp.Or(tuning.FrameInterval.Duration, settings.FrameInterval)
 	settings.ProposalInterval = cmp.Or(tuning.ProposalInterval.Duration, settings.ProposalInterval)
 	settings.CheckpointInterval = cmp.Or(tuning.CheckpointInterval.Duration, settings.CheckpointInterval)

@@ -3,6 +3,7 @@ package heap
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -17,6 +18,8 @@ const (
 	// A process that would collect more often than once per collectionInterval lets its heap grow by up to
 	// extraGrowthBytes more for each processor but the first, of at most maxProcessorCount. Each collection delays the requests in flight.
 	collectionInterval, extraGrowthBytes, maxProcessorCount = 20 * time.Second, 384 << 20, 3
+	// maxJitter varies the growth, because nodes under equal load would collect together and their delays would add up.
+	maxJitter = 0.25
 	// minLiveBytes is the runtime's own lower bound of the heap that GOGC scales.
 	minLiveBytes = 4 << 20
 	// goalFactor times the growth at which a collection starts is the runtime's goal for its end.
@@ -40,6 +43,7 @@ func paceCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(tuningInterval)
 	defer ticker.Stop()
+	growthShare := 1 - rand.Float64()*(1-maxJitter)
 	for currentPercent, collectedAt := 0, time.Now(); ; {
 		metrics.Read(samples)
 		liveBytes, stackBytes, heapBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
@@ -54,9 +58,9 @@ func paceCollector(ctx context.Context) {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
-		if heapBytes >= liveBytes+growthBytes {
+		if heapBytes >= liveBytes+uint64(growthShare*float64(growthBytes)) {
 			collectGarbage()
-			collectedAt = time.Now()
+			collectedAt, growthShare = time.Now(), 1-maxJitter*rand.Float64()
 		}
 		select {
 		case <-ctx.Done():
