@@ -47,10 +47,6 @@ type executorRunner struct {
 }
 
 func newExecutorPool(parallelUtilization float64) (pool *executorPool, schedulers [engine.ExecutorCount]activity.Scheduler) {
-	// The count is read once, because package heap raises it during a collection.
-	if runtime.GOMAXPROCS(0) == 1 {
-		parallelUtilization = math.Inf(1)
-	}
 	pool = &executorPool{parallelUtilization: parallelUtilization, isMultiprocessor: runtime.GOMAXPROCS(0) > 1}
 	for index := range pool.runners {
 		pool.runners[index] = &executorRunner{scheduler: scheduler.New(), requests: make(chan struct{}, 1)}
