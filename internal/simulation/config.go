@@ -119,6 +119,7 @@ func drawSettings(g generator) protocol.Settings {
 	settings.Lease = drawElement(g, settings.Lease, settings.Lease, 1500*time.Millisecond)
 	settings.FrameInterval = drawElement(g, 0, settings.FrameInterval)
 	settings.ProposalInterval = drawElement(g, 0, settings.ProposalInterval)
+	settings.HedgesAppends = g.drawBool(0.5)
 	settings.CheckpointInterval = g.drawDuration(100*time.Millisecond, settings.CheckpointInterval)
 	settings.CheckpointBytes = drawElement(g, 4<<10, 32<<10, settings.CheckpointBytes)
 	settings.CacheBytes = drawElement(g, 1, 1<<10, settings.CacheBytes)
