@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -73,13 +74,15 @@ func TestLoadNodeResolvesPathsAndDefaults(t *testing.T) {
 	if node.ID != 2 || node.PeerListenAddress != "127.0.0.1:3" || node.ClientListenAddress != "127.0.0.1:4" || node.EnableFaults {
 		t.Errorf("unexpected node %+v", node)
 	}
-	if settings := node.GetSettings(); settings != protocol.NewSettings() {
+	expected := protocol.NewSettings()
+	expected.HedgesAppends = runtime.GOMAXPROCS(0) > 1
+	if settings := node.GetSettings(); settings != expected {
 		t.Errorf("settings = %+v; expected the defaults", settings)
 	}
 }
 
 func TestSettingsCombineClusterAndTuning(t *testing.T) {
-	node := loadValidTexts(t, nodeText+"[tuning]\nlease = '1s'\ncache-bytes = 1024\n", "orphan-elimination = 'lazy'\ndeadline = '600ms'\n"+clusterText)
+	node := loadValidTexts(t, nodeText+"[tuning]\nlease = '1s'\ncache-bytes = 1024\nhedge-appends = false\n", "orphan-elimination = 'lazy'\ndeadline = '600ms'\n"+clusterText)
 	expected := protocol.NewSettings()
 	expected.Elimination, expected.Deadline, expected.CohortPeriod = protocol.EliminationLazy, 600*time.Millisecond, 100*time.Millisecond
 	expected.Lease, expected.CacheBytes = time.Second, 1024
