@@ -143,7 +143,7 @@ type healthCheck struct {
 	isPassing bool
 }
 
-// serveLiveness does not answer while the engine's mutex is stuck, which a probe sees as a timeout.
+// serveLiveness does not answer while a mutex of the engine is stuck, which a probe sees as a timeout.
 func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 	s.engine.GetStatus()
 	writeChecks(writer, healthCheck{"engine", !s.isStopping.Load()})

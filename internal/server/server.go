@@ -170,7 +170,7 @@ func (s *Server) closeResources() error {
 	return err
 }
 
-// Submit starts request. done runs exactly once, under the engine's mutex and possibly before Submit
+// Submit starts request. done runs exactly once, under an executor's mutex and possibly before Submit
 // returns, so it must neither block nor call the Server.
 func (s *Server) Submit(request *protocol.Request, done func(protocol.Response)) engine.Ticket {
 	return s.engine.Submit(request, done)

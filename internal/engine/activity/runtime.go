@@ -5,7 +5,7 @@
 // time is at most the release time of every lock in its view (rule F2); and an activity settles only
 // after all its children have, so a settled subtree is quiesced (rules F5 and F7).
 //
-// User code calls the exported methods of Activity and Child, which take the engine's mutex. The
+// User code calls the exported methods of Activity and Child, which take an executor's mutex. The
 // engine calls those of Runtime, and holds it.
 package activity
 

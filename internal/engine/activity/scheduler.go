@@ -5,7 +5,7 @@ type Task interface{ Run() }
 
 // Scheduler runs user code. A node uses goroutines; the simulator uses seeded coroutines.
 type Scheduler interface {
-	// Spawn runs task later, concurrently with other tasks. It is called under the engine's mutex.
+	// Spawn runs task later, concurrently with other tasks. It is called under an executor's mutex.
 	// A task may block indefinitely, and that must not delay other tasks.
 	Spawn(task Task)
 	// NewParker returns a Parker for the calling task.
@@ -14,8 +14,8 @@ type Scheduler interface {
 
 // Parker blocks one task once. It may be recycled after Park returns.
 type Parker interface {
-	// Park returns once Unpark has been called. The engine's mutex is not held.
+	// Park returns once Unpark has been called. The executor's mutex is not held.
 	Park()
-	// Unpark may precede Park. The engine's mutex is held.
+	// Unpark may precede Park. The executor's mutex is held.
 	Unpark()
 }

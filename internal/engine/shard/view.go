@@ -37,7 +37,7 @@ type View struct {
 	// getOverlay returns the overlay in key order. It is nil until the Pin has finished.
 	getOverlay func() []storage.Write
 
-	// mutex protects checkpoint and isClosed, which are written only under the engine's mutex as well.
+	// mutex protects checkpoint and isClosed, which are written only under an executor's mutex as well.
 	mutex      sync.Mutex
 	checkpoint storage.Iterator
 	isClosed   bool
@@ -100,7 +100,7 @@ func (v *View) Close() {
 
 // ReadPage appends to page the records of prefix whose keys are above after, in key order and in the
 // encoding of protocol.PutRecord. It stops once page has maxBytes, and reports whether records remain.
-// The caller must not hold the engine's mutex.
+// The caller must not hold an executor's mutex.
 func (v *View) ReadPage(page *wire.Writer, prefix protocol.Prefix, after protocol.Key, maxBytes int) (hasMore bool, err *txerror.Error) {
 	required := []byte(prefix)
 	if !bytes.HasPrefix(required, []byte(v.prefix)) {

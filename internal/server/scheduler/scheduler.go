@@ -1,7 +1,7 @@
 // Package scheduler implements activity.Scheduler on goroutines.
 //
-// Tasks share the engine's mutex with each other and with the node's loop, so running short ones in
-// parallel only adds contention. They therefore run while the loop waits in Yield, in turn, on one pooled
+// Tasks share an executor's mutex with each other and with its driver, so running short ones in
+// parallel only adds contention. They therefore run while the driver waits in Yield, in turn, on one pooled
 // worker. If that repeatedly makes little progress, because tasks block or compute, the scheduler turns
 // parallel for a while: a worker that takes a task first makes sure that a spare one has been woken.
 //

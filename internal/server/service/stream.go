@@ -44,7 +44,7 @@ type clientStream struct {
 	connection  net.Conn
 	closeStream context.CancelFunc
 
-	// mutex is taken under the engine's mutex, so it is never held during a call of the engine.
+	// mutex is taken under an executor's mutex, so it is never held during a call of the engine.
 	mutex   sync.Mutex
 	tickets map[uint64]engine.Ticket
 }
