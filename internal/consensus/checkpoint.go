@@ -13,6 +13,9 @@ import (
 
 const manifestVersion = 1
 
+// A checkpoint yields to an inbound snapshot until its entries have postponementFactor times CheckpointBytes.
+const postponementFactor = 4
+
 // manifest describes the checkpoint of a group. It is written in the same batch.
 type manifest struct {
 	generation uint32
@@ -164,8 +167,14 @@ func (g *group) isCheckpointDue() bool {
 // startDueCheckpoint starts at most one checkpoint, the one with the earliest deadline, which bounds
 // the duration of an Advance.
 func (h *Host) startDueCheckpoint() {
+	// The store writes in order, so each window of a snapshot would wait for a checkpoint of every group.
+	isStoreContended := slices.ContainsFunc(h.groups, func(g *group) bool { return g.inbound != nil }) &&
+		slices.ContainsFunc(h.groups, func(g *group) bool { return g.checkpoint != nil })
 	var selected *group
 	for _, g := range h.groups {
+		if isStoreContended && g.bytesSinceCheckpoint < postponementFactor*h.config.CheckpointBytes {
+			continue
+		}
 		if g.isCheckpointDue() && (selected == nil || g.checkpointAt < selected.checkpointAt) {
 			selected = g
 		}

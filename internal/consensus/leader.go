@@ -30,7 +30,7 @@ type follower struct {
 	// ineligibleAt is the last time at which the member could not have taken over.
 	ineligibleAt time.Duration
 	transfer     *outboundSnapshot
-	// snapshotBytes is the volume of snapshots sent since the member was last caught up, plus a constant for each repeat.
+	// snapshotBytes is the volume of snapshots sent since the member was last caught up, plus the log's size at each repeat.
 	snapshotBytes int
 }
 

@@ -87,8 +87,8 @@ func (g *group) startTransfer(m *member) {
 		return
 	}
 	if m.snapshotBytes > 0 {
-		// The log outgrew its limit during the last transfer. The size of a small snapshot would raise that too slowly.
-		m.snapshotBytes += h.config.RetainedBytes * reachableRetentionFactor
+		// The log outgrew its limit during the last transfer. Doubling the limit makes the number of repeats logarithmic.
+		m.snapshotBytes += max(g.log.byteCount, h.config.RetainedBytes*reachableRetentionFactor)
 	}
 	h.lastTransferID++
 	m.transfer = &outboundSnapshot{

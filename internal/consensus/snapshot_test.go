@@ -85,7 +85,14 @@ func TestWipedFollowerNeedsOneSnapshotUnderLoad(t *testing.T) {
 
 // The follower's store works once in 2 s, in which the log grows by far more than the snapshot's size.
 func TestSlowFollowerCatchesUpWithSmallSnapshot(t *testing.T) {
-	const maxSnapshotCount = 8
+	checkSlowFollowerCatchesUp(t, 2*time.Second, 8)
+}
+
+func TestRetentionDoublesWithEachRepeatedSnapshot(t *testing.T) {
+	checkSlowFollowerCatchesUp(t, 8*time.Second, 8)
+}
+
+func checkSlowFollowerCatchesUp(t *testing.T, stallDuration time.Duration, maxSnapshotCount int) {
 	config := smallLimits
 	config.SnapshotChunkBytes = 4 << 10
 	c := newSettledCluster(t, config)
@@ -99,10 +106,40 @@ func TestSlowFollowerCatchesUpWithSmallSnapshot(t *testing.T) {
 		}
 		c.getNode(3).isStoreStalled = true
 		c.waitUntil("a transfer starts", func() bool { return c.getStatus(3).IsReceivingSnapshot || hasCaughtUp() })
-		c.runFor(2 * time.Second)
+		c.runFor(stallDuration)
 		c.getNode(3).isStoreStalled = false
 		c.waitUntil("the transfer ends", func() bool { return !c.getStatus(3).IsReceivingSnapshot })
 	}
+}
+
+func TestCheckpointsYieldToAnInboundSnapshot(t *testing.T) {
+	c := newCluster(t, 1, 3, 4, smallLimits)
+	c.waitUntilSettled()
+	host := c.getNode(3).host
+	countPending := func() (count int) {
+		for _, g := range host.groups {
+			if g.checkpoint != nil {
+				count++
+			}
+		}
+		return count
+	}
+	startDueCheckpoints := func() int {
+		for range host.groups {
+			host.startDueCheckpoint()
+		}
+		return countPending()
+	}
+	c.waitUntil("no checkpoint is pending", func() bool { return countPending() == 0 })
+	for _, g := range host.groups {
+		g.isCheckpointRequested, g.manifest.last.index = true, 0
+	}
+	host.groups[0].inbound = &inboundSnapshot{}
+	requireEqual(t, "pending checkpoints during a transfer", startDueCheckpoints(), 1)
+	for _, g := range host.groups {
+		g.bytesSinceCheckpoint = postponementFactor * host.config.CheckpointBytes
+	}
+	requireEqual(t, "pending checkpoints at the limit of the postponement", startDueCheckpoints(), len(host.groups))
 }
 
 func TestCheckpointsBoundTheLogs(t *testing.T) {

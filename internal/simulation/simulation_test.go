@@ -61,7 +61,7 @@ func TestFixedSeeds(t *testing.T) {
 
 // regressionSeeds once failed; journal/simulator-findings.md has the causes. A change of the engine or
 // of the workload changes what a seed executes, so regression_test.go forces the main interleavings.
-var regressionSeeds = []uint64{1039, 1465, 101626, 200162, 200827, 201090, 201324, 303682, 304996, 406132, 407170, 408008, 408285, 505403,
+var regressionSeeds = []uint64{1039, 1465, 101626, 200162, 200827, 201090, 201324, 303682, 304996, 406132, 407170, 408008, 408285, 505403, 975007323,
 	900271748, 900360922, 910000015, 912006308, 913006374, 914008139, 915001562, 915002315, 915006656,
 	917008879, 917012906, 917013824}
 
