@@ -64,6 +64,16 @@ refusal, when we repeated it. At 36,000 a second we saw it once more (45,574), i
 while the heaps grew into memory that the host had not yet backed, and admission control took those stalls for overload. A later run on the same machine opened all.
 The measurements now begin by touching the machine's memory. garbage-collection.md has the cost of collections with millions of locks.
 
+## Above the peak
+
+One run each at 44,000 a second (2e10c1b), before 42,000 was chosen as the peak:
+
+| scenario | result |
+| --- | --- |
+| `coordinator-crash` | Last lock free in 0.81 s, recovery in 1.92 s, 222 healthy bookings refused |
+| `site-outage` | Recovery in 1.04 s after a kill and 2.92 s after a cut-off |
+| `overload` | 103% of goodput, and the service level back in 1.45 s, but the generator sent only 92% |
+
 ## What remains
 
 - A running orphan is a goroutine, 25,000 on each node, and each must run once more to end. The last lock goes later than for idle orphans.
