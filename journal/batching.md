@@ -42,3 +42,21 @@ Loop ticks of 1 and 3 ms, in place of 2, gave no gain beyond the noise at peak l
 - We expected the rate of syncs to matter. Which syncs wait mattered more.
 - We expected a kernel timer (`timerfd`, 8faeb1c) to shorten the loop's sleeps, which the Go runtime rounds to milliseconds. In two
   alternated pairs of runs it was worse: p99 301 and 353 ms against 264 and 310, and 0.65 and 0.67 ms of CPU a booking against 0.58 and 0.61.
+
+## Frames at commits, and nested calls
+
+A shard's replies appear together, when their entry commits, and then waited for a frame timer with an unrelated phase. A berth fallback waited for three more frames.
+661b10e moves each frame to the nearest commit, and sends up to 400 frames a second early for nested calls. 16 sites on a shared machine, 6,000 a second, runs of 8 s:
+
+| option | p50, ms | p99, ms |
+| --- | --- | --- |
+| Neither | 141, 141 | 192, 185 |
+| Frames at commits | 137 | 183 |
+| Nested calls at once | 138 | 173 |
+| Both | 137, 136 | 173, 173 |
+
+## Hedged appends
+
+With one urgent follower, a booking depends on twice as many machines as it has sites. 7bd78a5 makes both followers urgent on nodes with several processors. It pays for
+those frames by adding half of a near peer's slack to its interval, in place of a quarter. One pair of runs on 20 machines at 63,000 a second gave a p99 of 304 ms before and
+290 after, with the same median. That is within the noise, and the two changes were not timed apart.

@@ -15,7 +15,7 @@
 | roofline | | | 0.17 |
 
 The first two unit costs are measured (`transport.md`, `write-ahead-log.md`); the others are estimates. docs/performance.md has the current figure, which
-is about 2.7 times this.
+is about 2.5 times this. `call-path.md` and `shard-data-path.md` continue this entry.
 
 ## Changes
 

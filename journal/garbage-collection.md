@@ -40,6 +40,20 @@ lack of renewals. The long stalls came only while the virtual machine's memory w
 The generator now touches its memory before the load, and collects about every 30 s (3dd4eaf). The latest start in 28 s of `mix` at 42,000
 a second, in alternating runs, was 646, 564 and 119 ms before, and 379 (on a busy host), 38 and 18 ms after. Those runs are too short to contain a collection.
 
+## On separate machines
+
+At 62,000 `mix` bookings a second, a node allocated about 57 MB/s. A second with collections had 10 to 40% of late bookings, and one without 0.4%.
+Single runs of 16 to 30 s on nodes of 3 cores:
+
+| option | result |
+| --- | --- |
+| No collection | p99 1,498 ms against 338. The first touch of a page is slow on these machines. We had expected an upper bound on the gain. |
+| Growth of 512 MiB in place of 128 | p50 183 ms against 216. Chosen, up to 896 MiB, for a node with several processors that would collect more often than every 20 s. |
+| A random share of the growth, so that nodes collect apart | The worst second had 9% of late bookings against 22%, and the mean was about the same. Chosen, because a booking absorbs one short pause. |
+
+A generator's collection is nearly all mark assists: each of its thousands of goroutines is charged a minimum of work when it first allocates. So the generators of these
+runs have `GOGC=off`. The primary must not: with it, one stopped responding while it verified 9 million bookings, probably out of memory.
+
 ## Not built
 
 | idea | why not |

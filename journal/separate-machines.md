@@ -2,8 +2,8 @@
 
 ## Problem
 
-The target is 60,000 `mix` bookings a second on 128 server cores, within the service level. **It is missed**; docs/performance.md has the figure.
-All runs here have 40 virtual machines of 3 cores, one node on each, and emulated round trips. The machines have other tenants, and differ by a factor
+The target is 60,000 `mix` bookings a second on 128 server cores, within the service level. docs/performance.md has the figure.
+Unless a section says otherwise, the runs here have 40 virtual machines of 3 cores, one node on each, and emulated round trips. The machines have other tenants, and differ by a factor
 of 2 to 4 in a memory-bound test. Their network is a user-space tunnel on the same cores. Each table is one set of machines, and sets are not comparable.
 
 The first runs met the service level at 12,000 a second (goodput 11,654, 11,665 and 11,645; p99 211, 221 and 217 ms), missed it at 20,000 (325 ms) and
@@ -50,14 +50,51 @@ There are two runs of each, not three. A blocked task still ends the wait after 
 
 Frames every 20 ms gave p50 191 and p99 352 ms against 189 and 406, and 5% less CPU, in one run. That is within this network's noise, so the default stays.
 
+After these three, the service level held at 22,000 a second, and overload gave 40,203.
+
+## Attempt 4: find out what the loop does
+
+At 30,000 a second the loop was busy for 72% of the time on the median machine, and over 90% on the slowest. A lookup in a 25 MB map took about 250 ns
+there, so the cost is cache misses. One or two runs of 12 s each:
+
+| change | offered | p99, ms | unchanged, ms |
+| --- | --- | --- | --- |
+| Spin in place of sleeping | 30,000 | 311 | 669 |
+| The same | 20,000 | 214, 234 | 229, 233 |
+| Proposals every 3 ms | 20,000 | 226, 266 | 229, 233 |
+| Frames every 5 ms; every 20 ms | 20,000 | 268; 244 | 229, 233 |
+
+We expected a thread that never sleeps to keep its caches. Its work cost the same, so we dropped spinning. We also expected shorter batches to be free on idle
+cores. They made the same procedures a fifth slower, so total CPU time matters as much as the serial part.
+
+## Attempt 5: less work, three threads, fewer pauses
+
+The steps in order. Rows come from different sets of machines, so they show the course and not each gain; the linked entries have those.
+
+| after | offered | goodput | p99, ms |
+| --- | --- | --- | --- |
+| Nothing; then, on the same machines, the next row's changes | 30,000 | 29,006; 29,131 | 358; 234 |
+| Cheaper [calls](call-path.md) and [shards](shard-data-path.md), and [three threads](engine-threads.md) | 60,000 | 56,133 | 1,013 |
+| More of those, and eight generator processes in place of two | 62,000 | 60,202 | 344 |
+| [Frames at commits](batching.md), [rarer collections](garbage-collection.md), none in the generators | 62,000 | 59,807 | 326 |
+| Bounded steps, and two nodes on each of 20 larger machines | 63,000 | 60,466 | 304 |
+| Hedged appends and fewer frames to near peers, on the same machines | 63,000 | 60,509 | 290 |
+| `GOMAXPROCS=4`, on the same machines | 63,000 | 60,628 | 263 |
+| The three machines with most steal time replaced; 120 s | 63,000 | 61,079 | 237 |
+
+We took spikes every 2 s for the nodes' collections. The largest were the generator's, whose schedule stopped for 100 to 500 ms in each of its own.
+The sign was that quotes, bookings and cancels all had the same p99.
+
 ## What stands in the way
 
-- **Capacity.** A further booking costs about 0.7 ms, two thirds of it under the engine's mutex. At 60,000 a second that, with the fixed cost, is more than one core of each node.
-- **The tail.** A booking waits for the slowest of its 17.5 sites, so one slow machine is in 44% of bookings. For p99, each machine may be slow for
-  0.06% of the time. Some lost up to 0.36 of a core to their hosts.
+- **Other tenants.** A booking waits for the slowest of its 17.5 sites, so one slow node is in 44% of bookings. A quiet second has 0.1 to 0.4% of late bookings.
+  In the run with timing probes, all 25 executor steps above 45 ms were on one machine, which lost at least 28% of its time to its host in 16 of the seconds. Steal time moves
+  between machines within minutes, so choosing them helps only in part. We did not find the cause of the last 5 s of the run with a p99 of 307 ms.
+- **The shard executor** is 40% busy on the median machine, and 60 to 70% on a slow one, where a collection or a stolen core then builds a queue.
+  A tenth of it is Pebble reads for cancels of old bookings.
+- **The tunnel** takes about 0.7 of a core for each node.
 
-Next we would give the coordinator's side and the shard's side of a node a mutex and a loop each, behind one set of connections. We estimate that it divides the serial work
-40 to 60, without adding a frame. They share the fence clock and the revocations, so it needs the simulator to interleave them.
+Next we would read the store off the executor's thread, give each shard its own executor, and try the berth fallback speculatively when its first choice is far away.
 
 ## Real against emulated delay
 
