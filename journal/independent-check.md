@@ -21,8 +21,16 @@ The check was repeated, with new seeds, after the work on speed, storage and rel
 | c2429ab | `test/faults/run 5m` | 336 | 20,804 rounds, 121 faults |
 | c2429ab | 4 minutes with two processors a node | 88, `hybrid` only | |
 | c2429ab | `go test -race ./test/faults` | every kind | passed |
+| 82df664 | 4 minutes with three threads a node: `hybrid`, and `eager` with `-race` | 88 and 83 | |
+| 110e6e6 | three threads, 5,000 bookings a second on 5 sites, a 64 KiB cache and 256 KiB checkpoints, for 150 s | 46, `hybrid` only | |
+| f059b67 | three threads, `-race` and a 64 KiB cache, for 200 s: `lazy` with two nodes a site, and `hybrid` in overload | 68 and 54 | |
+| 2e10c1b | three threads and `-race` | | 11,951 rounds, 67 faults |
+| 8cfddb0 | `test/faults/run 5m` | 339 | 20,885 rounds, 115 faults |
+| 8cfddb0 | the same with three threads in the variants | 332 | 20,327 rounds, 121 faults |
+| 8cfddb0 | 4 minutes with three threads and `-race` | 79, `hybrid` only | |
+| 6d5e4e6 | `test/faults/run 5m` with three threads in the variants | 338 | 20,676 rounds, 122 faults |
 
-Bugs 11 to 16 of the simulator's journal were found by seeds or by reading. No run on real processes showed any of them.
+Bugs 11 to 17 of the simulator's journal were found by seeds or by reading. No run on real processes showed any of them.
 
 ## The review of the split into three threads
 

@@ -63,7 +63,7 @@ Seeds 1 to 200, about 6 minutes on 4 cores for all mutants:
 | 00e03f6 | 41 of 63 | The tool printed 42. One was a false alarm: the simulator's final read exceeded the fan-out limit. |
 | 139532c | 40 of 64 | Two snapshot mutants ran separately, after their anchors were repaired. |
 | 208b5b8 | 45 of 76 | With parallel probes and two more kinds of fault. Of the first 64, also 45. It took 47 minutes of CPU. |
-| bfc7dc6 | 51 of 85 | After the split into three threads. Of the first 76, 46. The tests caught all 85. |
+| bfc7dc6 | 51 of 85 | After the split into three threads. Of the first 76, 46. The tests caught all 85, and again at 6d5e4e6. |
 
 The first two runs disagree on three mutants (`quiesce-raised-before-release-ack`, `cohort-delta-lost` and
 `escrow-undo-drops-observation`), so 200 seeds are a sample and not a limit.

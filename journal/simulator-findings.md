@@ -26,6 +26,7 @@ redirect a refused `Begin`, which also prevents bug 3.
 | 14 | 915002315, 915006656 | a replica never recovered | The log outgrew the leader's retention during each snapshot transfer to a slow store. The retention grew only by the snapshot's size, 1 KB a round. | Each repeated transfer also adds the base retention. Of 150 seeds with slow disks and small checkpoints, 2 failed before and none after. Test: `TestSlowFollowerCatchesUpWithSmallSnapshot`. |
 | 15 | 917013824, 917012906 | a decision was never delivered; a read never succeeded | The only relay of a site was cut off. A node of that site announced itself to the other sites only when it sent them something, and never to a removed node. | An idle node checks its relay twice a second, and a removed node dials directly. Test: `TestIdleNodeIsReachableWithoutItsRelays`. |
 | 16 | 917008879 | expiry without faults | After a slow first operation, the root caught up with its extension and stopped expediting rounds. Its long-running callee waited a period for the new quiesce time, and started a call with 0.9 s left. | The round is also expedited if the previous quiesce time was within half a deadline. The seed is its only test. |
+| 17 | 975007323 | the removal of a node took over 90 s | With 4 KB checkpoints on a slow disk, each window of a snapshot waited about 2 s behind the checkpoints of other groups. The log outgrew the retention in three transfers in a row, because bug 14's fix raises it only linearly. | A repeat doubles the retention: `TestRetentionDoublesWithEachRepeatedSnapshot`. Alone, that ended the repeats, and the seed still timed out in its ninth move. So a node that receives a snapshot also postpones concurrent checkpoints: `TestCheckpointsYieldToAnInboundSnapshot`. The seed's mean transfer took 3.3 s without that, 2.5 s with a postponement to twice `CheckpointBytes`, 1.6 s to four times (chosen) and 1.6 s without a limit. Each variant changes the seed's execution, so its pass is weak evidence. |
 
 Seeds 425, 889 and 1790 hung like 1039 and stopped doing so after unrelated changes, before they were diagnosed. No seed has hung
 that way since fix 2.
@@ -99,6 +100,11 @@ shorten the first, but a member without locks would then be forgotten while its 
 | 672fca1 | 10,745 | bug 14, and seed 915001562 |
 | ef3f7e4 | 22,164 | bugs 15 and 16 |
 | c2429ab | 74,123 | none |
+| 82df664, with three threads | 10,767 | none |
+| bfc7dc6, with executor stalls | 12,127 | none |
+| 6bb667d, with hedged appends | 16,378 | none |
+| 8cfddb0 | 24,307 | bug 17 |
+| 6d5e4e6 | 11,785 | none |
 
 docs/testing.md has the latest run.
 
