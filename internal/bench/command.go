@@ -14,8 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/server/heap"
-
 	"github.com/spf13/cobra"
 
 	"github.com/galloway-freight/fencetx"
@@ -26,6 +24,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/probe"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/server/heap"
 )
 
 // clusterFlags configure the command's own cluster.

@@ -7,10 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/galloway-freight/fencetx/internal/container/timer"
-	"github.com/galloway-freight/fencetx/txerror"
-
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
@@ -24,6 +22,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // timerBudget bounds the timers that one Advance runs, so that mass expiry does not stall live work.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -20,14 +21,6 @@ const (
 	maxValuePreviewBytes = 64
 	maxCauseBytes        = 256
 )
-
-func convertList[From, To any](list []From, convert func(From) To) []To {
-	result := make([]To, len(list))
-	for index := range list {
-		result[index] = convert(list[index])
-	}
-	return result
-}
 
 // formatText quotes application text that a protobuf string cannot hold or that a terminal would interpret.
 func formatText(text string) string {
@@ -133,7 +126,7 @@ func (s *Server) convertLock(lock inspection.Lock) *adminv1.Lock {
 
 func (s *Server) convertRecord(record inspection.Record) *adminv1.LockedRecord {
 	return &adminv1.LockedRecord{Key: s.convertKey(record.Shard, record.Key), Shard: s.getGroupName(record.Shard), Node: s.config.Name, Value: formatValue(record.Value),
-		HolderCount: uint32(record.HolderCount), WaiterCount: uint32(record.WaiterCount), Locks: convertList(record.Locks, s.convertLock)}
+		HolderCount: uint32(record.HolderCount), WaiterCount: uint32(record.WaiterCount), Locks: container.ConvertSlice(record.Locks, s.convertLock)}
 }
 
 func (s *Server) convertHotRecord(record inspection.HotRecord) *adminv1.HotRecord {

@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -64,7 +65,7 @@ func (a adminService) ListTransactions(ctx context.Context, request *connect.Req
 	// One element more than the limit shows whether the answer is truncated.
 	var transactions []*adminv1.Transaction
 	if !query.OrphansOnly {
-		transactions = convertList(s.engine.ListRoots(limit+1), s.convertRoot)
+		transactions = container.ConvertSlice(s.engine.ListRoots(limit+1), s.convertRoot)
 	}
 	isOrphaned := map[ident.TransactionID]bool{}
 	for _, term := range query.OrphanedTerms {
@@ -74,7 +75,7 @@ func (a adminService) ListTransactions(ctx context.Context, request *connect.Req
 		return isOrphaned[ident.TransactionID{Coordinator: coordinator, Term: term}]
 	}, limit+1)
 	response := &adminv1.ListTransactionsResponse{Coverage: &adminv1.Coverage{IsTruncated: len(orphans) > limit}}
-	admin.MergeTransactions(response, append(transactions, convertList(orphans, s.convertOrphan)...), limit)
+	admin.MergeTransactions(response, append(transactions, container.ConvertSlice(orphans, s.convertOrphan)...), limit)
 	return connect.NewResponse(response), nil
 }
 
@@ -88,8 +89,8 @@ func (a adminService) GetTransaction(ctx context.Context, request *connect.Reque
 		return connect.NewResponse(admin.GatherTransaction(ctx, s.getPeers(), id)), nil
 	}
 	part := s.engine.DescribeTransaction(id, admin.MaxTreeElements)
-	response := &adminv1.GetTransactionResponse{Activities: convertList(part.Activities, s.convertActivity), Holders: convertList(part.Holders, s.convertHolder),
-		Locks: convertList(part.Locks, s.convertLock), Coverage: &adminv1.Coverage{IsTruncated: part.IsTruncated}}
+	response := &adminv1.GetTransactionResponse{Activities: container.ConvertSlice(part.Activities, s.convertActivity), Holders: container.ConvertSlice(part.Holders, s.convertHolder),
+		Locks: container.ConvertSlice(part.Locks, s.convertLock), Coverage: &adminv1.Coverage{IsTruncated: part.IsTruncated}}
 	if part.Root != nil {
 		response.Root = s.convertRoot(*part.Root)
 	}
@@ -117,7 +118,7 @@ func (a adminService) GetLocks(ctx context.Context, request *connect.Request[adm
 		records, isLeader := s.engine.FindLockedRecords(ctx, engine.RecordQuery{Shard: shard, Key: key, IsPrefix: request.Msg.IsPrefix,
 			RecordLimit: max(admin.MaxRecords-len(response.Records), 0) + 1, LockLimit: admin.MaxRecordLocks})
 		if isLeader {
-			response.Shards, response.Records = append(response.Shards, group.Name), append(response.Records, convertList(records, s.convertRecord)...)
+			response.Shards, response.Records = append(response.Shards, group.Name), append(response.Records, container.ConvertSlice(records, s.convertRecord)...)
 		}
 	}
 	if len(response.Records) > admin.MaxRecords {

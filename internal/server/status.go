@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -41,7 +42,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		Counters:         s.convertCounters(status.Counters),
 		Process:          getProcessStatus(s.clock.origin),
 		OneShotDurations: &adminv1.Histogram{Counts: status.Counters.OneShotDuration.Counts[:]},
-		HotRecords:       convertList(s.engine.FindHotRecords(admin.MaxHotRecords), s.convertHotRecord),
+		HotRecords:       container.ConvertSlice(s.engine.FindHotRecords(admin.MaxHotRecords), s.convertHotRecord),
 	}
 	for _, group := range status.Groups {
 		result.Replicas = append(result.Replicas, s.convertReplica(group))

@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/transport"
@@ -38,10 +39,10 @@ func (s *Server) describePeer(id ident.NodeID) transport.Peer {
 func (a adminService) GetTopology(context.Context, *connect.Request[adminv1.GetTopologyRequest]) (*connect.Response[adminv1.GetTopologyResponse], error) {
 	cluster := a.server.config.Live.GetCluster()
 	layout := cluster.GetTopology()
-	response := &adminv1.GetTopologyResponse{Identity: cluster.GetStorageIdentity(), Changes: convertList(layout.Changes, admin.EncodeChange)}
+	response := &adminv1.GetTopologyResponse{Identity: cluster.GetStorageIdentity(), Changes: container.ConvertSlice(layout.Changes, admin.EncodeChange)}
 	for _, group := range layout.Groups {
 		response.Groups = append(response.Groups, &adminv1.GroupPlacement{Name: group.Name,
-			Replicas: convertList(group.Replicas, func(id ident.NodeID) string { return layout.GetNode(id).Name })})
+			Replicas: container.ConvertSlice(group.Replicas, func(id ident.NodeID) string { return layout.GetNode(id).Name })})
 	}
 	return connect.NewResponse(response), nil
 }

@@ -946,7 +946,7 @@ type Usage struct {
 	LockHolders int64 `protobuf:"varint,6,opt,name=lock_holders,json=lockHolders,proto3" json:"lock_holders,omitempty"`
 	// The lock holders whose locks are in-doubt intents.
 	InDoubt int64 `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// The age of the transaction that has held locks longest.
+	// The highest age among the lock holders that reached each shard first.
 	OldestAge     *durationpb.Duration `protobuf:"bytes,8,opt,name=oldest_age,json=oldestAge,proto3" json:"oldest_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,31 +3,24 @@ package request
 import (
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/bench/history"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-func convertAll[From, To any](values []From, convert func(From) To) []To {
-	result := make([]To, len(values))
-	for index, value := range values {
-		result[index] = convert(value)
-	}
-	return result
-}
-
 func describeWindows(windows []freight.BerthWindow) []history.Window {
-	return convertAll(windows, func(window freight.BerthWindow) history.Window { return history.Window(window) })
+	return container.ConvertSlice(windows, func(window freight.BerthWindow) history.Window { return history.Window(window) })
 }
 
 func describeRecords(records []freight.Record) []history.Record {
-	return convertAll(records, func(record freight.Record) history.Record { return history.Record(record) })
+	return container.ConvertSlice(records, func(record freight.Record) history.Record { return history.Record(record) })
 }
 
 // DescribeBooking returns the history's form of booking.
 func DescribeBooking(booking freight.Booking) *history.Booking {
 	return &history.Booking{
 		ID:    booking.ID,
-		Slots: convertAll(booking.Slots, func(slot freight.SlotRequest) history.Slot { return history.Slot(slot) }),
-		Berths: convertAll(booking.Berths, func(berth freight.BerthRequest) history.Berth {
+		Slots: container.ConvertSlice(booking.Slots, func(slot freight.SlotRequest) history.Slot { return history.Slot(slot) }),
+		Berths: container.ConvertSlice(booking.Berths, func(berth freight.BerthRequest) history.Berth {
 			return history.Berth{Choices: describeWindows(berth.Choices)}
 		}),
 		Payment:    history.Payment(booking.Payment),
@@ -53,7 +46,7 @@ func DescribeResult(result freight.Result) *history.Response {
 
 // DescribeStoredBookings returns the history's form of bookings.
 func DescribeStoredBookings(bookings []freight.StoredBooking) []history.StoredBooking {
-	return convertAll(bookings, func(stored freight.StoredBooking) history.StoredBooking {
+	return container.ConvertSlice(bookings, func(stored freight.StoredBooking) history.StoredBooking {
 		return history.StoredBooking{ID: stored.Booking.ID, Status: stored.Status.String(), Berths: describeWindows(stored.Berths)}
 	})
 }
