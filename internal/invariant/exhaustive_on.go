@@ -1,0 +1,6 @@
+//go:build invariants
+
+package invariant
+
+// IsExhaustive reports that the build has the tag "invariants".
+const IsExhaustive = true
