@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"time"
 )
 
@@ -26,6 +27,9 @@ func (s *Server) runLoop() error {
 		executorsEnd := time.Since(origin)
 		timeout, err := s.engine.Flush()
 		if err != nil {
+			return fmt.Errorf("unrecoverable error; check the disk of %s: %w", s.config.DataDirectory, err)
+		}
+		if err := s.transport.GetFailure(); err != nil {
 			return err
 		}
 		timeout = min(timeout, s.transport.Flush())

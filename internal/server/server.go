@@ -91,7 +91,7 @@ func Start(cfg *config.Node, procedures map[string]activity.Procedure) (*Server,
 	go func() {
 		defer close(s.stopped)
 		if err := s.runLoop(); err != nil {
-			s.err = fmt.Errorf("node %s stopped after an unrecoverable error; check the disk of %s: %w", cfg.Name, cfg.DataDirectory, err)
+			s.err = fmt.Errorf("node %s stopped: %w", cfg.Name, err)
 			s.logger.Error("stopping", "error", err)
 		}
 		s.isDraining.Store(true)

@@ -41,19 +41,25 @@ func (t *Transport) acceptConnections() {
 //
 // No frame is written before the exchange ends, so the loser of a simultaneous dial carries none. If
 // both hellos are sent, the dial of the lower node ID wins; otherwise the first hello wins. Any other
-// hello replaces the current connection, which the peer has evidently lost.
+// hello that passes checkProcess replaces the current connection, which the peer has evidently lost.
 func (t *Transport) answerHello(c *connection, peer ident.NodeID) error {
 	request, err := readHello(c.session)
 	if err != nil {
 		return err
 	}
-	if err := t.checkCompatibility(peer, request); err != nil {
+	if err := t.checkCompatibility(c, peer, request); err != nil {
 		return errors.Join(err, writeHello(c.session, t.newHello(statusIncompatible, 0)))
 	}
 	l := t.findLink(peer)
 	if l == nil {
 		err := fmt.Errorf("%w: certificate names node %d: %w", errRefused, peer, errUnknownPeer)
 		return errors.Join(err, writeHello(c.session, t.newHello(statusUnknownNode, 0)))
+	}
+	if request.status == statusProbe {
+		return writeHello(c.session, t.newHello(statusProbe, 0))
+	}
+	if err := t.checkProcess(l, c, request); err != nil {
+		return errors.Join(err, writeHello(c.session, t.newHello(statusIdentityInUse, 0)))
 	}
 
 	// The mutex is held across the reply so that no dial starts between the decision and its effect.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
 // retransmitTimeout ends a connection whose data stays unacknowledged. Without it, TCP's exponential
@@ -19,6 +21,15 @@ const retransmitTimeout = 2 * time.Second
 type connection struct {
 	socket  socket
 	session *tls.Conn
+	// wireVersion is the highest version that both ends support.
+	wireVersion version.Number
+	peerHello   helloBody
+
+	// hasUnansweredInput is set from the arrival of a frame's bytes until the next write, and isAwaitingInput from
+	// the write of a frame's bytes until the next input. silentCheckCount counts the checks during that wait.
+	hasUnansweredInput, isAwaitingInput bool
+	silentCheckCount                    int
+
 	// isBlocked is set while socket.output waits for space in the kernel's send buffer.
 	isBlocked    bool
 	header       [frameHeaderBytes]byte

@@ -57,7 +57,7 @@ func (l *link) cancelDial() {
 func (t *Transport) runDial(ctx context.Context, l *link, attempt *dialAttempt, delay time.Duration) {
 	err := errDuplicate
 	for ; err == errDuplicate && sleepWithContext(ctx, delay); delay = duplicateBackoff {
-		err = t.dialPeer(ctx, l, attempt)
+		err = t.dialPeer(ctx, l, func(c *connection) error { return t.requestLink(l, attempt, c) })
 	}
 	l.mutex.Lock()
 	// Success, an accepted connection and Close all cancel ctx.
@@ -76,7 +76,8 @@ func (t *Transport) runDial(ctx context.Context, l *link, attempt *dialAttempt, 
 	}
 }
 
-func (t *Transport) dialPeer(ctx context.Context, l *link, attempt *dialAttempt) error {
+// dialPeer calls exchangeHellos with a TLS session in which the peer of l is authenticated.
+func (t *Transport) dialPeer(ctx context.Context, l *link, exchangeHellos func(*connection) error) error {
 	// Dialer.Timeout would include name resolution, which may take longer than connectTimeout.
 	host, port, err := net.SplitHostPort(l.peer.Address)
 	if err != nil {
@@ -91,18 +92,30 @@ func (t *Transport) dialPeer(ctx context.Context, l *link, attempt *dialAttempt)
 	for _, address := range addresses {
 		if netConn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(address, port)); err == nil {
 			return t.runHandshake(ctx, netConn, tls.Client, func(c *connection, peer ident.NodeID) error {
-				return t.requestLink(l, attempt, c, peer)
+				if peer != l.id {
+					return fmt.Errorf("%w: certificate at %s names node %d, expected node %d", errRefused, l.peer.Address, peer, l.id)
+				}
+				return exchangeHellos(c)
 			})
 		}
 	}
 	return err
 }
 
-// requestLink is the dialler's half of the hello exchange.
-func (t *Transport) requestLink(l *link, attempt *dialAttempt, c *connection, peer ident.NodeID) error {
-	if peer != l.id {
-		return fmt.Errorf("%w: certificate at %s names node %d, expected node %d", errRefused, l.peer.Address, peer, l.id)
+// sendHello returns the reply of a compatible peer.
+func (t *Transport) sendHello(l *link, c *connection, status helloStatus, dialID uint64) (hello, error) {
+	if err := writeHello(c.session, t.newHello(status, dialID)); err != nil {
+		return hello{}, err
 	}
+	reply, err := readHello(c.session)
+	if err != nil {
+		return hello{}, err
+	}
+	return reply, t.checkCompatibility(c, l.id, reply)
+}
+
+// requestLink is the dialler's half of the hello exchange.
+func (t *Transport) requestLink(l *link, attempt *dialAttempt, c *connection) error {
 	helloID := rand.Uint64() | 1
 	l.mutex.Lock()
 	isCancelled := l.dial != attempt
@@ -111,14 +124,8 @@ func (t *Transport) requestLink(l *link, attempt *dialAttempt, c *connection, pe
 	if isCancelled {
 		return context.Canceled
 	}
-	if err := writeHello(c.session, t.newHello(statusRequest, helloID)); err != nil {
-		return err
-	}
-	reply, err := readHello(c.session)
+	reply, err := t.sendHello(l, c, statusRequest, helloID)
 	if err != nil {
-		return err
-	}
-	if err := t.checkCompatibility(peer, reply); err != nil {
 		return err
 	}
 
@@ -130,6 +137,8 @@ func (t *Transport) requestLink(l *link, attempt *dialAttempt, c *connection, pe
 		return context.Canceled
 	case reply.status == statusDuplicate:
 		return errDuplicate
+	case reply.status == statusIdentityInUse:
+		return t.reportDuplicate(l)
 	case reply.status == statusUnknownNode:
 		return fmt.Errorf("%w: node %d is not among the configured peers of node %d", errRefused, t.self, l.id)
 	case reply.status != statusAccepted:

@@ -3,95 +3,50 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 )
 
-const (
-	// WireVersion must be equal on both ends. Raise it with any incompatible change to the content of frames.
-	WireVersion = 3
-
-	helloMagic       = "FNTX"
-	helloHeaderBytes = 18
-	handshakeTimeout = 5 * time.Second
-)
-
-type helloStatus uint16
-
-const (
-	statusRequest helloStatus = iota
-	statusAccepted
-	// statusDuplicate tells the dialler that a connection in the other direction takes precedence.
-	statusDuplicate
-	statusUnknownNode
-	// statusIncompatible refuses another wire version or fingerprint.
-	statusIncompatible
-)
+const handshakeTimeout = 5 * time.Second
 
 // errRefused marks a handshake failure that a configuration change must fix.
 var errRefused = errors.New("handshake refused")
 
-// hello is the dialler's first message inside TLS, and the acceptor's reply. The certificates carry the
-// cluster and node IDs. Its layout is the same in every wire version:
-//
-//	magic [4]byte | version uint16 | status uint16 | dialID uint64 | length uint16 | fingerprint    (big-endian)
-type hello struct {
-	version uint16
-	status  helloStatus
-	// dialID identifies the sender's dial. In a reply it is the dial that the acceptor cancelled, or 0.
-	dialID      uint64
-	fingerprint string
-}
-
-func (t *Transport) newHello(status helloStatus, dialID uint64) hello {
-	return hello{version: WireVersion, status: status, dialID: dialID, fingerprint: t.fingerprint}
-}
-
-func writeHello(writer io.Writer, message hello) error {
-	data := binary.BigEndian.AppendUint16([]byte(helloMagic), message.version)
-	data = binary.BigEndian.AppendUint16(data, uint16(message.status))
-	data = binary.BigEndian.AppendUint64(data, message.dialID)
-	data = binary.BigEndian.AppendUint16(data, uint16(len(message.fingerprint)))
-	_, err := writer.Write(append(data, message.fingerprint...))
-	return err
-}
-
-func readHello(reader io.Reader) (hello, error) {
-	var header [helloHeaderBytes]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return hello{}, fmt.Errorf("read hello: %w", err)
-	}
-	if magic := string(header[:4]); magic != helloMagic {
-		return hello{}, fmt.Errorf("%w: hello starts with %q, expected %q", errRefused, magic, helloMagic)
-	}
-	fingerprint := make([]byte, binary.BigEndian.Uint16(header[16:]))
-	if _, err := io.ReadFull(reader, fingerprint); err != nil {
-		return hello{}, fmt.Errorf("read hello: %w", err)
-	}
-	return hello{
-		version:     binary.BigEndian.Uint16(header[4:]),
-		status:      helloStatus(binary.BigEndian.Uint16(header[6:])),
-		dialID:      binary.BigEndian.Uint64(header[8:]),
-		fingerprint: string(fingerprint),
-	}, nil
-}
-
-func (t *Transport) checkCompatibility(peer ident.NodeID, message hello) error {
+// checkCompatibility refuses the hello of an incompatible peer, and otherwise records in c what the two ends agree on.
+func (t *Transport) checkCompatibility(c *connection, peer ident.NodeID, message hello) error {
+	own := *t.versions.Load()
+	common := own.Intersect(message.getVersions())
 	switch {
-	case message.version != WireVersion:
-		return fmt.Errorf("%w: node %d uses wire version %d, expected %d", errRefused, peer, message.version, WireVersion)
-	case message.fingerprint != t.fingerprint:
-		return fmt.Errorf("%w: cluster configuration %q of node %d differs from this node's %q", errRefused, message.fingerprint, peer, t.fingerprint)
+	case common.IsEmpty():
+		return fmt.Errorf("%w: node %d uses wire version %s, but this node needs %s; upgrade the older binary",
+			errRefused, peer, message.getVersions(), own)
+	case message.Fingerprint != t.fingerprint:
+		return fmt.Errorf("%w: cluster configuration %q of node %d differs from this node's %q",
+			errRefused, message.Fingerprint, peer, t.fingerprint)
 	}
+	c.wireVersion, c.peerHello = common.Max, message.helloBody
 	return nil
+}
+
+// SetMinVersion refuses the peers that do not support minVersion, and disconnects them within checkInterval.
+// One goroutine at a time may call it.
+func (t *Transport) SetMinVersion(minVersion version.Number) {
+	t.versions.Store(&version.Range{Min: minVersion, Max: t.versions.Load().Max})
+}
+
+// GetPeerTimers returns the timers of a connected peer, or else zeros. Only the loop may call it, also from a Handler.
+func (t *Transport) GetPeerTimers(peer ident.NodeID) RaftTimers {
+	if l := t.links[peer]; l != nil && l.connection != nil {
+		return l.connection.peerHello.Timers
+	}
+	return RaftTimers{}
 }
 
 // runHandshake authenticates the peer and calls exchangeHellos, which keeps the connection by detaching

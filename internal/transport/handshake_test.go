@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 )
@@ -61,7 +62,7 @@ func TestLowerNodeKeepsItsDial(t *testing.T) {
 	requireHello(t, outbound, statusRequest)
 	exchangeHellos(t, cluster.dialSession(cluster.issueNode(2), 1), losingDialID, statusDuplicate)
 
-	requireNoError(t, writeHello(outbound, hello{version: WireVersion, status: statusAccepted, dialID: losingDialID}))
+	requireNoError(t, writeHello(outbound, newTestHello(statusAccepted, losingDialID)))
 	cluster.runUntil("link up", func() bool { return node.upCount == 1 })
 	// The losing hello can also arrive after the winning dial has completed.
 	exchangeHellos(t, cluster.dialSession(cluster.issueNode(2), 1), losingDialID, statusDuplicate)
@@ -88,7 +89,7 @@ func TestDuplicateDialIsRetriedWithItsFrames(t *testing.T) {
 	for _, status := range []helloStatus{statusDuplicate, statusAccepted} {
 		session = cluster.acceptSession(1)
 		requireHello(t, session, statusRequest)
-		requireNoError(t, writeHello(session, hello{version: WireVersion, status: status}))
+		requireNoError(t, writeHello(session, newTestHello(status, 0)))
 	}
 	requireQueuedFrame(t, cluster, node, session)
 }
@@ -122,7 +123,7 @@ func TestFrameInSameRecordAsHelloIsDelivered(t *testing.T) {
 	session := cluster.acceptSession(2)
 	requireHello(t, session, statusRequest)
 	var reply bytes.Buffer
-	requireNoError(t, writeHello(&reply, hello{version: WireVersion, status: statusAccepted}))
+	requireNoError(t, writeHello(&reply, newTestHello(statusAccepted, 0)))
 	writeBytes(t, session, reply.String()+"\x00\x00\x00\x05early")
 	cluster.runUntil("a frame", func() bool { return len(node.frames) == 1 })
 	requireEvents(t, node, "up early")
@@ -195,20 +196,36 @@ func TestWrongNodeAtAddressIsRefused(t *testing.T) {
 	requireEvents(t, acceptor, "")
 }
 
-func TestOtherWireVersionIsRefused(t *testing.T) {
+func setVersions(minVersion, maxVersion version.Number) func(*Config) {
+	return func(config *Config) { config.Versions = version.Range{Min: minVersion, Max: maxVersion} }
+}
+
+func TestHelloOfVersion3IsRefused(t *testing.T) {
 	cluster := newTestCluster(t, 2)
 	node := cluster.startNode(1)
 	inbound := cluster.dialSession(cluster.issueNode(2), 1)
-	requireNoError(t, writeHello(inbound, hello{version: 98, dialID: 1}))
+	writeBytes(t, inbound, "FNTX\x00\x03\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00\x04text")
 	requireHello(t, inbound, statusIncompatible)
-	cluster.waitForLog(node, "node 2 uses wire version 98")
+	cluster.waitForLog(node, "node 2 uses wire version 3, but this node needs 4")
+}
 
-	node.Send(2, []byte("lost"))
-	outbound := cluster.acceptSession(2)
-	requireHello(t, outbound, statusRequest)
-	requireNoError(t, writeHello(outbound, hello{version: 99, status: statusIncompatible}))
-	cluster.waitForLog(node, "node 2 uses wire version 99")
-	cluster.runUntil("link down", func() bool { return node.downCount == 1 })
+func TestPeersAgreeOnHighestCommonVersion(t *testing.T) {
+	cluster := newTestCluster(t, 2)
+	older, newer := cluster.startNode(1, setVersions(4, 6)), cluster.startNode(2, setVersions(5, 7))
+	cluster.deliverFrame(older, newer, "first")
+	for _, c := range []*connection{older.links[2].connection, newer.links[1].connection} {
+		if c.wireVersion != 6 {
+			t.Errorf("wire version is %d, expected 6", c.wireVersion)
+		}
+	}
+
+	newer.SetMinVersion(7)
+	newer.checkConnections()
+	cluster.runUntil("link down", func() bool { return older.downCount == 1 })
+	older.Send(2, []byte("lost"))
+	cluster.waitForLog(older, "node 2 uses wire version 7, but this node needs 4 to 6")
+	cluster.waitForLog(newer, "node 1 uses wire version 4 to 6, but this node needs 7")
+	requireEvents(t, newer, "up first down")
 }
 
 func TestClientCertificateIsRefused(t *testing.T) {

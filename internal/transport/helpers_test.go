@@ -13,6 +13,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 )
@@ -223,6 +224,11 @@ func (c *testCluster) adoptSession(session *tls.Conn) *tls.Conn {
 	return session
 }
 
+func newTestHello(status helloStatus, dialID uint64) hello {
+	body := helloBody{MinVersion: version.Supported.Min}
+	return hello{maxVersion: version.Supported.Max, status: status, dialID: dialID, helloBody: body}
+}
+
 func requireHello(t testing.TB, session *tls.Conn, expected helloStatus) hello {
 	t.Helper()
 	message, err := readHello(session)
@@ -236,7 +242,7 @@ func requireHello(t testing.TB, session *tls.Conn, expected helloStatus) hello {
 // exchangeHellos sends a request with dialID and checks the reply's status.
 func exchangeHellos(t testing.TB, session *tls.Conn, dialID uint64, expected helloStatus) hello {
 	t.Helper()
-	requireNoError(t, writeHello(session, hello{version: WireVersion, dialID: dialID}))
+	requireNoError(t, writeHello(session, newTestHello(statusRequest, dialID)))
 	return requireHello(t, session, expected)
 }
 

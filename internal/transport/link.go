@@ -36,6 +36,8 @@ type link struct {
 	mutex  sync.Mutex
 	update linkUpdate
 	dial   *dialAttempt
+	// connectedProcessID is the peer's process ID in the newest connection, or 0 once that is closed.
+	connectedProcessID uint64
 	// cancelledDialID identifies the peer's dial that lost against ours. Its hello may still arrive.
 	cancelledDialID uint64
 	backoff         time.Duration
@@ -70,6 +72,7 @@ func (t *Transport) postConnection(l *link, established *connection) {
 		l.update.hasFailed = true
 	}
 	l.update.connection = established
+	l.connectedProcessID = established.peerHello.ProcessID
 	l.cancelDial()
 	l.backoff = 0
 	l.nextDialTime = time.Now().Add(minBackoff)
@@ -98,7 +101,7 @@ func (t *Transport) applyUpdate(l *link, handler Handler) {
 	isDown := l.isDownPending
 	l.isDownPending = false
 	if update.connection != nil {
-		l.connection = update.connection
+		l.attachConnection(update.connection)
 		if err := t.poller.addSocket(l.connection.socket.descriptor, l); err != nil {
 			t.failLink(l, err)
 		}
@@ -114,6 +117,15 @@ func (t *Transport) applyUpdate(l *link, handler Handler) {
 	}
 }
 
+func (l *link) attachConnection(c *connection) {
+	l.connection = c
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.update.connection == nil {
+		l.connectedProcessID = c.peerHello.ProcessID
+	}
+}
+
 // failLink closes the connection, if any, and arranges for a HandleLinkDown.
 func (t *Transport) failLink(l *link, cause error) {
 	if l.connection != nil {
@@ -124,6 +136,9 @@ func (t *Transport) failLink(l *link, cause error) {
 	l.isDownPending = true
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.update.connection == nil {
+		l.connectedProcessID = 0
+	}
 	t.postUpdate(l)
 }
 

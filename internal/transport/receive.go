@@ -30,6 +30,7 @@ func (t *Transport) receiveFrames(l *link, handler Handler) {
 			t.failLink(l, fmt.Errorf("read: %w", err))
 			return
 		}
+		c.isAwaitingInput, c.silentCheckCount = false, 0
 		c.socket.input = t.readBuffer[:readCount]
 		t.deliverFrames(l, c, handler)
 		if readCount < len(t.readBuffer) || l.connection != c {
@@ -44,6 +45,10 @@ func (t *Transport) deliverFrames(l *link, c *connection, handler Handler) {
 		err := c.fillBuffer(c.header[:], &c.headerOffset)
 		if err == nil && c.frame == nil {
 			byteCount := binary.BigEndian.Uint32(c.header[:])
+			if byteCount == keepaliveLength {
+				c.headerOffset = 0
+				continue
+			}
 			if byteCount > MaxFrameBytes {
 				err = newFrameSizeError(uint64(byteCount))
 				t.logger.logEvent(slog.LevelWarn, "peer frame refused", l, err)
@@ -52,6 +57,7 @@ func (t *Transport) deliverFrames(l *link, c *connection, handler Handler) {
 			}
 		}
 		if err == nil {
+			c.hasUnansweredInput = true
 			err = c.fillBuffer(c.frame, &c.frameOffset)
 		}
 		if err == errInputEmpty {

@@ -68,6 +68,7 @@ func (t *Transport) Flush() (next time.Duration) {
 		l := t.schedule[0]
 		chunk := l.queue.peekChunk()
 		if t.writeChunk(l, chunk) {
+			l.connection.isAwaitingInput = true
 			l.queue.consumeBytes(len(chunk))
 			t.scheduleLink(l)
 		}
@@ -98,6 +99,7 @@ func (t *Transport) scheduleLink(l *link) {
 // call, and retains what the socket does not accept. It returns false if the link failed.
 func (t *Transport) writeChunk(l *link, plaintext []byte) bool {
 	c := l.connection
+	c.hasUnansweredInput = false
 	c.socket.output = append(t.writeBuffer, c.socket.output...)
 	_, err := c.session.Write(plaintext)
 	ciphertext := c.socket.output

@@ -12,16 +12,20 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -36,6 +40,8 @@ const (
 type Transport struct {
 	self          ident.NodeID
 	fingerprint   string
+	processID     uint64
+	timers        RaftTimers
 	maxQueueBytes int
 	tlsConfig     *tls.Config
 	listener      net.Listener
@@ -51,8 +57,11 @@ type Transport struct {
 	schedule    linkHeap
 	readBuffer  []byte
 	writeBuffer []byte
+	checkTicker timer.Ticker
 
 	waitState atomic.Int32
+	versions  atomic.Pointer[version.Range]
+	failure   atomic.Pointer[error]
 
 	// updatedLinks holds the links whose update Poll has yet to apply.
 	updateMutex  sync.Mutex
@@ -71,6 +80,8 @@ func New(config Config) (*Transport, error) {
 	t := &Transport{
 		self:          config.Self,
 		fingerprint:   config.Fingerprint,
+		processID:     rand.Uint64() | 1,
+		timers:        config.Timers,
 		maxQueueBytes: config.MaxQueueBytes,
 		tlsConfig:     config.Credentials.NewPeerTLSConfig(),
 		listener:      config.Listener,
@@ -79,6 +90,7 @@ func New(config Config) (*Transport, error) {
 		readBuffer:    make([]byte, readBufferBytes),
 		writeBuffer:   make([]byte, 0, writeBufferBytes),
 	}
+	t.versions.Store(new(cmp.Or(config.Versions, version.Supported)))
 	// Small initial records would only add per-record cost: a frame is useless until it is complete.
 	t.tlsConfig.DynamicRecordSizingDisabled = true
 	if t.maxQueueBytes == 0 {
@@ -135,6 +147,10 @@ func (t *Transport) Poll(handler Handler) {
 			t.writeChunk(l, nil)
 			t.scheduleLink(l)
 		}
+	}
+	isCheckDue := t.checkTicker.Fire(t.getElapsed(), checkInterval)
+	if isCheckDue {
+		t.checkConnections()
 	}
 	// Updates come last, so that a failure found above is reported by this call, and a replaced
 	// connection is read once more before it is closed.
