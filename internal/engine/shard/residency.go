@@ -31,6 +31,8 @@ type Residency struct {
 	// transaction is nil in a snapshot transaction.
 	transaction                 *transaction
 	leaderLink, transactionLink container.Link[*Residency]
+	// readIndexBatch is the entry of the last RequireReadIndex, or 0.
+	readIndexBatch uint64
 }
 
 // Admit hosts the activity that call starts, and calls resident.Start now or once the lease holds.
@@ -111,14 +113,14 @@ func (r *Residency) Prepare() {
 	}
 }
 
-// WaitDurable calls waiter, possibly at once, when all the transaction's locks so far are committed.
+// WaitDurable calls waiter, possibly at once, when all the transaction's locks so far and the read index are committed.
 func (r *Residency) WaitDurable(waiter DurableWaiter) {
-	var batch uint64
+	batch := r.readIndexBatch
 	if t := r.transaction; t != nil {
 		if t.isHeaderDirty || t.HasUnloggedGrants() || !t.isLogged {
 			r.leader.logTransaction(t)
 		}
-		batch = t.batch
+		batch = max(batch, t.batch)
 	}
 	r.leader.waitDurable(durableWait{batch: batch, waiter: waiter, transaction: r.transaction})
 }
