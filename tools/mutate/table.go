@@ -212,11 +212,15 @@ func listLockMutants() []mutant {
 	const directory = "internal/engine/lock"
 	return []mutant{
 		newMutant("escrow-failure-unprotected",
-			insertBefore("engine/lock/access.go", "access.Err = newOutOfBounds(operation, isBelowFloor)", "*granted = newEntry(access.Path, 0); ")).withTestDirectory(directory),
+			insertBefore("engine/lock/escrow.go", "access.Err = newOutOfBounds(operation, isBelowFloor)", "*granted = newEntry(access.Path, 0); ")).withTestDirectory(directory),
 		newMutant("escrow-undo-drops-observation",
 			insertAfter("engine/lock/holder.go", "func (e *entry) undoWrites() {", " e.low, e.high = math.MinInt64, math.MaxInt64")).withTestDirectory(directory),
 		newMutant("escrow-nets-child-deltas", insertBefore("engine/lock/holder.go", "s.floor, s.ceiling = newWide(s.floor)",
 			"s.negative, s.positive = min(s.negative+s.positive, 0), max(s.negative+s.positive, 0); ")).withTestDirectory(directory),
+		newMutant("escrow-counts-sibling-as-accepted", replaceText("engine/lock/sibling.go", "min(other.delta, 0)", "0")).withTestDirectory(directory),
+		newMutant("escrow-ignores-result-of-sibling", disableCondition("engine/lock/escrow.go", "e.siblings.exist")).withTestDirectory(directory),
+		newMutant("undone-write-drops-its-read",
+			replaceText("engine/lock/holder.go", "e.mode == modeExclusive|modeValue", "e.mode&modeValue != 0")).withTestDirectory(directory),
 		// Transactions of equal age are unordered.
 		newMutant("escrow-or-sibling-deadlock", replaceText("engine/lock/transaction.go", "t.ID.Compare(other.ID)", "0")).withTestDirectory(directory),
 		newMutant("sibling-deadlock",

@@ -54,7 +54,7 @@ func (t *tree) Start() {
 		t.runOperation()
 	case t.flags&protocol.CallPrepareOnly == 0:
 		a.spawnBody(a.procedure, a.payload)
-	case t.residency.HasLocks():
+	case t.residency.CanVote():
 		t.hasAccessed, t.hasWritten = true, true
 		a.handleReturn(nil, nil)
 	default:

@@ -16,7 +16,9 @@ type Access struct {
 	// Value is the result of a read. HasWritten reports that the operation left a tentative write.
 	Value      protocol.Value
 	HasWritten bool
-	Err        *txerror.Error
+	// isBlockedBySibling reports that the last verdict was verdictSibling.
+	isBlockedBySibling bool
+	Err                *txerror.Error
 }
 
 type verdict uint8
@@ -54,19 +56,28 @@ func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 	if e.locks == nil {
 		e.locks = &unlockedRecord
 	}
-	e.others = e.locks.totals
-	if e.holder = t.findHolder(record); e.holder != nil {
-		if _, exists := e.holder.findSibling(access.Path, kind == protocol.OperationGet); exists {
-			return verdictSibling
-		}
+	if record.isClaimed {
+		table.addClaimant(access, &e.older)
+	}
+	e.others, e.holder = e.locks.totals, t.findHolder(record)
+	access.isBlockedBySibling = false
+	if e.holder != nil {
 		// A holder does not queue: the older waiters may be waiting for it.
 		e.own, e.older, e.value = &e.holder.summary, olderWaiters{}, e.holder.getValue()
 		e.others.addSummary(e.own, -1)
+		_, hasSibling := e.holder.findSibling(access.Path, kind == protocol.OperationGet)
+		access.isBlockedBySibling = hasSibling && e.includeSiblings() == verdictSibling
+	}
+	if access.isBlockedBySibling {
+		return verdictSibling
 	}
 	var granted entry
 	if e.others.writers == 0 && e.decideGrant(&granted) {
 		table.grantLock(t, e.holder, record, &granted)
 		access.HasWritten = granted.mode&modeValue != 0 || granted.delta != 0
+		if record.isClaimed {
+			table.satisfyClaim(access)
+		}
 		return verdictFinished
 	}
 	switch {
@@ -75,6 +86,7 @@ func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 		access.Err = newConflict(record, "has an in-doubt intent, whose coordinator is unreachable")
 	case e.others.idle > 0 && !t.IsInteractive:
 		access.Err = newConflict(record, "is locked by an open interactive transaction")
+		table.claimRecord(access)
 	case access.Operation.NoWait:
 		access.Err = newConflict(record, "is locked by another transaction")
 	default:
@@ -97,6 +109,8 @@ type evaluation struct {
 	older  olderWaiters
 	// value is the committed value with the transaction's own changes.
 	value protocol.Value
+	// siblings is zero unless the access is an Add beside those of concurrent activities of its transaction.
+	siblings siblingDeltas
 }
 
 // decideGrant sets granted and the access's result if no other transaction prevents it.
@@ -112,7 +126,7 @@ func (e *evaluation) decideGrant(granted *entry) (isGranted bool) {
 		}
 		*granted = newEntry(access.Path, modeShared)
 	default:
-		if e.others.holders > 0 || e.older.last != nil {
+		if e.others.holders > 0 || e.older.classes != 0 {
 			return false
 		}
 		*granted = newEntry(access.Path, modeExclusive)
@@ -128,85 +142,4 @@ func (e *evaluation) decideGrant(granted *entry) (isGranted bool) {
 		access.Err = txerror.New(txerror.InvalidArgument, "record %q is not a counter", operation.Key.Name)
 	}
 	return true
-}
-
-// decideAdd grants an Add whose result is the same under every outcome of the other holders.
-func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
-	access := e.access
-	operation := &access.Operation
-	delta, floor, ceiling := newWide(operation.Delta), newWide(operation.Floor), newWide(operation.Ceiling)
-	if e.own.writers > 0 {
-		*granted = newEntry(access.Path, modeExclusive)
-		if result := newWide(e.value.Counter).addWide(delta); result.isBelow(floor) || ceiling.isBelow(result) {
-			access.Err = newOutOfBounds(operation, result.isBelow(floor))
-		} else {
-			granted.mode, granted.value = granted.mode|modeValue, &protocol.Value{Kind: protocol.ValueCounter, Counter: result.clampToInt64()}
-		}
-		return true
-	}
-	if e.older.hasAny(classShared | classExclusive) {
-		return false
-	}
-	// The value before this transaction is in [lowest, highest]. The Add succeeds for [minimum, maximum].
-	committed := access.Record.Value.Counter
-	lowest, highest := newWide(committed+e.others.negative), newWide(committed+e.others.positive)
-	total := newWide(e.own.negative).addWide(newWide(e.own.positive)).addWide(delta)
-	minimum, maximum := floor.subtractWide(total), ceiling.subtractWide(total)
-	*granted = newEntry(access.Path, 0)
-	switch isBelowFloor := highest.isBelow(minimum); {
-	case isBelowFloor || maximum.isBelow(lowest):
-		// A protected failure blocks deltas of the opposite sign, so a stream of failures must not overtake one.
-		if (isBelowFloor && e.older.hasAny(classIncrease)) || (!isBelowFloor && e.older.hasAny(classDecrease)) {
-			return false
-		}
-		if isBelowFloor {
-			granted.high = minimum.subtractWide(newWide(1)).clampToInt64()
-		} else {
-			granted.low = maximum.addWide(newWide(1)).clampToInt64()
-		}
-		access.Err = newOutOfBounds(operation, isBelowFloor)
-		return true
-	case lowest.isBelow(minimum) || maximum.isBelow(highest):
-		return false
-	case operation.Delta > 0 && e.older.hasAny(classDecrease) && e.others.idle == 0:
-		// A stream of pending increases would keep a waiting decrease uncertain until its deadline.
-		return false
-	default:
-		granted.delta, granted.low, granted.high = operation.Delta, minimum.clampToInt64(), maximum.clampToInt64()
-		return operation.Delta == 0 || (e.others.readers == 0 && e.admitsDelta(lowest, highest))
-	}
-}
-
-// admitsDelta reports whether the other holders' results still hold with the access's delta pending.
-func (e *evaluation) admitsDelta(lowest, highest wide) bool {
-	access := e.access
-	negative, positive, delta := newWide(e.own.negative), newWide(e.own.positive), newWide(access.Operation.Delta)
-	if e.holder != nil {
-		// The deltas of one activity have one outcome, so they are netted.
-		if last := &e.holder.entries[len(e.holder.entries)-1]; last.owner == access.Path {
-			negative, positive = negative.subtractWide(newWide(min(last.delta, 0))), positive.subtractWide(newWide(max(last.delta, 0)))
-			delta = delta.addWide(newWide(last.delta))
-		}
-	}
-	if delta.high < 0 {
-		negative = negative.addWide(delta)
-	} else {
-		positive = positive.addWide(delta)
-	}
-	lowest, highest = lowest.addWide(negative), highest.addWide(positive)
-	if !negative.isNarrow() || !positive.isNarrow() || !lowest.isNarrow() || !highest.isNarrow() {
-		access.Err = txerror.New(txerror.InvalidArgument, "delta %d makes the pending changes of counter %q overflow 64 bits", access.Operation.Delta, access.Operation.Key.Name)
-		return false
-	}
-	if access.Operation.Delta < 0 {
-		return lowest.clampToInt64() >= e.locks.floors.getMaximum(e.own.floor)
-	}
-	return highest.clampToInt64() <= ^e.locks.ceilings.getMaximum(^e.own.ceiling)
-}
-
-func newOutOfBounds(operation *protocol.Operation, isBelowFloor bool) *txerror.Error {
-	if isBelowFloor {
-		return txerror.New(txerror.OutOfBounds, "counter %q plus %d is below the floor %d", operation.Key.Name, operation.Delta, operation.Floor)
-	}
-	return txerror.New(txerror.OutOfBounds, "counter %q plus %d is above the ceiling %d", operation.Key.Name, operation.Delta, operation.Ceiling)
 }

@@ -129,7 +129,7 @@ func TestEscrowOrSiblingDeadlock(t *testing.T) {
 		}
 	})
 	t.Run("a sibling wait reaches the ancestor and ends at its deadline", func(t *testing.T) {
-		f, parent := newFixture(t, 2), newTransaction(1)
+		f, parent := newFixture(t, 1), newTransaction(1)
 		f.requireResult(f.submitOperation(parent, newPath(1), newWithdrawal(1)), succeeded)
 		request := f.requireWaiting(f.submitOperation(parent, newPath(0), newWithdrawal(1)))
 		if !slices.Contains(f.inquiries.owners, newPath(1)) {

@@ -13,6 +13,7 @@ type mode uint8
 
 // The modes are bits of an entry, and part of the disk format.
 const (
+	// modeShared marks a read. An exclusive lock without it belongs to a blind write.
 	modeShared mode = 1 << iota
 	modeExclusive
 	// modeValue marks a tentative value, under an exclusive lock.
@@ -42,16 +43,21 @@ func (e *entry) mergeEntry(later *entry) {
 	if later.mode&modeValue != 0 {
 		e.value, e.delta = later.value, 0
 	}
+	if (e.mode == 0) != (later.mode == 0) {
+		// An escrow result shows at least that the counter exists.
+		e.mode |= modeShared
+	}
 	e.mode |= later.mode
 	e.delta += later.delta
 	e.low, e.high = max(e.low, later.low), min(e.high, later.high)
 }
 
+// isBlindWrite reports whether the entry has a write and protects no observation.
+func (e *entry) isBlindWrite() bool { return e.mode == modeExclusive|modeValue }
+
 // undoWrites discards the entry's writes and keeps its observations.
 func (e *entry) undoWrites() {
-	if e.mode != 0 {
-		e.mode = modeShared
-	}
+	e.mode &= modeShared
 	e.value, e.delta = nil, 0
 }
 
@@ -123,15 +129,24 @@ func (h *holder) appendEntry(granted *entry) {
 
 // applyFailure undoes or removes the entries that failure covers, and reports whether there were any.
 func (h *holder) applyFailure(failure nesting.Fact) (isChanged bool) {
-	for index := range h.entries {
-		if failure.Covers(h.entries[index].owner) {
-			h.entries[index].undoWrites()
+	length := 0
+	for _, e := range h.entries {
+		if failure.Covers(e.owner) {
 			isChanged = true
+			if failure.Status == nesting.Aborted {
+				continue
+			}
+			if e.isBlindWrite() {
+				h.transaction.hasUndoneWrites = true
+				continue
+			}
+			e.undoWrites()
 		}
+		h.entries[length] = e
+		length++
 	}
-	if isChanged && failure.Status == nesting.Aborted {
-		h.entries = slices.DeleteFunc(h.entries, func(e entry) bool { return failure.Covers(e.owner) })
-	}
+	clear(h.entries[length:])
+	h.entries = h.entries[:length]
 	return isChanged
 }
 

@@ -57,6 +57,33 @@ type modelOperation struct {
 	code  txerror.Code
 	// visible has the earlier operations of the transaction whose effects the result must reflect.
 	visible []*modelOperation
+	// concurrent has the successful Adds of siblings, earlier or later, which may precede the operation or not.
+	concurrent []*modelOperation
+}
+
+func (o *modelOperation) isEscrow() bool {
+	return o.Kind == protocol.OperationAdd && (o.code == succeeded || o.code == txerror.OutOfBounds)
+}
+
+// listInputs returns the values that o may find in a serial order of its transaction's activities, if the
+// operations that certainly precede it leave record. The Adds of one activity have one outcome.
+func (o *modelOperation) listInputs(record protocol.Value) []protocol.Value {
+	deltas := map[*modelActivity]int64{}
+	for _, other := range o.concurrent {
+		if owner := other.owner; !owner.hasFailed() {
+			for owner.hasEnded && !o.owner.isWithin(owner.parent) {
+				owner = owner.parent
+			}
+			deltas[owner] += other.Delta
+		}
+	}
+	inputs := []protocol.Value{record}
+	for _, delta := range deltas {
+		for _, input := range inputs {
+			inputs = append(inputs, newCounter(input.Counter+delta))
+		}
+	}
+	return inputs
 }
 
 // executeOperation returns the serial result of o on a record, and the record's next value.
@@ -91,9 +118,11 @@ func replayHistory(state modelState, history []*modelOperation) (modelState, err
 		for _, earlier := range operation.visible {
 			_, _, record = earlier.executeOperation(record)
 		}
-		if value, code, _ := operation.executeOperation(record); code != operation.code || !isEqualValue(value, operation.value) {
-			return nil, fmt.Errorf("operation %d of %s, %+v, returned (%v, %s), and on %v its serial result is (%v, %s)",
-				index, operation.owner.path, operation.Operation, operation.value, operation.code, record, value, code)
+		for _, input := range operation.listInputs(record) {
+			if value, code, _ := operation.executeOperation(input); code != operation.code || !isEqualValue(value, operation.value) {
+				return nil, fmt.Errorf("operation %d of %s, %+v, returned (%v, %s), and on %v its serial result is (%v, %s)",
+					index, operation.owner.path, operation.Operation, operation.value, operation.code, input, value, code)
+			}
 		}
 		if !operation.owner.hasFailed() && operation.code == 0 {
 			_, _, next[name] = operation.executeOperation(next[name])
@@ -107,6 +136,12 @@ func replayHistory(state modelState, history []*modelOperation) (modelState, err
 func findSiblingConflict(history []*modelOperation, operation *modelOperation) *modelOperation {
 	index := slices.IndexFunc(history, func(earlier *modelOperation) bool {
 		if earlier.Key != operation.Key || earlier.owner.isAborted() || earlier.owner.isInheritedBy(operation.owner) {
+			return false
+		}
+		if earlier.isEscrow() && operation.isEscrow() {
+			return false
+		}
+		if earlier.Kind == protocol.OperationPut && earlier.owner.hasFailed() {
 			return false
 		}
 		return operation.Kind != protocol.OperationGet || (earlier.Kind == protocol.OperationPut && !earlier.owner.hasFailed())

@@ -86,6 +86,8 @@ func TestTableMatchesSerialExecution(t *testing.T) {
 			m.checkWaits()
 			m.checkViews()
 		}
+		m.table.Inspect(m.now, &inquiries{})
+		m.table.Inspect(m.now.Add(claimTimeout), &inquiries{})
 		if m.table.HasWork() || m.table.contended.GetLength() > 0 || slices.ContainsFunc(slices.Collect(maps.Values(m.records)), (*Record).IsLocked) {
 			t.Fatalf("the table is not empty after every release:\n%s", m.describeTable())
 		}
@@ -197,6 +199,15 @@ func (m *machine) recordResult(wait *testWait) {
 	for _, earlier := range t.history {
 		if earlier.Key == operation.Key && earlier.code == succeeded && !earlier.owner.hasFailed() && earlier.owner.isInheritedBy(wait.owner) {
 			operation.visible = append(operation.visible, earlier)
+		}
+		if earlier.Key != operation.Key || !earlier.isEscrow() || !operation.isEscrow() || earlier.owner.isInheritedBy(wait.owner) {
+			continue
+		}
+		if earlier.code == succeeded {
+			operation.concurrent = append(operation.concurrent, earlier)
+		}
+		if operation.code == succeeded {
+			earlier.concurrent = append(earlier.concurrent, operation)
 		}
 	}
 	t.history = append(t.history, operation)
@@ -410,6 +421,9 @@ func (m *machine) hasBlocker(wait *testWait) bool {
 				return true
 			}
 		}
+	}
+	if c := m.table.claims.byRecord[wait.Record]; c != nil && c.age < wait.Transaction.Age && wait.Transaction.IsInteractive {
+		return true
 	}
 	position := slices.Index(m.waits, wait)
 	for index, other := range m.waits {

@@ -12,6 +12,7 @@ package lock
 import (
 	"math"
 
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -20,14 +21,16 @@ type Record struct {
 	Key   protocol.Key
 	Value protocol.Value
 	locks *recordLocks
-	// The other fields belong to the cache that owns the record.
+	// The next five fields belong to the cache that owns the record.
 	LastVersion, LastBatch              uint64
 	LastWriteOffset                     uint32
 	VersionRunLength, SpareVersionCount uint8
+	// isClaimed reports that Table.claims has the record.
+	isClaimed bool
 }
 
-// IsLocked reports whether the record has a holder or a waiter.
-func (r *Record) IsLocked() bool { return r.locks != nil }
+// IsLocked reports whether the record has a holder, a waiter or a claim.
+func (r *Record) IsLocked() bool { return r.locks != nil || r.isClaimed }
 
 // recordLocks exists while a record has holders or waiters. Its totals are the sum of their summaries.
 // It fills three cache lines.
@@ -77,5 +80,22 @@ func (l *recordLocks) updateTotals(s *summary, sign int32) {
 	}
 	if s.ceiling != math.MaxInt64 {
 		l.ceilings.addBound(^s.ceiling, sign)
+	}
+}
+
+// maxCheckedHolders bounds the cost of checkTotals.
+const maxCheckedHolders = 64
+
+// checkTotals asserts that the totals are the sum of the holders' summaries.
+func (l *recordLocks) checkTotals() {
+	if l.totals.holders > maxCheckedHolders {
+		return
+	}
+	var sum totals
+	for h := range l.iterateHolders() {
+		sum.addSummary(&h.summary, 1)
+	}
+	if sum != l.totals {
+		invariant.Fail("record %q has the lock totals %+v, and its holders sum to %+v", l.record.Key.Name, l.totals, sum)
 	}
 }

@@ -2,6 +2,7 @@ package lock
 
 import (
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -14,6 +15,7 @@ type Table struct {
 	// contended has the records with waiters, and dirty those of them whose locks have changed.
 	contended, dirty container.List[*recordLocks]
 	finished         container.List[*Request]
+	claims           claimSet
 }
 
 func (table *Table) getLocks(record *Record) *recordLocks {
@@ -34,6 +36,10 @@ func (table *Table) grantLock(t *Transaction, h *holder, record *Record, granted
 		h.transaction, h.record, h.locks, h.summary, h.entries = t, record, table.getLocks(record), emptySummary, h.firstEntry[:0]
 		t.addHolder(h)
 	}
+	if granted.mode == modeExclusive {
+		// Only a read takes an exclusive lock without a value.
+		granted.mode |= modeShared
+	}
 	h.appendEntry(granted)
 	if t.subtrees != nil {
 		t.subtrees.addGrant(granted.owner, record)
@@ -51,6 +57,9 @@ func (table *Table) refreshHolder(h *holder) {
 	h.summarizeEntries()
 	locks.updateTotals(&h.summary, 1)
 	table.linkHolder(h)
+	if invariant.IsExhaustive {
+		locks.checkTotals()
+	}
 	table.settleRecord(locks)
 }
 
@@ -79,6 +88,7 @@ func (table *Table) settleRecord(locks *recordLocks) {
 		locks.waitQueue = nil
 	}
 	if locks.totals.holders == 0 {
+		invariant.Check(locks.totals == totals{}, "the lock totals of a record without holders are zero")
 		locks.record.locks, locks.record = nil, nil
 		table.locksPool.Put(locks)
 	}

@@ -27,6 +27,8 @@ type Transaction struct {
 	urgency protocol.Urgency
 	// failureCount stops at maxUnindexedFailures.
 	failureCount uint8
+	// hasUndoneWrites reports that an undone blind write has left no lock.
+	hasUndoneWrites bool
 	// inlineHolder is in use if its transaction is set. Most transactions need no other at a shard.
 	inlineHolder holder
 
@@ -51,6 +53,9 @@ func (t *Transaction) IsInDoubt() bool { return t.isInDoubt }
 
 // HasLocks reports whether the transaction holds a lock.
 func (t *Transaction) HasLocks() bool { return len(t.holders) > 0 }
+
+// IsParticipant reports whether the transaction's root may count on the shard's vote, or ask for it.
+func (t *Transaction) IsParticipant() bool { return t.HasLocks() || t.hasUndoneWrites }
 
 func (t *Transaction) compareAge(other *Transaction) int {
 	return cmp.Or(cmp.Compare(t.Age, other.Age), t.ID.Compare(other.ID))

@@ -234,6 +234,7 @@ func (table *Table) finishWaiters(locks *recordLocks, isFinished func(request *R
 
 // Inspect ends the waits that have reached their deadline and asks about the holders of the others.
 func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
+	table.expireClaims(now)
 	for locks := range table.contended.Iterate() {
 		// The oldest waiter is the one that may preempt the most holders. Its delay counts from when it became
 		// the oldest, or else a long queue would preempt each holder as soon as that has left the queue.
@@ -247,6 +248,7 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 		table.finishWaiters(locks, func(request *Request, _ olderWaiters) bool {
 			if now >= request.deadline {
 				request.Err = newConflict(request.Record, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
+				table.claimRecord(&request.Access)
 				return true
 			}
 			if now.Sub(request.queriedAt) >= questionDelay {
@@ -258,7 +260,7 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 }
 
 func (r *Request) findSibling() (owner ident.Path, exists bool) {
-	if h := r.Transaction.findHolder(r.Record); h != nil {
+	if h := r.Transaction.findHolder(r.Record); h != nil && r.isBlockedBySibling {
 		return h.findSibling(r.Path, r.Operation.Kind == protocol.OperationGet)
 	}
 	return "", false

@@ -45,7 +45,7 @@ func TestParentWaitsForReadLockOfRunningChild(t *testing.T) {
 }
 
 func TestFailedChildKeepsReadLockAndDowngradesWriteLock(t *testing.T) {
-	for _, operation := range []protocol.Operation{newGet(), newPut(1)} {
+	for _, operation := range []protocol.Operation{newGet(), {Kind: protocol.OperationGetForUpdate}} {
 		f, parent, reader := newFixture(t, 0), newTransaction(1), newTransaction(2)
 		f.requireResult(f.submitOperation(parent, newPath(0), operation), succeeded)
 		f.endChild(parent, newPath(0), nesting.Undone)

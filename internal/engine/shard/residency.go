@@ -89,8 +89,8 @@ func (r *Residency) Learn(facts ...nesting.Fact) {
 	}
 }
 
-// HasLocks reports whether the transaction has locks at the shard.
-func (r *Residency) HasLocks() bool { return r.transaction != nil && r.transaction.HasLocks() }
+// CanVote reports whether the shard still has what the transaction did there.
+func (r *Residency) CanVote() bool { return r.transaction != nil && r.transaction.IsParticipant() }
 
 // GetRelease returns the transaction's release time at the shard.
 func (r *Residency) GetRelease() clock.Timestamp { return r.transaction.getRelease() }

@@ -76,7 +76,7 @@ func (t *transaction) getRelease() clock.Timestamp {
 }
 
 func (t *transaction) isEmpty() bool {
-	return !t.HasLocks() && !t.isMember() && len(t.getCallees()) == 0
+	return !t.IsParticipant() && !t.isMember() && len(t.getCallees()) == 0
 }
 
 // getTransaction returns the transaction with the given ID, which it creates if necessary, with a
