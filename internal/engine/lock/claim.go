@@ -47,6 +47,8 @@ func (table *Table) claimRecord(access *Access) {
 	}
 	if age <= c.age {
 		c.age, c.class, c.expiry = age, classifyOperation(&access.Operation), 0
+		// The previous class may have been all that blocked a waiter.
+		table.settleRecord(record.locks)
 	}
 }
 
