@@ -58,7 +58,7 @@ func (w *waiter) awaitResponse(ctx context.Context, kind protocol.RequestKind, c
 // hasEffect reports whether a request of the given kind can change what a transaction commits.
 func hasEffect(kind protocol.RequestKind) bool {
 	switch kind {
-	case protocol.RequestRunSnapshot, protocol.RequestBegin, protocol.RequestRenew, protocol.RequestGetOutcome:
+	case protocol.RequestRunSnapshot, protocol.RequestBegin, protocol.RequestRenew, protocol.RequestGetOutcome, protocol.RequestAwaitRelease:
 		return false
 	default:
 		return true

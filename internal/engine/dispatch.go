@@ -16,6 +16,7 @@ type messages [protocol.MessageForwardResult + 1]protocol.Message
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
+		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{}} {
 		all[message.GetKind()] = message
 	}
@@ -116,6 +117,12 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		if leader := e.findCoordinatorLeader(m.Coordinator); leader != nil {
 			leader.HandleExtendAck(m)
 		}
+	case *protocol.ReleaseQuery:
+		if leader := e.requireShardLeader(from, m.Shard); leader != nil {
+			leader.HandleReleaseQuery(from, m)
+		}
+	case *protocol.ReleaseAck:
+		e.runtime.HandleReleaseAck(m)
 	case *protocol.Inquiry:
 		e.handleInquiry(from, m)
 	case *protocol.RouteQuery:

@@ -90,6 +90,7 @@ const (
 	operationNoWait = 1 << iota
 	// operationNoCeiling stands for the ceiling math.MaxInt64, whose varint has 10 bytes.
 	operationNoCeiling
+	operationSkipsLocked
 )
 
 // PutOperation encodes operation.
@@ -98,6 +99,9 @@ func PutOperation(w *wire.Writer, operation *Operation) {
 	if operation.NoWait {
 		flags |= operationNoWait
 	}
+	if operation.SkipsLocked {
+		flags |= operationSkipsLocked
+	}
 	if operation.Ceiling == math.MaxInt64 {
 		flags |= operationNoCeiling
 	}
@@ -105,7 +109,7 @@ func PutOperation(w *wire.Writer, operation *Operation) {
 	w.PutByte(flags)
 	PutKey(w, operation.Key)
 	switch operation.Kind {
-	case OperationPut:
+	case OperationPut, OperationInsert:
 		PutValue(w, operation.Value)
 	case OperationAdd:
 		w.PutInt(operation.Delta)
@@ -120,8 +124,9 @@ func PutOperation(w *wire.Writer, operation *Operation) {
 func GetOperation(r *wire.Reader) Operation {
 	kind, flags := OperationKind(r.GetByte()), r.GetByte()
 	operation := Operation{Kind: kind, NoWait: flags&operationNoWait != 0, Key: getSharedKey(r)}
+	operation.SkipsLocked = flags&operationSkipsLocked != 0
 	switch operation.Kind {
-	case OperationPut:
+	case OperationPut, OperationInsert:
 		operation.Value = GetValue(r)
 	case OperationAdd:
 		operation.Delta, operation.Floor, operation.Ceiling = r.GetInt(), r.GetInt(), math.MaxInt64

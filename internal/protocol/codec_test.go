@@ -34,6 +34,7 @@ func newSampleRequests() []*Request {
 		{Kind: RequestRenew, Handles: []Handle{sampleHandle, {}}}, {Kind: RequestCall, Handle: sampleHandle, Shard: 5, IsLongRunning: true},
 		{Kind: RequestAccess, Handle: sampleHandle, Operation: Operation{Kind: OperationAdd, NoWait: true, Key: sampleKey, Delta: -1, Floor: math.MinInt64, Ceiling: math.MaxInt64}},
 		{Kind: RequestAccess, Handle: sampleHandle, Operation: Operation{Kind: OperationAdd, Key: sampleKey, Delta: 1, Ceiling: math.MaxInt64 - 1}},
+		{Kind: RequestAccess, Operation: Operation{Kind: OperationInsert, SkipsLocked: true, Key: sampleKey, Value: Value{Kind: ValueCounter}}},
 		{Kind: RequestAccess, Operation: Operation{Kind: OperationPut, Key: sampleKey, Value: Value{Kind: ValueBytes, Bytes: []byte("value")}}}}
 	for _, request := range requests {
 		request.Procedure, request.Arguments, request.Timeout, request.Age, request.Principal = "procedure", []byte("arguments"), 1, 2, "principal"
@@ -51,12 +52,15 @@ func newSampleMessages() []Message {
 		&Quiesce{Activity: sampleActivity, IsLongRunning: true},
 		&AncestorQuery{Ancestor: sampleActivity, Shard: 3, Owner: "\x04", Waiter: "\x05"},
 		&Facts{Transaction: sampleID, Shard: 3, Facts: sampleFacts},
-		&Outcomes{Pair: samplePair, From: 4, Closed: 50, Commits: []Commit{{Term: 6, Sequence: 7, Timestamp: 8, Failures: sampleFacts}}, Term: 9, Releases: []uint64{math.MaxUint64, 1, 2}},
+		&Outcomes{Pair: samplePair, From: 4, Closed: 50, Commits: []Commit{{Term: 6, Sequence: 7, Timestamp: 8, Failures: sampleFacts},
+			{Replacement: &Replacement{Shard: 3, Key: sampleKey, Value: []byte("value"), IsOnlyWrite: true}}}, Term: 9, Releases: []uint64{math.MaxUint64, 1, 2}},
 		&OutcomeAck{Pair: samplePair, Closed: 4},
 		&Inquiry{Pair: samplePair, ShardTerm: 4, Closed: 5, HasGap: true, Questions: []Question{{Term: 6, Sequence: 7, Urgency: UrgencyPreempt}}},
 		&Extend{Pair: samplePair, Term: 4, Round: 5, Release: 6, IsFull: true, Joins: []uint64{8, 7}, Leaves: []uint64{9},
 			Failures: []MemberFailures{{Sequence: 10, Failures: sampleFacts}}, Raises: []Raise{{Quiesce: 11, Sequences: []uint64{12}}}},
 		&ExtendAck{Pair: samplePair, Term: 4, Round: 5, Release: 6, HasGap: true, Callees: []MemberCallees{{Sequence: 7, Shards: []ident.GroupID{8}}}},
+		&ReleaseQuery{Transaction: sampleID, Shard: 3},
+		&ReleaseAck{ReleaseQuery{Transaction: sampleID, Shard: 3}},
 		&RouteQuery{Group: 3},
 		&RouteInfo{Group: 3, Leader: 4, Term: 5, IsAccepting: true},
 		&Forward{ID: 1, Coordinator: 2},

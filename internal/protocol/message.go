@@ -21,6 +21,8 @@ const (
 	MessageInquiry
 	MessageExtend
 	MessageExtendAck
+	MessageReleaseQuery
+	MessageReleaseAck
 	MessageRouteQuery
 	MessageRouteInfo
 	MessageForward

@@ -26,9 +26,11 @@ type Commit struct {
 	Sequence  uint64
 	Timestamp clock.Timestamp
 	Failures  []nesting.Fact
+	// Replacement is nil in most commits.
+	Replacement *Replacement
 }
 
-// PutCommit encodes commit. Its timestamp is stored relative to base, which should be near it.
+// PutCommit encodes commit without its Replacement. Its timestamp is stored relative to base, which should be near it.
 func PutCommit(w *wire.Writer, commit *Commit, base clock.Timestamp) {
 	w.PutUint32(commit.Term)
 	w.PutUint(commit.Sequence)
@@ -65,8 +67,20 @@ func (m *Outcomes) Encode(w *wire.Writer) {
 	w.PutInt(int64(m.Closed - m.From))
 	w.PutUint32(m.Term)
 	w.PutCount(len(m.Commits))
+	replacementCount := 0
 	for index := range m.Commits {
 		PutCommit(w, &m.Commits[index], m.Closed)
+		if m.Commits[index].Replacement != nil {
+			replacementCount++
+		}
+	}
+	w.PutCount(replacementCount)
+	for index := 0; replacementCount > 0; index++ {
+		if replacement := m.Commits[index].Replacement; replacement != nil {
+			w.PutCount(index)
+			PutReplacement(w, replacement)
+			replacementCount--
+		}
 	}
 	putSequences(w, m.Releases)
 }
@@ -77,6 +91,14 @@ func (m *Outcomes) Decode(r *wire.Reader) {
 	m.From, m.Term, m.Commits = m.Closed-clock.Timestamp(r.GetInt()), r.GetUint32(), m.Commits[:0]
 	for range r.GetCount() {
 		m.Commits = append(m.Commits, GetCommit(r, m.Closed))
+	}
+	for range r.GetCount() {
+		index := r.GetUint()
+		if index >= uint64(len(m.Commits)) || r.Err != nil {
+			r.Fail()
+			break
+		}
+		m.Commits[index].Replacement = GetReplacement(r)
 	}
 	m.Releases = getSequences(r)
 }

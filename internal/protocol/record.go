@@ -55,13 +55,20 @@ const (
 	OperationPut
 	// OperationAdd adds Delta to a counter, under an escrow lock, if the result is in [Floor, Ceiling].
 	OperationAdd
+	// OperationInsert is OperationPut if the record is absent, and OperationGet otherwise.
+	OperationInsert
 )
+
+// ReasonSkipped is the reason of the conflict with which Operation.SkipsLocked fails.
+const ReasonSkipped = "skipped"
 
 // Operation is one access to a record.
 type Operation struct {
 	Kind OperationKind
 	// NoWait makes the operation fail with a conflict where it would wait for another transaction.
-	NoWait                bool
+	NoWait bool
+	// SkipsLocked makes it fail with ReasonSkipped at an unprepared exclusive lock of an interactive transaction.
+	SkipsLocked           bool
 	Key                   Key
 	Value                 Value
 	Delta, Floor, Ceiling int64
@@ -70,7 +77,7 @@ type Operation struct {
 // Validate returns an error if the operation is malformed or past a limit.
 func (o *Operation) Validate() *txerror.Error {
 	switch name := o.Key.Name; {
-	case o.Kind < OperationGet || o.Kind > OperationAdd || o.Key.Space >= SpaceCount || o.Value.Kind > ValueCounter:
+	case o.Kind < OperationGet || o.Kind > OperationInsert || o.Key.Space >= SpaceCount || o.Value.Kind > ValueCounter:
 		return txerror.New(txerror.InvalidArgument, "operation kind %d, key space %d or value kind %d is unknown", o.Kind, o.Key.Space, o.Value.Kind)
 	case len(name) == 0 || len(name) > MaxKeyBytes:
 		return txerror.New(txerror.InvalidArgument, "key name has %d bytes, outside the range 1 to %d", len(name), MaxKeyBytes)

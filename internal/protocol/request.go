@@ -33,6 +33,9 @@ const (
 	RequestRenew
 	// RequestGetOutcome returns the Outcome of the top-level transaction of Handle.
 	RequestGetOutcome
+	// RequestAwaitRelease is RequestGetOutcome, but reports an abort only once every shard has logged the
+	// release of the transaction's locks, or their release time has passed (rule N2).
+	RequestAwaitRelease
 )
 
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and
@@ -80,6 +83,8 @@ const (
 	OutcomeOpen
 	OutcomeCommitted
 	OutcomeAborted
+	// OutcomeRecorded accompanies an error that is final: only its record has committed (rule N5).
+	OutcomeRecorded
 )
 
 // Ended describes a handle that RequestRenew did not renew.

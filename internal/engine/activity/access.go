@@ -62,13 +62,17 @@ func (a *Activity) tryAccess(access *lock.Access) (isFinished bool) {
 		access.Value, access.Err = protocol.Value{}, err
 		return true
 	}
-	a.recordWrite(access)
+	a.recordResult(access)
 	return isFinished
 }
 
-func (a *Activity) recordWrite(access *lock.Access) {
+func (a *Activity) recordResult(access *lock.Access) {
 	if access.HasWritten {
 		a.hasWrites, a.tree.hasWritten = true, true
+	}
+	// A skip takes no lock, so no other log entry would expose a deposed leader (rule N2).
+	if access.Err != nil && access.Err.Reason == protocol.ReasonSkipped {
+		a.tree.residency.RequireReadIndex()
 	}
 }
 
@@ -114,7 +118,7 @@ func (w *accessWait) finishWait() {
 	}
 	r := a.tree.runtime
 	a.waits.accesses = slices.Delete(a.waits.accesses, index, index+1)
-	a.recordWrite(&w.Access)
+	a.recordResult(&w.Access)
 	if w.Err != nil && w.Err.Code == txerror.Conflict {
 		r.env.Counters.Conflicts++
 	}
@@ -138,7 +142,7 @@ func (w *accessWait) withdrawRequest(cause *txerror.Error) {
 	if w.activity.tree.residency.Cancel(&w.Wait) {
 		w.Err = cause
 	}
-	w.activity.recordWrite(&w.Access)
+	w.activity.recordResult(&w.Access)
 }
 
 func (w *accessWait) cancelWait(cause *txerror.Error) {

@@ -28,6 +28,8 @@ func (r *Runtime) Execute(leader *coordinator.Leader, request *protocol.Request,
 			return r.startTransaction(leader, request, done)
 		}
 		return r.enqueueRequest(leader, request, done)
+	case protocol.RequestAwaitRelease:
+		return r.awaitRelease(leader, request, done)
 	case protocol.RequestRenew:
 		done(r.renewHandles(leader, request))
 		return nil

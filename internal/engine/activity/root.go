@@ -61,6 +61,8 @@ type root struct {
 	firstListener [1]func(protocol.Response)
 	// session is nil in a one-shot transaction.
 	session *session
+	// final is nil unless the body has called SetFinalAnswer.
+	final *FinalAnswer
 	// procedureName and startedAt, a local time, are for operators.
 	procedureName string
 	startedAt     time.Duration
@@ -124,6 +126,7 @@ func (t *root) beginAbort() {
 	env.Timers.Set(&t.periodTimer, t.timestamp.Add(stallDelay), (*rootPeriod)(t))
 	if t.session != nil {
 		t.runtime.abortCauses.addCause(t.id, abortCause{err: t.top.err, secret: bindSecret(t.session.secret, t.session.principal)})
+		t.runtime.trackRelease(t.id, t.timestamp)
 	}
 	t.sendResponse(protocol.Response{Err: t.top.err, Outcome: protocol.OutcomeAborted})
 }
@@ -135,6 +138,9 @@ func (t *root) finishPreparing() (isFinished bool) {
 	}
 	if t.state == rootRunning {
 		t.state = rootPreparing
+		if t.isDiscardingWrites() {
+			t.demoteWriters()
+		}
 		for _, p := range t.participants {
 			if p.Flags&(protocol.ParticipantHasWrites|protocol.ParticipantPrepared) == protocol.ParticipantHasWrites {
 				c := &Child{}
@@ -157,6 +163,9 @@ func (t *root) finishTransaction() {
 	if t.state == rootAborting {
 		t.runtime.env.Counters.AbortCleanup.Observe(t.runtime.env.Clock.GetNow().Sub(t.timestamp))
 		t.releaseParticipants(0)
+		if t.session != nil {
+			t.listReleasedShards()
+		}
 		return
 	}
 	r := t.runtime
@@ -170,11 +179,14 @@ func (t *root) finishTransaction() {
 	t.timer.Stop()
 	// The timestamp is fixed, so a stalled log must not extend the locks.
 	t.leaveCohorts()
+	if t.isDiscardingWrites() {
+		t.releaseReaders()
+	}
 	switch {
 	case t.session != nil:
-		t.leader.Commit(&t.entry, t.timestamp, r.writers, bindSecret(t.session.secret, t.session.principal))
+		t.leader.Commit(&t.entry, t.timestamp, r.writers, bindSecret(t.session.secret, t.session.principal), nil)
 	case len(r.writers) > 0:
-		t.leader.Commit(&t.entry, t.timestamp, r.writers, 0)
+		t.leader.Commit(&t.entry, t.timestamp, r.writers, 0, t.getReplacement())
 	case t.isSnapshot():
 		t.timestamp = t.age
 		t.HandleCommit()
@@ -189,7 +201,7 @@ func (t *root) finishTransaction() {
 func (t *root) HandleCommit() {
 	t.runtime.env.Counters.Commits++
 	t.releaseParticipants(protocol.ParticipantHasWrites)
-	t.sendResponse(protocol.Response{Result: t.top.payload, Timestamp: t.timestamp, Outcome: protocol.OutcomeCommitted})
+	t.sendResponse(t.newCommitResponse())
 }
 
 // releaseParticipants releases the transaction at the participants that have none of the flags in except.

@@ -52,6 +52,7 @@ type Runtime struct {
 	oneShotCount     int
 	snapshotSequence uint64
 	abortCauses      abortCauses
+	pendingReleases  map[ident.TransactionID]*pendingRelease
 
 	// These messages and lists are reused, because each is encoded as soon as it is filled.
 	call    protocol.Call

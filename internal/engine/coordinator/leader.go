@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -8,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -59,11 +61,12 @@ type handover struct {
 
 // Leader is the state of a coordinator's leader in one term.
 type Leader struct {
-	replica  *Replica
-	env      *environment.Environment
-	term     uint32
-	batcher  *replication.Batcher
-	handover handover
+	replica   *Replica
+	env       *environment.Environment
+	term      uint32
+	batcher   *replication.Batcher
+	handover  handover
+	termStart clock.Timestamp
 
 	sequence         uint64
 	entries          map[uint64]*Entry
@@ -83,6 +86,7 @@ func newLeader(replica *Replica, term uint32) *Leader {
 	env := replica.env
 	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group),
 		entries: map[uint64]*Entry{}, streams: make([]*stream, len(env.Topology.Groups)+1)}
+	l.termStart = env.Clock.GetNow()
 	// The replica has applied the empty entry of this term, and so every decision of earlier terms.
 	replica.term = term
 	env.Revocations.RevokeTerms(replica.group, term)
@@ -102,6 +106,9 @@ func (l *Leader) GetGroup() ident.GroupID { return l.replica.group }
 
 // GetTerm returns the leader's term.
 func (l *Leader) GetTerm() uint32 { return l.term }
+
+// GetTermStart returns the clock reading at which the replica became the leader.
+func (l *Leader) GetTermStart() clock.Timestamp { return l.termStart }
 
 // IsAccepting reports whether the leader takes a new interactive or one-shot transaction.
 func (l *Leader) IsAccepting(isInteractive bool) bool {
@@ -152,10 +159,13 @@ func (l *Leader) FindRoot(id ident.TransactionID) Root {
 }
 
 // Commit proposes a decision, whose timestamp the caller has just taken from Clock.Tick. writers are
-// the prepared shards. secret is that of an interactive transaction.
-func (l *Leader) Commit(entry *Entry, timestamp clock.Timestamp, writers []ident.GroupID, secret uint64) {
-	w := l.batcher.BeginRecord(recordDecision)
-	putDecision(w, &protocol.Commit{Term: l.term, Sequence: entry.ID.Sequence, Timestamp: timestamp, Failures: entry.root.GetFailures()}, writers)
+// the prepared shards. secret is that of an interactive transaction. replacement may be nil.
+func (l *Leader) Commit(entry *Entry, timestamp clock.Timestamp, writers []ident.GroupID, secret uint64, replacement *protocol.Replacement) {
+	invariant.Check(replacement == nil || slices.Contains(writers, replacement.Shard), "the shard of a replacement has voted")
+	commit := protocol.Commit{Term: l.term, Sequence: entry.ID.Sequence, Timestamp: timestamp, Failures: entry.root.GetFailures()}
+	commit.Replacement = replacement
+	w := l.batcher.BeginRecord(getDecisionKind(&commit))
+	putDecision(w, &commit, writers)
 	if entry.isInteractive {
 		w.PutByte(recordRetained)
 		putRetained(w, Retained{ID: entry.ID, Timestamp: timestamp, Secret: secret})
@@ -216,6 +226,11 @@ func (l *Leader) Advance() {
 			s.cohort.sendDueRound(now, isRoundDue)
 		}
 	}
+	l.FlushOutcomes()
+}
+
+// FlushOutcomes sends the queued commits and releases.
+func (l *Leader) FlushOutcomes() {
 	for count := l.dirty.GetLength(); count > 0; count-- {
 		l.dirty.PopFront().sendOutcomes()
 	}

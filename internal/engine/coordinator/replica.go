@@ -34,10 +34,15 @@ const (
 	recordRetained
 	// recordPosition is the closed timestamp, the term and the highest forgotten ID of a checkpoint.
 	recordPosition
+	// recordExtendedDecision is a list of tagged sections, followed by the fields of a recordDecision.
+	recordExtendedDecision
 )
 
-// maxMessageCommits bounds the commits in one Outcomes message.
-const maxMessageCommits = 4096
+// An Outcomes message ends once it has maxMessageCommits commits, or replacements of maxMessageBytes.
+const (
+	maxMessageCommits = 4096
+	maxMessageBytes   = 256 << 10
+)
 
 // Replica is one replica of a coordinator. It implements consensus.Machine.
 type Replica struct {
@@ -127,9 +132,9 @@ func (c *Replica) getUndelivered(shard ident.GroupID) *container.Queue[queuedCom
 func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 	switch kind {
 	case recordTick:
-	case recordDecision:
+	case recordDecision, recordExtendedDecision:
 		fields := r.Data
-		commit := protocol.GetCommit(r, 0)
+		commit := readDecision(kind, r)
 		for range r.GetCount() {
 			shard := protocol.GetGroup(r)
 			if !c.checkShard(shard) {
@@ -140,7 +145,7 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 				c.leader.getStream(shard).markDirty()
 			}
 		}
-		c.undelivered.deferred.Push(deferredDecision{timestamp: commit.Timestamp, fields: fields})
+		c.undelivered.deferred.Push(deferredDecision{timestamp: commit.Timestamp, kind: kind, fields: fields})
 		if c.OnCommit != nil {
 			c.OnCommit(ident.TransactionID{Coordinator: c.group, Term: commit.Term, Sequence: commit.Sequence}, commit.Timestamp)
 		}
@@ -160,11 +165,6 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 	}
 }
 
-func putDecision(w *wire.Writer, commit *protocol.Commit, shards []ident.GroupID) {
-	protocol.PutCommit(w, commit, 0)
-	wire.PutList(w, shards, protocol.PutGroup)
-}
-
 // BeginCheckpoint implements consensus.Machine. A coordinator has no records.
 func (c *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Write]) {
 	w := replication.BeginCheckpoint(c.env)
@@ -174,8 +174,9 @@ func (c *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Writ
 	protocol.PutTransactionID(w, c.retained.forgotten)
 	for shard, queue := range c.undelivered.getQueues() {
 		for index := range queue.GetLength() {
-			w.PutByte(recordDecision)
-			putDecision(w, queue.Get(index).commit, []ident.GroupID{ident.GroupID(shard)})
+			commit := selectForShard(*queue.Get(index).commit, ident.GroupID(shard))
+			w.PutByte(getDecisionKind(&commit))
+			putDecision(w, &commit, []ident.GroupID{ident.GroupID(shard)})
 		}
 	}
 	for index := range c.retained.order.GetLength() {
@@ -222,12 +223,16 @@ func (c *Replica) buildOutcomes(shard ident.GroupID, after clock.Timestamp) *pro
 	if index > 0 {
 		message.From = queue.Get(index - 1).timestamp
 	}
-	for ; index < queue.GetLength(); index++ {
-		if len(message.Commits) == maxMessageCommits {
-			message.Closed, message.Term = message.Commits[maxMessageCommits-1].Timestamp, 0
+	for byteCount := 0; index < queue.GetLength(); index++ {
+		if len(message.Commits) == maxMessageCommits || byteCount >= maxMessageBytes {
+			message.Closed, message.Term = message.Commits[len(message.Commits)-1].Timestamp, 0
 			break
 		}
-		message.Commits = append(message.Commits, *queue.Get(index).commit)
+		commit := selectForShard(*queue.Get(index).commit, shard)
+		if commit.Replacement != nil {
+			byteCount += len(commit.Replacement.Key.Name) + len(commit.Replacement.Value)
+		}
+		message.Commits = append(message.Commits, commit)
 	}
 	return message
 }

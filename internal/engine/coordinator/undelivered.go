@@ -14,9 +14,10 @@ type queuedCommit struct {
 	commit    *protocol.Commit
 }
 
-// deferredDecision is a valid recordDecision. fields aliases a log entry.
+// deferredDecision is a valid decision record of the given kind. fields aliases a log entry.
 type deferredDecision struct {
 	timestamp clock.Timestamp
+	kind      byte
 	fields    []byte
 }
 
@@ -42,9 +43,9 @@ func (u *undeliveredCommits) setGroupCount(groupCount int) {
 // queueDeferred ends the deferral of the decisions up to horizon.
 func (u *undeliveredCommits) queueDeferred(horizon clock.Timestamp) {
 	for u.deferred.GetLength() > 0 && u.deferred.Get(0).timestamp <= horizon {
-		r := &u.reader
-		*r = wire.Reader{Data: u.deferred.Pop().fields}
-		decoded := protocol.GetCommit(r, 0)
+		r, record := &u.reader, u.deferred.Pop()
+		*r = wire.Reader{Data: record.fields}
+		decoded := readDecision(record.kind, r)
 		var commit *protocol.Commit
 		for range r.GetCount() {
 			if shard := protocol.GetGroup(r); decoded.Timestamp > u.acked[shard] {

@@ -23,9 +23,11 @@ func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers
 	switch kind {
 	case protocol.MessageRaft:
 		return 0
-	case protocol.MessageCall, protocol.MessageQuiesce, protocol.MessageFacts, protocol.MessageOutcomes, protocol.MessageExtend:
+	case protocol.MessageCall, protocol.MessageQuiesce, protocol.MessageFacts, protocol.MessageOutcomes, protocol.MessageExtend,
+		protocol.MessageReleaseQuery:
 		return ReceiverShards
-	case protocol.MessageOutcomeAck, protocol.MessageExtendAck, protocol.MessageInquiry, protocol.MessageForward, protocol.MessageForwardResult:
+	case protocol.MessageOutcomeAck, protocol.MessageExtendAck, protocol.MessageInquiry, protocol.MessageForward, protocol.MessageForwardResult,
+		protocol.MessageReleaseAck:
 		return ReceiverCoordinators
 	}
 	if reply, isReply := message.(*protocol.Reply); isReply && reply.Activity.Path.GetDepth() == 1 {

@@ -84,6 +84,10 @@ func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 	case access.Err != nil:
 	case e.others.inDoubt > 0:
 		access.Err = newConflict(record, "has an in-doubt intent, whose coordinator is unreachable")
+	case access.Operation.SkipsLocked && e.others.idle > 0 && e.others.writers > 0:
+		// Any other holder may have ended, with its client answered, before the operation began (rule N2).
+		access.Err = newConflict(record, "is held by an open interactive transaction")
+		access.Err.Reason = protocol.ReasonSkipped
 	case e.others.idle > 0 && !t.IsInteractive:
 		access.Err = newConflict(record, "is locked by an open interactive transaction")
 		table.claimRecord(access)
@@ -120,7 +124,8 @@ func (e *evaluation) decideGrant(granted *entry) (isGranted bool) {
 	switch {
 	case operation.Kind == protocol.OperationAdd && e.value.Kind == protocol.ValueCounter:
 		return e.decideAdd(granted)
-	case operation.Kind == protocol.OperationGet || operation.Kind == protocol.OperationAdd:
+	case operation.Kind == protocol.OperationGet || operation.Kind == protocol.OperationAdd,
+		operation.Kind == protocol.OperationInsert && e.value.Kind != protocol.ValueAbsent:
 		if e.others.adders > 0 || e.older.hasAny(^classShared) {
 			return false
 		}
@@ -132,7 +137,7 @@ func (e *evaluation) decideGrant(granted *entry) (isGranted bool) {
 		*granted = newEntry(access.Path, modeExclusive)
 	}
 	switch {
-	case operation.Kind == protocol.OperationPut:
+	case operation.Kind == protocol.OperationPut, operation.Kind == protocol.OperationInsert && e.value.Kind == protocol.ValueAbsent:
 		granted.mode, granted.value = granted.mode|modeValue, new(operation.Value)
 	case operation.Kind != protocol.OperationAdd:
 		access.Value = e.value

@@ -104,7 +104,7 @@ func (r *Request) DescribeWait(now clock.Timestamp) inspection.Lock {
 		awaited.Mode = "shared"
 	case protocol.OperationAdd:
 		awaited.Mode, awaited.Delta = "escrow", r.Operation.Delta
-	case protocol.OperationPut:
+	case protocol.OperationPut, protocol.OperationInsert:
 		awaited.Value = new(r.Operation.Value)
 	}
 	return awaited

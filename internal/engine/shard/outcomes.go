@@ -140,6 +140,9 @@ func (o *origin) applyCommits(commits []protocol.Commit) {
 			o.prefetchCommits(commits[index:min(index+maxPrefetchCount, len(commits))])
 		}
 		if t := o.leader.transactions.Get(o.getCommitID(&commits[index])); t != nil {
+			if replacement := commits[index].Replacement; replacement != nil {
+				t.ApplyReplacement(replacement)
+			}
 			o.leader.commitTransaction(t, &commits[index])
 		}
 	}

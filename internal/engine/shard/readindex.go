@@ -2,11 +2,13 @@ package shard
 
 // RequireReadIndex makes WaitDurable also wait for an entry that is proposed after this call. Its commit proves
 // that the leader had not been deposed at the time of the call, which a lease proves only on the fence clock.
-func (r *Residency) RequireReadIndex() {
-	l := r.leader
+func (r *Residency) RequireReadIndex() { r.readIndexBatch = r.leader.requestReadIndex() }
+
+// requestReadIndex returns the number of an entry that is proposed after this call.
+func (l *Leader) requestReadIndex() (batch uint64) {
 	if !l.batcher.HasRecords() {
 		// The record changes no state.
 		l.proposeLease(l.proposedLease)
 	}
-	r.readIndexBatch = l.batcher.GetOpenBatch()
+	return l.batcher.GetOpenBatch()
 }

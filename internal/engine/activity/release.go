@@ -1,0 +1,154 @@
+package activity
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/container/timer"
+	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// releaseQueryInterval separates the repeats of a ReleaseQuery.
+const releaseQueryInterval = 250 * time.Millisecond
+
+// pendingRelease is an aborted interactive transaction whose locks may still be in a shard's log (rule N2).
+// Its shards are queried only while a client waits.
+type pendingRelease struct {
+	runtime *Runtime
+	id      ident.TransactionID
+	// releaseAt is an upper bound of the transaction's release times.
+	releaseAt clock.Timestamp
+	// shards has the participants that have not acknowledged. It is empty while they are not all known.
+	shards  []ident.GroupID
+	waiters []*releaseWaiter
+	timer   timer.Timer
+}
+
+// releaseWaiter is a RequestAwaitRelease that has no response yet. It implements Ticket.
+type releaseWaiter struct {
+	pending *pendingRelease
+	done    func(protocol.Response)
+}
+
+func (w *releaseWaiter) Cancel() {
+	if index := slices.Index(w.pending.waiters, w); index >= 0 {
+		w.pending.waiters = slices.Delete(w.pending.waiters, index, index+1)
+		w.done(protocol.Response{Err: errRequestCanceled})
+	}
+}
+
+// trackRelease registers the transaction id, whose locks were last extended at or before abortedAt. It returns
+// nil if their release time has passed.
+func (r *Runtime) trackRelease(id ident.TransactionID, abortedAt clock.Timestamp) *pendingRelease {
+	releaseAt := abortedAt.Add(r.env.Policy.Deadline + r.env.Policy.ReleaseDelay)
+	if r.env.Clock.GetNow() >= releaseAt {
+		return nil
+	}
+	if r.pendingReleases == nil {
+		r.pendingReleases = map[ident.TransactionID]*pendingRelease{}
+	}
+	p := &pendingRelease{runtime: r, id: id, releaseAt: releaseAt}
+	r.pendingReleases[id] = p
+	r.env.Timers.Set(&p.timer, releaseAt, p)
+	return p
+}
+
+// listReleasedShards follows the release of an aborted interactive transaction at its participants.
+func (t *root) listReleasedShards() {
+	env := t.runtime.env
+	p := t.runtime.pendingReleases[t.id]
+	// A call that was abandoned without a reply may have left locks at shards that the root does not know.
+	mayHaveAbandonedCalls := env.Clock.GetNow().Sub(t.timestamp) >= stallDelay || !t.leader.IsAccepting(false)
+	if p == nil || mayHaveAbandonedCalls {
+		return
+	}
+	for _, participant := range t.participants {
+		p.shards = append(p.shards, participant.Shard)
+	}
+	if len(p.shards) == 0 {
+		p.releaseAt = env.Clock.GetNow()
+	}
+	if len(p.shards) == 0 || len(p.waiters) > 0 {
+		t.leader.FlushOutcomes()
+		env.Timers.Set(&p.timer, env.Clock.GetNow(), p)
+	}
+}
+
+// awaitRelease executes a RequestAwaitRelease.
+func (r *Runtime) awaitRelease(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
+	a, response := r.resolveHandle(leader, request.Handle, request.Principal)
+	if a != nil {
+		response.Outcome = protocol.OutcomeOpen
+	}
+	if response.Outcome != protocol.OutcomeAborted {
+		done(response)
+		return nil
+	}
+	id := request.Handle.Transaction
+	p := r.pendingReleases[id]
+	if p == nil && id.Term < leader.GetTerm() {
+		p = r.trackRelease(id, leader.GetTermStart())
+	}
+	if p == nil {
+		done(protocol.Response{Outcome: protocol.OutcomeAborted})
+		return nil
+	}
+	waiter := &releaseWaiter{pending: p, done: done}
+	p.waiters = append(p.waiters, waiter)
+	if len(p.waiters) == 1 {
+		// A query that overtakes its release would have to be repeated.
+		leader.FlushOutcomes()
+		p.sendQueries()
+	}
+	return waiter
+}
+
+// sendQueries queries the remaining shards if a client waits, and sets the timer.
+func (p *pendingRelease) sendQueries() {
+	env, due := p.runtime.env, p.releaseAt
+	if len(p.waiters) > 0 {
+		due = min(due, env.Clock.GetNow().Add(releaseQueryInterval))
+		for _, shard := range p.shards {
+			env.SendToLeader(shard, &protocol.ReleaseQuery{Transaction: p.id, Shard: shard})
+		}
+	}
+	env.Timers.Set(&p.timer, due, p)
+}
+
+// HandleTimer implements timer.Handler.
+func (p *pendingRelease) HandleTimer() {
+	env := p.runtime.env
+	if env.Clock.GetNow() >= p.releaseAt {
+		p.finishRelease()
+		return
+	}
+	for _, shard := range p.shards {
+		env.Routes.Probe(shard)
+	}
+	p.sendQueries()
+}
+
+// HandleReleaseAck answers the waiters of a transaction whose last shard has logged the release.
+func (r *Runtime) HandleReleaseAck(ack *protocol.ReleaseAck) {
+	p := r.pendingReleases[ack.Transaction]
+	if p == nil || !slices.Contains(p.shards, ack.Shard) {
+		return
+	}
+	p.shards = slices.DeleteFunc(p.shards, func(shard ident.GroupID) bool { return shard == ack.Shard })
+	if len(p.shards) == 0 {
+		p.finishRelease()
+	}
+}
+
+func (p *pendingRelease) finishRelease() {
+	p.timer.Stop()
+	delete(p.runtime.pendingReleases, p.id)
+	waiters := p.waiters
+	p.waiters = nil
+	for _, waiter := range waiters {
+		waiter.done(protocol.Response{Outcome: protocol.OutcomeAborted})
+	}
+}
