@@ -199,7 +199,7 @@ func TestValidateRefusesOperationsPastLimits(t *testing.T) {
 		t.Errorf("an operation at the limits has error %v", err)
 	}
 	invalid := slices.Repeat([]Operation{valid}, 8)
-	invalid[0].Kind, invalid[1].Kind, invalid[2].Key.Space, invalid[3].Value.Kind = 0, OperationAdd+1, SpaceCount, ValueCounter+1
+	invalid[0].Kind, invalid[1].Kind, invalid[2].Key.Space, invalid[3].Value.Kind = 0, OperationInsert+1, SpaceCount, ValueCounter+1
 	invalid[4].Key.Name, invalid[5].Key.Name, invalid[6].Value.Bytes, invalid[7].Floor = "", valid.Key.Name+"k", make([]byte, MaxValueBytes+1), 1
 	for index := range invalid {
 		if err := invalid[index].Validate(); err == nil || err.Code != txerror.InvalidArgument {
