@@ -3,6 +3,7 @@ package server
 import (
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ type executorRunner struct {
 	scheduler *scheduler.Scheduler
 	// requests holds a request for one more step.
 	requests chan struct{}
+	stall    stallDetector
 	isClosed atomic.Bool
 	// busyTime is the duration of the steps since the last measurement.
 	busyTime atomic.Int64
@@ -108,12 +110,19 @@ func (r *executorRunner) runStep(budget int) (hasOutput, hasMore bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	start := time.Now()
+	r.stall.startStep(start)
+	defer r.stall.endStep()
 	r.executor.Receive(budget)
 	// The input has made tasks runnable. Their calls and replies should leave in this step.
 	r.scheduler.Yield(yieldTimeout)
 	hasOutput, hasMore = r.executor.Advance()
 	r.busyTime.Add(int64(time.Since(start)))
 	return hasOutput, hasMore || r.scheduler.HasRunnableTasks()
+}
+
+// isStalled is safe on any goroutine.
+func (p *executorPool) isStalled() bool {
+	return slices.ContainsFunc(p.runners[:], func(r *executorRunner) bool { return r.stall.isStalled() })
 }
 
 // Close follows Engine.Close and the last runExecutors.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
@@ -44,18 +45,13 @@ func (s *Server) openClientPort() error {
 		return fmt.Errorf("bind the client address: %w", err)
 	}
 	tuning := s.config.Tuning
-	var lastWarningTime time.Time
-	s.clientListener = &limit.Listener{TCPListener: listener.(*net.TCPListener), MaxConnections: int64(tuning.MaxClientConnections), OnRefusal: func() {
-		if time.Since(lastWarningTime) >= refusalWarningInterval {
-			lastWarningTime = time.Now()
-			s.logger.Warn("refusing client connections", "max_client_connections", tuning.MaxClientConnections)
-		}
-	}}
+	s.clientListener = s.limitConnections(listener.(*net.TCPListener))
 	s.httpServer = &http.Server{
 		Protocols:         &http.Protocols{},
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: tuning.ClientIOTimeout.Duration},
 		ReadHeaderTimeout: min(readHeaderTimeout, tuning.ClientIOTimeout.Duration),
 		ReadTimeout:       tuning.ClientIOTimeout.Duration,
+		ConnContext:       limit.WithConnection,
 		TLSConfig:         s.clientTLS,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -65,6 +61,24 @@ func (s *Server) openClientPort() error {
 	s.httpServer.Protocols.SetHTTP2(s.clientTLS != nil)
 	s.httpServer.Protocols.SetUnencryptedHTTP2(s.clientTLS == nil)
 	return nil
+}
+
+func (s *Server) limitConnections(listener *net.TCPListener) net.Listener {
+	descriptorLimit := resource.GetDescriptorLimit()
+	maxCount := min(int(s.config.Tuning.MaxClientConnections), descriptorLimit.GetClientConnections(len(s.GetTopology().Nodes)))
+	var lastWarningTime time.Time
+	return &limit.Listener{
+		TCPListener: listener, Budget: s.budget, MaxConnections: maxCount,
+		OnRefusal: func() {
+			if time.Since(lastWarningTime) >= refusalWarningInterval {
+				lastWarningTime = time.Now()
+				s.logger.Warn("refusing client connections", "max_client_connections", maxCount, "descriptor_limit", descriptorLimit)
+			}
+		},
+		OnEviction: func(client net.Addr, byteCount int64) {
+			s.logger.Warn("closed a stalled client's connection", "client", client.String(), "byte_count", byteCount)
+		},
+	}
 }
 
 // errorLogWriter logs failed handshakes only at the debug level, because anyone can cause them.
@@ -137,32 +151,3 @@ func (s *Server) checkHost(next http.Handler) http.Handler {
 
 // getHostName returns address without its port, if it has one.
 func getHostName(address string) string { return (&url.URL{Host: address}).Hostname() }
-
-type healthCheck struct {
-	name      string
-	isPassing bool
-}
-
-// serveLiveness does not answer while a mutex of the engine is stuck, which a probe sees as a timeout.
-func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
-	s.engine.GetStatus()
-	writeChecks(writer, healthCheck{"engine", !s.isStopping.Load()})
-}
-
-func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	writeChecks(writer, healthCheck{"replicas", s.engine.GetStatus().IsReady}, healthCheck{"shutdown", !s.isDraining.Load()})
-}
-
-func writeChecks(writer http.ResponseWriter, checks ...healthCheck) {
-	var body []byte
-	statusCode := http.StatusOK
-	for _, check := range checks {
-		result := "ok"
-		if !check.isPassing {
-			result, statusCode = "failed", http.StatusServiceUnavailable
-		}
-		body = fmt.Appendf(body, "%s: %s\n", check.name, result)
-	}
-	writer.WriteHeader(statusCode)
-	_, _ = writer.Write(body) // A failure means that the prober has gone.
-}

@@ -17,10 +17,12 @@ const (
 func (s *Server) runLoop() error {
 	origin := time.Now()
 	limiter := newRateLimiter(s.config.Tuning.TickInterval.Duration, burstIterationCount)
+	handler := s.newPeerHandler()
 	for previousEnd := time.Duration(0); !s.isStopping.Load(); {
 		s.iterationCount.Add(1)
 		start := time.Since(origin)
-		s.transport.Poll(s.engine)
+		s.loopStall.startStep(origin.Add(start))
+		s.transport.Poll(handler)
 		s.engine.Distribute()
 		pollEnd := time.Since(origin)
 		hasMore := s.executors.runExecutors(pollEnd)

@@ -29,6 +29,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
@@ -47,6 +48,7 @@ const (
 type Server struct {
 	config    *config.Node
 	logger    *slog.Logger
+	logWriter *telemetry.LogWriter
 	clock     *faultClock
 	directory *datadir.Directory
 	transport *transport.Transport
@@ -64,6 +66,7 @@ type Server struct {
 	peerClient *http.Client
 
 	iterationCount atomic.Uint64
+	loopStall      stallDetector
 	drainOnce      sync.Once
 	isDraining     atomic.Bool
 	isStopping     atomic.Bool
@@ -77,19 +80,27 @@ type Server struct {
 // Start binds the node's ports, opens its data directory and joins the cluster. It does not wait for
 // readiness. The client port answers once Serve is called.
 func Start(cfg *config.Node, procedures map[string]activity.Procedure) (*Server, error) {
+	logWriter, err := openLogWriter()
+	if err != nil {
+		return nil, fmt.Errorf("start node %s: %w", cfg.Name, err)
+	}
 	s := &Server{
-		config:  cfg,
-		logger:  telemetry.NewLogger(os.Stderr, cfg.LogLevel, cfg.LogFormat == config.LogFormatJSON).With("node", cfg.Name),
-		clock:   newFaultClock(),
-		budget:  limit.NewBudget(cfg.Tuning.MaxPendingBytes),
-		stopped: make(chan struct{}),
+		logWriter: logWriter,
+		config:    cfg,
+		logger:    telemetry.NewLogger(logWriter, cfg.LogLevel, cfg.LogFormat == config.LogFormatJSON).With("node", cfg.Name),
+		clock:     newFaultClock(),
+		budget:    limit.NewBudget(cfg.Tuning.MaxPendingBytes),
+		stopped:   make(chan struct{}),
 	}
 	if err := s.openResources(procedures); err != nil {
+		defer logWriter.Close()
 		return nil, fmt.Errorf("start node %s: %w", cfg.Name, errors.Join(err, s.closeResources()))
 	}
-	s.logger.Info("node started", "cluster", cfg.Cluster.GetPeerIdentity(), "url", s.GetClientURL(cfg.ID), "data_dir", cfg.DataDirectory, "pid", os.Getpid())
+	s.logger.Info("node started", "cluster", cfg.Cluster.GetPeerIdentity(), "url", s.GetClientURL(cfg.ID),
+		"data_dir", cfg.DataDirectory, "pid", os.Getpid(), "memory_limit_bytes", resource.GetMemoryLimit())
 	go func() {
 		defer close(s.stopped)
+		defer logWriter.Close()
 		if err := s.runLoop(); err != nil {
 			s.err = fmt.Errorf("node %s stopped: %w", cfg.Name, err)
 			s.logger.Error("stopping", "error", err)
@@ -156,7 +167,7 @@ func (s *Server) openTransport(credentials *certs.Credentials) (err error) {
 		peers[node.ID] = s.describePeer(node.ID)
 	}
 	s.transport, err = transport.New(transport.Config{
-		ClusterID: cluster.ID, Fingerprint: cluster.GetPeerIdentity(), Self: s.config.ID,
+		ClusterID: cluster.ID, Fingerprint: cluster.GetPeerIdentity(), Self: s.config.ID, Timers: s.getRaftTimers(),
 		ListenAddress: s.config.PeerListenAddress, Peers: peers, Credentials: credentials, Logger: s.logger,
 	})
 	return err

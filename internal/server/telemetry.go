@@ -2,13 +2,26 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 )
+
+// openLogWriter writes to a duplicate of stderr, because a Go process dies of SIGPIPE if descriptor 2 loses its reader.
+func openLogWriter() (*telemetry.LogWriter, error) {
+	descriptor, err := unix.FcntlInt(os.Stderr.Fd(), unix.F_DUPFD_CLOEXEC, unix.Stderr+1)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate stderr: %w", err)
+	}
+	return telemetry.NewLogWriter(os.NewFile(uintptr(descriptor), "stderr")), nil
+}
 
 // openTracer returns nil unless the node has a tracing endpoint.
 func (s *Server) openTracer() (activity.Tracer, error) {

@@ -8,13 +8,11 @@ import (
 	"net"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/resource"
 )
 
-// maxInboundHandshakes bounds the memory that unauthenticated connections can occupy.
-const maxInboundHandshakes = 1024
-
 func (t *Transport) acceptConnections() {
-	semaphore := make(chan struct{}, maxInboundHandshakes)
+	semaphore := make(chan struct{}, resource.GetDescriptorLimit().GetHandshakes())
 	for {
 		semaphore <- struct{}{}
 		netConn, err := t.listener.Accept()

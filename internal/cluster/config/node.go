@@ -14,6 +14,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/resource"
 )
 
 // Node is the file of one node. A relative path in it resolves from the file's directory.
@@ -109,7 +110,10 @@ func LoadNode(path string) (*Node, error) {
 		return nil, err
 	}
 	node.Live = newLiveCluster(node.Cluster)
-	if err := cmp.Or(node.resolveAddresses(), node.validateTuning(), node.validateTelemetry()); err != nil {
+	if err := node.resolveAddresses(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := cmp.Or(node.validateTuning(), node.validateTelemetry()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return node, nil
@@ -183,10 +187,9 @@ func (n *Node) IsDevelopment() bool {
 func (n *Node) validateTuning() error {
 	n.Tuning.TickInterval = cmp.Or(n.Tuning.TickInterval, Duration{getDefaultTickInterval()})
 	n.Tuning.ParallelUtilization = cmp.Or(n.Tuning.ParallelUtilization, defaultParallelUtilization)
-	n.Tuning.MaxClientConnections = cmp.Or(n.Tuning.MaxClientConnections, defaultMaxClientConnections)
 	n.Tuning.MaxClientStreams = cmp.Or(n.Tuning.MaxClientStreams, defaultMaxClientStreams)
-	n.Tuning.MaxPendingBytes = cmp.Or(n.Tuning.MaxPendingBytes, defaultMaxPendingBytes)
 	n.Tuning.ClientIOTimeout = cmp.Or(n.Tuning.ClientIOTimeout, Duration{defaultClientIOTimeout})
+	n.Tuning.fitMemory(resource.GetMemoryLimit(), len(n.Cluster.GetTopology().ListHostedGroups(n.ID)))
 	settings := n.GetSettings()
 	n.Tuning.DrainTimeout.Duration = settings.DrainTimeout
 	switch {

@@ -9,6 +9,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/resource"
 )
 
 const (
@@ -23,23 +25,32 @@ const (
 	// minLiveBytes is the runtime's own lower bound of the heap that GOGC scales.
 	minLiveBytes = 4 << 20
 	// goalFactor times the growth at which a collection starts is the runtime's goal for its end.
-	goalFactor     = 3
-	tuningInterval = 100 * time.Millisecond
+	goalFactor       = 3
+	defaultGCPercent = 100
+	tuningInterval   = 100 * time.Millisecond
 )
 
-// Tune asks for huge pages and, unless GOGC is set, paces the garbage collector until ctx ends. The
-// caller calls it before it allocates much.
+// Tune keeps the heap within the process's memory limit, asks for huge pages and, unless GOGC is set, paces the
+// garbage collector until ctx ends. The caller calls it before it allocates much.
 func Tune(ctx context.Context) {
-	adviseHugePages()
+	softLimit := getSoftLimit()
+	// The kernel may fill a huge page that the runtime counts as released, so half of the heap at most gets them.
+	adviseHugePages(softLimit / 2)
+	debug.SetMemoryLimit(int64(softLimit))
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx)
+		go paceCollector(ctx, softLimit)
 	}
 }
+
+// getSoftLimit leaves a quarter of the limit for the binary, the socket buffers, the block cache of a build with
+// cgo, and the allocations during a collection.
+func getSoftLimit() uint64 { return resource.GetMemoryLimit() / 4 * 3 }
 
 // paceCollector starts a collection when the heap has grown by minGrowthBytes or GOGC=100, whichever is
 // larger. The runtime would start one a few megabytes below its goal, and make a goroutine that then allocates
 // those megabytes, as a checkpoint does, mark the whole heap. A distant goal keeps the marking in the background.
-func paceCollector(ctx context.Context) {
+func paceCollector(ctx context.Context, softLimit uint64) {
+	defer debug.SetGCPercent(defaultGCPercent)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(tuningInterval)
 	defer ticker.Stop()
@@ -54,6 +65,8 @@ func paceCollector(ctx context.Context) {
 		if time.Since(collectedAt) < collectionInterval {
 			growthBytes = maxGrowthBytes
 		}
+		// Half of the remaining memory is left for the marking, which would otherwise run at the runtime's limit.
+		growthBytes = min(growthBytes, max((softLimit-min(scaledBytes, softLimit))/2, scaledBytes/8))
 		if percent := int(100 * goalFactor * maxGrowthBytes / scaledBytes); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent

@@ -3,6 +3,6 @@
 package heap
 
 // adviseHugePages does nothing, because only Linux has the request.
-func adviseHugePages() {}
+func adviseHugePages(uint64) {}
 
 func markHugePages([]byte) {}

@@ -49,13 +49,19 @@ func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
 
 // ServeHTTP implements http.Handler.
 func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	connection := GetConnection(request.Context())
+	if err := connection.checkBacklog(); err != nil {
+		WriteError(writer, request, err)
+		return
+	}
 	if err := h.Budget.AcquireBytes(requestOverheadBytes); err != nil {
 		WriteError(writer, request, err)
 		return
 	}
-	body := &chargedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, h.MaxBodyBytes), budget: h.Budget, ratio: 1}
+	body := &chargedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, h.MaxBodyBytes), budget: h.Budget,
+		connection: connection, maxBytes: h.MaxBodyBytes, ratio: 1}
 	body.remainingBytes.Store(h.MaxBodyBytes)
-	defer func() { h.Budget.ReleaseBytes(requestOverheadBytes + h.MaxBodyBytes - body.remainingBytes.Swap(0)) }()
+	defer body.releaseCharge()
 	for _, name := range [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
 		if cmp.Or(request.Header.Get(name), "identity") != "identity" {
 			body.ratio = maxCompressionRatio
@@ -64,20 +70,39 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	// The server's own copy of the request keeps its body, which it inspects after the handler.
 	limited := *request
 	limited.Body = body
-	h.Next.ServeHTTP(&timedWriter{ResponseWriter: writer, budget: h.Budget, timeout: h.WriteTimeout}, &limited)
+	h.Next.ServeHTTP(&timedWriter{ResponseWriter: writer, body: body, timeout: h.WriteTimeout}, &limited)
 }
 
 // chargedBody acquires bytes as they arrive, so that a declared length occupies nothing.
 type chargedBody struct {
 	io.ReadCloser
-	budget *Budget
-	ratio  int64
-	// remainingBytes is how much more the request can be charged. It is 0 once the handler has returned.
+	budget          *Budget
+	connection      *Connection
+	maxBytes, ratio int64
+	isReleased      atomic.Bool
+	// remainingBytes is how much more the request can be charged. It is 0 after releaseCharge.
 	remainingBytes atomic.Int64
 }
 
+// releaseCharge returns the request's bytes to the Budget, at its first call, and returns their number.
+func (b *chargedBody) releaseCharge() int64 {
+	wasReleased := b.isReleased.Swap(true)
+	if wasReleased {
+		return 0
+	}
+	charge := requestOverheadBytes + b.maxBytes - b.remainingBytes.Swap(0)
+	b.budget.ReleaseBytes(charge)
+	return charge
+}
+
 func (b *chargedBody) Read(buffer []byte) (int, error) {
+	var heldBytes int64
+	if !b.isReleased.Load() {
+		heldBytes = requestOverheadBytes + b.maxBytes - b.remainingBytes.Load()
+	}
+	b.connection.addReceivingBytes(heldBytes)
 	count, err := b.ReadCloser.Read(buffer)
+	b.connection.addReceivingBytes(-heldBytes)
 	remaining := b.remainingBytes.Load()
 	charge := min(int64(count)*b.ratio, remaining)
 	if budgetErr := b.budget.AcquireBytes(charge); budgetErr != nil {
@@ -93,25 +118,36 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 // timedWriter fails a response that the client does not read.
 type timedWriter struct {
 	http.ResponseWriter
-	budget  *Budget
+	body    *chargedBody
 	timeout time.Duration
+	// requestBytes is the request's former charge, which counts as unsent during each write.
+	requestBytes int64
 }
 
 // Unwrap serves http.ResponseController.
 func (w *timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
+// startWrite moves the request's memory from the Budget to its connection, so that a client that does not read
+// causes no refusal for another. The caller subtracts the result from the connection after the write.
+func (w *timedWriter) startWrite(byteCount int) (unsentBytes int64) {
+	w.requestBytes += w.body.releaseCharge()
+	unsentBytes = w.requestBytes + int64(byteCount)
+	w.body.connection.addUnsentBytes(unsentBytes)
+	setWriteDeadline(w.ResponseWriter, time.Now().Add(w.timeout))
+	return unsentBytes
+}
+
 // Write leaves its deadline in place for the flush that follows the handler.
 func (w *timedWriter) Write(data []byte) (int, error) {
-	// The request has taken effect, so its response may exceed the budget. That refuses new requests instead.
-	w.budget.usedBytes.Add(int64(len(data)))
-	defer w.budget.ReleaseBytes(int64(len(data)))
-	setWriteDeadline(w.ResponseWriter, time.Now().Add(w.timeout))
+	unsentBytes := w.startWrite(len(data))
+	defer w.body.connection.addUnsentBytes(-unsentBytes)
 	return w.ResponseWriter.Write(data)
 }
 
 // Flush implements http.Flusher. A streaming response may be idle for any time after it.
 func (w *timedWriter) Flush() {
-	setWriteDeadline(w.ResponseWriter, time.Now().Add(w.timeout))
+	unsentBytes := w.startWrite(0)
+	defer w.body.connection.addUnsentBytes(-unsentBytes)
 	_ = http.NewResponseController(w.ResponseWriter).Flush() // The next Write reports a failure.
 	setWriteDeadline(w.ResponseWriter, time.Time{})
 }

@@ -29,6 +29,8 @@ const (
 	maxQueuedBytes = 32 << 20
 	// Requests that have started still add their responses, so the stream ends at maxOverflowBytes.
 	maxOverflowBytes = 4 * maxQueuedBytes
+	// minReportedBytes keeps the accounting of unsent responses off the path of a stream that keeps up.
+	minReportedBytes = 64 << 10
 	// backpressureDelay is the interval between checks of maxQueuedBytes, and the retry delay that a
 	// refusal at maxPendingRequests suggests.
 	backpressureDelay = 10 * time.Millisecond
@@ -40,8 +42,10 @@ type clientStream struct {
 	service *Service
 	queue   *exchange.Queue
 	// caller is authenticated once, by the request that opened the stream.
-	caller      *auth.Caller
-	connection  net.Conn
+	caller     *auth.Caller
+	connection net.Conn
+	// account receives the size of queue.
+	account     *limit.Connection
 	closeStream context.CancelFunc
 
 	// mutex is taken under an executor's mutex, so it is never held during a call of the engine.
@@ -97,14 +101,18 @@ func (s *Service) serveStream(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	c := &clientStream{service: s, queue: exchange.NewQueue(), caller: auth.GetCaller(request.Context()),
-		connection: connection, closeStream: cancel, tickets: map[uint64]engine.Ticket{}}
+		connection: connection, account: limit.GetConnection(request.Context()),
+		closeStream: cancel, tickets: map[uint64]engine.Ticket{}}
 	defer c.caller.CallOnRevocation(cancel)()
 	defer context.AfterFunc(s.drainContext, c.queue.RequestBatch)()
 	go s.announceVersions(ctx, versionReplaced, c.queue)
 	// A broken connection and a malformed frame both end the stream, which is how the client learns of them.
 	go func() {
 		defer cancel()
-		_ = c.queue.SendBatches(ctx, writeFrame)
+		_ = c.queue.SendBatches(ctx, func(batch []byte) error {
+			defer c.reportUnsentBytes()
+			return writeFrame(batch)
+		})
 	}()
 	_ = c.receiveBatches(ctx, framer)
 	c.cancelPending()
@@ -191,6 +199,13 @@ func (c *clientStream) sendResponse(id uint64, response *protocol.Response) {
 		return
 	}
 	c.queue.AddResponse(id, response)
+	if c.queue.GetByteCount() >= minReportedBytes {
+		c.reportUnsentBytes()
+	}
+}
+
+func (c *clientStream) reportUnsentBytes() {
+	c.account.UpdateUnsentBytes(func(int64) int64 { return int64(c.queue.GetByteCount()) })
 }
 
 func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge *batchCharge) {

@@ -1,0 +1,32 @@
+package config
+
+import (
+	"cmp"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+)
+
+const (
+	// The default sizes suit a node with referenceMemoryBytes and at most referenceReplicaCount replicas.
+	referenceMemoryBytes  = 3 << 30
+	referenceReplicaCount = 6
+	// minMemoryScale keeps checkpoints and snapshot chunks large enough to be efficient.
+	minMemoryScale = 1.0 / 32
+
+	defaultBlockCacheBytes = 32 << 20
+)
+
+// fitMemory gives each unset size its default, reduced in proportion if limitBytes is below the reference.
+func (t *Tuning) fitMemory(limitBytes uint64, replicaCount int) {
+	nodeScale := float64(limitBytes) / referenceMemoryBytes
+	replicaScale := nodeScale * referenceReplicaCount / float64(max(replicaCount, referenceReplicaCount))
+	scaleSize := func(size int, scale float64) float64 { return float64(size) * min(max(scale, minMemoryScale), 1) }
+	defaults := protocol.NewSettings()
+	t.MaxPendingBytes = cmp.Or(t.MaxPendingBytes, max(int64(scaleSize(defaultMaxPendingBytes, nodeScale)), minPendingBytes))
+	t.MaxClientConnections = cmp.Or(t.MaxClientConnections, uint32(scaleSize(defaultMaxClientConnections, nodeScale)))
+	t.BlockCacheBytes = cmp.Or(t.BlockCacheBytes, uint64(scaleSize(defaultBlockCacheBytes, nodeScale)))
+	t.MaxRunningTransactions = cmp.Or(t.MaxRunningTransactions, uint32(scaleSize(defaults.MaxRunningTransactions, nodeScale)))
+	t.MaxOpenTransactions = cmp.Or(t.MaxOpenTransactions, uint32(scaleSize(defaults.MaxOpenTransactions, replicaScale)))
+	t.CacheBytes = cmp.Or(t.CacheBytes, uint64(scaleSize(defaults.CacheBytes, replicaScale)))
+	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, uint32(scaleSize(defaults.CheckpointBytes, replicaScale)))
+}

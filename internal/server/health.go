@@ -1,0 +1,61 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// stallTimeout is how long one iteration of the loop, or one step of an executor, may take in a live node.
+const stallTimeout = 5 * time.Second
+
+// processStartTime is the origin of a stallDetector's monotonic readings.
+var processStartTime = time.Now()
+
+// stallDetector tells any goroutine whether a step of another has exceeded stallTimeout.
+type stallDetector struct {
+	// deadline is 0 between steps.
+	deadline atomic.Int64
+}
+
+func (d *stallDetector) startStep(now time.Time) {
+	d.deadline.Store(int64(now.Sub(processStartTime) + stallTimeout))
+}
+
+func (d *stallDetector) endStep() { d.deadline.Store(0) }
+
+func (d *stallDetector) isStalled() bool {
+	deadline := time.Duration(d.deadline.Load())
+	return deadline != 0 && time.Since(processStartTime) > deadline
+}
+
+type healthCheck struct {
+	name      string
+	isPassing bool
+}
+
+// serveLiveness takes no mutex, so it also answers for a deadlocked engine.
+func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
+	writeChecks(writer,
+		healthCheck{"engine", !s.isStopping.Load() && !s.loopStall.isStalled()},
+		healthCheck{"executors", !s.executors.isStalled()})
+}
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	writeChecks(writer, healthCheck{"replicas", s.engine.GetStatus().IsReady}, healthCheck{"shutdown", !s.isDraining.Load()})
+}
+
+func writeChecks(writer http.ResponseWriter, checks ...healthCheck) {
+	var body []byte
+	statusCode := http.StatusOK
+	for _, check := range checks {
+		result := "ok"
+		if !check.isPassing {
+			result, statusCode = "failed", http.StatusServiceUnavailable
+		}
+		body = fmt.Appendf(body, "%s: %s\n", check.name, result)
+	}
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body) // A failure means that the prober has gone.
+}

@@ -1,0 +1,236 @@
+package limit
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A connection is stalled if it keeps at least minStalledBytes waiting for sweepInterval, and meanwhile
+	// transfers less than minProgressBytes.
+	sweepInterval    = time.Second
+	minStalledBytes  = 64 << 10
+	minProgressBytes = 32 << 10
+	// minUnsentLimit lets a node with a small Budget send 20 of the largest responses at once.
+	minUnsentLimit = 128 << 20
+)
+
+// Listener accounts its connections in Budget, and closes each new one while MaxConnections are open.
+type Listener struct {
+	*net.TCPListener
+	Budget         *Budget
+	MaxConnections int
+	// OnRefusal is called for each connection that the limit closes.
+	OnRefusal func()
+	// OnEviction is called, on any goroutine, for each connection that is closed to free the memory that it occupies.
+	OnEviction func(client net.Addr, byteCount int64)
+}
+
+// Accept implements net.Listener. One goroutine calls it.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		connection := &Connection{Conn: socket, listener: l}
+		isAdded := l.Budget.addConnection(connection, l.MaxConnections)
+		if isAdded {
+			return connection, nil
+		}
+		_ = socket.Close() // The connection has carried nothing.
+		l.OnRefusal()
+	}
+}
+
+// Connection is a client's connection, with the memory that waits for that client. A nil Connection accounts nothing.
+type Connection struct {
+	net.Conn
+	listener         *Listener
+	transferredBytes atomic.Int64
+	// receivingBytes is the part of the Budget that requests hold while they wait for more of their bodies.
+	receivingBytes atomic.Int64
+
+	// mutex orders the changes of unsentBytes with Close.
+	mutex       sync.Mutex
+	unsentBytes atomic.Int64
+	isClosed    bool
+}
+
+type connectionKey struct{}
+
+// WithConnection is http.Server.ConnContext for the connections of a Listener.
+func WithConnection(ctx context.Context, connection net.Conn) context.Context {
+	if session, isTLS := connection.(*tls.Conn); isTLS {
+		connection = session.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// GetConnection returns the connection of the request that ctx derives from, or nil.
+func GetConnection(ctx context.Context) *Connection {
+	connection, _ := ctx.Value(connectionKey{}).(*Connection)
+	return connection
+}
+
+func (c *Connection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.transferredBytes.Add(int64(count))
+	return count, err
+}
+
+// Write divides data, so that a slow client's progress is visible during a large write.
+func (c *Connection) Write(data []byte) (writtenCount int, err error) {
+	for chunk := range slices.Chunk(data, 2*minProgressBytes) {
+		count, err := c.Conn.Write(chunk)
+		writtenCount += count
+		c.transferredBytes.Add(int64(count))
+		if err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
+}
+
+// CloseWrite lets net/http deliver a response to a client that is still sending.
+func (c *Connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+// Close implements net.Conn.
+func (c *Connection) Close() error {
+	c.leaveBudget()
+	return c.Conn.Close()
+}
+
+// leaveBudget reports whether this is its first call.
+func (c *Connection) leaveBudget() bool {
+	budget := c.listener.Budget
+	budget.removeConnection(c)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wasOpen := !c.isClosed
+	c.isClosed = true
+	budget.unsentBytes.Add(-c.unsentBytes.Swap(0))
+	return wasOpen
+}
+
+// evictClient does not block, because its caller may hold an executor's mutex.
+func (c *Connection) evictClient() {
+	byteCount := c.getWaitingBytes()
+	wasOpen := c.leaveBudget()
+	if wasOpen {
+		go func() {
+			_ = c.Conn.Close() // The reads and writes that fail release the memory.
+			c.listener.OnEviction(c.RemoteAddr(), byteCount)
+		}()
+	}
+}
+
+func (c *Connection) getWaitingBytes() int64 { return c.unsentBytes.Load() + c.receivingBytes.Load() }
+
+// checkBacklog refuses the requests of a client that does not keep up with its responses.
+func (c *Connection) checkBacklog() error {
+	if c == nil || c.unsentBytes.Load() <= c.listener.Budget.maxBytes/2 {
+		return nil
+	}
+	return newRefusal("this connection's unread responses exceed half of max-pending-bytes %d", c.listener.Budget.maxBytes)
+}
+
+func (c *Connection) addReceivingBytes(byteCount int64) {
+	if c != nil {
+		c.receivingBytes.Add(byteCount)
+	}
+}
+
+func (c *Connection) addUnsentBytes(byteCount int64) {
+	c.UpdateUnsentBytes(func(current int64) int64 { return current + byteCount })
+}
+
+// UpdateUnsentBytes replaces the size of the responses that wait for the client with the result of getSize.
+func (c *Connection) UpdateUnsentBytes(getSize func(current int64) int64) {
+	if c == nil {
+		return
+	}
+	var increase int64
+	c.mutex.Lock()
+	if !c.isClosed {
+		current := c.unsentBytes.Load()
+		increase = getSize(current) - current
+		c.unsentBytes.Add(increase)
+		c.listener.Budget.unsentBytes.Add(increase)
+	}
+	c.mutex.Unlock()
+	if increase > 0 {
+		c.listener.Budget.relievePressure()
+	}
+}
+
+func (b *Budget) addConnection(connection *Connection, maxCount int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.connections) >= maxCount {
+		return false
+	}
+	b.connections[connection] = struct{}{}
+	return true
+}
+
+func (b *Budget) removeConnection(connection *Connection) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delete(b.connections, connection)
+}
+
+func (b *Budget) listConnections() []*Connection {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Collect(maps.Keys(b.connections))
+}
+
+func (b *Budget) isUnderPressure() bool {
+	return b.usedBytes.Load()+b.unsentBytes.Load() > b.maxBytes/2
+}
+
+// relievePressure starts a search for stalled clients once half of the Budget is occupied. At the hard limit of
+// unsent responses, it evicts the client with the most, whatever its progress.
+func (b *Budget) relievePressure() {
+	if !b.isUnderPressure() {
+		return
+	}
+	wasSweeping := b.isSweeping.Swap(true)
+	if !wasSweeping {
+		b.startSweep()
+	}
+	if b.unsentBytes.Load() <= max(2*b.maxBytes, minUnsentLimit) {
+		return
+	}
+	if connections := b.listConnections(); len(connections) > 0 {
+		slices.MaxFunc(connections, func(left, right *Connection) int {
+			return cmp.Compare(left.unsentBytes.Load(), right.unsentBytes.Load())
+		}).evictClient()
+	}
+}
+
+// startSweep evicts, after sweepInterval, the clients that have stalled meanwhile. The caller has set isSweeping.
+func (b *Budget) startSweep() {
+	isIdle := func(c *Connection) bool { return c.getWaitingBytes() < minStalledBytes }
+	candidates := slices.DeleteFunc(b.listConnections(), isIdle)
+	for _, c := range candidates {
+		c.transferredBytes.Store(0)
+	}
+	time.AfterFunc(sweepInterval, func() {
+		for _, c := range candidates {
+			if !isIdle(c) && c.transferredBytes.Load() < minProgressBytes && b.isUnderPressure() {
+				c.evictClient()
+			}
+		}
+		b.isSweeping.Store(false)
+		b.relievePressure()
+	})
+}
