@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -22,6 +23,9 @@ import (
 
 // environmentPrefix precedes the upper-case name of a flag in its environment variable.
 const environmentPrefix = "FENCETX_"
+
+// errorOutputTimeout lets a failed node exit, and so be restarted, although nothing reads its stderr.
+const errorOutputTimeout = 5 * time.Second
 
 // Options customize the commands. Every field is optional.
 type Options struct {
@@ -57,6 +61,9 @@ func NewCommand(name string, application fencetx.Application, options Options) *
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	root.AddCommand(newDevCommand(options), newInitCommand(), newTopologyCommand(), newTokenCommand(), newNodeCommand(application, options), newStatusCommand(), newFaultCommand(), newDeclareCurrentCommand())
 	root.AddCommand(newTransactionsCommand(), newLocksCommand(options.RecordFlags), newBackupCommand(), newRestoreCommand(), newPruneCommand(), newVersionCommand())
+	root.AddCommand(newFinalizeUpgradeCommand())
+	root.Version = describeBuild().String()
+	root.SetVersionTemplate("{{.Name}} {{.Version}}\n")
 	return root
 }
 
@@ -75,7 +82,15 @@ func Execute(root *cobra.Command) int {
 	if !hasStarted {
 		err = WithExitCode(fmt.Errorf("%w\nRun '%s --help' for usage", err, command.CommandPath()), ExitUsage)
 	}
-	printError(command, err)
+	printed := make(chan struct{})
+	go func() {
+		defer close(printed)
+		printError(command, err)
+	}()
+	select {
+	case <-printed:
+	case <-time.After(errorOutputTimeout):
+	}
 	return GetExitCode(err)
 }
 

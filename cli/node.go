@@ -1,10 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -27,24 +28,27 @@ func newNodeCommand(application fencetx.Application, options Options) *cobra.Com
 				return WithExitCode(err, ExitUsage)
 			}
 			if isValidation {
-				identity := cfg.Cluster.GetPeerIdentity()
-				return PrintResult(command, map[string]string{"name": cfg.Name, "cluster": identity},
-					fmt.Sprintf("%s is valid: node %s of cluster %s", configPath, cfg.Name, identity))
+				return validateNode(command, configPath, cfg)
 			}
 			if cfg.EnableFaults && options.RegisterFaultProcedures != nil {
+				application.Registry = cmp.Or(application.Registry, fencetx.NewRegistry())
 				options.RegisterFaultProcedures(application.Registry, filepath.Dir(configPath))
 			}
 			return runNode(command.Context(), configPath, application)
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the node's TOML file")
-	command.Flags().BoolVar(&isValidation, "validate", false, "check the node and cluster files, and exit")
+	command.Flags().BoolVar(&isValidation, "validate", false, "check the node and cluster files and the certificates, and exit")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
 
 func runNode(ctx context.Context, configPath string, application fencetx.Application) error {
-	heap.Tune(ctx)
+	defer discardSignals(syscall.SIGHUP, syscall.SIGPIPE)()
+	// The collector is paced during the drain too.
+	tuningContext, stopTuning := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopTuning()
+	heap.Tune(tuningContext)
 	node, err := fencetx.StartNode(context.WithoutCancel(ctx), configPath, application)
 	if err != nil {
 		return WithExitCode(err, ExitFailure)

@@ -32,3 +32,11 @@ func newSignalContext() (context.Context, func()) {
 		signal.Stop(terminations)
 	}
 }
+
+// discardSignals keeps signals from ending the process until restore is called. Unlike signal.Ignore, it does not
+// affect child processes.
+func discardSignals(signals ...os.Signal) (restore func()) {
+	discarded := make(chan os.Signal, 1)
+	signal.Notify(discarded, signals...)
+	return func() { signal.Stop(discarded) }
+}

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 )
 
@@ -55,6 +57,7 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 		{"Orphans", fmt.Sprintf("%d activities, %d lock holders, oldest %s", orphans.GetActivities(), orphans.GetLockHolders(), formatDuration(orphans.GetOldestAge()))},
 		{"Largest clock skew", formatDuration(status.MaxClockSkew)},
 	}
+	summary = slices.Concat(summary, describeVersions(status), describeCertificates(status))
 	appendList := func(label string, names []string) {
 		if len(names) > 0 {
 			summary = append(summary, []any{label, strings.Join(names, ", ")})
@@ -74,6 +77,24 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 		summary = append(summary, []any{"Recovering", fmt.Sprintf("%s on %s: %s", replica.Group, replica.Node, state)})
 	}
 	return formatTable(summary) + "\n" + formatNodes(status)
+}
+
+// describeCertificates returns the rows for the earliest expiry and for each problem.
+func describeCertificates(status *adminv1.ClusterStatus) (rows [][]any) {
+	var expiryTimes []time.Time
+	for _, node := range status.Nodes {
+		for _, certificate := range node.Certificates {
+			expiryTimes = append(expiryTimes, certificate.ExpireTime.AsTime())
+		}
+		for _, problem := range admin.ListCertificateProblems(node) {
+			rows = append(rows, []any{"Certificate warning", node.Name + ": " + problem})
+		}
+	}
+	earliest := "unknown"
+	if len(expiryTimes) > 0 {
+		earliest = slices.MinFunc(expiryTimes, time.Time.Compare).Format(time.RFC3339)
+	}
+	return slices.Insert(rows, 0, []any{"Certificate expiry", earliest})
 }
 
 func formatNodes(status *adminv1.ClusterStatus) string {

@@ -76,6 +76,8 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 	result.Counters = &adminv1.Counters{}
 	for _, node := range result.Nodes {
 		result.IsHealthy = result.IsHealthy && node.IsReady
+		result.IsHealthy = result.IsHealthy && node.CertificateError == ""
+		result.ClusterVersion = max(result.ClusterVersion, node.ClusterVersion)
 		maxSkew = max(maxSkew, node.ClockSkew.AsDuration().Abs())
 		addCounters(result.Counters, node.Counters)
 		if node.IsClockDoubt {

@@ -189,10 +189,26 @@ func listProblems(status *adminv1.ClusterStatus) (problems []*adminv1.Problem) {
 		if node.IsClockDoubt {
 			addProblem(node.Name, "clock doubt: skew %s, rate %.3f", node.ClockSkew.AsDuration().Round(time.Millisecond), node.ClockRate)
 		}
+		for _, problem := range ListCertificateProblems(node) {
+			addProblem(node.Name, "%s", problem)
+		}
 		if node.IsDraining {
 			addProblem(node.Name, "draining")
 		} else if !node.IsReady {
 			addProblem(node.Name, "not ready: a replica is recovering or knows no leader")
+		}
+	}
+	return problems
+}
+
+// ListCertificateProblems returns the node's certificate error and renewal warnings, without repeats.
+func ListCertificateProblems(node *adminv1.NodeStatus) (problems []string) {
+	if node.CertificateError != "" {
+		problems = append(problems, node.CertificateError)
+	}
+	for _, certificate := range node.Certificates {
+		if certificate.Warning != "" && certificate.Warning != node.CertificateError {
+			problems = append(problems, certificate.Warning)
 		}
 	}
 	return problems

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
-	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -32,8 +30,8 @@ const (
 var sharedPathPrefixes = []string{exchange.Path, "/" + rpc.TransactionServiceName + "/", "/application/dashboard.json"}
 
 // configureAuthentication prepares TLS and tokens on the client port, and the client for other nodes' ports.
-func (s *Server) configureAuthentication(credentials *certs.Credentials) error {
-	peerTLS := credentials.NewPeerTLSConfig()
+func (s *Server) configureAuthentication() error {
+	peerTLS := s.certificates.NewPeerTLSConfig()
 	peerTLS.ServerName = peerServerName
 	s.peerClient = &http.Client{Transport: &http.Transport{TLSClientConfig: peerTLS, IdleConnTimeout: peerIdleTimeout, DisableCompression: true}}
 	s.closers = append(s.closers, func() error {
@@ -43,26 +41,28 @@ func (s *Server) configureAuthentication(credentials *certs.Credentials) error {
 	if !s.config.Cluster.AuthenticateClients {
 		return nil
 	}
-	keyPair, err := tls.LoadX509KeyPair(s.config.ServerCertificatePath, s.config.ServerKeyPath)
-	if err != nil {
-		return fmt.Errorf("load certificate %s with key %s: %w", s.config.ServerCertificatePath, s.config.ServerKeyPath, err)
-	}
-	s.clientTLS = &tls.Config{Certificates: []tls.Certificate{keyPair}, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	s.clientTLS = &tls.Config{GetCertificate: s.certificates.GetServerCertificate}
+	s.clientTLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if hello.ServerName == peerServerName {
 			return peerTLS, nil
 		}
 		return nil, nil
-	}}
-	if s.authenticator, err = auth.NewAuthenticator(s.config.ClientsPath); err != nil {
+	}
+	authenticator, err := auth.NewAuthenticator(s.config.ClientsPath)
+	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	go s.authenticator.WatchFile(ctx, s.logger)
-	s.closers = append(s.closers, func() error {
-		cancel()
-		return nil
-	})
+	s.authenticator = authenticator
+	s.startTask(func(ctx context.Context) { authenticator.WatchFile(ctx, s.logger) })
 	return nil
+}
+
+// watchCertificates applies renewed certificates to new connections, and ends those that a removed CA had admitted.
+func (s *Server) watchCertificates(ctx context.Context) {
+	s.certificates.WatchFiles(ctx, s.logger, func() {
+		s.transport.RequestIssuerCheck()
+		s.peerClient.CloseIdleConnections()
+	})
 }
 
 func (s *Server) getPeers() admin.Cluster {
@@ -119,6 +119,9 @@ func (s *Server) authenticateRequest(request *http.Request) (*auth.Caller, error
 		return auth.Anonymous, nil
 	case len(request.TLS.PeerCertificates) > 0:
 		// Only the configuration for peerServerName asks for a certificate, and it accepts only a node's.
+		if !s.certificates.HasTrustedIssuer(request.TLS.PeerCertificates[0]) {
+			return nil, txerror.New(txerror.Unauthenticated, "the CA of this connection's certificate is no longer trusted")
+		}
 		return auth.Peer, nil
 	default:
 		return s.authenticator.AuthenticateRequest(request)

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -22,8 +23,10 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/builtin/upgrade"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -55,6 +58,11 @@ type Server struct {
 	executors *executorPool
 	engine    *engine.Engine
 	monitor   *admin.Monitor
+
+	certificates *certs.Reloader
+	versions     *upgrade.State
+	// versionMutex orders the changes of versions with those of the transport.
+	versionMutex sync.Mutex
 
 	clientListener net.Listener
 	httpServer     *http.Server
@@ -113,14 +121,19 @@ func Start(cfg *config.Node, procedures map[string]activity.Procedure) (*Server,
 }
 
 func (s *Server) openResources(procedures map[string]activity.Procedure) error {
-	credentials, err := certs.LoadCredentials(certs.Files{CAFile: s.config.CAPath, CertificateFile: s.config.CertificatePath, KeyFile: s.config.KeyPath})
+	var err error
+	s.certificates, err = s.config.LoadCertificates()
 	if err != nil {
 		return err
 	}
-	if err := s.configureAuthentication(credentials); err != nil {
+	s.versions, err = upgrade.LoadState(s.config.DataDirectory, version.Supported, s.logger)
+	if err != nil {
 		return err
 	}
-	if err := s.openTransport(credentials); err != nil {
+	if err := s.configureAuthentication(); err != nil {
+		return err
+	}
+	if err := s.openTransport(); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.transport.Close)
@@ -132,14 +145,20 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		return err
 	}
 	s.closers = append(s.closers, s.directory.Close)
+	// This creates the version file of a new directory.
+	if err := s.raiseVersions(0, 0); err != nil {
+		return err
+	}
 	if err := s.openClientPort(); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.closeClientPort)
+	allProcedures := map[string]activity.Procedure{upgrade.ProcedureName: upgrade.RunProcedure}
+	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store,
-		Send: s.transport.Send, Wake: s.transport.Wake, Procedures: procedures, Logger: s.logger, OnTopology: s.handleTopology,
+		Send: s.transport.Send, Wake: s.transport.Wake, Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
@@ -157,10 +176,12 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		return nil
 	})
 	s.startMonitoring()
+	s.startTask(s.watchCertificates)
+	s.startTask(s.followVersion)
 	return nil
 }
 
-func (s *Server) openTransport(credentials *certs.Credentials) (err error) {
+func (s *Server) openTransport() (err error) {
 	cluster := s.config.Cluster
 	peers := make(map[ident.NodeID]transport.Peer, len(s.GetTopology().Nodes))
 	for _, node := range s.GetTopology().Nodes {
@@ -168,9 +189,23 @@ func (s *Server) openTransport(credentials *certs.Credentials) (err error) {
 	}
 	s.transport, err = transport.New(transport.Config{
 		ClusterID: cluster.ID, Fingerprint: cluster.GetPeerIdentity(), Self: s.config.ID, Timers: s.getRaftTimers(),
-		ListenAddress: s.config.PeerListenAddress, Peers: peers, Credentials: credentials, Logger: s.logger,
+		ListenAddress: s.config.PeerListenAddress, Peers: peers, Credentials: s.certificates, Logger: s.logger,
+		Versions: version.Range{Min: s.versions.GetActive(), Max: version.Supported.Max},
 	})
 	return err
+}
+
+// startTask runs task on a goroutine. It is cancelled, and has returned, before the earlier resources close.
+func (s *Server) startTask(task func(ctx context.Context)) context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() { task(ctx) })
+	s.closers = append(s.closers, func() error {
+		cancel()
+		goroutine.Wait()
+		return nil
+	})
+	return ctx
 }
 
 func (s *Server) closeResources() error {

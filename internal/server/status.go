@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -50,7 +52,25 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	for _, usage := range status.Coordinators {
 		result.Coordinators = append(result.Coordinators, s.convertUsage(usage))
 	}
+	s.addVersions(result)
+	s.addCertificates(result)
 	return result
+}
+
+func (s *Server) addVersions(status *adminv1.NodeStatus) {
+	status.Release, status.ClusterVersion = version.GetRelease(), uint32(s.versions.GetActive())
+	status.MinVersion, status.MaxVersion = uint32(version.Supported.Min), uint32(version.Supported.Max)
+}
+
+func (s *Server) addCertificates(status *adminv1.NodeStatus) {
+	now := time.Now()
+	for _, expiry := range s.certificates.ListExpiries() {
+		status.Certificates = append(status.Certificates,
+			&adminv1.CertificateStatus{Kind: expiry.Kind, ExpireTime: timestamppb.New(expiry.NotAfter), Warning: expiry.FormatWarning(now)})
+	}
+	if err := s.certificates.CheckValidity(now); err != nil {
+		status.CertificateError = err.Error()
+	}
 }
 
 func (s *Server) convertReplica(group consensus.GroupStatus) *adminv1.ReplicaStatus {

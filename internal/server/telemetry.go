@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -41,14 +40,7 @@ func (s *Server) openTracer() (activity.Tracer, error) {
 
 // startMonitoring starts the event log and prepares the dashboard's data. Both end before the engine does.
 func (s *Server) startMonitoring() {
+	ctx := s.startTask(func(ctx context.Context) { telemetry.LogEvents(s.logger, s.engine.GetStatus, ctx.Done()) })
 	// Viewers share one gather, so it does not use the context of a request.
-	ctx, cancel := context.WithCancel(context.Background())
 	s.monitor = admin.NewMonitor(s.GetTopology, func() *adminv1.ClusterStatus { return s.GetClusterStatus(ctx) })
-	var events sync.WaitGroup
-	events.Go(func() { telemetry.LogEvents(s.logger, s.engine.GetStatus, ctx.Done()) })
-	s.closers = append(s.closers, func() error {
-		cancel()
-		events.Wait()
-		return nil
-	})
 }

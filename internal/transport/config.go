@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -34,6 +36,13 @@ type Handler interface {
 	HandleLinkDown(peer ident.NodeID)
 }
 
+// Credentials are a certs.Credentials, or a certs.Reloader.
+type Credentials interface {
+	GetIdentity() certs.Identity
+	NewPeerTLSConfig() *tls.Config
+	HasTrustedIssuer(certificate *x509.Certificate) bool
+}
+
 // Config describes the local node and its peers.
 type Config struct {
 	ClusterID string
@@ -52,7 +61,7 @@ type Config struct {
 	// Timers are announced to each peer.
 	Timers RaftTimers
 	// Credentials must name ClusterID and Self.
-	Credentials *certs.Credentials
+	Credentials Credentials
 	// MaxQueueBytes bounds the memory of the unwritten frames of one peer; exceeding it disconnects
 	// the peer. 0 means DefaultMaxQueueBytes.
 	MaxQueueBytes int

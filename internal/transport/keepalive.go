@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -19,14 +20,21 @@ const (
 
 var keepaliveFrame = binary.BigEndian.AppendUint32(nil, keepaliveLength)
 
+// RequestIssuerCheck closes, within checkInterval, each connection whose peer's CA is no longer trusted.
+// It is safe on any goroutine.
+func (t *Transport) RequestIssuerCheck() { t.isIssuerCheckDue.Store(true) }
+
 // checkConnections runs once in each checkInterval.
 func (t *Transport) checkConnections() {
 	minVersion := t.versions.Load().Min
+	isIssuerCheckDue := t.isIssuerCheckDue.Swap(false)
 	for _, l := range t.links {
 		switch c := l.connection; {
 		case c == nil:
 		case c.wireVersion < minVersion:
 			t.failLink(l, fmt.Errorf("wire version %d is below the cluster version %d", c.wireVersion, minVersion))
+		case isIssuerCheckDue && !t.credentials.HasTrustedIssuer(c.session.ConnectionState().PeerCertificates[0]):
+			t.failLink(l, errors.New("the CA of the peer's certificate is no longer trusted"))
 		default:
 			t.checkLiveness(l)
 		}

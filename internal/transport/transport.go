@@ -43,6 +43,7 @@ type Transport struct {
 	processID     uint64
 	timers        RaftTimers
 	maxQueueBytes int
+	credentials   Credentials
 	tlsConfig     *tls.Config
 	listener      net.Listener
 	logger        *limitedLogger
@@ -59,9 +60,10 @@ type Transport struct {
 	writeBuffer []byte
 	checkTicker timer.Ticker
 
-	waitState atomic.Int32
-	versions  atomic.Pointer[version.Range]
-	failure   atomic.Pointer[error]
+	waitState        atomic.Int32
+	versions         atomic.Pointer[version.Range]
+	isIssuerCheckDue atomic.Bool
+	failure          atomic.Pointer[error]
 
 	// updatedLinks holds the links whose update Poll has yet to apply.
 	updateMutex  sync.Mutex
@@ -83,6 +85,7 @@ func New(config Config) (*Transport, error) {
 		processID:     rand.Uint64() | 1,
 		timers:        config.Timers,
 		maxQueueBytes: config.MaxQueueBytes,
+		credentials:   config.Credentials,
 		tlsConfig:     config.Credentials.NewPeerTLSConfig(),
 		listener:      config.Listener,
 		links:         make(map[ident.NodeID]*link, len(config.Peers)),

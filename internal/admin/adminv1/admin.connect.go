@@ -70,6 +70,12 @@ const (
 	// AdminServiceDeclareCurrentProcedure is the fully-qualified name of the AdminService's
 	// DeclareCurrent RPC.
 	AdminServiceDeclareCurrentProcedure = "/fencetx.admin.v1.AdminService/DeclareCurrent"
+	// AdminServiceFinalizeUpgradeProcedure is the fully-qualified name of the AdminService's
+	// FinalizeUpgrade RPC.
+	AdminServiceFinalizeUpgradeProcedure = "/fencetx.admin.v1.AdminService/FinalizeUpgrade"
+	// AdminServiceStoreVersionProcedure is the fully-qualified name of the AdminService's StoreVersion
+	// RPC.
+	AdminServiceStoreVersionProcedure = "/fencetx.admin.v1.AdminService/StoreVersion"
 	// AdminServiceGetTopologyProcedure is the fully-qualified name of the AdminService's GetTopology
 	// RPC.
 	AdminServiceGetTopologyProcedure = "/fencetx.admin.v1.AdminService/GetTopology"
@@ -111,6 +117,10 @@ type AdminServiceClient interface {
 	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
 	// recovering replica stops waiting for unreachable members. A false assertion can lose commits.
 	DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error)
+	// FinalizeUpgrade raises the cluster version to the highest one of the nodes' binaries. It needs every node.
+	FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error)
+	// StoreVersion makes the called node record a step of another node's FinalizeUpgrade.
+	StoreVersion(context.Context, *connect.Request[StoreVersionRequest]) (*connect.Response[StoreVersionResponse], error)
 	// GetTopology returns the newest topology that the called node knows.
 	GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error)
 	// ChangeTopology commits at most one change towards a goal. Repeat it, at any node, until it is done.
@@ -215,6 +225,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("DeclareCurrent")),
 			connect.WithClientOptions(opts...),
 		),
+		finalizeUpgrade: connect.NewClient[FinalizeUpgradeRequest, FinalizeUpgradeResponse](
+			httpClient,
+			baseURL+AdminServiceFinalizeUpgradeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
+		storeVersion: connect.NewClient[StoreVersionRequest, StoreVersionResponse](
+			httpClient,
+			baseURL+AdminServiceStoreVersionProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("StoreVersion")),
+			connect.WithClientOptions(opts...),
+		),
 		getTopology: connect.NewClient[GetTopologyRequest, GetTopologyResponse](
 			httpClient,
 			baseURL+AdminServiceGetTopologyProcedure,
@@ -252,6 +274,8 @@ type adminServiceClient struct {
 	injectDiskFault  *connect.Client[InjectDiskFaultRequest, InjectDiskFaultResponse]
 	injectSiteFault  *connect.Client[InjectSiteFaultRequest, InjectSiteFaultResponse]
 	declareCurrent   *connect.Client[DeclareCurrentRequest, DeclareCurrentResponse]
+	finalizeUpgrade  *connect.Client[FinalizeUpgradeRequest, FinalizeUpgradeResponse]
+	storeVersion     *connect.Client[StoreVersionRequest, StoreVersionResponse]
 	getTopology      *connect.Client[GetTopologyRequest, GetTopologyResponse]
 	changeTopology   *connect.Client[ChangeTopologyRequest, ChangeTopologyResponse]
 	yieldLeadership  *connect.Client[YieldLeadershipRequest, YieldLeadershipResponse]
@@ -322,6 +346,16 @@ func (c *adminServiceClient) DeclareCurrent(ctx context.Context, req *connect.Re
 	return c.declareCurrent.CallUnary(ctx, req)
 }
 
+// FinalizeUpgrade calls fencetx.admin.v1.AdminService.FinalizeUpgrade.
+func (c *adminServiceClient) FinalizeUpgrade(ctx context.Context, req *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error) {
+	return c.finalizeUpgrade.CallUnary(ctx, req)
+}
+
+// StoreVersion calls fencetx.admin.v1.AdminService.StoreVersion.
+func (c *adminServiceClient) StoreVersion(ctx context.Context, req *connect.Request[StoreVersionRequest]) (*connect.Response[StoreVersionResponse], error) {
+	return c.storeVersion.CallUnary(ctx, req)
+}
+
 // GetTopology calls fencetx.admin.v1.AdminService.GetTopology.
 func (c *adminServiceClient) GetTopology(ctx context.Context, req *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error) {
 	return c.getTopology.CallUnary(ctx, req)
@@ -367,6 +401,10 @@ type AdminServiceHandler interface {
 	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
 	// recovering replica stops waiting for unreachable members. A false assertion can lose commits.
 	DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error)
+	// FinalizeUpgrade raises the cluster version to the highest one of the nodes' binaries. It needs every node.
+	FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error)
+	// StoreVersion makes the called node record a step of another node's FinalizeUpgrade.
+	StoreVersion(context.Context, *connect.Request[StoreVersionRequest]) (*connect.Response[StoreVersionResponse], error)
 	// GetTopology returns the newest topology that the called node knows.
 	GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error)
 	// ChangeTopology commits at most one change towards a goal. Repeat it, at any node, until it is done.
@@ -467,6 +505,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("DeclareCurrent")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceFinalizeUpgradeHandler := connect.NewUnaryHandler(
+		AdminServiceFinalizeUpgradeProcedure,
+		svc.FinalizeUpgrade,
+		connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceStoreVersionHandler := connect.NewUnaryHandler(
+		AdminServiceStoreVersionProcedure,
+		svc.StoreVersion,
+		connect.WithSchema(adminServiceMethods.ByName("StoreVersion")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceGetTopologyHandler := connect.NewUnaryHandler(
 		AdminServiceGetTopologyProcedure,
 		svc.GetTopology,
@@ -514,6 +564,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceInjectSiteFaultHandler.ServeHTTP(w, r)
 		case AdminServiceDeclareCurrentProcedure:
 			adminServiceDeclareCurrentHandler.ServeHTTP(w, r)
+		case AdminServiceFinalizeUpgradeProcedure:
+			adminServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
+		case AdminServiceStoreVersionProcedure:
+			adminServiceStoreVersionHandler.ServeHTTP(w, r)
 		case AdminServiceGetTopologyProcedure:
 			adminServiceGetTopologyHandler.ServeHTTP(w, r)
 		case AdminServiceChangeTopologyProcedure:
@@ -579,6 +633,14 @@ func (UnimplementedAdminServiceHandler) InjectSiteFault(context.Context, *connec
 
 func (UnimplementedAdminServiceHandler) DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.DeclareCurrent is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.FinalizeUpgrade is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) StoreVersion(context.Context, *connect.Request[StoreVersionRequest]) (*connect.Response[StoreVersionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.StoreVersion is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error) {

@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -286,7 +287,7 @@ type ClusterStatus struct {
 	Deadline          *durationpb.Duration   `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	SkewBound         *durationpb.Duration   `protobuf:"bytes,4,opt,name=skew_bound,json=skewBound,proto3" json:"skew_bound,omitempty"`
 	Sites             []string               `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
-	// Every node is reachable and ready, and every group has a leader.
+	// Every node is reachable and ready, with valid certificates, and every group has a leader.
 	IsHealthy        bool               `protobuf:"varint,6,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
 	UnreachableNodes []*UnreachableNode `protobuf:"bytes,7,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The sites with no reachable node.
@@ -303,10 +304,12 @@ type ClusterStatus struct {
 	// reachable node leads.
 	OrphanUsage *Usage `protobuf:"bytes,14,opt,name=orphan_usage,json=orphanUsage,proto3" json:"orphan_usage,omitempty"`
 	// The sum over the reachable nodes.
-	Counters      *Counters     `protobuf:"bytes,15,opt,name=counters,proto3" json:"counters,omitempty"`
-	Nodes         []*NodeStatus `protobuf:"bytes,16,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counters *Counters     `protobuf:"bytes,15,opt,name=counters,proto3" json:"counters,omitempty"`
+	Nodes    []*NodeStatus `protobuf:"bytes,16,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The highest NodeStatus.cluster_version.
+	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -449,6 +452,13 @@ func (x *ClusterStatus) GetNodes() []*NodeStatus {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type UnreachableNode struct {
@@ -614,8 +624,17 @@ type NodeStatus struct {
 	// The version of the topology that the node's replicas use.
 	TopologyVersion uint32 `protobuf:"varint,20,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	PeerConnections uint32 `protobuf:"varint,21,opt,name=peer_connections,json=peerConnections,proto3" json:"peer_connections,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The binary's release, and the cluster versions that it supports.
+	Release    string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
+	MinVersion uint32 `protobuf:"varint,41,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	MaxVersion uint32 `protobuf:"varint,42,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// The committed version whose formats the node uses.
+	ClusterVersion uint32               `protobuf:"varint,43,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Certificates   []*CertificateStatus `protobuf:"bytes,44,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// Empty unless a certificate in use has expired, or the files have changed and are invalid.
+	CertificateError string `protobuf:"bytes,45,opt,name=certificate_error,json=certificateError,proto3" json:"certificate_error,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -795,6 +814,110 @@ func (x *NodeStatus) GetPeerConnections() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetMinVersion() uint32 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCertificates() []*CertificateStatus {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetCertificateError() string {
+	if x != nil {
+		return x.CertificateError
+	}
+	return ""
+}
+
+type CertificateStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "node", "ca" or "server".
+	Kind       string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// Empty unless the certificate needs renewal.
+	Warning       string `protobuf:"bytes,3,opt,name=warning,proto3" json:"warning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateStatus) Reset() {
+	*x = CertificateStatus{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateStatus) ProtoMessage() {}
+
+func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
+func (*CertificateStatus) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CertificateStatus) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *CertificateStatus) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
+func (x *CertificateStatus) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
 // ReplicaStatus is one node's replica of a shard or coordinator.
 type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -819,7 +942,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +954,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +967,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -954,7 +1077,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1089,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1102,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Usage) GetCoordinator() string {
@@ -1070,7 +1193,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1205,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1218,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Counters) GetCommits() uint64 {
@@ -1248,7 +1371,7 @@ type ProcessStatus struct {
 
 func (x *ProcessStatus) Reset() {
 	*x = ProcessStatus{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1383,7 @@ func (x *ProcessStatus) String() string {
 func (*ProcessStatus) ProtoMessage() {}
 
 func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1396,7 @@ func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStatus.ProtoReflect.Descriptor instead.
 func (*ProcessStatus) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProcessStatus) GetPid() int32 {
@@ -1332,7 +1455,7 @@ type InjectClockFaultRequest struct {
 
 func (x *InjectClockFaultRequest) Reset() {
 	*x = InjectClockFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1467,7 @@ func (x *InjectClockFaultRequest) String() string {
 func (*InjectClockFaultRequest) ProtoMessage() {}
 
 func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1480,7 @@ func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InjectClockFaultRequest) GetStep() *durationpb.Duration {
@@ -1389,7 +1512,7 @@ type InjectClockFaultResponse struct {
 
 func (x *InjectClockFaultResponse) Reset() {
 	*x = InjectClockFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1524,7 @@ func (x *InjectClockFaultResponse) String() string {
 func (*InjectClockFaultResponse) ProtoMessage() {}
 
 func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1537,7 @@ func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 // InjectLinkFaultRequest replaces the fault of each selected link. A request that sets no fault heals them.
@@ -1432,7 +1555,7 @@ type InjectLinkFaultRequest struct {
 
 func (x *InjectLinkFaultRequest) Reset() {
 	*x = InjectLinkFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1567,7 @@ func (x *InjectLinkFaultRequest) String() string {
 func (*InjectLinkFaultRequest) ProtoMessage() {}
 
 func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1580,7 @@ func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InjectLinkFaultRequest) GetPeers() []string {
@@ -1496,7 +1619,7 @@ type InjectLinkFaultResponse struct {
 
 func (x *InjectLinkFaultResponse) Reset() {
 	*x = InjectLinkFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1631,7 @@ func (x *InjectLinkFaultResponse) String() string {
 func (*InjectLinkFaultResponse) ProtoMessage() {}
 
 func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1644,7 @@ func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type InjectDiskFaultRequest struct {
@@ -1534,7 +1657,7 @@ type InjectDiskFaultRequest struct {
 
 func (x *InjectDiskFaultRequest) Reset() {
 	*x = InjectDiskFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1669,7 @@ func (x *InjectDiskFaultRequest) String() string {
 func (*InjectDiskFaultRequest) ProtoMessage() {}
 
 func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1682,7 @@ func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InjectDiskFaultRequest) GetStall() *durationpb.Duration {
@@ -1577,7 +1700,7 @@ type InjectDiskFaultResponse struct {
 
 func (x *InjectDiskFaultResponse) Reset() {
 	*x = InjectDiskFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1712,7 @@ func (x *InjectDiskFaultResponse) String() string {
 func (*InjectDiskFaultResponse) ProtoMessage() {}
 
 func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1725,7 @@ func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type InjectSiteFaultRequest struct {
@@ -1620,7 +1743,7 @@ type InjectSiteFaultRequest struct {
 
 func (x *InjectSiteFaultRequest) Reset() {
 	*x = InjectSiteFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1755,7 @@ func (x *InjectSiteFaultRequest) String() string {
 func (*InjectSiteFaultRequest) ProtoMessage() {}
 
 func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1768,7 @@ func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InjectSiteFaultRequest) GetSite() string {
@@ -1719,7 +1842,7 @@ type InjectSiteFaultResponse struct {
 
 func (x *InjectSiteFaultResponse) Reset() {
 	*x = InjectSiteFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1854,7 @@ func (x *InjectSiteFaultResponse) String() string {
 func (*InjectSiteFaultResponse) ProtoMessage() {}
 
 func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1867,7 @@ func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type DeclareCurrentRequest struct {
@@ -1757,7 +1880,7 @@ type DeclareCurrentRequest struct {
 
 func (x *DeclareCurrentRequest) Reset() {
 	*x = DeclareCurrentRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1892,7 @@ func (x *DeclareCurrentRequest) String() string {
 func (*DeclareCurrentRequest) ProtoMessage() {}
 
 func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1905,7 @@ func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentRequest.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeclareCurrentRequest) GetGroup() string {
@@ -1801,7 +1924,7 @@ type DeclareCurrentResponse struct {
 
 func (x *DeclareCurrentResponse) Reset() {
 	*x = DeclareCurrentResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1936,7 @@ func (x *DeclareCurrentResponse) String() string {
 func (*DeclareCurrentResponse) ProtoMessage() {}
 
 func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1949,7 @@ func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentResponse.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeclareCurrentResponse) GetGroups() []string {
@@ -1834,6 +1957,184 @@ func (x *DeclareCurrentResponse) GetGroups() []string {
 		return x.Groups
 	}
 	return nil
+}
+
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+type FinalizeUpgradeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+type StoreVersionRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// A committed version, or 0.
+	Active uint32 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
+	// A version that may commit, so that the node must not start with a binary that lacks it.
+	Required      uint32 `protobuf:"varint,3,opt,name=required,proto3" json:"required,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreVersionRequest) Reset() {
+	*x = StoreVersionRequest{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreVersionRequest) ProtoMessage() {}
+
+func (x *StoreVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreVersionRequest.ProtoReflect.Descriptor instead.
+func (*StoreVersionRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *StoreVersionRequest) GetTarget() *Target {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *StoreVersionRequest) GetActive() uint32 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *StoreVersionRequest) GetRequired() uint32 {
+	if x != nil {
+		return x.Required
+	}
+	return 0
+}
+
+type StoreVersionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreVersionResponse) Reset() {
+	*x = StoreVersionResponse{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreVersionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreVersionResponse) ProtoMessage() {}
+
+func (x *StoreVersionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreVersionResponse.ProtoReflect.Descriptor instead.
+func (*StoreVersionResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 // TopologyChange is the difference between two successive versions of the topology.
@@ -1857,7 +2158,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2170,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2183,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TopologyChange) GetKind() string {
@@ -1959,7 +2260,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2272,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2285,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -2009,7 +2310,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2322,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2335,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type GetTopologyResponse struct {
@@ -2050,7 +2351,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2363,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2376,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -2111,7 +2412,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2424,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2437,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -2167,7 +2468,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2480,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2493,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -2232,7 +2533,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2545,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2558,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -2275,7 +2576,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2588,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,14 +2601,14 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1egoogle/protobuf/duration.proto\"\x16\n" +
+	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"M\n" +
 	"\x15GetNodeStatusResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.fencetx.admin.v1.NodeStatusR\x06status\"\x19\n" +
@@ -2318,7 +2619,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\"\x9b\x01\n" +
 	"\x15GetSiteStatusResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12N\n" +
-	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\xc7\x06\n" +
+	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\xf0\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -2339,7 +2640,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x05usage\x18\r \x01(\v2\x17.fencetx.admin.v1.UsageR\x05usage\x12:\n" +
 	"\forphan_usage\x18\x0e \x01(\v2\x17.fencetx.admin.v1.UsageR\vorphanUsage\x126\n" +
 	"\bcounters\x18\x0f \x01(\v2\x1a.fencetx.admin.v1.CountersR\bcounters\x122\n" +
-	"\x05nodes\x18\x10 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\"a\n" +
+	"\x05nodes\x18\x10 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"a\n" +
 	"\x0fUnreachableNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
@@ -2349,7 +2651,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xf9\x06\n" +
+	"waitingFor\"\xf4\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2380,7 +2682,20 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\vhot_records\x18\x13 \x03(\v2\x1b.fencetx.admin.v1.HotRecordR\n" +
 	"hotRecords\x12)\n" +
 	"\x10topology_version\x18\x14 \x01(\rR\x0ftopologyVersion\x12)\n" +
-	"\x10peer_connections\x18\x15 \x01(\rR\x0fpeerConnections\"\x8a\x03\n" +
+	"\x10peer_connections\x18\x15 \x01(\rR\x0fpeerConnections\x12\x18\n" +
+	"\arelease\x18( \x01(\tR\arelease\x12\x1f\n" +
+	"\vmin_version\x18) \x01(\rR\n" +
+	"minVersion\x12\x1f\n" +
+	"\vmax_version\x18* \x01(\rR\n" +
+	"maxVersion\x12'\n" +
+	"\x0fcluster_version\x18+ \x01(\rR\x0eclusterVersion\x12G\n" +
+	"\fcertificates\x18, \x03(\v2#.fencetx.admin.v1.CertificateStatusR\fcertificates\x12+\n" +
+	"\x11certificate_error\x18- \x01(\tR\x10certificateError\"~\n" +
+	"\x11CertificateStatus\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
+	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\x12\x18\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\x8a\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -2466,7 +2781,15 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x15DeclareCurrentRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\"0\n" +
 	"\x16DeclareCurrentResponse\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\tR\x06groups\"\x9f\x02\n" +
+	"\x06groups\x18\x01 \x03(\tR\x06groups\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"B\n" +
+	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"{\n" +
+	"\x13StoreVersionRequest\x120\n" +
+	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x16\n" +
+	"\x06active\x18\x02 \x01(\rR\x06active\x12\x1a\n" +
+	"\brequired\x18\x03 \x01(\rR\brequired\"\x16\n" +
+	"\x14StoreVersionResponse\"\x9f\x02\n" +
 	"\x0eTopologyChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2498,7 +2821,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"isHandover\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
-	"\x17YieldLeadershipResponse2\x80\r\n" +
+	"\x17YieldLeadershipResponse2\xc7\x0e\n" +
 	"\fAdminService\x12e\n" +
 	"\rGetNodeStatus\x12&.fencetx.admin.v1.GetNodeStatusRequest\x1a'.fencetx.admin.v1.GetNodeStatusResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10GetClusterStatus\x12).fencetx.admin.v1.GetClusterStatusRequest\x1a*.fencetx.admin.v1.GetClusterStatusResponse\"\x03\x90\x02\x01\x12e\n" +
@@ -2512,7 +2835,9 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fInjectLinkFault\x12(.fencetx.admin.v1.InjectLinkFaultRequest\x1a).fencetx.admin.v1.InjectLinkFaultResponse\x12f\n" +
 	"\x0fInjectDiskFault\x12(.fencetx.admin.v1.InjectDiskFaultRequest\x1a).fencetx.admin.v1.InjectDiskFaultResponse\x12f\n" +
 	"\x0fInjectSiteFault\x12(.fencetx.admin.v1.InjectSiteFaultRequest\x1a).fencetx.admin.v1.InjectSiteFaultResponse\x12c\n" +
-	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12_\n" +
+	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12f\n" +
+	"\x0fFinalizeUpgrade\x12(.fencetx.admin.v1.FinalizeUpgradeRequest\x1a).fencetx.admin.v1.FinalizeUpgradeResponse\x12]\n" +
+	"\fStoreVersion\x12%.fencetx.admin.v1.StoreVersionRequest\x1a&.fencetx.admin.v1.StoreVersionResponse\x12_\n" +
 	"\vGetTopology\x12$.fencetx.admin.v1.GetTopologyRequest\x1a%.fencetx.admin.v1.GetTopologyResponse\"\x03\x90\x02\x01\x12c\n" +
 	"\x0eChangeTopology\x12'.fencetx.admin.v1.ChangeTopologyRequest\x1a(.fencetx.admin.v1.ChangeTopologyResponse\x12f\n" +
 	"\x0fYieldLeadership\x12(.fencetx.admin.v1.YieldLeadershipRequest\x1a).fencetx.admin.v1.YieldLeadershipResponseB<Z:github.com/galloway-freight/fencetx/internal/admin/adminv1b\x06proto3"
@@ -2529,7 +2854,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),     // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),    // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -2541,116 +2866,129 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*UnreachableNode)(nil),          // 7: fencetx.admin.v1.UnreachableNode
 	(*RecoveringReplica)(nil),        // 8: fencetx.admin.v1.RecoveringReplica
 	(*NodeStatus)(nil),               // 9: fencetx.admin.v1.NodeStatus
-	(*ReplicaStatus)(nil),            // 10: fencetx.admin.v1.ReplicaStatus
-	(*Usage)(nil),                    // 11: fencetx.admin.v1.Usage
-	(*Counters)(nil),                 // 12: fencetx.admin.v1.Counters
-	(*ProcessStatus)(nil),            // 13: fencetx.admin.v1.ProcessStatus
-	(*InjectClockFaultRequest)(nil),  // 14: fencetx.admin.v1.InjectClockFaultRequest
-	(*InjectClockFaultResponse)(nil), // 15: fencetx.admin.v1.InjectClockFaultResponse
-	(*InjectLinkFaultRequest)(nil),   // 16: fencetx.admin.v1.InjectLinkFaultRequest
-	(*InjectLinkFaultResponse)(nil),  // 17: fencetx.admin.v1.InjectLinkFaultResponse
-	(*InjectDiskFaultRequest)(nil),   // 18: fencetx.admin.v1.InjectDiskFaultRequest
-	(*InjectDiskFaultResponse)(nil),  // 19: fencetx.admin.v1.InjectDiskFaultResponse
-	(*InjectSiteFaultRequest)(nil),   // 20: fencetx.admin.v1.InjectSiteFaultRequest
-	(*InjectSiteFaultResponse)(nil),  // 21: fencetx.admin.v1.InjectSiteFaultResponse
-	(*DeclareCurrentRequest)(nil),    // 22: fencetx.admin.v1.DeclareCurrentRequest
-	(*DeclareCurrentResponse)(nil),   // 23: fencetx.admin.v1.DeclareCurrentResponse
-	(*TopologyChange)(nil),           // 24: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),           // 25: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),       // 26: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 27: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),    // 28: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),   // 29: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),   // 30: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),  // 31: fencetx.admin.v1.YieldLeadershipResponse
-	(*Target)(nil),                   // 32: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),      // 33: google.protobuf.Duration
-	(*Histogram)(nil),                // 34: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                // 35: fencetx.admin.v1.HotRecord
-	(*GetOverviewRequest)(nil),       // 36: fencetx.admin.v1.GetOverviewRequest
-	(*ListTransactionsRequest)(nil),  // 37: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),    // 38: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),          // 39: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),  // 40: fencetx.admin.v1.AbortTransactionRequest
-	(*GetOverviewResponse)(nil),      // 41: fencetx.admin.v1.GetOverviewResponse
-	(*ListTransactionsResponse)(nil), // 42: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),   // 43: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),         // 44: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil), // 45: fencetx.admin.v1.AbortTransactionResponse
+	(*CertificateStatus)(nil),        // 10: fencetx.admin.v1.CertificateStatus
+	(*ReplicaStatus)(nil),            // 11: fencetx.admin.v1.ReplicaStatus
+	(*Usage)(nil),                    // 12: fencetx.admin.v1.Usage
+	(*Counters)(nil),                 // 13: fencetx.admin.v1.Counters
+	(*ProcessStatus)(nil),            // 14: fencetx.admin.v1.ProcessStatus
+	(*InjectClockFaultRequest)(nil),  // 15: fencetx.admin.v1.InjectClockFaultRequest
+	(*InjectClockFaultResponse)(nil), // 16: fencetx.admin.v1.InjectClockFaultResponse
+	(*InjectLinkFaultRequest)(nil),   // 17: fencetx.admin.v1.InjectLinkFaultRequest
+	(*InjectLinkFaultResponse)(nil),  // 18: fencetx.admin.v1.InjectLinkFaultResponse
+	(*InjectDiskFaultRequest)(nil),   // 19: fencetx.admin.v1.InjectDiskFaultRequest
+	(*InjectDiskFaultResponse)(nil),  // 20: fencetx.admin.v1.InjectDiskFaultResponse
+	(*InjectSiteFaultRequest)(nil),   // 21: fencetx.admin.v1.InjectSiteFaultRequest
+	(*InjectSiteFaultResponse)(nil),  // 22: fencetx.admin.v1.InjectSiteFaultResponse
+	(*DeclareCurrentRequest)(nil),    // 23: fencetx.admin.v1.DeclareCurrentRequest
+	(*DeclareCurrentResponse)(nil),   // 24: fencetx.admin.v1.DeclareCurrentResponse
+	(*FinalizeUpgradeRequest)(nil),   // 25: fencetx.admin.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),  // 26: fencetx.admin.v1.FinalizeUpgradeResponse
+	(*StoreVersionRequest)(nil),      // 27: fencetx.admin.v1.StoreVersionRequest
+	(*StoreVersionResponse)(nil),     // 28: fencetx.admin.v1.StoreVersionResponse
+	(*TopologyChange)(nil),           // 29: fencetx.admin.v1.TopologyChange
+	(*GroupPlacement)(nil),           // 30: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),       // 31: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 32: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),    // 33: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),   // 34: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),   // 35: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),  // 36: fencetx.admin.v1.YieldLeadershipResponse
+	(*Target)(nil),                   // 37: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),      // 38: google.protobuf.Duration
+	(*Histogram)(nil),                // 39: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                // 40: fencetx.admin.v1.HotRecord
+	(*timestamppb.Timestamp)(nil),    // 41: google.protobuf.Timestamp
+	(*GetOverviewRequest)(nil),       // 42: fencetx.admin.v1.GetOverviewRequest
+	(*ListTransactionsRequest)(nil),  // 43: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),    // 44: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),          // 45: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),  // 46: fencetx.admin.v1.AbortTransactionRequest
+	(*GetOverviewResponse)(nil),      // 47: fencetx.admin.v1.GetOverviewResponse
+	(*ListTransactionsResponse)(nil), // 48: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),   // 49: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),         // 50: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil), // 51: fencetx.admin.v1.AbortTransactionResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	32, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	37, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	33, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	33, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	38, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	38, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	33, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
-	11, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
-	11, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
-	12, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
+	38, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	12, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
+	12, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
+	13, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	33, // 14: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
-	10, // 15: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
-	11, // 16: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
-	12, // 17: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
-	13, // 18: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	34, // 19: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	35, // 20: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
-	33, // 21: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	33, // 22: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	33, // 23: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	33, // 24: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	33, // 25: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	33, // 26: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	33, // 27: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	14, // 28: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	16, // 29: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	18, // 30: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	24, // 31: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	25, // 32: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	24, // 33: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	24, // 34: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 35: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 36: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 37: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	36, // 38: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	37, // 39: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	38, // 40: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	39, // 41: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	40, // 42: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	14, // 43: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	16, // 44: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	18, // 45: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	20, // 46: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	22, // 47: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	26, // 48: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	28, // 49: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	30, // 50: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 51: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 52: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 53: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	41, // 54: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	42, // 55: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	43, // 56: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	44, // 57: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	45, // 58: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	15, // 59: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	17, // 60: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	19, // 61: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	21, // 62: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	23, // 63: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	27, // 64: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	29, // 65: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	31, // 66: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	51, // [51:67] is the sub-list for method output_type
-	35, // [35:51] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	38, // 14: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	11, // 15: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
+	12, // 16: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
+	13, // 17: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
+	14, // 18: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
+	39, // 19: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	40, // 20: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	10, // 21: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
+	41, // 22: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	38, // 23: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	38, // 24: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	38, // 25: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	38, // 26: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	38, // 27: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	38, // 28: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	38, // 29: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	15, // 30: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	17, // 31: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	19, // 32: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	37, // 33: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
+	29, // 34: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	30, // 35: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	29, // 36: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	29, // 37: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 38: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 39: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 40: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	42, // 41: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	43, // 42: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	44, // 43: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	45, // 44: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	46, // 45: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	15, // 46: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	17, // 47: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	19, // 48: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	21, // 49: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	23, // 50: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	25, // 51: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
+	27, // 52: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
+	31, // 53: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	33, // 54: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	35, // 55: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 56: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 57: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 58: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	47, // 59: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	48, // 60: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	49, // 61: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	50, // 62: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	51, // 63: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	16, // 64: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	18, // 65: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	20, // 66: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	22, // 67: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	24, // 68: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	26, // 69: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
+	28, // 70: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
+	32, // 71: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	34, // 72: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	36, // 73: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	56, // [56:74] is the sub-list for method output_type
+	38, // [38:56] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -2659,8 +2997,8 @@ func file_fencetx_admin_v1_admin_proto_init() {
 		return
 	}
 	file_fencetx_admin_v1_inspect_proto_init()
-	file_fencetx_admin_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_fencetx_admin_v1_admin_proto_msgTypes[20].OneofWrappers = []any{
+	file_fencetx_admin_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fencetx_admin_v1_admin_proto_msgTypes[21].OneofWrappers = []any{
 		(*InjectSiteFaultRequest_Clock)(nil),
 		(*InjectSiteFaultRequest_Link)(nil),
 		(*InjectSiteFaultRequest_Disk)(nil),
@@ -2671,7 +3009,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

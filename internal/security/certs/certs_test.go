@@ -117,7 +117,7 @@ func TestBothSidesRefuseCertificatesOfNonMembers(t *testing.T) {
 func TestServerRequiresCertificateAndTLS13(t *testing.T) {
 	member := issueNode(t, createAuthority(t, testClusterID), 1)
 	for expected, option := range map[string]func(*tls.Config){
-		"didn't provide a certificate": func(config *tls.Config) { config.Certificates = nil },
+		"didn't provide a certificate": func(config *tls.Config) { config.GetClientCertificate = nil },
 		"unsupported versions":         func(config *tls.Config) { config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
 	} {
 		clientConfig := member.NewPeerTLSConfig()

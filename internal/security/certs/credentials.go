@@ -35,20 +35,44 @@ func (c *Credentials) GetIdentity() Identity {
 // NewPeerTLSConfig returns a mutual TLS 1.3 configuration, for both the dialling and the accepting side,
 // that accepts only nodes of the same cluster.
 func (c *Credentials) NewPeerTLSConfig() *tls.Config {
+	return newPeerTLSConfig(func() *Credentials { return c })
+}
+
+func newPeerTLSConfig(getCredentials func() *Credentials) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.keyPair},
-		ClientAuth:   tls.RequireAnyClientCert,
+		MinVersion: tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &getCredentials().keyPair, nil
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &getCredentials().keyPair, nil
+		},
+		ClientAuth: tls.RequireAnyClientCert,
 		// The default verification requires a host name. VerifyConnection replaces it on both sides.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := c.verifyNode(state.PeerCertificates[0], time.Now()); err != nil {
+			if err := getCredentials().verifyNode(state.PeerCertificates[0], time.Now()); err != nil {
 				return fmt.Errorf("%w: %w", ErrRefused, err)
 			}
 			return nil
 		},
 		SessionTicketsDisabled: true,
 	}
+}
+
+// HasTrustedIssuer reports whether one of the CAs has signed certificate. It ignores expiry, which ends no established connection.
+func (c *Credentials) HasTrustedIssuer(certificate *x509.Certificate) bool {
+	return c.findIssuer(certificate) != nil
+}
+
+// findIssuer returns the CA certificate with the latest expiry among those that have signed certificate, or nil.
+func (c *Credentials) findIssuer(certificate *x509.Certificate) (issuer *x509.Certificate) {
+	for _, candidate := range c.caCertificates {
+		if certificate.CheckSignatureFrom(candidate) == nil && (issuer == nil || candidate.NotAfter.After(issuer.NotAfter)) {
+			issuer = candidate
+		}
+	}
+	return issuer
 }
 
 func (c *Credentials) verifyNode(certificate *x509.Certificate, now time.Time) error {

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/galloway-freight/fencetx/internal/resource"
 )
 
 // DefaultCacheBytes holds the bloom filters and indexes of about 20 million keys. A keyFilter of that size has 13 bits for each.
@@ -54,6 +56,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		// Pinned, so that upgrading the library does not silently change the files.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          options.CacheBytes,
+		MaxOpenFiles:       resource.GetDescriptorLimit().GetStoreFiles(),
 		// Batches are ingested, so the log and the memtable stay empty.
 		DisableWAL:   true,
 		MemTableSize: 256 << 10,
