@@ -11,13 +11,14 @@ import (
 )
 
 // messages has one message of each kind that a messageRun lacks, indexed by kind, into which frames are decoded.
-type messages [protocol.MessageForwardResult + 1]protocol.Message
+type messages [protocol.MessageLastCommit + 1]protocol.Message
 
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
 		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{},
-		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{}} {
+		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
+		&protocol.LastCommitQuery{}, &protocol.LastCommit{}} {
 		all[message.GetKind()] = message
 	}
 	return all
@@ -75,6 +76,10 @@ func (e *Executor) isValid(message protocol.Message) bool {
 	case *protocol.RouteInfo:
 		return env.Topology.GetGroup(m.Group) != nil && (m.Leader == 0 || env.Topology.GetNode(m.Leader) != nil)
 	case *protocol.Forward:
+		return env.HasRole(m.Coordinator, topology.RoleCoordinator)
+	case *protocol.LastCommitQuery:
+		return env.HasRole(m.Coordinator, topology.RoleCoordinator)
+	case *protocol.LastCommit:
 		return env.HasRole(m.Coordinator, topology.RoleCoordinator)
 	case interface{ GetPair() protocol.Pair }:
 		return env.HasRole(m.GetPair().Coordinator, topology.RoleCoordinator) && env.HasRole(m.GetPair().Shard, topology.RoleShard)
@@ -139,6 +144,14 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		}
 	case *protocol.ForwardResult:
 		e.gateway.HandleResult(from, m)
+	case *protocol.LastCommitQuery:
+		if leader := e.findCoordinatorLeader(m.Coordinator); leader != nil {
+			leader.HandleLastCommitQuery(from, m)
+		} else {
+			e.sendRouteInfo(from, m.Coordinator)
+		}
+	case *protocol.LastCommit:
+		e.gateway.HandleLastCommit(m)
 	}
 }
 

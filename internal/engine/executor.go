@@ -179,6 +179,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 			env.Revocations.RemoveExpired()
 		}
 		env.Routes.Advance()
+		e.gateway.Advance()
 		env.Gate.Advance(env.Clock.GetElapsed(), env.Clock.GetNow())
 		hasMore = e.advanceLeaders() || hasMore || e.budget <= 0
 		e.proposeBatches()

@@ -45,10 +45,10 @@ func newSampleRequests() []*Request {
 func newSampleMessages() []Message {
 	messages := []Message{
 		&Raft{Payload: []byte("payload")},
-		&Call{Activity: sampleActivity, Shard: 3, Flags: CallPrepare | CallTracked, Age: 4, Quiesce: math.MaxInt64, Release: 6, Ancestors: []ident.NodeID{7, 8},
+		&Call{Activity: sampleActivity, Shard: 3, Flags: CallPrepare | CallFresh, Age: 4, Quiesce: math.MaxInt64, Release: 6, Ancestors: []ident.NodeID{7, 8},
 			Facts: sampleFacts, Procedure: "procedure", Arguments: []byte("arguments")},
 		&Reply{Activity: sampleActivity, Status: ReplyFailed, HasWrites: true, BusyTime: 4 * time.Millisecond, Participants: []Participant{{Shard: 3, Flags: ParticipantPrepared}},
-			Failures: sampleFacts, Result: []byte("result"), Err: sampleError},
+			Failures: sampleFacts, Result: []byte("result"), Err: sampleError, Writers: ident.GroupSet{6, 0, 1 << 63}},
 		&Quiesce{Activity: sampleActivity, IsLongRunning: true},
 		&AncestorQuery{Ancestor: sampleActivity, Shard: 3, Owner: "\x04", Waiter: "\x05"},
 		&Facts{Transaction: sampleID, Shard: 3, Facts: sampleFacts},
@@ -65,6 +65,8 @@ func newSampleMessages() []Message {
 		&RouteInfo{Group: 3, Leader: 4, Term: 5, IsAccepting: true},
 		&Forward{ID: 1, Coordinator: 2},
 		&ForwardResult{ID: 1, IsRefused: true, Response: sampleResponse},
+		&LastCommitQuery{Coordinator: 2, Round: 3, IsRequired: true},
+		&LastCommit{Coordinator: 2, Round: 3, Timestamp: 4},
 	}
 	for _, request := range newSampleRequests() {
 		messages = append(messages, &Forward{ID: 1, Coordinator: 2, Request: request})
@@ -94,7 +96,7 @@ func decodeMessage(message Message, data []byte) *wire.Reader {
 
 func TestMessagesRoundTripAndRefuseTruncation(t *testing.T) {
 	for index, expected := range newSampleMessages() {
-		if kind := MessageKind(index + 1); kind <= MessageForwardResult && expected.GetKind() != kind {
+		if kind := MessageKind(index + 1); kind <= MessageLastCommit && expected.GetKind() != kind {
 			t.Errorf("%T has kind %d, expected %d", expected, expected.GetKind(), kind)
 		}
 		data, actual := encodeMessage(expected), newEmptyMessage(expected)
@@ -120,7 +122,7 @@ func FuzzMessage(f *testing.F) {
 		f.Add(byte(message.GetKind()-1), encodeMessage(newEmptyMessage(message)))
 	}
 	f.Fuzz(func(t *testing.T, index byte, data []byte) {
-		used := newSampleMessages()[index%byte(MessageForwardResult)]
+		used := newSampleMessages()[index%byte(MessageLastCommit)]
 		if decodeMessage(used, data).Err != nil {
 			return
 		}

@@ -27,6 +27,8 @@ const (
 	MessageRouteInfo
 	MessageForward
 	MessageForwardResult
+	MessageLastCommitQuery
+	MessageLastCommit
 )
 
 // Message is one message between nodes.

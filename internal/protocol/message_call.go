@@ -29,7 +29,7 @@ func getActivityID(r *wire.Reader) ActivityID {
 }
 
 // CallFlags modify a Call.
-type CallFlags uint8
+type CallFlags uint32
 
 // The call flags.
 const (
@@ -49,6 +49,8 @@ const (
 	CallTracked
 	// CallSampled marks a call of a transaction that is traced.
 	CallSampled
+	// CallFresh marks a call of a snapshot transaction that follows rule N1.
+	CallFresh
 )
 
 // Call starts a child activity at a shard's leader.
@@ -73,7 +75,7 @@ func (*Call) GetKind() MessageKind { return MessageCall }
 func (m *Call) Encode(w *wire.Writer) {
 	putActivityID(w, m.Activity)
 	PutGroup(w, m.Shard)
-	w.PutByte(byte(m.Flags))
+	w.PutUint32(uint32(m.Flags))
 	PutTimestamp(w, m.Age)
 	PutTimestamp(w, m.Quiesce)
 	w.PutInt(int64(m.Release - m.Quiesce))
@@ -85,7 +87,7 @@ func (m *Call) Encode(w *wire.Writer) {
 
 // Decode implements Message.
 func (m *Call) Decode(r *wire.Reader) {
-	m.Activity, m.Shard, m.Flags, m.Age, m.Quiesce = getActivityID(r), GetGroup(r), CallFlags(r.GetByte()), GetTimestamp(r), GetTimestamp(r)
+	m.Activity, m.Shard, m.Flags, m.Age, m.Quiesce = getActivityID(r), GetGroup(r), CallFlags(r.GetUint32()), GetTimestamp(r), GetTimestamp(r)
 	m.Release = m.Quiesce + clock.Timestamp(r.GetInt())
 	m.Ancestors, m.Facts = wire.GetList(r, getNode), wire.GetList(r, nesting.GetFact)
 	m.Procedure, m.ProcedureBytes, m.Arguments = "", r.GetBytes(), r.GetBytes()
@@ -151,6 +153,8 @@ type Reply struct {
 	Failures []nesting.Fact
 	Result   []byte
 	Err      *txerror.Error
+	// Writers is SnapshotReads.Writers of the subtree.
+	Writers ident.GroupSet
 }
 
 // GetKind implements Message.
@@ -170,9 +174,10 @@ func (m *Reply) Encode(w *wire.Writer) {
 	wire.PutList(w, m.Failures, nesting.PutFact)
 	w.PutBytes(m.Result)
 	putError(w, m.Err)
+	putGroupSet(w, m.Writers)
 }
 
-// Decode implements Message. It reuses the memory of Participants.
+// Decode implements Message. It reuses the memory of Participants and Writers.
 func (m *Reply) Decode(r *wire.Reader) {
 	m.Activity, m.Status, m.HasWrites = getActivityID(r), ReplyStatus(r.GetByte()), r.GetBool()
 	m.BusyTime, m.Participants = time.Duration(r.GetInt())*time.Microsecond, m.Participants[:0]
@@ -180,6 +185,8 @@ func (m *Reply) Decode(r *wire.Reader) {
 		m.Participants = append(m.Participants, Participant{Shard: GetGroup(r), Flags: ParticipantFlags(r.GetByte())})
 	}
 	m.Failures, m.Result, m.Err = wire.GetList(r, nesting.GetFact), r.GetBytes(), getError(r)
+	m.Writers = m.Writers[:0]
+	readGroupSet(r, &m.Writers)
 	if m.Activity.Path == "" {
 		r.Fail()
 	}

@@ -68,6 +68,15 @@ type Request struct {
 	IsLongRunning bool
 	// Principal identifies the client. Only the principal that began a transaction may use its handles.
 	Principal string
+	// Reads, unless nil, makes a snapshot follow rule N1 and receives what it read. Only the node sets it.
+	Reads *SnapshotReads
+}
+
+// SnapshotReads describes the view of one run of a snapshot transaction.
+type SnapshotReads struct {
+	Timestamp clock.Timestamp
+	// Writers has the coordinators that may have a commit above Timestamp on a record in the view.
+	Writers ident.GroupSet
 }
 
 // DefaultTimeout bounds a one-shot transaction whose request has no Timeout.

@@ -43,6 +43,8 @@ type Counters struct {
 	Sent, Extension Traffic
 	// LockWaits counts the operations that waited for a lock.
 	LockWaits uint64
+	// RepeatedSnapshots counts the runs of snapshot transactions after the first of their request (rule N1).
+	RepeatedSnapshots uint64
 	// AbortsByCode divides Aborts by the code of their cause.
 	AbortsByCode [txerror.PermissionDenied + 1]uint64
 	// These have the time from admission to commit of each committed attempt.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -82,15 +81,21 @@ func (w *workload) runOneShot(node *harness.Node, root *scope, request protocol.
 	if t.IsSnapshot {
 		request.Kind = protocol.RequestRunSnapshot
 	}
-	startCount, minTimestamp := node.GetStartCount(), request.MinTimestamp
-	if t.IsSnapshot && request.MaxStaleness == 0 {
-		minTimestamp = max(minTimestamp, w.getReflectedTimestamp(node))
+	isFresh, requestedAt := t.IsSnapshot && request.MaxStaleness == 0, w.newSequence()
+	if isFresh {
+		root.lastRun = root
 	}
 	call := node.Submit(&request)
 	if shouldCancel {
 		w.cluster.Schedule(w.drawSleepTime(t), call.Cancel)
 	}
 	response := call.WaitForResponse()
+	if isFresh {
+		root, t = root.lastRun, root.lastRun.transaction
+		if root.isAnswer(response.Err) {
+			t.FreshFrom = requestedAt
+		}
+	}
 	root.tracef("node %d responds %v", node.GetID(), response.Err)
 	if response.Err != nil {
 		w.checkError(t, response.Err)
@@ -103,28 +108,10 @@ func (w *workload) runOneShot(node *harness.Node, root *scope, request protocol.
 	switch {
 	case !bytes.Equal(response.Result, root.token) || !root.step.IsSuccess:
 		w.cluster.Failf("the root did not return the result %q in %s", response.Result, t)
-	case !t.IsSnapshot:
-		source := acknowledger{node, startCount, t.id.Coordinator}
-		w.lastAcknowledged[source] = max(w.lastAcknowledged[source], response.Timestamp)
-	case response.Timestamp < minTimestamp:
-		w.cluster.Failf("snapshot timestamp %d is below the requested or acknowledged timestamp %d in %s", response.Timestamp, minTimestamp, t)
+	case response.Timestamp < request.MinTimestamp:
+		w.cluster.Failf("snapshot timestamp %d is below the requested timestamp %d in %s", response.Timestamp, request.MinTimestamp, t)
 	}
 	return response
-}
-
-// getReflectedTimestamp returns the last commit that a snapshot at node must reflect. Of the commits that node
-// acknowledged before a restart, only those of the coordinators that it has always replicated count.
-func (w *workload) getReflectedTimestamp(node *harness.Node) (last clock.Timestamp) {
-	for source, timestamp := range w.lastAcknowledged {
-		if source.node != node {
-			continue
-		}
-		group := w.faults.topology.GetGroup(source.coordinator)
-		if slot := slices.Index(group.Replicas, node.GetID()); source.startCount == node.GetStartCount() || slot >= 0 && group.SlotVersions[slot] == 0 {
-			last = max(last, timestamp)
-		}
-	}
-	return last
 }
 
 // runUntilCommitted repeats a transaction through node until the client receives its commit.

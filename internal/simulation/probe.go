@@ -140,7 +140,7 @@ func (p *probe) readX(s *scope) error {
 
 // readY starts the writer, waits for it or for the fence, and completes the pair.
 func (p *probe) readY(s *scope) error {
-	if p.isReaderDone {
+	if p.isReaderDone || p.writer != nil {
 		return nil
 	}
 	defer func() { p.isReaderDone = true }()

@@ -26,7 +26,7 @@ func (w *workload) runProcedure(a *activity.Activity, arguments []byte) ([]byte,
 		w.cluster.Failf("a procedure received the arguments %q, which no caller sent", arguments)
 		return nil, err
 	}
-	return w.scopes[index].runActivity(a)
+	return w.scopes[index].beginRun().runActivity(a)
 }
 
 // runActivity runs the body of s as a.

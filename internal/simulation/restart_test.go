@@ -29,7 +29,7 @@ func TestSnapshotBeforeRecovery(t *testing.T) {
 	node.Start()
 	s.RunFor(200 * time.Millisecond)
 	var value int64
-	request := protocol.Request{Kind: protocol.RequestRunSnapshot, Procedure: procedureName, Arguments: s.registerBody(func(a *activity.Activity) (err error) {
+	request := protocol.Request{Kind: protocol.RequestRunSnapshot, MaxStaleness: time.Millisecond, Procedure: procedureName, Arguments: s.registerBody(func(a *activity.Activity) (err error) {
 		value, err = s.readCounter(a, siteX, "x")
 		return err
 	})}

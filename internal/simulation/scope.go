@@ -34,6 +34,8 @@ type scope struct {
 	mayRunLong bool
 	// span is the lifetime of a call that is limited to one deadline, or nil.
 	span *span
+	// lastRun is nil except in the first root of a fresh snapshot.
+	lastRun *scope
 
 	// body, activity and node are set for a procedure.
 	body     func(*scope) error

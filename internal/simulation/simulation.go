@@ -17,7 +17,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/simulation/history"
@@ -70,7 +69,7 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 		return nil, err
 	}
 	w := &workload{config: &c.Workload, settings: &c.Settings, statistics: statistics,
-		transactionByID: map[ident.TransactionID]*transaction{}, lastAcknowledged: map[acknowledger]clock.Timestamp{}}
+		transactionByID: map[ident.TransactionID]*transaction{}}
 	s.cluster = harness.New(harness.Config{
 		Seed: seed, Topology: layout, Settings: c.Settings, Procedures: map[string]activity.Procedure{procedureName: w.runProcedure, scan.ProcedureName: scan.RunProcedure,
 			membership.ProcedureName: w.runTopologyProcedure},
@@ -221,5 +220,6 @@ func (s *simulation) checkHistory() error {
 	}
 	report, err := history.Check(s.workload.getHistory())
 	statistics.Commits, statistics.Views, statistics.ReorderedViews = uint64(report.CommitCount), uint64(report.ViewCount), uint64(report.ReorderedViewCount)
+	statistics.FreshViews = uint64(report.FreshViewCount)
 	return err
 }

@@ -27,6 +27,8 @@ type Statistics struct {
 	// Views counts the checked views of snapshots and of activities that did not commit. ReorderedViews
 	// counts those that need another serial order than that of the commit timestamps.
 	Views, ReorderedViews uint64
+	// FreshViews counts the answers of snapshots that had to be fresh, and RepeatedSnapshots their additional runs.
+	FreshViews, RepeatedSnapshots uint64
 }
 
 // Add adds other to s.
@@ -47,6 +49,8 @@ func (s *Statistics) Add(other *Statistics) {
 	s.OrphanReads += other.OrphanReads
 	s.Views += other.Views
 	s.ReorderedViews += other.ReorderedViews
+	s.FreshViews += other.FreshViews
+	s.RepeatedSnapshots += other.RepeatedSnapshots
 }
 
 func addCounts(total, counts map[string]uint64) map[string]uint64 {
@@ -67,9 +71,11 @@ faults:         %s
 topology:       %s
 transactions:   %d (%d committed, %d with an unknown outcome)
 reads:          %d (%d in aborted activities, %d results received by orphans)
-views:          %d (%d in another serial order)`,
+views:          %d (%d in another serial order)
+fresh answers:  %d (%d repeated runs)`,
 		s.Seeds, formatCounts(s.Variants), s.SimulatedTime.Round(time.Second), s.Events, s.Frames, formatCounts(s.Faults), formatCounts(s.TopologyChanges),
-		s.Transactions, s.Commits, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.Views, s.ReorderedViews)
+		s.Transactions, s.Commits, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.Views, s.ReorderedViews,
+		s.FreshViews, s.RepeatedSnapshots)
 }
 
 func formatCounts(counts map[string]uint64) string {

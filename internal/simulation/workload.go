@@ -99,18 +99,9 @@ type workload struct {
 	scopes     []*scope
 	lastValue  int64
 	isStopping bool
-	// lastCommit is the timestamp of the last commit that any client received, and lastAcknowledged
-	// the highest of each acknowledger.
-	lastCommit       clock.Timestamp
-	lastAcknowledged map[acknowledger]clock.Timestamp
-	statistics       *Statistics
-}
-
-// acknowledger identifies the commits of one coordinator that a node acknowledged in one lifetime.
-type acknowledger struct {
-	node        *harness.Node
-	startCount  int
-	coordinator ident.GroupID
+	// lastCommit is the timestamp of the last commit that any client received.
+	lastCommit clock.Timestamp
+	statistics *Statistics
 }
 
 // transaction is one attempt of a top-level transaction.

@@ -207,8 +207,8 @@ func (c *checker) checkActivity(target *probe, view *probeEntry, order []int) {
 	c.report.ViewCount++
 	c.report.RefusalCount += view.RefusalCount
 	maxLength := len(order)
-	// A repeat under an idempotency key may run after the commit, and has a root of its own.
-	hasOneRoot := transaction.Mode != history.ModeIdempotent
+	// A repeat under an idempotency key may run after the commit, and has a root of its own. So has each run of a snapshot.
+	hasOneRoot := transaction.Mode != history.ModeIdempotent && transaction.Role != history.RoleSnapshot
 	if index := slices.Index(order, view.Attempt); index >= 0 && hasOneRoot {
 		maxLength = index
 	}

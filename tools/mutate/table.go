@@ -14,7 +14,8 @@ var (
 // listMutants returns one mutant for each hazard, in the order of docs/hazards.md.
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(),
-		listExtensionMutants(), listCommitMutants(), listRecoveryMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants())
+		listExtensionMutants(), listCommitMutants(), listRecoveryMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
+		listFreshnessMutants())
 }
 
 func listDeadlineMutants() []mutant {
@@ -235,7 +236,7 @@ func listSnapshotMutants() []mutant {
 		// A snapshot holds no lock to mix with, so each call takes a second snapshot.
 		newMutant("snapshot-mixed-with-locks",
 			insertBefore("engine/activity/call.go", "t.runtime.env.Counters.Calls++", "if t.isSnapshot() { message.Age = t.runtime.env.Clock.GetNow() }; ")),
-		newMutant("snapshot-out-of-range", insertAfter("engine/shard/snapshot.go", "readSnapshot(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {",
+		newMutant("snapshot-out-of-range", insertAfter("engine/shard/snapshot.go", "access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {",
 			" timestamp = min(max(timestamp, l.versions.oldest), l.env.Clock.GetNow())")),
 	}
 }

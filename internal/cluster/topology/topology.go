@@ -24,8 +24,8 @@ const MaxGroupsPerSite = 1024
 // MaxRelaysPerSite bounds Site.Relays.
 const MaxRelaysPerSite = 4
 
-// MaxGroupCount bounds the groups of a cluster that has an added site.
-const MaxGroupCount = 1 << 16
+// MaxGroupCount bounds the groups of a cluster.
+const MaxGroupCount = ident.MaxGroupID
 
 // Role is the kind of state machine that a group replicates.
 type Role uint8
@@ -143,6 +143,9 @@ func Build(sites []SiteSpec, getRoundTrip func(from, to int) time.Duration) (*To
 	for index, spec := range sites {
 		t.addSiteGroups(cmp.Or(spec.ShardCount, len(spec.Nodes)), cmp.Or(spec.CoordinatorCount, len(spec.Nodes)), findNearestSites(index, len(sites), getRoundTrip))
 		shards = append(shards, t.Sites[index].Shards...)
+	}
+	if len(t.Groups) > MaxGroupCount {
+		return nil, fmt.Errorf("the sites have %d shards and coordinators, above the limit %d", len(t.Groups), MaxGroupCount)
 	}
 	t.partitions = make([]ident.GroupID, PartitionCount)
 	for partition := range t.partitions {

@@ -17,7 +17,8 @@ import (
 const quiesceInterval = 250 * time.Millisecond
 
 // inheritedFlags pass from an activity to its calls.
-const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protocol.CallSnapshot | protocol.CallTracked | protocol.CallSampled
+const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protocol.CallSnapshot | protocol.CallTracked | protocol.CallSampled |
+	protocol.CallFresh
 
 // Call describes a child activity that runs a registered procedure or one operation.
 type Call struct {
@@ -312,6 +313,9 @@ func (c *Child) acceptReply(reply *protocol.Reply) {
 		if p := t.addParticipant(reported.Shard, reported.Flags); reported.Flags&protocol.ParticipantInView != 0 {
 			p.limitRelease(c.release)
 		}
+	}
+	if t.isFresh() {
+		t.getWriters().AddAll(reply.Writers)
 	}
 	t.addFacts(reply.Failures...)
 	switch {

@@ -95,7 +95,9 @@ func (t *tree) GetAncestorNode(path ident.Path) ident.NodeID {
 func (t *tree) prepareReply() {
 	a := &t.top
 	t.isReplyPending = true
-	t.busyTime += t.runtime.env.Clock.GetElapsed()
+	if !t.isFresh() {
+		t.busyTime += t.runtime.env.Clock.GetElapsed()
+	}
 	switch {
 	case a.isFenced || t.isUnconfirmed:
 		// An unconfirmed call may still read the activity's writes, so they are not undone.
@@ -133,6 +135,12 @@ func (t *tree) sendReply() {
 	reply := &r.reply
 	reply.Activity, reply.Status, reply.HasWrites, reply.BusyTime = a.getID(), protocol.ReplySucceeded, a.hasWrites, t.busyTime
 	reply.Participants, reply.Failures, reply.Result, reply.Err = reply.Participants[:0], nil, a.payload, a.err
+	reply.Writers = nil
+	if t.isFresh() {
+		// Admission control would take the wait for the read index for queueing, because other reads have none.
+		reply.BusyTime += r.env.Clock.GetElapsed()
+		reply.Writers = *t.getWriters()
+	}
 	own := protocol.Participant{Shard: t.shard, Flags: protocol.ParticipantInView}
 	if t.hasWritten {
 		own.Flags |= protocol.ParticipantHasWrites

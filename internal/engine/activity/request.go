@@ -20,7 +20,7 @@ const countRetryAfter = 100 * time.Millisecond
 type Ticket interface{ Cancel() }
 
 // Execute runs a valid request and calls done exactly once. The result may be nil. leader is nil for
-// a snapshot request, whose MinTimestamp the clock must have reached.
+// a snapshot request, whose MinTimestamp the clock must have reached unless it has Reads.
 func (r *Runtime) Execute(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
 	switch request.Kind {
 	case protocol.RequestRun, protocol.RequestRunSnapshot, protocol.RequestBegin:
@@ -116,6 +116,10 @@ func (r *Runtime) checkStart(leader *coordinator.Leader, request *protocol.Reque
 func (r *Runtime) beginSnapshot(request *protocol.Request, timeout time.Duration) *root {
 	timestamp := max(r.env.Clock.GetNow()-clock.Timestamp(min(request.MaxStaleness, shard.MaxStaleness)), request.MinTimestamp)
 	t := r.newRoot(timestamp, timeout, protocol.CallSnapshot)
+	if reads := request.Reads; reads != nil {
+		t.flags |= protocol.CallFresh
+		t.writers, reads.Timestamp = &reads.Writers, timestamp
+	}
 	r.snapshotSequence++
 	t.id = ident.TransactionID{Term: uint32(r.env.Self), Sequence: r.snapshotSequence}
 	t.top.registerInTree(&t.tree, "")

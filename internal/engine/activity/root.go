@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -63,6 +64,8 @@ type root struct {
 	session *session
 	// final is nil unless the body has called SetFinalAnswer.
 	final *FinalAnswer
+	// writers is nil except in a fresh snapshot.
+	writers *ident.GroupSet
 	// procedureName and startedAt, a local time, are for operators.
 	procedureName string
 	startedAt     time.Duration

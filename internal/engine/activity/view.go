@@ -38,7 +38,7 @@ func (a *Activity) runAtLeader(step func(leader *shard.Leader) *txerror.Error) *
 func (a *Activity) PinView(token uint64, prefix protocol.Prefix, idleTimeout time.Duration) error {
 	var pin *shard.Pin
 	err := a.runAtLeader(func(leader *shard.Leader) (err *txerror.Error) {
-		pin, err = leader.BeginPin(shard.ViewID{Token: token, Timestamp: a.tree.age}, prefix, idleTimeout)
+		pin, err = leader.BeginPin(shard.ViewID{Token: token, Timestamp: a.tree.age}, prefix, idleTimeout, a.tree.getWriters())
 		return err
 	})
 	if err != nil {

@@ -73,6 +73,7 @@ type Leader struct {
 	order            container.List[*Entry]
 	interactiveCount int
 	proposals        container.Queue[proposal]
+	answers          container.Queue[lastCommitAnswer]
 
 	// streams is indexed by shard, and streamList has its non-nil elements.
 	streams, streamList []*stream
@@ -202,6 +203,7 @@ func (l *Leader) handleApplied() {
 	for l.proposals.GetLength() > 0 && l.batcher.IsApplied(l.proposals.Get(0).batch) {
 		l.proposals.Pop().entry.root.HandleCommit()
 	}
+	l.sendConfirmedAnswers()
 	for l.unclosed.GetLength() > 0 {
 		l.unclosed.PopFront().markDirty()
 	}

@@ -56,6 +56,8 @@ type Replica struct {
 	term        uint32
 	undelivered undeliveredCommits
 	retained    retainedCommits
+	// lastCommit is at least the timestamp of every applied decision.
+	lastCommit clock.Timestamp
 
 	leader   *Leader
 	outcomes protocol.Outcomes
@@ -80,6 +82,8 @@ func (c *Replica) Restore(state []byte, _ consensus.Records) error {
 		return nil
 	}
 	_, err := replication.Read(c.env, state, c.applyRecord)
+	// A checkpoint omits the decisions that were delivered.
+	c.lastCommit = c.closed
 	// The deferred decisions must be in timestamp order, and those of a checkpoint are in the order of shards.
 	c.undelivered.queueDeferred(clock.Never)
 	return err
@@ -146,6 +150,7 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 			}
 		}
 		c.undelivered.deferred.Push(deferredDecision{timestamp: commit.Timestamp, kind: kind, fields: fields})
+		c.lastCommit = commit.Timestamp
 		if c.OnCommit != nil {
 			c.OnCommit(ident.TransactionID{Coordinator: c.group, Term: commit.Term, Sequence: commit.Sequence}, commit.Timestamp)
 		}

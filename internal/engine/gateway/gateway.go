@@ -1,8 +1,8 @@
 // Package gateway takes clients' requests at any node to the node that can execute them.
 //
-// A snapshot transaction runs where it arrives. Every other request runs at a coordinator's leader,
-// which holds the transaction's deadlines (rule F3). A forwarded request whose answer is lost fails
-// with txerror.OutcomeUnknown, unless it can have no lasting effect.
+// A snapshot transaction runs where it arrives, which also proves its result fresh (rule N1).
+// Every other request runs at a coordinator's leader, which holds the transaction's deadlines (rule F3).
+// A forwarded request whose answer is lost fails with txerror.OutcomeUnknown, unless it can have no lasting effect.
 package gateway
 
 import (
@@ -29,6 +29,8 @@ const (
 	maxRenewHandles = 1 << 18
 )
 
+var errAbandoned = txerror.New(txerror.Unavailable, "the snapshot request was abandoned while it waited")
+
 // Gateway is the entry of one node's clients.
 type Gateway struct {
 	env     *environment.Environment
@@ -42,11 +44,17 @@ type Gateway struct {
 	inbound  map[inboundID]activity.Ticket
 	// waiting has the requests that the runtime does not know, for Close.
 	waiting container.List[activity.Ticket]
+
+	queries *commitQueries
+	// margins has an element for each procedure whose snapshots have needed one.
+	margins map[string]*margin
+	// repeats has the snapshots that Advance runs again.
+	repeats container.List[*freshSnapshot]
 }
 
 // New returns a gateway of a node without coordinator replicas.
 func New(env *environment.Environment, runtime *activity.Runtime) *Gateway {
-	return &Gateway{env: env, runtime: runtime, nextID: env.Random.Uint64(),
+	return &Gateway{env: env, runtime: runtime, nextID: env.Random.Uint64(), queries: newCommitQueries(env), margins: map[string]*margin{},
 		outbound: map[uint64]*forward{}, inbound: map[inboundID]activity.Ticket{}}
 }
 
@@ -220,15 +228,14 @@ type clockWait struct {
 	ticket  activity.Ticket
 }
 
-// isClockReady is false after a restart until the coordinator replicas have recovered, because the node may have
-// acknowledged commits above the readings in its log.
+// isClockReady is false for a stale snapshot until the clock has caught up after a restart, because only the clock bounds its age.
 func (g *Gateway) isClockReady(request *protocol.Request) bool {
-	return g.env.Clock.IsConfirmed() && request.MinTimestamp <= g.env.Clock.GetNow()
+	return (request.MaxStaleness == 0 || g.env.Clock.IsConfirmed()) && request.MinTimestamp <= g.env.Clock.GetNow()
 }
 
 func (g *Gateway) submitSnapshot(request *protocol.Request, done func(protocol.Response)) activity.Ticket {
 	if g.isClockReady(request) {
-		return g.runtime.Execute(nil, request, done)
+		return g.executeSnapshot(request, done)
 	}
 	wait := &clockWait{gateway: g, request: request, done: done}
 	g.waiting.PushBack(&wait.link, wait)
@@ -240,7 +247,7 @@ func (w *clockWait) HandleTimer() {
 	g := w.gateway
 	w.link.Remove()
 	if g.isClockReady(w.request) {
-		w.ticket = g.runtime.Execute(nil, w.request, w.done)
+		w.ticket = g.executeSnapshot(w.request, w.done)
 		return
 	}
 	if !g.env.Clock.IsConfirmed() {
@@ -258,7 +265,7 @@ func (w *clockWait) Cancel() {
 	if w.link.IsLinked() {
 		w.link.Remove()
 		w.timer.Stop()
-		w.done(protocol.Response{Err: txerror.New(txerror.Unavailable, "the request was abandoned while it waited for the clock")})
+		w.done(protocol.Response{Err: errAbandoned})
 	} else if w.ticket != nil {
 		w.ticket.Cancel()
 	}

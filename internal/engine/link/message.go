@@ -27,7 +27,8 @@ func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers
 		protocol.MessageReleaseQuery:
 		return ReceiverShards
 	case protocol.MessageOutcomeAck, protocol.MessageExtendAck, protocol.MessageInquiry, protocol.MessageForward, protocol.MessageForwardResult,
-		protocol.MessageReleaseAck:
+		protocol.MessageReleaseAck,
+		protocol.MessageLastCommitQuery, protocol.MessageLastCommit:
 		return ReceiverCoordinators
 	}
 	if reply, isReply := message.(*protocol.Reply); isReply && reply.Activity.Path.GetDepth() == 1 {

@@ -146,3 +146,15 @@ func (r *Record) FindUndecidedWriter(timestamp clock.Timestamp, getClosed func(c
 	}
 	return writer.transaction
 }
+
+// AddPreparedCoordinators adds the coordinators of all the record's prepared writers to coordinators.
+func (r *Record) AddPreparedCoordinators(coordinators *ident.GroupSet) {
+	if r.locks == nil {
+		return
+	}
+	for _, group := range r.locks.writerGroups.slots {
+		if group.first != nil {
+			coordinators.Add(group.coordinator)
+		}
+	}
+}

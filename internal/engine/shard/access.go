@@ -13,6 +13,8 @@ type Wait struct {
 	// ticket is 0 unless the operation is a snapshot read in reads.
 	ticket uint64
 	reads  *snapshotReads
+	// writers is the result of Residency.GetWriters.
+	writers *ident.GroupSet
 }
 
 // Try executes access, of which the caller sets Path and Operation, and reports whether it has a
@@ -20,7 +22,7 @@ type Wait struct {
 func (r *Residency) Try(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
 	l := r.leader
 	if access.Record = l.loadRecord(access.Operation.Key); r.transaction == nil {
-		return l.readSnapshot(access, timestamp)
+		return l.readSnapshot(r.GetWriters(), access, timestamp)
 	}
 	access.Transaction = &r.transaction.Transaction
 	isFinished = l.table.Try(access)
@@ -32,6 +34,7 @@ func (r *Residency) Try(access *lock.Access, timestamp clock.Timestamp) (isFinis
 func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 	l := r.leader
 	if r.transaction == nil {
+		wait.writers = r.GetWriters()
 		l.queueSnapshotRead(wait, timestamp)
 		return
 	}

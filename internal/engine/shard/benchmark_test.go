@@ -69,7 +69,7 @@ func BenchmarkOldVersionRead(b *testing.B) {
 			for range versionCount {
 				previous := record.Value
 				record.Value.Counter++
-				versions.addVersion(record, previous, true, 2, 2)
+				versions.addVersion(record, previous, true, 1, 2, 2)
 			}
 			for b.Loop() {
 				if counter := versions.readVersion(record, 1).Counter; counter != 0 {

@@ -86,6 +86,9 @@ type Leader struct {
 	inquiryThrottle   timer.Throttle
 	scratch           wire.Writer
 	views             []*View
+	// early has the calls that wait for the clock, of which none is due before nextEarlyStart.
+	early          container.List[*Residency]
+	nextEarlyStart clock.Timestamp
 	// undecided is the writer for which the last readSnapshot must wait.
 	undecided ident.TransactionID
 	// lastTicket numbers the waits of snapshot reads.
@@ -167,7 +170,7 @@ func (l *Leader) prepareHandover() (isReady bool) {
 	if !l.handover.isStarted {
 		l.handover = handover{isStarted: true, deadline: now + handoverTimeout}
 	}
-	if !l.handover.isLeaseEnded && (l.started.GetLength()+l.deferred.GetLength() == 0 || now >= l.handover.deadline) {
+	if !l.handover.isLeaseEnded && (l.started.GetLength()+l.deferred.GetLength()+l.early.GetLength() == 0 || now >= l.handover.deadline) {
 		l.handover.isLeaseEnded = true
 		l.evictAll()
 		l.proposeLease(l.env.Clock.GetNow())
@@ -178,7 +181,7 @@ func (l *Leader) prepareHandover() (isReady bool) {
 
 func (l *Leader) evictAll() {
 	cause := txerror.New(txerror.Unavailable, "the leader of shard %s stepped down in term %d", l.getName(), l.term)
-	for _, residents := range [...]*container.List[*Residency]{&l.started, &l.deferred} {
+	for _, residents := range [...]*container.List[*Residency]{&l.started, &l.deferred, &l.early} {
 		for residents.GetLength() > 0 {
 			residents.GetFront().evictResident(cause)
 		}
@@ -212,6 +215,7 @@ func (l *Leader) Advance() (hasMore bool) {
 		l.prefetchDurableWaiters()
 		l.durableWaits.Pop().waiter.HandleDurable()
 	}
+	l.releaseEarlyCalls()
 	for l.deferred.GetLength() > 0 && l.canStartCalls() {
 		l.deferred.GetFront().startResident()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -50,6 +51,8 @@ const (
 type Pin struct {
 	view  *View
 	phase pinPhase
+	// writers is the result of Residency.GetWriters.
+	writers *ident.GroupSet
 	// slot is the next cache slot of a sweep, and blocks has the uncopied blocks of the write sets, newer set first.
 	slot   int
 	blocks [][]byte
@@ -64,7 +67,7 @@ type Pin struct {
 
 // BeginPin starts to build a view. It replaces a view with the same token and a lower timestamp, which
 // an earlier attempt has left.
-func (l *Leader) BeginPin(id ViewID, prefix protocol.Prefix, idleTimeout time.Duration) (*Pin, *txerror.Error) {
+func (l *Leader) BeginPin(id ViewID, prefix protocol.Prefix, idleTimeout time.Duration, writers *ident.GroupSet) (*Pin, *txerror.Error) {
 	if existing := l.findView(id.Token); existing != nil {
 		if existing.id.Timestamp > id.Timestamp {
 			return nil, txerror.New(txerror.Aborted, "shard %s has the snapshot at timestamp %d, above %d", l.getName(), existing.id.Timestamp, id.Timestamp)
@@ -77,7 +80,7 @@ func (l *Leader) BeginPin(id ViewID, prefix protocol.Prefix, idleTimeout time.Du
 	v := &View{leader: l, id: id, prefix: prefix, idleTimeout: max(idleTimeout, l.env.Policy.Deadline)}
 	l.views = append(l.views, v)
 	v.setTimer()
-	return &Pin{view: v}, nil
+	return &Pin{view: v, writers: writers}, nil
 }
 
 func (l *Leader) newViewRefusal(format string, arguments ...any) *txerror.Error {
@@ -154,6 +157,7 @@ func (p *Pin) sweepCache(budget int) (undecided *protocol.Key) {
 		if l.findUndecidedWriter(record, timestamp) != nil {
 			return new(record.CopyKey())
 		}
+		l.addWriters(p.writers, record, timestamp)
 		if isChanged {
 			p.captured = append(p.captured, protocol.Record{Key: record.CopyKey(), Value: l.versions.readVersion(record, timestamp)})
 			budget -= captureUnits

@@ -140,7 +140,7 @@ func (f *pinFixture) getExpectedRecords(prefix protocol.Prefix, timestamp clock.
 
 // pinView calls betweenSteps after each small step of the pin.
 func (f *pinFixture) pinView(id ViewID, prefix protocol.Prefix, betweenSteps func()) (*View, *txerror.Error) {
-	pin, err := f.leader.BeginPin(id, prefix, time.Minute)
+	pin, err := f.leader.BeginPin(id, prefix, time.Minute, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -33,6 +33,9 @@ type Residency struct {
 	leaderLink, transactionLink container.Link[*Residency]
 	// readIndexBatch is the entry of the last RequireReadIndex, or 0.
 	readIndexBatch uint64
+	// freshAt is the timestamp of a fresh snapshot, or 0.
+	freshAt clock.Timestamp
+	writers ident.GroupSet
 }
 
 // Admit hosts the activity that call starts, and calls resident.Start now or once the lease holds.
@@ -46,6 +49,12 @@ func (l *Leader) Admit(r *Residency, resident Resident, call *protocol.Call) {
 		r.transaction = t
 		t.residents.PushBack(&r.transactionLink, r)
 		l.applyFacts(t, call.Facts)
+	}
+	if call.Flags&protocol.CallFresh != 0 {
+		isEarly := l.admitFresh(r, call.Age)
+		if isEarly {
+			return
+		}
 	}
 	if l.canStartCalls() {
 		r.startResident()

@@ -71,7 +71,7 @@ func (l *Leader) findUndecidedWriter(record *lock.Record, timestamp clock.Timest
 }
 
 // readSnapshot sets the result of access, or sets l.undecided to a writer that it must wait for.
-func (l *Leader) readSnapshot(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
+func (l *Leader) readSnapshot(writers *ident.GroupSet, access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
 	if err := l.checkTimestamp(timestamp); err != nil {
 		access.Err = err
 		return true
@@ -80,6 +80,7 @@ func (l *Leader) readSnapshot(access *lock.Access, timestamp clock.Timestamp) (i
 	switch writer := l.findUndecidedWriter(record, timestamp); {
 	case writer == nil:
 		access.Value = l.versions.readVersion(record, timestamp)
+		l.addWriters(writers, record, timestamp)
 	case writer.IsInDoubt():
 		access.Err = txerror.New(txerror.Conflict, "record %q has an in-doubt intent, whose coordinator is unreachable", access.Operation.Key.Name)
 	default:
@@ -149,7 +150,7 @@ func (l *Leader) retrySnapshotRead(read *snapshotRead) {
 	if wait.ticket = 0; wait.Record.Key != wait.Operation.Key {
 		wait.Record = l.loadRecord(wait.Operation.Key)
 	}
-	if l.readSnapshot(&wait.Access, read.timestamp) {
+	if l.readSnapshot(wait.writers, &wait.Access, read.timestamp) {
 		wait.OnFinish()
 	} else {
 		l.queueSnapshotRead(wait, read.timestamp)

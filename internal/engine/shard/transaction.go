@@ -208,7 +208,7 @@ func (l *Leader) commitTransaction(t *transaction, commit *protocol.Commit) {
 	protocol.PutTransactionID(w, t.ID)
 	now, batch := l.env.Clock.GetNow(), l.batcher.GetOpenBatch()
 	l.table.Commit(&t.Transaction, commit.Failures, func(record *lock.Record, previous protocol.Value, isDelta bool) {
-		l.versions.addVersion(record, previous, isDelta, commit.Timestamp, now)
+		l.versions.addVersion(record, previous, isDelta, t.ID.Coordinator, commit.Timestamp, now)
 		l.cache.handleWrite(record, previous, now)
 		l.logWrite(w, record, batch)
 	})

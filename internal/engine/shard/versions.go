@@ -6,6 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // maxVersionBytes bounds the versions of one shard. Above it, old snapshots are refused sooner.
@@ -31,6 +32,8 @@ type version struct {
 	previousDistance uint32
 	isDelta          bool
 	replacedKind     protocol.ValueKind
+	// coordinatorIndex is the ID of the commit's coordinator minus 1.
+	coordinatorIndex uint16
 }
 
 type replacedBytes struct {
@@ -93,8 +96,9 @@ func (l *versionLog) prefetchVersion(number uint64) {
 	}
 }
 
-func (l *versionLog) addVersion(record *lock.Record, previous protocol.Value, isDelta bool, committedAt, now clock.Timestamp) {
-	v := version{committedAt: committedAt, installedAt: now, operand: previous.Counter, isDelta: isDelta, replacedKind: previous.Kind}
+func (l *versionLog) addVersion(record *lock.Record, previous protocol.Value, isDelta bool, coordinator ident.GroupID, committedAt, now clock.Timestamp) {
+	v := version{committedAt: committedAt, installedAt: now, operand: previous.Counter, isDelta: isDelta, replacedKind: previous.Kind,
+		coordinatorIndex: uint16(coordinator - 1)}
 	if isDelta {
 		v.operand = record.Value.Counter - previous.Counter
 	} else if previous.Kind == protocol.ValueBytes {

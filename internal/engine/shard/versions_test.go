@@ -22,7 +22,7 @@ func TestVersionsMatchSumOfDeltas(t *testing.T) {
 		record, next := &records[index], commit{now - clock.Timestamp(random.IntN(1000)), 1 + random.Int64N(9)}
 		previous := record.Value
 		record.Value.Counter += next.delta
-		versions.addVersion(record, previous, true, next.timestamp, now)
+		versions.addVersion(record, previous, true, 1, next.timestamp, now)
 		if commits[index] = append(commits[index], next); now%10 != 0 {
 			continue
 		}

@@ -12,6 +12,9 @@ type NodeID uint32
 // GroupID identifies a Raft group, which is a shard or a coordinator. IDs start at 1; 0 means no group.
 type GroupID uint32
 
+// MaxGroupID is the highest GroupID.
+const MaxGroupID = 1 << 16
+
 // TransactionID identifies one attempt of a top-level transaction. A snapshot transaction has no
 // coordinator: its Coordinator is 0 and its Term is the issuing node's ID.
 type TransactionID struct {

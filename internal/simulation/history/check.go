@@ -21,6 +21,8 @@ const (
 	ViolationRealTime ViolationKind = "real_time"
 	// ViolationView is a view that no serial order explains.
 	ViolationView ViolationKind = "view"
+	// ViolationFreshness is a snapshot that omits a commit which was acknowledged before its request.
+	ViolationFreshness ViolationKind = "freshness"
 )
 
 // Violation is the error that Check returns.
@@ -47,6 +49,8 @@ type Report struct {
 	ViewCount int
 	// ReorderedViewCount counts the views that need another serial order than that of the timestamps.
 	ReorderedViewCount int
+	// FreshViewCount counts the views that had to be fresh.
+	FreshViewCount int
 }
 
 // commit is a transaction in the serial order.

@@ -178,6 +178,8 @@ type Transaction struct {
 	Outcome    Outcome
 	// Acknowledged is when the client learned Outcome.
 	Acknowledged Sequence
+	// FreshFrom is when the client sent a snapshot request that must be fresh, if it received the root's result or error.
+	FreshFrom Sequence
 	// Timestamp is the commit or snapshot timestamp that the client received, or 0.
 	Timestamp int64
 	// LoggedTimestamp is the commit timestamp that a coordinator reported to have logged, or 0.

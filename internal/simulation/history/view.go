@@ -25,7 +25,11 @@ func (c *checker) checkViews(transaction *Transaction, chain []*Step, maxPrefixL
 		return nil
 	}
 	c.report.ViewCount++
-	return c.checkView(transaction, chain, horizon, maxPrefixLength)
+	err := c.checkView(transaction, chain, horizon, maxPrefixLength)
+	if err == nil && len(chain) == 1 && transaction.FreshFrom != 0 {
+		err = c.checkFreshness(transaction, horizon)
+	}
+	return err
 }
 
 func (c *checker) checkView(transaction *Transaction, chain []*Step, horizon Sequence, maxPrefixLength int) error {

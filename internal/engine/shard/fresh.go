@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// admitFresh begins the read index of a call of a fresh snapshot (rule N1). It reports whether the call must wait
+// for the clock to reach timestamp. A merge of timestamp would advance all clocks by the margin of each snapshot.
+func (l *Leader) admitFresh(r *Residency, timestamp clock.Timestamp) (isEarly bool) {
+	r.freshAt = max(timestamp, 1)
+	r.RequireReadIndex()
+	if timestamp <= l.env.Clock.GetNow() {
+		return false
+	}
+	l.early.PushBack(&r.leaderLink, r)
+	l.nextEarlyStart = min(l.nextEarlyStart, timestamp)
+	return true
+}
+
+// releaseEarlyCalls moves the calls whose timestamps the clock has reached to l.deferred.
+func (l *Leader) releaseEarlyCalls() {
+	now := l.env.Clock.GetNow()
+	if now < l.nextEarlyStart {
+		return
+	}
+	l.nextEarlyStart = clock.Never
+	for r := range l.early.Iterate() {
+		if r.freshAt <= now {
+			l.deferred.PushBack(&r.leaderLink, r)
+		} else {
+			l.nextEarlyStart = min(l.nextEarlyStart, r.freshAt)
+		}
+	}
+}
+
+// GetWriters returns the coordinators that may have a commit which the resident's reads omit, or nil unless
+// the resident belongs to a fresh snapshot.
+func (r *Residency) GetWriters() *ident.GroupSet {
+	if r.freshAt == 0 {
+		return nil
+	}
+	return &r.writers
+}
+
+// addWriters adds to writers, unless that is nil, the coordinator of each commit that a read of record at
+// timestamp may omit. Such a commit is either a version or still a prepared writer.
+func (l *Leader) addWriters(writers *ident.GroupSet, record *lock.Record, timestamp clock.Timestamp) {
+	if writers != nil {
+		record.AddPreparedCoordinators(writers)
+		l.versions.addCoordinatorsAbove(writers, record, timestamp)
+	}
+}
+
+// addCoordinatorsAbove adds the coordinators of the versions of record that committed above timestamp.
+func (l *versionLog) addCoordinatorsAbove(writers *ident.GroupSet, record *lock.Record, timestamp clock.Timestamp) {
+	for number := record.LastVersion; l.isRetained(number); {
+		v := l.getVersion(number)
+		if v.committedAt > timestamp {
+			writers.Add(ident.GroupID(v.coordinatorIndex) + 1)
+		}
+		if v.installedAt <= timestamp || v.previousDistance == 0 {
+			return
+		}
+		number -= uint64(v.previousDistance)
+	}
+}

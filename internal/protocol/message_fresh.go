@@ -1,0 +1,75 @@
+package protocol
+
+import (
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// LastCommitQuery asks a coordinator's leader for a LastCommit (rule N1).
+type LastCommitQuery struct {
+	Coordinator ident.GroupID
+	// Round identifies the sender's snapshots that began before the query.
+	Round uint64
+	// IsRequired reports that a snapshot waits for the answer. An idle coordinator ignores any other query.
+	IsRequired bool
+}
+
+// GetKind implements Message.
+func (*LastCommitQuery) GetKind() MessageKind { return MessageLastCommitQuery }
+
+// Encode implements Message.
+func (m *LastCommitQuery) Encode(w *wire.Writer) {
+	PutGroup(w, m.Coordinator)
+	w.PutFixed(m.Round)
+	w.PutBool(m.IsRequired)
+}
+
+// Decode implements Message.
+func (m *LastCommitQuery) Decode(r *wire.Reader) {
+	*m = LastCommitQuery{Coordinator: GetGroup(r), Round: r.GetFixed(), IsRequired: r.GetBool()}
+}
+
+// LastCommit states that the coordinator had acknowledged no commit above Timestamp when the query of Round arrived.
+type LastCommit struct {
+	Coordinator ident.GroupID
+	Round       uint64
+	Timestamp   clock.Timestamp
+}
+
+// GetKind implements Message.
+func (*LastCommit) GetKind() MessageKind { return MessageLastCommit }
+
+// Encode implements Message.
+func (m *LastCommit) Encode(w *wire.Writer) {
+	PutGroup(w, m.Coordinator)
+	w.PutFixed(m.Round)
+	PutTimestamp(w, m.Timestamp)
+}
+
+// Decode implements Message.
+func (m *LastCommit) Decode(r *wire.Reader) {
+	*m = LastCommit{Coordinator: GetGroup(r), Round: r.GetFixed(), Timestamp: GetTimestamp(r)}
+}
+
+// putGroupSet encodes each nonzero word after its index plus 1, and then 0.
+func putGroupSet(w *wire.Writer, set ident.GroupSet) {
+	for index, word := range set {
+		if word != 0 {
+			w.PutCount(index + 1)
+			w.PutFixed(word)
+		}
+	}
+	w.PutByte(0)
+}
+
+// readGroupSet adds the groups that putGroupSet encoded to set.
+func readGroupSet(r *wire.Reader, set *ident.GroupSet) {
+	for position := r.GetUint(); position != 0; position = r.GetUint() {
+		if position-1 > ident.MaxGroupID/64 {
+			r.Fail()
+			return
+		}
+		set.AddWord(int(position-1), r.GetFixed())
+	}
+}

@@ -1,0 +1,20 @@
+package main
+
+func listFreshnessMutants() []mutant {
+	const shardFile, gatewayFile = "engine/shard/fresh.go", "engine/gateway/fresh.go"
+	return []mutant{
+		newMutant("snapshot-ignores-later-version", replaceText(shardFile, "l.versions.addCoordinatorsAbove(writers, record, timestamp)", "")),
+		newMutant("snapshot-ignores-later-vote", replaceText(shardFile, "record.AddPreparedCoordinators(writers)", "")),
+		newMutant("nested-read-omits-writers",
+			insertBefore("engine/activity/call.go", "t.getWriters().AddAll(reply.Writers)", "if t.root == nil { reply.Writers = nil }; ")),
+		newMutant("stale-snapshot-error", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if response.Err != nil {")),
+		newMutant("scan-omits-writers", replaceText("engine/shard/pin.go", "l.addWriters(p.writers, record, timestamp)", "")),
+		newMutant("repeat-skips-validation", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if isRefusal(response.Err) || s.runCount > 1 {")),
+		newMutant("deposed-shard-serves-snapshot", replaceText(shardFile, "r.RequireReadIndex()", "")),
+		newMutant("deposed-coordinator-answers-query",
+			insertBefore("engine/coordinator/lastcommit.go", "l.answers.Push(", "l.env.Links.Send(from, &message); ")),
+		newMutant("query-predates-snapshot", replaceText("engine/gateway/queries.go", "if !q.hasUnsentRound() {", "if q.rounds.GetLength() == 0 {")),
+		newMutant("checkpoint-forgets-last-commit", replaceText("engine/coordinator/replica.go", "c.lastCommit = c.closed", "")),
+		newMutant("margin-advances-clock", insertBefore(shardFile, "r.RequireReadIndex()", "l.env.Clock.Merge(timestamp); ")),
+	}
+}
