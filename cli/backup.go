@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 )
 
 // maxSnapshotAttempts allows for a failover, the return of the leadership, and a second pair of them.
@@ -54,13 +55,17 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Write every record of the cluster, at one timestamp, to a file",
 		Long: "Write every record of the cluster, at one timestamp, to FILE. Transactions go on meanwhile.\n" +
-			"FILE is replaced only by a complete backup. If a shard's leader changes, the backup starts again.",
+			"An existing FILE must be a backup, and is replaced only by a complete one. If a shard's leader changes,\n" +
+			"the backup starts again.",
 		Args: cobra.ExactArgs(1),
 	}
 	remote := AddRemoteFlags(command, 0)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if arguments[0] == "-" {
 			return WithExitCode(errors.New("FILE cannot be standard output, because a backup may have to start again"), ExitUsage)
+		}
+		if err := CheckFileKind(arguments[0], "a backup", backup.Magic); err != nil {
+			return err
 		}
 		var summary fencetx.BackupSummary
 		err := remote.runWithClient(command, func(ctx context.Context, client *fencetx.Client) error {

@@ -2,6 +2,7 @@ package freightcli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,7 +92,15 @@ func (e *exporter) checkFlags() error {
 	case e.format != "" && e.format != "csv" && e.format != "jsonl":
 		return newUsageError("--format %q is not csv or jsonl", e.format)
 	}
-	return nil
+	return cmp.Or(checkOutputKind(e.inventoryPath, "an inventory export", "kind,site,id,quantity\n", `{"kind":"`),
+		checkOutputKind(e.bookingsPath, "a bookings export", "booking_id,status,kind,", `{"booking":{"id":`))
+}
+
+func checkOutputKind(path, kind string, prefixes ...string) error {
+	if path == "-" {
+		return nil
+	}
+	return cli.CheckFileKind(path, kind, prefixes...)
 }
 
 func (e *exporter) isCSV(path string) bool {

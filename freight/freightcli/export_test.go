@@ -77,6 +77,13 @@ func TestExportBackupAndRestore(t *testing.T) {
 	runCommand(t, source, "export --bookings - --format csv", 0, matchExactly(exportedBookingsCSV))
 	runCommand(t, source, "export --inventory inventory.CSV --bookings bookings.jsonl", 0, `^exported 5 inventory records and 3 bookings at timestamp \d+\n$`)
 	runCommand(t, source, "export --json --inventory inventory.jsonl", 0, `^\{"timestamp":"\d+","inventoryCount":5,"bookingCount":0\}\n$`)
+	// A command replaces only a file of its own kind.
+	runCommand(t, source, "export --bookings bookings.csv", 0, "")
+	runCommand(t, source, "export --inventory inventory.CSV --bookings bookings.csv", 0, "")
+	runCommand(t, source, "export --inventory inventory.jsonl --bookings bookings.jsonl", 0, "")
+	runCommand(t, source, "export --inventory bookings.jsonl", cli.ExitUsage, "is not an inventory export")
+	runCommand(t, source, "export --bookings inventory.CSV", cli.ExitUsage, "is not a bookings export")
+	runCommand(t, source, "backup inventory.CSV", cli.ExitUsage, "is not a backup")
 	for path, expected := range map[string]string{"inventory.CSV": exportedInventory, "bookings.jsonl": exportedBookingsJSON} {
 		if content, err := os.ReadFile(path); err != nil || string(content) != expected {
 			t.Errorf("%s has %q, with error %v, expected %q", path, content, err, expected)
@@ -94,6 +101,7 @@ func TestExportBackupAndRestore(t *testing.T) {
 	runCommand(t, loaded, "load inventory.jsonl", 0, "0 created, 5 already existed")
 
 	runCommand(t, source, "backup .", cli.ExitUsage, "not a regular file")
+	runCommand(t, loaded, "backup cluster.backup", 0, ": 5 records")
 	runCommand(t, source, "backup cluster.backup", 0, `^wrote backup \w{26} of \S+Z: 11 records, \d+ bytes, timestamp \d+\n$`)
 	runCommand(t, source, "restore --check --json cluster.backup", 0, `^\{"id":"\w{26}","timestamp":"\d+","createdAt":"\S+","recordCount":11,"byteCount":\d+\}\n$`)
 	runCommand(t, loaded, "restore cluster.backup", cli.ExitUsage, "not empty.*nothing was changed")

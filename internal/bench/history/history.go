@@ -1,5 +1,5 @@
 // Package history defines the JSON Lines record of a benchmark run: the initial state, every client
-// operation and every injected fault. It imports nothing of the system, so that a checker can read it
+// operation and every injected fault. It imports nothing of the protocol, so that a checker can read it
 // without sharing the system's logic.
 //
 // Invariant: all times are from one monotonic clock of the harness. An operation took effect, if at
@@ -17,6 +17,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 )
 
 // FormatVersion is the Version of the first entry.
@@ -195,8 +197,11 @@ type Writer struct {
 	err    error
 }
 
-// Create creates or truncates the file at path. The history's clock starts now.
+// Create creates the file at path, or truncates an earlier history. The history's clock starts now.
 func Create(path string) (*Writer, error) {
+	if err := durablefile.CheckKind(path, "a history", `{"op":"`+OperationHeader+`"`); err != nil {
+		return nil, err
+	}
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err

@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	magic         = "FENCEBAK"
+	// Magic starts every backup.
+	Magic         = "FENCEBAK"
 	formatVersion = 1
 	// maxFrameBytes is above a page with a last record of the maximum size.
 	maxFrameBytes = 4 << 20
@@ -70,7 +71,7 @@ func newEncoder(output io.Writer, content header) (*encoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := e.writeBytes(binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)); err != nil {
+	if err := e.writeBytes(binary.LittleEndian.AppendUint32([]byte(Magic), formatVersion)); err != nil {
 		return nil, err
 	}
 	return e, e.writeFrame(frameHeader, payload)
@@ -165,14 +166,14 @@ func (d *decoder) readFrame() (kind byte, payload []byte, err error) {
 }
 
 func (d *decoder) readHeader() error {
-	if start, err := d.input.Peek(len(magic)); err == io.EOF || err == nil && string(start) != magic {
-		return newDamaged("the input is not a backup: it does not start with %q", magic)
+	if start, err := d.input.Peek(len(Magic)); err == io.EOF || err == nil && string(start) != Magic {
+		return newDamaged("the input is not a backup: it does not start with %q", Magic)
 	}
-	start, err := d.readBytes(len(magic) + 4)
+	start, err := d.readBytes(len(Magic) + 4)
 	if err != nil {
 		return err
 	}
-	if version := binary.LittleEndian.Uint32(start[len(magic):]); version != formatVersion {
+	if version := binary.LittleEndian.Uint32(start[len(Magic):]); version != formatVersion {
 		return newDamaged("the backup has format version %d; this release reads version %d", version, formatVersion)
 	}
 	d.checksum = crc32.Checksum(start, castagnoliTable)

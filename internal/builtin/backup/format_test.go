@@ -76,7 +76,7 @@ func TestErrorNamesTheDamage(t *testing.T) {
 	}{
 		"other file":       {[]byte("kind,site,id,quantity\n"), "not a backup"},
 		"empty file":       {nil, "not a backup"},
-		"newer version":    {slices.Concat([]byte(magic), []byte{2, 0, 0, 0}), "format version 2"},
+		"newer version":    {slices.Concat([]byte(Magic), []byte{2, 0, 0, 0}), "format version 2"},
 		"no trailer":       {slices.Concat(start, first, second), "incomplete"},
 		"missing frame":    {slices.Concat(start, second, trailer), "checksum"},
 		"reordered frames": {slices.Concat(start, second, first, trailer), "checksum"},

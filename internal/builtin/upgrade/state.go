@@ -12,8 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 )
 
 const fileName = "version.json"
@@ -93,7 +93,7 @@ func (s *State) RaiseVersions(active, required version.Number) error {
 	}
 	data, err := json.Marshal(next)
 	if err == nil {
-		err = config.ReplaceFile(s.path, data)
+		err = durablefile.ReplaceContent(s.path, 0o644, data)
 	}
 	if err != nil {
 		return fmt.Errorf("store the cluster version: %w", err)

@@ -14,6 +14,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/pelletier/go-toml/v2"
 )
 
@@ -107,24 +108,11 @@ func getCharacter(content []byte, line, column int) (character rune) {
 	return character
 }
 
-// WriteFile writes file to path as TOML.
+// WriteFile writes file to path as TOML, atomically and durably.
 func WriteFile[File any](path string, file *File) error {
 	content, err := toml.Marshal(file)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return ReplaceFile(path, content)
-}
-
-// ReplaceFile writes content to path atomically: a reader, also after a crash, finds the old content or the new.
-func ReplaceFile(path string, content []byte) error {
-	file, err := os.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return durablefile.ReplaceContent(path, 0o644, content)
 }

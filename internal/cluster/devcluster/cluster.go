@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 )
 
 // stopTimeout is how long Stop waits for the nodes before it kills them.
@@ -79,7 +79,7 @@ func (c *Cluster) WriteManifest() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(c.Directory, manifestFileName)
-	return path, config.ReplaceFile(path, append(content, '\n'))
+	return path, durablefile.ReplaceContent(path, 0o644, append(content, '\n'))
 }
 
 // Restart starts a new process for a node whose process has ended. It does not wait for readiness.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -62,7 +63,7 @@ func (l *Layout) Close() error {
 }
 
 func (l *Layout) lockDirectory(Options) error {
-	if err := os.MkdirAll(l.Directory, 0o755); err != nil {
+	if err := durablefile.CreateDirectory(l.Directory, 0o755); err != nil {
 		return err
 	}
 	directory, err := os.Open(l.Directory)

@@ -3,10 +3,10 @@ package provision
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -99,6 +99,6 @@ func RevokeToken(directory, name string) error {
 		if err := list.RemoveClient(name); err != nil {
 			return txerror.New(txerror.InvalidArgument, "%v", err)
 		}
-		return os.RemoveAll(getTokenFile(directory, name))
+		return durablefile.Remove(getTokenFile(directory, name))
 	})
 }

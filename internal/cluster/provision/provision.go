@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -61,7 +62,7 @@ type Group struct {
 // Initialize writes the deployment of topology to directory. In a directory that already holds the same
 // cluster, it rewrites the configuration files and issues only the certificates that are absent.
 func Initialize(directory string, topology *config.Topology) (*Deployment, error) {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+	if err := durablefile.CreateDirectory(directory, directoryMode); err != nil {
 		return nil, err
 	}
 	unlock, err := lockDirectory(directory)

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 )
 
 const (
@@ -119,23 +121,13 @@ func writeKeyPair(keyPair tls.Certificate, certificateFile, keyFile string) erro
 // WriteSecret replaces path with a file that only its owner can read, creating missing directories.
 func WriteSecret(path string, content []byte) error { return writeFile(path, content, keyFileMode) }
 
-// writeFile replaces path by a rename, so that a reader never sees a partial file and a key never
-// inherits the permissions of an existing file.
 func writeFile(path string, content []byte, mode os.FileMode) error {
-	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	file, err := os.CreateTemp(directory, filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+	err := durablefile.CreateDirectory(filepath.Dir(path), directoryMode)
+	if err == nil {
+		err = durablefile.ReplaceContent(path, mode, content)
 	}
 	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
+		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
+	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
 )
 
@@ -53,7 +55,7 @@ func TestOpenRefusesDamagedOrForeignDirectory(t *testing.T) {
 	}{
 		"other cluster":  {identity: `{"format_version":1,"cluster_id":"b","node_name":"node-a"}`, expectedMessage: `belongs to cluster "b"`},
 		"other node":     {identity: `{"format_version":1,"cluster_id":"cluster-a","node_name":"b"}`, expectedMessage: `belongs to node "b"`},
-		"newer format":   {identity: `{"format_version":2,"cluster_id":7}`, expectedMessage: "format version is 2"},
+		"newer format":   {identity: `{"format_version":3,"cluster_id":7}`, expectedMessage: "format version is 3"},
 		"no version":     {identity: `{}`, expectedMessage: "format_version is 0"},
 		"invalid syntax": {identity: `{"format`, expectedMessage: "identity.json is invalid"},
 		"no identity":    {removedPattern: identityName, expectedMessage: "identity.json is missing"},
@@ -131,6 +133,27 @@ func TestCrashAtEachSyncOfInitialization(t *testing.T) {
 			checkWrites(t, directory)
 		}
 		storagetest.RequireNoError(t, directory.Close())
+	}
+}
+
+func TestCrashAtEachSyncOfVersionChange(t *testing.T) {
+	const path = "/data/node"
+	fs, identityPath := vfs.NewCrashableMem(), filepath.Join(path, identityName)
+	directory := openDirectory(t, path, newOptions(fs))
+	startWrites(directory)
+	storagetest.RequireNoError(t, directory.Close())
+	oldIdentity := identity{FormatVersion: 1, ClusterID: "cluster-a", NodeName: "node-a"}
+	storagetest.RequireNoError(t, errors.Join(writeIdentity(fs, identityPath, oldIdentity), fsutil.SyncDirectory(fs, path)))
+
+	recorder := storagetest.NewCrashRecorder(fs)
+	directory = openDirectory(t, path, newOptions(recorder))
+	version, err := verifyIdentity(fs.CrashClone(vfs.CrashCloneCfg{}), identityPath, oldIdentity)
+	if err != nil || version != formatVersion {
+		t.Errorf("the durable format version after Open is %d, with error %v, expected %d", version, err, formatVersion)
+	}
+	storagetest.RequireNoError(t, directory.Close())
+	for _, image := range recorder.GetImages() {
+		checkWrites(t, openDirectory(t, path, newOptions(image.FS)))
 	}
 }
 

@@ -10,8 +10,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 )
 
-// formatVersion covers the layout and the contents of the log and the store.
-const formatVersion = 1
+const (
+	// formatVersion covers the layout and the contents of the log and the store.
+	formatVersion = 2
+	// minFormatVersion is the oldest version that Open reads. It raises the version before it writes anything else.
+	minFormatVersion = 1
+)
 
 // identity is the contents of the identity file.
 type identity struct {
@@ -28,27 +32,28 @@ func writeIdentity(fs vfs.FS, path string, value identity) error {
 	return errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close())
 }
 
-// verifyIdentity returns an error unless the file at path holds expected.
-func verifyIdentity(fs vfs.FS, path string, expected identity) error {
+// verifyIdentity returns the format version of the file at path. It fails unless the file names the cluster
+// and the node of expected, in a version that this program reads.
+func verifyIdentity(fs vfs.FS, path string, expected identity) (version int, err error) {
 	data, err := fsutil.ReadFile(fs, path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var actual identity
 	err = json.Unmarshal(data, &actual)
 	switch {
-	case actual.FormatVersion > expected.FormatVersion:
+	case actual.FormatVersion > formatVersion:
 		// Checked before err, because a newer format may have changed the type of another field.
-		return fmt.Errorf("format version is %d, but this program supports only version %d; use a newer release",
-			actual.FormatVersion, expected.FormatVersion)
+		err = fmt.Errorf("format version is %d, but this program supports versions up to %d; use a newer release",
+			actual.FormatVersion, formatVersion)
 	case err != nil:
-		return fmt.Errorf("%s is invalid: %w", identityName, err)
-	case actual.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%s is invalid: format_version is %d", identityName, actual.FormatVersion)
+		err = fmt.Errorf("%s is invalid: %w", identityName, err)
+	case actual.FormatVersion < minFormatVersion:
+		err = fmt.Errorf("%s is invalid: format_version is %d", identityName, actual.FormatVersion)
 	case actual.ClusterID != expected.ClusterID:
-		return fmt.Errorf("belongs to cluster %q, but this node is configured for cluster %q", actual.ClusterID, expected.ClusterID)
+		err = fmt.Errorf("belongs to cluster %q, but this node is configured for cluster %q", actual.ClusterID, expected.ClusterID)
 	case actual.NodeName != expected.NodeName:
-		return fmt.Errorf("belongs to node %q, but this node is configured as %q", actual.NodeName, expected.NodeName)
+		err = fmt.Errorf("belongs to node %q, but this node is configured as %q", actual.NodeName, expected.NodeName)
 	}
-	return nil
+	return actual.FormatVersion, err
 }

@@ -84,7 +84,7 @@ func (l layout) ensureInitialized(expected identity, storeOptions pebblestore.Op
 		return err
 	}
 	if isInitialized {
-		if err := l.verifyParts(expected); err != nil {
+		if err := l.adoptParts(expected); err != nil {
 			return err
 		}
 	} else if err := l.createParts(expected, storeOptions); err != nil {
@@ -94,8 +94,10 @@ func (l layout) ensureInitialized(expected identity, storeOptions pebblestore.Op
 	return fsutil.SyncDirectory(l.fs, l.path)
 }
 
-func (l layout) verifyParts(expected identity) error {
-	if err := verifyIdentity(l.fs, l.getPath(identityName), expected); err != nil {
+// adoptParts verifies an initialized directory and raises its format version, so that an earlier release refuses it.
+func (l layout) adoptParts(expected identity) error {
+	version, err := verifyIdentity(l.fs, l.getPath(identityName), expected)
+	if err != nil {
 		return err
 	}
 	for _, name := range []string{logName, storeName} {
@@ -103,7 +105,13 @@ func (l layout) verifyParts(expected identity) error {
 			return fmt.Errorf("subdirectory %s is missing; %s", name, recoveryAdvice)
 		}
 	}
-	return nil
+	if version == formatVersion {
+		return nil
+	}
+	if err := writeIdentity(l.fs, l.getPath(pendingIdentityName), expected); err != nil {
+		return err
+	}
+	return l.publishIdentity()
 }
 
 // createParts writes the identity under its pending name first, which marks the other entries as an
@@ -130,6 +138,10 @@ func (l layout) createParts(value identity, storeOptions pebblestore.Options) er
 	if err := errors.Join(wal.Create(l.fs, l.getPath(logName)), pebblestore.Create(l.getPath(storeName), storeOptions)); err != nil {
 		return err
 	}
+	return l.publishIdentity()
+}
+
+func (l layout) publishIdentity() error {
 	return l.fs.Rename(l.getPath(pendingIdentityName), l.getPath(identityName))
 }
 

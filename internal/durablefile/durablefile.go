@@ -1,0 +1,88 @@
+// Package durablefile replaces, creates and removes files so that the change survives a power failure.
+//
+// Invariant: a reader, also after a crash, finds the old content or the new. Once a function has
+// returned nil, it finds the new.
+package durablefile
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const bufferBytes = 64 << 10
+
+// syncFile is a variable so that a test can record the order of the syncs.
+var syncFile = (*os.File).Sync
+
+// Replace creates or replaces the file at path with what write writes. If write fails, path is unchanged.
+// A symbolic link at path stays, and its target is replaced. The file never has permissions beyond mode.
+func Replace(path string, mode fs.FileMode, write func(output io.Writer) error) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriterSize(file, bufferBytes)
+	err = write(output)
+	if err == nil {
+		err = errors.Join(output.Flush(), file.Chmod(mode), syncFile(file))
+	}
+	err = errors.Join(err, file.Close())
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return syncParent(path)
+}
+
+// ReplaceContent is Replace for content that is in memory.
+func ReplaceContent(path string, mode fs.FileMode, content []byte) error {
+	return Replace(path, mode, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// CreateDirectory creates the directory at path and its missing ancestors.
+func CreateDirectory(path string, mode fs.FileMode) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(path) == path {
+		return os.MkdirAll(path, mode)
+	}
+	if err := CreateDirectory(filepath.Dir(path), mode); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return syncParent(path)
+}
+
+// Remove removes the file at path, if there is one.
+func Remove(path string) error {
+	err := os.Remove(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	return syncParent(path)
+}
+
+// syncParent makes the directory entry of path durable.
+func syncParent(path string) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(directory), directory.Close())
+}
