@@ -31,6 +31,8 @@ func (w *workload) runClient() {
 		root.transaction.usesScans = kind == kindSnapshot
 		if root.body = runRandomTree; kind == kindPairWrite {
 			root.body = writePair
+		} else if kind == kindFinalAnswer {
+			root.body = answerRequest
 		}
 		request := protocol.Request{Age: age, Timeout: w.drawTimeout(root.transaction, w.config.TimeoutProbability/4)}
 		if kind == kindSnapshot {
@@ -97,6 +99,7 @@ func (w *workload) runOneShot(node *harness.Node, root *scope, request protocol.
 		}
 	}
 	root.tracef("node %d responds %v", node.GetID(), response.Err)
+	w.acceptRecordedError(root, &response)
 	if response.Err != nil {
 		w.checkError(t, response.Err)
 		if response.Err.Code != txerror.OutcomeUnknown {

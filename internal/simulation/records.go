@@ -27,6 +27,8 @@ type recordSet struct {
 	all []*record
 	// paired has both records of each pair that is not a probe's. unpaired has the other registers and the counters.
 	paired, unpaired []*record
+	// requestIDs has the registers that only answerRequest changes.
+	requestIDs []*record
 }
 
 func drawRecords(g generator, c *workloadConfig, shards []ident.GroupID) recordSet {
@@ -37,6 +39,9 @@ func drawRecords(g generator, c *workloadConfig, shards []ident.GroupID) recordS
 	}
 	for range c.RegisterCount {
 		set.unpaired = append(set.unpaired, set.addRecord("r", drawElement(g, shards...)))
+	}
+	for range c.RequestIDCount {
+		set.requestIDs = append(set.requestIDs, set.addRecord("i", drawElement(g, shards...)))
 	}
 	for range c.CounterCount {
 		counter := set.addRecord("c", drawElement(g, shards...))
@@ -131,6 +136,7 @@ func (w *workload) drawAccess(t *transaction, shard ident.GroupID) access {
 			Floor: drawElement[int64](w.generator, 0, 0, 0, 1), Ceiling: max(target.ceiling, 1)})
 	}
 	result.operation.NoWait = w.drawBool(w.config.NoWaitProbability)
+	result.operation.SkipsLocked = w.drawBool(w.config.NoWaitProbability)
 	return result
 }
 

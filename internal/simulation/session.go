@@ -57,6 +57,9 @@ func (w *workload) runSession() {
 		t.mayExpire = true
 	case err != nil || t.mustAbort:
 		s.recordResponseOutcome(s.sendRequest(protocol.Request{Kind: protocol.RequestAbort}))
+		if w.drawBool(0.5) {
+			s.awaitRelease()
+		}
 	default:
 		s.commitTransaction()
 	}

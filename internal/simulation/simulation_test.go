@@ -54,6 +54,9 @@ func TestFixedSeeds(t *testing.T) {
 	if len(totals.TopologyChanges) != 4 {
 		t.Errorf("topology changes are %v, expected all 4 kinds", totals.TopologyChanges)
 	}
+	if totals.RecordedErrors == 0 {
+		t.Error("no seed recorded an error as a final answer")
+	}
 	if len(totals.Variants) != len(variantNames) || totals.OrphanReads == 0 || totals.UnknownOutcomes == 0 {
 		t.Error("the seeds miss a variant, or have no orphan read or no unknown outcome")
 	}

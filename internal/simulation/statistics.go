@@ -20,6 +20,8 @@ type Statistics struct {
 	Frames          uint64
 	// Transactions counts the attempts that started. Commits includes those whose clients did not learn the outcome.
 	Transactions, Commits, AcknowledgedCommits, UnknownOutcomes uint64
+	// RecordedErrors counts the commits whose client received a recorded error.
+	RecordedErrors uint64
 	// Reads counts the results of Get and Add, and AbortedReads those in activities that did not commit.
 	Reads, AbortedReads uint64
 	// OrphanReads counts the results that an activity received after one of its ancestors had ended.
@@ -44,6 +46,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.Commits += other.Commits
 	s.AcknowledgedCommits += other.AcknowledgedCommits
 	s.UnknownOutcomes += other.UnknownOutcomes
+	s.RecordedErrors += other.RecordedErrors
 	s.Reads += other.Reads
 	s.AbortedReads += other.AbortedReads
 	s.OrphanReads += other.OrphanReads
@@ -69,12 +72,12 @@ func (s *Statistics) String() string {
 simulated time: %s (%d events, %d frames)
 faults:         %s
 topology:       %s
-transactions:   %d (%d committed, %d with an unknown outcome)
+transactions:   %d (%d committed, %d with a recorded error, %d with an unknown outcome)
 reads:          %d (%d in aborted activities, %d results received by orphans)
 views:          %d (%d in another serial order)
 fresh answers:  %d (%d repeated runs)`,
 		s.Seeds, formatCounts(s.Variants), s.SimulatedTime.Round(time.Second), s.Events, s.Frames, formatCounts(s.Faults), formatCounts(s.TopologyChanges),
-		s.Transactions, s.Commits, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.Views, s.ReorderedViews,
+		s.Transactions, s.Commits, s.RecordedErrors, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.Views, s.ReorderedViews,
 		s.FreshViews, s.RepeatedSnapshots)
 }
 

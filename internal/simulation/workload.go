@@ -20,6 +20,7 @@ const (
 	kindSnapshot
 	kindSession
 	kindProbe
+	kindFinalAnswer
 	kindCount
 )
 
@@ -38,6 +39,7 @@ type workloadConfig struct {
 	ClientCount, ParallelProbeCount        int
 	ThinkTime                              time.Duration
 	PairCount, RegisterCount, CounterCount int
+	RequestIDCount                         int
 	KindWeights                            [kindCount]int
 	ActionWeights                          [actionCount]int
 	// MaxSteps bounds the operations and children of one transaction.
@@ -59,11 +61,12 @@ func drawWorkloadConfig(g generator) workloadConfig {
 		PairCount:     drawElement(g, 1, 3, 8, 20),
 		RegisterCount: drawElement(g, 1, 1, 4, 12, 40),
 		CounterCount:  drawElement(g, 0, 2, 4, 8, 20),
-		KindWeights: [kindCount]int{kindTree: g.drawInt(1, 10), kindPairWrite: g.drawInt(1, 6),
+		KindWeights: [kindCount]int{kindTree: g.drawInt(1, 10), kindPairWrite: g.drawInt(1, 6), kindFinalAnswer: g.drawWeight(8),
 			kindSnapshot: g.drawWeight(4), kindSession: g.drawWeight(6), kindProbe: drawElement(g, 0, 1, 4, 20)},
 		ActionWeights: [actionCount]int{actionAccess: g.drawInt(1, 10), actionReadPair: g.drawWeight(8), actionCall: g.drawInt(1, 6),
 			actionFanOut: g.drawWeight(3), actionLocalChild: g.drawWeight(4), actionSleep: g.drawWeight(4)},
 		ParallelProbeCount:       drawElement(g, 1, 4, 12),
+		RequestIDCount:           drawElement(g, 1, 4, 16),
 		MaxSteps:                 drawElement(g, 4, 10, 24),
 		MaxDepth:                 g.drawInt(1, 4),
 		SlowProbability:          g.drawProbability(0.2),
@@ -126,6 +129,8 @@ type transaction struct {
 	rootContext context.Context
 	// endTime is the simulated time from which the cleanup bound runs, or 0.
 	endTime time.Duration
+	// recordedErr is the error of the root's final answer, or nil.
+	recordedErr *txerror.Error
 	// usesScans lets a snapshot read through prefix scans, which take more round trips.
 	usesScans bool
 }

@@ -14,7 +14,8 @@ var (
 // listMutants returns one mutant for each hazard, in the order of docs/hazards.md.
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(),
-		listExtensionMutants(), listCommitMutants(), listRecoveryMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
+		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(),
+		listRecoveryMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listFreshnessMutants())
 }
 

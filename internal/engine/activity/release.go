@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // releaseQueryInterval separates the repeats of a ReleaseQuery.
@@ -122,7 +124,7 @@ func (p *pendingRelease) sendQueries() {
 func (p *pendingRelease) HandleTimer() {
 	env := p.runtime.env
 	if env.Clock.GetNow() >= p.releaseAt {
-		p.finishRelease()
+		p.finishRelease(protocol.Response{Outcome: protocol.OutcomeAborted})
 		return
 	}
 	for _, shard := range p.shards {
@@ -139,16 +141,22 @@ func (r *Runtime) HandleReleaseAck(ack *protocol.ReleaseAck) {
 	}
 	p.shards = slices.DeleteFunc(p.shards, func(shard ident.GroupID) bool { return shard == ack.Shard })
 	if len(p.shards) == 0 {
-		p.finishRelease()
+		p.finishRelease(protocol.Response{Outcome: protocol.OutcomeAborted})
 	}
 }
 
-func (p *pendingRelease) finishRelease() {
+func (r *Runtime) failReleaseWaiters(cause *txerror.Error) {
+	for _, id := range slices.SortedFunc(maps.Keys(r.pendingReleases), ident.TransactionID.Compare) {
+		r.pendingReleases[id].finishRelease(protocol.Response{Err: cause})
+	}
+}
+
+func (p *pendingRelease) finishRelease(response protocol.Response) {
 	p.timer.Stop()
 	delete(p.runtime.pendingReleases, p.id)
 	waiters := p.waiters
 	p.waiters = nil
 	for _, waiter := range waiters {
-		waiter.done(protocol.Response{Outcome: protocol.OutcomeAborted})
+		waiter.done(response)
 	}
 }

@@ -128,6 +128,7 @@ func (r *Runtime) Reset(cause *txerror.Error) {
 		a.tree.fenceTree(cause)
 		a.tree.top.visitCalls(func(c *Child) { c.abandonCall(cause) })
 	}
+	r.failReleaseWaiters(cause)
 }
 
 func (r *Runtime) newToken(secret uint64) (token [16]byte) {

@@ -1,0 +1,113 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// Rule N2: an operation skips a record only for a holder that is still open.
+
+// openHold returns an interactive transaction at A that has written x.
+func (s *scenario) openHold() protocol.Handle {
+	s.t.Helper()
+	handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: x.newPut(1)})
+	return handle
+}
+
+// abortHold aborts the transaction of handle through node, and returns the wait for its release.
+func (s *scenario) abortHold(node ident.NodeID, handle protocol.Handle) *harness.Call {
+	s.t.Helper()
+	s.executeRequest(node, protocol.Request{Kind: protocol.RequestAbort, Handle: handle})
+	return s.submitRequest(node, protocol.Request{Kind: protocol.RequestAwaitRelease, Handle: handle})
+}
+
+// requireNoSkip fails if a skips x, whose holder's end has been acknowledged.
+func (a *actor) requireNoSkip() {
+	a.s.t.Helper()
+	operation := x.newGet()
+	operation.SkipsLocked = true
+	err := txerror.Convert(a.s.waitForResult(a.startAccess(x, operation)).err)
+	if err != nil && err.Reason == protocol.ReasonSkipped {
+		a.s.t.Fatalf("x is skipped after the end of its holder was acknowledged: %v", err)
+	}
+}
+
+func TestSkipOfPreparedHolder(t *testing.T) {
+	s := newScenario(t)
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x)
+	s.partitionNode(nodeA, nodeX)
+	writer.commitTransaction()
+	s.beginRoot(nodeB).requireNoSkip()
+}
+
+func TestSkipOfInDoubtIntent(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, nodeX, nodeY, nodeZ))
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x)
+	s.partitionNode(nodeX, nodeA, nodeP, nodeQ)
+	writer.commitTransaction()
+	s.runFor(deadline + time.Second)
+	s.beginRoot(nodeB).requireNoSkip()
+}
+
+// X and B have slow clocks and hear only each other, so X's lease outlasts its leadership.
+func TestSkipByDeposedLeader(t *testing.T) {
+	s := newScenario(t, withReplicas(coordinatorB, nodeB, nodeX, nodeZ))
+	handle, reader := s.openHold(), s.beginRoot(nodeB)
+	for _, node := range []ident.NodeID{nodeB, nodeX, nodeZ} {
+		s.setClockRate(node, 0.01)
+		s.partitionNode(node, nodeA, nodeY, nodeP, nodeQ)
+	}
+	s.waitForResponse(s.abortHold(nodeA, handle))
+	for _, node := range []ident.NodeID{nodeB, nodeX, nodeZ} {
+		s.setClockRate(node, 1)
+	}
+	reader.requireNoSkip()
+}
+
+func TestAbortAcknowledgedBeforeRelease(t *testing.T) {
+	s := newScenario(t)
+	handle := s.openHold()
+	s.partitionNode(nodeA, nodeX)
+	s.waitForResponse(s.abortHold(nodeA, handle))
+	s.beginRoot(nodeB).requireNoSkip()
+}
+
+func TestReleaseAcknowledgedBeforeLogged(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, nodeX, nodeY, nodeZ), func(config *harness.Config) {
+		config.Settings.Deadline = 2 * progressTimeout
+	})
+	wait := s.abortHold(nodeA, s.openHold())
+	if !s.runUntil(deliveryDelay, wait.IsDone) {
+		t.Fatalf("a healthy shard has not acknowledged the release after %s", deliveryDelay)
+	}
+	handle := s.openHold()
+	s.partitionNode(nodeX, nodeY, nodeZ)
+	wait = s.abortHold(nodeA, handle)
+	if s.runUntil(deliveryDelay, wait.IsDone) {
+		// The successor restores the lock, and must not learn of the abort from A.
+		s.crashNode(nodeX)
+		s.partitionNode(nodeA, nodeY, nodeZ)
+		s.runFor(deadline)
+		s.beginRoot(nodeB).requireNoSkip()
+	}
+}
+
+func TestNewCoordinatorAcknowledgesRelease(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, nodeX, nodeY, nodeZ), withReplicas(coordinatorB, nodeB, nodeY, nodeZ))
+	handle := s.openHold()
+	s.crashNode(nodeA)
+	for _, node := range []ident.NodeID{nodeP, nodeQ} {
+		s.partitionNode(node, nodeB, nodeX, nodeY, nodeZ)
+	}
+	s.runFor(deadline / 2)
+	s.waitForResponse(s.abortHold(nodeP, handle))
+	s.beginRoot(nodeB).requireNoSkip()
+}

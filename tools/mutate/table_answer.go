@@ -1,0 +1,25 @@
+package main
+
+func listFinalAnswerMutants() []mutant {
+	return []mutant{
+		newMutant("rejection-not-recorded", insertBefore("engine/activity/answer.go", "a.tree.root.final = &final", "final.Replacement = nil; ")),
+		newMutant("rejection-keeps-writes-at-id-shard", disableCondition("engine/lock/replace.go", "replacement.IsOnlyWrite")),
+		newMutant("rejection-keeps-writes-elsewhere", replaceText("engine/activity/answer.go", "p.Flags &^= protocol.ParticipantHasWrites", "")),
+		newMutant("rejection-answered-before-decision",
+			insertAfter("engine/activity/answer.go", "func (t *root) releaseReaders() {", " t.sendResponse(t.newCommitResponse());")),
+		newMutant("replacement-lost-in-checkpoint",
+			insertBefore("engine/coordinator/replica.go", "w.PutByte(getDecisionKind(&commit))", "commit.Replacement = nil; ")),
+		newMutant("rejection-holds-stock-until-logged", insertAfter("engine/activity/answer.go", "func (t *root) releaseReaders() {", " return;")),
+	}
+}
+
+func listSkipMutants() []mutant {
+	return []mutant{
+		newMutant("skip-of-prepared-holder", replaceText("engine/lock/access.go", "SkipsLocked && e.others.idle > 0", "SkipsLocked")),
+		newMutant("skip-of-in-doubt-intent", insertAfter("engine/lock/access.go", `whose coordinator is unreachable")`, "; access.Err.Reason = protocol.ReasonSkipped")),
+		newMutant("skip-by-deposed-leader", disableCondition("engine/activity/access.go", "access.Err.Reason == protocol.ReasonSkipped")),
+		newMutant("abort-acknowledged-before-release", replaceText("engine/activity/root.go", "t.runtime.trackRelease(t.id, t.timestamp)", "")),
+		newMutant("release-acknowledged-before-logged", replaceText("engine/shard/release.go", "l.requestReadIndex()", "0")),
+		newMutant("new-coordinator-acknowledges-release", disableCondition("engine/activity/release.go", "id.Term < leader.GetTerm()")),
+	}
+}
