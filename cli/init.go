@@ -86,7 +86,7 @@ func printClientChange(command *cobra.Command, directory string, result map[stri
 
 func newIssueCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "issue NAME", Short: "Add a client and write its token to a file", Args: cobra.ExactArgs(1)}
-	rightNames := command.Flags().StringSlice("rights", []string{string(auth.RightApplication)}, "application, operator, or both with a comma")
+	rightNames := command.Flags().StringSlice("rights", []string{string(auth.RightApplication)}, "application, operator or metrics, or several with commas")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var rights []auth.Right
 		for _, name := range *rightNames {

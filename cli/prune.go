@@ -26,7 +26,8 @@ func newPruneCommand() *cobra.Command {
 			"effect again, so choose a duration after which no client repeats one.",
 		Args: cobra.NoArgs,
 	}
-	retention := command.Flags().Duration("older-than", 0, "minimum age of a deleted key, at least 1h; 720h is 30 days")
+	retention := new(time.Duration)
+	command.Flags().Var((*longDuration)(retention), "older-than", "minimum age of a deleted key, such as 30d or 12h; at least 1h")
 	remote := AddRemoteFlags(command, 0)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *retention < minKeyRetention {

@@ -62,8 +62,9 @@ func NewCommand() *cobra.Command {
 	o.credentials.AddFlags(flags)
 	flags.IntVar(&o.entryNodeCount, "entry-nodes", 0, "the most nodes of each site through which this process sends (default all that host one of its coordinators)")
 	flags.IntVar(&o.generatorCount, "generators", 0, "number of processes with --join that send the scheduled traffic in place of this one")
-	flags.StringVar(&o.listenAddress, "listen", "", "`host:port` at which the generators join, on a trusted network")
+	flags.StringVar(&o.listenAddress, "listen", "", "`host:port` at which the generators join; off loopback, they need this process's token")
 	flags.StringVar(&o.joinAddress, "join", "", "be a generator for the process that listens at this `host:port`, which supplies the cluster and the workload")
+	flags.DurationVar(&o.joinTimeout, "join-timeout", defaultJoinTimeout, "how long a generator waits for the run to start")
 	flags.IntVar(&o.recordsPerSite, "records-per-site", workload.StandardRecordsPerSite, "voyages (80%), berths and accounts at each site")
 	flags.IntVar(&o.storedBookingCount, "stored-bookings", 0, "past bookings to write before the load; any value, also 0, gives all bookings IDs in random order")
 	flags.DurationVar(&o.timeout, "timeout", 5*time.Second, "time limit of one operation, with its retries")
@@ -114,6 +115,9 @@ func executeCommand(command *cobra.Command, o *options) error {
 	o.url = strings.TrimRight(o.url, "/")
 	o.applyDefaults(isSet)
 	if err := o.validateFlags(); err != nil {
+		return newUsageError(err)
+	}
+	if err := o.resolveEndpoint(); err != nil {
 		return newUsageError(err)
 	}
 	tuningContext, stopTuning := context.WithCancel(command.Context())

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"time"
@@ -13,8 +15,22 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 )
 
-// joinTimeout covers the primary's start and its load of the inventory.
-const joinTimeout = 10 * time.Minute
+// defaultJoinTimeout covers the primary's start and its load of the inventory.
+const defaultJoinTimeout = 10 * time.Minute
+
+// resolveEndpoint sets o.endpoint if --listen or --join is given. The processes' shared secret is their token.
+func (o *options) resolveEndpoint() error {
+	address := cmp.Or(o.listenAddress, o.joinAddress)
+	if address == "" {
+		return nil
+	}
+	token, err := o.credentials.LoadToken()
+	if err != nil {
+		return err
+	}
+	o.endpoint, err = fleet.NewEndpoint(address, token)
+	return err
+}
 
 // acceptGenerators hands the scheduled traffic to the processes of --generators, if there are any.
 func (r *run) acceptGenerators(ctx context.Context) (err error) {
@@ -24,7 +40,7 @@ func (r *run) acceptGenerators(ctx context.Context) (err error) {
 	r.progress.Printf("waiting for %d generators at %s", r.generatorCount, r.listenAddress)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	r.primary, err = fleet.AcceptGenerators(ctx, r.listenAddress, fleet.Assignment{
+	r.primary, err = fleet.AcceptGenerators(ctx, r.endpoint, fleet.Assignment{
 		Partition: fleet.Partition{Count: r.generatorCount}, Cluster: r.bed.Description, Scenario: r.scenario, Spec: r.plan.spec,
 		WarmUp: r.warmUp, Duration: r.duration, Timeout: r.timeout, MaxInFlight: max(r.maxInFlight/r.generatorCount, 1),
 		AffectedSites: r.plan.affectedSites, DivertedSites: r.plan.divertedSites,
@@ -65,9 +81,9 @@ func (r *run) sendPartition(ctx context.Context) error {
 
 // runGenerator sends one partition of the traffic of the primary at --join.
 func runGenerator(ctx context.Context, o *options, progress io.Writer) (err error) {
-	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
+	joinContext, cancel := context.WithTimeoutCause(ctx, o.joinTimeout, fmt.Errorf("the run did not start within --join-timeout %s", o.joinTimeout))
 	defer cancel()
-	generator, err := fleet.JoinPrimary(joinContext, o.joinAddress)
+	generator, err := fleet.JoinPrimary(joinContext, o.endpoint)
 	if err != nil {
 		return err
 	}
@@ -81,7 +97,8 @@ func runGenerator(ctx context.Context, o *options, progress io.Writer) (err erro
 		return err
 	}
 	r.source, r.ledger = r.standard, ledger.New(r.standard)
-	for _, step := range []func(context.Context) error{r.connectCluster, generator.AwaitStart, r.runLoad} {
+	awaitStart := func(context.Context) error { return generator.AwaitStart(joinContext) }
+	for _, step := range []func(context.Context) error{r.connectCluster, awaitStart, r.runLoad} {
 		if err := step(ctx); err != nil {
 			return err
 		}

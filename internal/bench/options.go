@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/archive"
+	"github.com/galloway-freight/fencetx/internal/bench/fleet"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
@@ -53,6 +54,8 @@ type options struct {
 	isDataKept                     bool
 	generatorCount, entryNodeCount int
 	listenAddress, joinAddress     string
+	joinTimeout                    time.Duration
+	endpoint                       fleet.Endpoint
 }
 
 // applyDefaults fills in the values that depend on other flags. isSet reports whether a flag was given.
@@ -116,6 +119,10 @@ func (o *options) validateGenerators() error {
 		return fmt.Errorf("--generators %d or --entry-nodes %d is negative", o.generatorCount, o.entryNodeCount)
 	case o.generatorCount > 0 && (o.scenario == scenarioFaults || o.scenario == "idle"):
 		return fmt.Errorf("--scenario %s needs the clock of one process, so it cannot be combined with --generators", o.scenario)
+	case o.generatorCount > 0 && o.listenAddress == "":
+		return fmt.Errorf("--generators %d needs an address in --listen", o.generatorCount)
+	case o.joinTimeout <= 0:
+		return fmt.Errorf("--join-timeout %v is not positive", o.joinTimeout)
 	default:
 		return nil
 	}

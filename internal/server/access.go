@@ -25,7 +25,7 @@ const (
 	applicationPattern = "/"
 )
 
-// sharedPathPrefixes are the paths of the application's handler that either right reaches. The first two
+// sharedPathPrefixes are the paths of the application's handler that the operator right reaches too. The first two
 // authorize each request themselves, and the last only describes the application.
 var sharedPathPrefixes = []string{exchange.Path, "/" + rpc.TransactionServiceName + "/", "/application/dashboard.json"}
 
@@ -75,7 +75,7 @@ func (s *Server) newAdminClient(id ident.NodeID) *admin.Client {
 }
 
 // authorizeRequests serves the routes of mux to the callers that may use them. Every route other than the
-// health checks, reflection and applicationPattern needs the operator right, so a new endpoint is protected by default.
+// health checks, metrics, reflection and applicationPattern needs the operator right, so a new endpoint is protected by default.
 func (s *Server) authorizeRequests(mux *http.ServeMux) http.Handler {
 	crossOrigin := http.NewCrossOriginProtection()
 	limited := limit.Handler{Next: mux, Budget: s.budget, MaxBodyBytes: exchange.MaxMessageBytes, WriteTimeout: s.config.Tuning.ClientIOTimeout.Duration}
@@ -96,13 +96,17 @@ func (s *Server) authorizeRequests(mux *http.ServeMux) http.Handler {
 		case err != nil:
 			writer.Header()["Www-Authenticate"] = []string{`Basic realm="fencetx"`, `Bearer realm="fencetx"`}
 			writer.Header().Set("Connection", "close")
-		case strings.HasPrefix(pattern, reflectionPathPrefix):
-			// Either right may read the descriptions of the services.
+		case pattern == metricsPattern:
+			err = caller.CheckRight(auth.RightMetrics)
+		case strings.HasPrefix(pattern, reflectionPathPrefix), pattern == applicationPattern && isSharedPath(request.URL.Path):
+			if !caller.HasRight(auth.RightOperator) {
+				err = caller.CheckRight(auth.RightApplication)
+			}
 		case pattern != applicationPattern:
 			// Another origin could otherwise frame the dashboard and collect clicks on its controls.
 			writer.Header().Set("X-Frame-Options", "DENY")
 			err = caller.CheckRight(auth.RightOperator)
-		case !isSharedPath(request.URL.Path):
+		default:
 			err = caller.CheckRight(auth.RightApplication)
 		}
 		if err != nil {

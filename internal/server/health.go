@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine"
 )
 
 // stallTimeout is how long one iteration of the loop, or one step of an executor, may take in a live node.
@@ -42,8 +45,38 @@ func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 		healthCheck{"executors", !s.executors.isStalled()})
 }
 
-func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	writeChecks(writer, healthCheck{"replicas", s.engine.GetStatus().IsReady}, healthCheck{"shutdown", !s.isDraining.Load()})
+// serveReadiness answers a load balancer. With the query "strict" it requires every replica, as a restart of another node does.
+func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	writeChecks(writer,
+		healthCheck{"replicas", s.hasEnoughReplicas(request.URL.Query().Has("strict"))},
+		healthCheck{"shutdown", !s.isDraining.Load()})
+}
+
+// observeEngine returns the engine's status, and records its first readiness.
+func (s *Server) observeEngine() engine.Status {
+	status := s.engine.GetStatus()
+	if status.IsReady {
+		s.hasBeenReady.Store(true)
+	}
+	return status
+}
+
+// hasEnoughReplicas is strict until the node has been ready once, so that a rolling restart waits for its recovery.
+func (s *Server) hasEnoughReplicas(isStrict bool) bool {
+	status := s.observeEngine()
+	return status.IsReady || !isStrict && s.hasBeenReady.Load() && isOutageConfined(status.Groups)
+}
+
+// isOutageConfined reports that some of a node's replicas are unavailable, but at most half. The node is then
+// connected, and another node would serve their groups no better.
+func isOutageConfined(groups []consensus.GroupStatus) bool {
+	unavailableCount := 0
+	for _, group := range groups {
+		if !group.IsRecovered || group.Leader == 0 {
+			unavailableCount++
+		}
+	}
+	return unavailableCount > 0 && 2*unavailableCount <= len(groups)
 }
 
 func writeChecks(writer http.ResponseWriter, checks ...healthCheck) {

@@ -26,6 +26,7 @@ import (
 const (
 	livenessPattern  = "GET /livez"
 	readinessPattern = "GET /readyz"
+	metricsPattern   = "GET /metrics"
 
 	refusalWarningInterval = 10 * time.Second
 	readHeaderTimeout      = 10 * time.Second
@@ -119,8 +120,11 @@ func (s *Server) Serve(handler http.Handler) error {
 	mux.Handle(applicationPattern, handler)
 	mux.HandleFunc(livenessPattern, s.serveLiveness)
 	mux.HandleFunc(readinessPattern, s.serveReadiness)
-	mux.Handle("GET /metrics", telemetry.NewMetricsHandler(s.engine.GetStatus))
+	mux.Handle(metricsPattern, telemetry.NewMetricsHandler(s.engine.GetStatus, s.getProcessMetrics))
 	mux.Handle("GET "+dashboard.Path, dashboard.NewHandler())
+	if !hasHomePage(handler) {
+		mux.Handle("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
+	}
 	mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
 	mux.Handle(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec()))
 	s.mountServiceDescriptions(mux, handler)
@@ -131,6 +135,16 @@ func (s *Server) Serve(handler http.Handler) error {
 		}
 	}()
 	return nil
+}
+
+// hasHomePage reports whether application may have a route for GET /.
+func hasHomePage(application http.Handler) bool {
+	mux, isMux := application.(*http.ServeMux)
+	if !isMux {
+		return true
+	}
+	_, pattern := mux.Handler(&http.Request{Method: http.MethodGet, URL: &url.URL{Path: "/"}})
+	return pattern != ""
 }
 
 // checkHost defeats DNS rebinding, by which a web page becomes same-origin with a loopback port: its

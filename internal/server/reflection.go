@@ -74,7 +74,7 @@ func (c healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest
 	if request.Service != "" && !slices.Contains(c.serviceNames, request.Service) {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this node has no service %q", request.Service))
 	}
-	if c.server.isDraining.Load() || !c.server.engine.GetStatus().IsReady {
+	if c.server.isDraining.Load() || !c.server.hasEnoughReplicas(false) {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil

@@ -76,6 +76,7 @@ type Server struct {
 	iterationCount atomic.Uint64
 	loopStall      stallDetector
 	drainOnce      sync.Once
+	hasBeenReady   atomic.Bool
 	isDraining     atomic.Bool
 	isStopping     atomic.Bool
 	// closers release the node's resources, in reverse order.

@@ -40,7 +40,14 @@ func (s *Server) openTracer() (activity.Tracer, error) {
 
 // startMonitoring starts the event log and prepares the dashboard's data. Both end before the engine does.
 func (s *Server) startMonitoring() {
-	ctx := s.startTask(func(ctx context.Context) { telemetry.LogEvents(s.logger, s.engine.GetStatus, ctx.Done()) })
+	ctx := s.startTask(func(ctx context.Context) { telemetry.LogEvents(s.logger, s.observeEngine, ctx.Done()) })
 	// Viewers share one gather, so it does not use the context of a request.
 	s.monitor = admin.NewMonitor(s.GetTopology, func() *adminv1.ClusterStatus { return s.GetClusterStatus(ctx) })
+}
+
+func (s *Server) getProcessMetrics() telemetry.ProcessStatus {
+	return telemetry.ProcessStatus{
+		DataDirectory: s.config.DataDirectory, NodeCount: len(s.GetTopology().ListMembers()), ClusterVersion: s.versions.GetActive(),
+		Certificates: s.certificates.ListExpiries(), DroppedLogCount: s.logWriter.GetDroppedCount(),
+	}
 }

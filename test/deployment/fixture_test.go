@@ -121,6 +121,8 @@ func startDeployment(t *testing.T, settings string, extraNodeCount int) *deploym
 	return d
 }
 
+func (n *node) getConfigPath() string { return filepath.Join(n.directory, "node.toml") }
+
 func (n *node) getLogPath() string { return filepath.Join(n.directory, "node.log") }
 
 func (d *deployment) getURL(index int) string { return "https://" + d.nodes[index].address }
@@ -136,13 +138,16 @@ func (d *deployment) getToken(name string) string {
 }
 
 // startNode returns once the node's client port answers.
-func (d *deployment) startNode(index int, release string) {
+func (d *deployment) startNode(index int, release string, options ...func(*exec.Cmd)) {
 	d.t.Helper()
 	n := d.nodes[index]
 	logFile, err := os.OpenFile(n.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	checkNoError(d.t, err)
-	n.process = newCommand(d.t.Context(), release, "node", "--config", filepath.Join(n.directory, "node.toml"))
+	n.process = newCommand(d.t.Context(), release, "node", "--config", n.getConfigPath())
 	n.process.Stderr = logFile
+	for _, option := range options {
+		option(n.process)
+	}
 	checkNoError(d.t, errors.Join(n.process.Start(), logFile.Close()))
 	d.waitForStatus(index, "/livez", http.StatusOK)
 }
@@ -207,6 +212,29 @@ func (d *deployment) waitUntilSettled() {
 	}
 }
 
+// runAsOperator is runCommand against node 0 with the operator's token.
+func (d *deployment) runAsOperator(expectedCode int, arguments ...string) string {
+	d.t.Helper()
+	return runCommand(d.t, expectedCode, append(arguments, "--url", d.getURL(0), "--ca-file", d.getCAFile(), "--token-file", d.getTokenFile("operator"))...)
+}
+
+// waitForLog waits until the node's log has at least minCount occurrences of text.
+func (d *deployment) waitForLog(index int, text string, minCount int) {
+	d.t.Helper()
+	waitUntil(d.t, func() error {
+		if count := strings.Count(readFile(d.t, d.nodes[index].getLogPath()), text); count < minCount {
+			return fmt.Errorf("the log of node %d has %q %d times; expected %d", index, text, count, minCount)
+		}
+		return nil
+	})
+}
+
+func (d *deployment) stopNode(index int) {
+	d.t.Helper()
+	d.signalNode(index, syscall.SIGTERM)
+	checkNoError(d.t, d.waitForExit(index))
+}
+
 // changeClients runs a `token` subcommand and copies the clients file to every node.
 func (d *deployment) changeClients(arguments ...string) {
 	d.t.Helper()
@@ -223,7 +251,7 @@ func (d *deployment) issueToken(name, rights string) {
 	client := d.newHTTPClient(name)
 	for index := range d.nodes {
 		waitUntil(d.t, func() error {
-			if status, text := sendRequest(client, d.getURL(index)+transactionPath+"DescribeCluster", "{}"); status != http.StatusOK {
+			if status, text := sendRequest(client, d.getURL(index)+transactionPath+"DescribeCluster", "{}"); status != http.StatusOK && status != http.StatusForbidden {
 				return errors.New(text)
 			}
 			return nil

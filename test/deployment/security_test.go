@@ -52,9 +52,10 @@ func TestAuthenticatedCluster(t *testing.T) {
 }
 
 func checkEndpointRights(d *deployment) {
+	d.issueToken("metrics", "metrics")
 	for _, endpoint := range []struct{ path, body, rights string }{
-		{"/livez", "", "none application operator"},
-		{"/readyz", "", "none application operator"},
+		{"/livez", "", "none application operator metrics"},
+		{"/readyz", "", "none application operator metrics"},
 		{transactionPath + "DescribeCluster", "{}", "application operator"},
 		{"/application/dashboard.json", "", "application operator"},
 		{transactionPath + "Run", `{"procedure": "test.sleep", "arguments": "AA=="}`, "application"},
@@ -62,11 +63,12 @@ func checkEndpointRights(d *deployment) {
 		{adminPath + "GetClusterStatus", "{}", "operator"},
 		{adminPath + "ListTransactions", "{}", "operator"},
 		{adminPath + "InjectLinkFault", "{}", "operator"},
-		{"/metrics", "", "operator"},
+		{"/metrics", "", "operator metrics"},
 		{dashboard.Path, "", "operator"},
 		{"/debug/pprof/heap", "", "operator"},
 	} {
-		for name, refusal := range map[string]int{"none": http.StatusUnauthorized, "application": http.StatusForbidden, "operator": http.StatusForbidden} {
+		for name, refusal := range map[string]int{"none": http.StatusUnauthorized, "application": http.StatusForbidden, "operator": http.StatusForbidden,
+			"metrics": http.StatusForbidden} {
 			expected := refusal
 			if strings.Contains(endpoint.rights, name) {
 				expected = http.StatusOK
@@ -74,6 +76,7 @@ func checkEndpointRights(d *deployment) {
 			checkResponse(d.t, expected, d.newHTTPClient(strings.TrimPrefix(name, "none")), d.getURL(0)+endpoint.path, endpoint.body)
 		}
 	}
+	checkContains(d.t, checkResponse(d.t, http.StatusFound, d.newHTTPClient("operator"), d.getURL(0), ""), dashboard.Path)
 	checkResponse(d.t, http.StatusUnauthorized, d.newHTTPClient(""), d.getURL(0)+"/metrics", "", "Authorization", "Bearer fencetx_unknown")
 	checkResponse(d.t, http.StatusForbidden, d.newHTTPClient("application"), d.getURL(0)+transactionPath+"Run", `{"procedure": "fencetx.operator.any"}`)
 

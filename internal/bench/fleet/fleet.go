@@ -2,10 +2,11 @@
 // verification, and generators, which divide the scheduled traffic among them.
 //
 // Invariant: every operation on one booking belongs to one Partition, so the generators' ledgers are
-// disjoint. The connections have neither TLS nor authentication, and carry no credentials.
+// disjoint. Both ends of a connection prove by TLS that they have the same secret, which is never sent.
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"fmt"
@@ -92,7 +93,7 @@ func (c *connection) sendMessage(message any) error {
 func (c *connection) receiveMessage(ctx context.Context, message any) error {
 	defer context.AfterFunc(ctx, c.closeSocket)()
 	if err := c.decoder.Decode(message); err != nil {
-		return fmt.Errorf("receive from the benchmark process at %s: %w", c.socket.RemoteAddr(), err)
+		return fmt.Errorf("receive from the benchmark process at %s: %w", c.socket.RemoteAddr(), cmp.Or(context.Cause(ctx), err))
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"time"
@@ -15,12 +16,12 @@ type Generator struct {
 	primary *connection
 }
 
-// JoinPrimary dials address until the primary accepts or ctx ends, and receives the assignment.
-func JoinPrimary(ctx context.Context, address string) (*Generator, error) {
+// JoinPrimary dials endpoint until the primary accepts or ctx ends, and receives the assignment.
+func JoinPrimary(ctx context.Context, endpoint Endpoint) (*Generator, error) {
 	for {
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint.address)
 		if err == nil {
-			g := &Generator{primary: newConnection(socket)}
+			g := &Generator{primary: newConnection(tls.Client(socket, endpoint.tlsConfig))}
 			if err := g.primary.receiveMessage(ctx, &g.Assignment); err != nil {
 				g.Close()
 				return nil, err
@@ -29,7 +30,7 @@ func JoinPrimary(ctx context.Context, address string) (*Generator, error) {
 		}
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("no primary listens at %s: %w", address, err)
+			return nil, fmt.Errorf("no primary listens at %s: %w", endpoint.address, err)
 		case <-time.After(dialInterval):
 		}
 	}

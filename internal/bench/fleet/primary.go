@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -12,16 +13,20 @@ import (
 // Primary is the primary's end of the connections to all generators.
 type Primary struct{ generators []*connection }
 
-// AcceptGenerators listens at address for assignment.Partition.Count generators, gives each its own
+// AcceptGenerators listens at endpoint for assignment.Partition.Count generators, gives each its own
 // Partition.Index, and returns when all are ready to start.
-func AcceptGenerators(ctx context.Context, address string, assignment Assignment) (_ *Primary, err error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+func AcceptGenerators(ctx context.Context, endpoint Endpoint, assignment Assignment) (_ *Primary, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", endpoint.address)
 	if err != nil {
 		return nil, err
 	}
 	closeListener := func() { _ = listener.Close() } // Only a repeated Close fails.
 	defer closeListener()
 	defer context.AfterFunc(ctx, closeListener)()
+	sockets := make(chan net.Conn)
+	go acceptSessions(ctx, listener, endpoint.tlsConfig, sockets)
 	p := &Primary{}
 	defer func() {
 		if err != nil {
@@ -29,9 +34,11 @@ func AcceptGenerators(ctx context.Context, address string, assignment Assignment
 		}
 	}()
 	for assignment.Partition.Index = range assignment.Partition.Count {
-		socket, err := listener.Accept()
-		if err != nil {
-			return nil, fmt.Errorf("%d of %d generators have joined at %s: %w", len(p.generators), assignment.Partition.Count, address, errors.Join(ctx.Err(), err))
+		var socket net.Conn
+		select {
+		case socket = <-sockets:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%d of %d generators have joined at %s: %w", len(p.generators), assignment.Partition.Count, endpoint.address, ctx.Err())
 		}
 		generator := newConnection(socket)
 		p.generators = append(p.generators, generator)
@@ -45,6 +52,29 @@ func AcceptGenerators(ctx context.Context, address string, assignment Assignment
 		}
 	}
 	return p, nil
+}
+
+// acceptSessions sends each authenticated connection to sessions, and closes the others, until listener fails.
+func acceptSessions(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, sessions chan<- net.Conn) {
+	for {
+		socket, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+			defer cancel()
+			session := tls.Server(socket, tlsConfig)
+			if err := session.HandshakeContext(handshakeContext); err == nil {
+				select {
+				case sessions <- session:
+					return
+				case <-ctx.Done():
+				}
+			}
+			_ = socket.Close() // The other end reports the failure.
+		}()
+	}
 }
 
 func (p *Primary) broadcastSignal(message signal) (err error) {

@@ -150,7 +150,7 @@ func (c *Cluster) CheckTopology(next *topology.Topology) error {
 	}
 	changed := *c
 	changed.setTopology(next)
-	return changed.validateAddresses()
+	return cmp.Or(changed.validateAddresses(), checkHosts(changed.members[len(c.members):]))
 }
 
 func (c *Cluster) validateRoundTrips() error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -17,7 +16,7 @@ const (
 	defaultPeerPort   = 7500
 )
 
-// plainNamePattern matches a host name, and a node name that is safe as the name of a directory.
+// plainNamePattern matches a node name that is safe as the name of a directory.
 var plainNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]*$`)
 
 // Topology is the input of `init`: a cluster file with the settings that all node files share.
@@ -28,6 +27,8 @@ type Topology struct {
 	PeerPort   uint16 `toml:"peer-port"`
 	// ListenHost replaces the host of the addresses that each node binds.
 	ListenHost string `toml:"listen-host"`
+	// ServerNames are further hosts, such as a load balancer's, in the certificate of every client port.
+	ServerNames []string `toml:"server-names"`
 	// DataDirectory has one subdirectory for each node.
 	DataDirectory               string     `toml:"data-dir"`
 	AllowUnauthenticatedClients bool       `toml:"allow-unauthenticated-clients"`
@@ -85,14 +86,14 @@ func (t *Topology) expandHosts() error {
 	return nil
 }
 
-func isHost(text string) bool {
-	_, err := netip.ParseAddr(text)
-	return err == nil || plainNamePattern.MatchString(text)
-}
-
 func (t *Topology) validateNodes() error {
 	if t.ListenHost != "" && !isHost(t.ListenHost) {
 		return fmt.Errorf("listen-host is %q; expected a host name or an IP address, without a port", t.ListenHost)
+	}
+	for _, name := range t.ServerNames {
+		if !isHost(name) {
+			return fmt.Errorf("server-names lists %q; expected a host name or an IP address, without a port", name)
+		}
 	}
 	for _, member := range t.members {
 		if err := CheckNodeName(member.Name); err != nil {
@@ -101,7 +102,7 @@ func (t *Topology) validateNodes() error {
 	}
 	node := t.NewNode(t.members[0])
 	node.Cluster = &t.Cluster
-	return cmp.Or(node.validateTuning(), node.validateTelemetry())
+	return cmp.Or(checkHosts(t.members), node.validateTuning(), node.validateTelemetry())
 }
 
 // CheckNodeName returns an error unless name is safe as the name of a directory.

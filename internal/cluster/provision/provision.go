@@ -208,7 +208,8 @@ func writeNodeFiles(directory string, topology *config.Topology, id ident.NodeID
 	})
 	if err == nil && topology.AuthenticateClients {
 		node.ServerCertificatePath, node.ServerKeyPath, node.ClientsPath = "server.pem", "server-key.pem", clientsFileName
-		err = ensureServerCertificate(authority, member, filepath.Join(directory, node.ServerCertificatePath), filepath.Join(directory, node.ServerKeyPath))
+		err = ensureServerCertificate(authority, member, topology.ServerNames,
+			filepath.Join(directory, node.ServerCertificatePath), filepath.Join(directory, node.ServerKeyPath))
 	}
 	if err != nil {
 		return err
@@ -228,15 +229,16 @@ func ensureNodeCertificate(authority *certs.Authority, id ident.NodeID, files ce
 	return credentials.WriteFiles(files)
 }
 
-func ensureServerCertificate(authority *certs.Authority, member config.Member, certificateFile, keyFile string) error {
+func ensureServerCertificate(authority *certs.Authority, member config.Member, serverNames []string, certificateFile, keyFile string) error {
 	host, _, err := net.SplitHostPort(member.ClientAddress)
 	if err != nil {
 		return err
 	}
+	hosts := append([]string{host}, serverNames...)
 	if isAbsent(certificateFile, keyFile) {
-		return authority.WriteServerFiles(host, certificateFile, keyFile)
+		return authority.WriteServerFiles(hosts, certificateFile, keyFile)
 	}
-	return addReissueHint(certs.VerifyServerFiles(host, certificateFile, keyFile), certificateFile, keyFile)
+	return addReissueHint(certs.VerifyServerFiles(hosts, certificateFile, keyFile), certificateFile, keyFile)
 }
 
 func addReissueHint(err error, certificateFile, keyFile string) error {

@@ -18,22 +18,27 @@ const reloadInterval = 500 * time.Millisecond
 // Caller is the authenticated sender of a request. It is immutable.
 type Caller struct {
 	// Name is the protocol.Request.Principal of the caller's requests.
-	Name                      string
-	isApplication, isOperator bool
-	validity                  context.Context
-	revoke                    context.CancelFunc
+	Name     string
+	rights   []Right
+	validity context.Context
+	revoke   context.CancelFunc
 }
 
 var (
 	// Anonymous is every caller of a node that does not authenticate, and the node's own code.
-	Anonymous = &Caller{isApplication: true, isOperator: true, validity: context.Background()}
+	Anonymous = &Caller{rights: knownRights, validity: context.Background()}
 	// Peer is another node that gathers status. No client can have its name.
-	Peer = &Caller{Name: "(node)", isOperator: true, validity: context.Background()}
+	Peer = &Caller{Name: "(node)", rights: []Right{RightOperator}, validity: context.Background()}
 )
+
+// HasRight reports whether the caller has right, or one that includes it.
+func (c *Caller) HasRight(right Right) bool {
+	return slices.Contains(c.rights, right) || right == RightMetrics && c.HasRight(RightOperator)
+}
 
 // CheckRight returns a PermissionDenied error unless the caller has right.
 func (c *Caller) CheckRight(right Right) error {
-	if right == RightApplication && c.isApplication || right == RightOperator && c.isOperator {
+	if c.HasRight(right) {
 		return nil
 	}
 	return txerror.New(txerror.PermissionDenied, "client %q does not have the right %q", c.Name, right)
@@ -105,10 +110,10 @@ func (a *Authenticator) reloadClients() (isChanged bool, err error) {
 	}
 	previous, next := *a.callers.Load(), make(map[string]*Caller, len(list.Clients))
 	for _, client := range list.Clients {
-		isApplication, isOperator := slices.Contains(client.Rights, RightApplication), slices.Contains(client.Rights, RightOperator)
+		rights := slices.Sorted(slices.Values(client.Rights))
 		caller := previous[client.TokenHash]
-		if caller == nil || caller.Name != client.Name || caller.isApplication != isApplication || caller.isOperator != isOperator {
-			caller, isChanged = &Caller{Name: client.Name, isApplication: isApplication, isOperator: isOperator}, true
+		if caller == nil || caller.Name != client.Name || !slices.Equal(caller.rights, rights) {
+			caller, isChanged = &Caller{Name: client.Name, rights: rights}, true
 			caller.validity, caller.revoke = context.WithCancel(context.Background())
 		}
 		next[client.TokenHash] = caller

@@ -15,7 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 )
 
-// Right is a class of endpoints. Neither right includes the other.
+// Right is a class of endpoints. RightOperator includes RightMetrics, and no other right includes another.
 type Right string
 
 const (
@@ -23,7 +23,11 @@ const (
 	RightApplication Right = "application"
 	// RightOperator covers status, inspection, metrics, profiles, the dashboard and faults.
 	RightOperator Right = "operator"
+	// RightMetrics covers only /metrics, which has no record's name or value.
+	RightMetrics Right = "metrics"
 )
+
+var knownRights = []Right{RightApplication, RightOperator, RightMetrics}
 
 // tokenPrefix lets a secret scanner recognize a token.
 const tokenPrefix = "fencetx_"
@@ -69,7 +73,7 @@ func validateClients(clients []Client) error {
 		case names[client.Name]:
 			return fmt.Errorf("client %q already exists", client.Name)
 		case len(client.Rights) == 0 || slices.ContainsFunc(client.Rights, isUnknownRight):
-			return fmt.Errorf("client %q has the rights %q; expected %q, %q or both", client.Name, client.Rights, RightApplication, RightOperator)
+			return fmt.Errorf("client %q has the rights %q; expected one or more of %q", client.Name, client.Rights, knownRights)
 		case err != nil || len(hash) != sha256.Size || client.TokenHash != hex.EncodeToString(hash) || hashes[client.TokenHash]:
 			return fmt.Errorf("token-sha256 of client %q is repeated or is not %d lower-case hexadecimal digits", client.Name, 2*sha256.Size)
 		}
@@ -78,7 +82,7 @@ func validateClients(clients []Client) error {
 	return nil
 }
 
-func isUnknownRight(right Right) bool { return right != RightApplication && right != RightOperator }
+func isUnknownRight(right Right) bool { return !slices.Contains(knownRights, right) }
 
 // IssueToken adds a client and returns its token, which cannot be recovered from the list.
 func (l *ClientList) IssueToken(name string, rights []Right) (string, error) {

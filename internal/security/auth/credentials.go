@@ -63,12 +63,13 @@ func (c Credentials) NewTransport() *Transport {
 		if t.secure.TLSClientConfig, err = c.loadTLSConfig(); err != nil {
 			return "", err
 		}
-		return c.loadToken()
+		return c.LoadToken()
 	})
 	return t
 }
 
-func (c Credentials) loadToken() (string, error) {
+// LoadToken returns the token from c or the environment, or the empty string if neither names one.
+func (c Credentials) LoadToken() (string, error) {
 	token, path, source := c.Token, c.TokenFile, "Token"
 	if token == "" && path == "" {
 		token, path, source = os.Getenv(tokenVariable), os.Getenv(tokenFileVariable), tokenVariable

@@ -1,16 +1,17 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
 	"net"
 )
 
-// WriteServerFiles issues and stores the certificate of a client port at host. It is also valid for
+// WriteServerFiles issues and stores the certificate of a client port at hosts. It is also valid for
 // loopback, so that a probe on the node's own machine can verify it. It has no Identity, so it cannot
 // act as a node.
-func (a *Authority) WriteServerFiles(host, certificateFile, keyFile string) error {
+func (a *Authority) WriteServerFiles(hosts []string, certificateFile, keyFile string) error {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "fencetx client port"},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -18,23 +19,28 @@ func (a *Authority) WriteServerFiles(host, certificateFile, keyFile string) erro
 		DNSNames:    []string{"localhost"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 	}
-	if address := net.ParseIP(host); address != nil {
-		template.IPAddresses = append(template.IPAddresses, address)
-	} else {
-		template.DNSNames = append(template.DNSNames, host)
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
 	}
 	keyPair, err := generateKeyPair(template, &a.keyPair)
 	if err != nil {
-		return fmt.Errorf("issue certificate for host %q: %w", host, err)
+		return fmt.Errorf("issue certificate for hosts %q: %w", hosts, err)
 	}
 	return writeKeyPair(keyPair, certificateFile, keyFile)
 }
 
-// VerifyServerFiles checks that the key matches the certificate, and that the certificate names host.
-func VerifyServerFiles(host, certificateFile, keyFile string) error {
+// VerifyServerFiles checks that the key matches the certificate, and that the certificate names each of hosts.
+func VerifyServerFiles(hosts []string, certificateFile, keyFile string) error {
 	keyPair, err := loadKeyPair(certificateFile, keyFile)
 	if err != nil {
 		return err
 	}
-	return keyPair.Leaf.VerifyHostname(host)
+	for _, host := range hosts {
+		err = cmp.Or(err, keyPair.Leaf.VerifyHostname(host))
+	}
+	return err
 }

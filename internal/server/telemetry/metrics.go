@@ -16,10 +16,11 @@ import (
 // maxConcurrentScrapes bounds the memory of scrapes. Another one gets status 503.
 const maxConcurrentScrapes = 4
 
-// NewMetricsHandler returns the handler of one node's /metrics. It calls getStatus once for each scrape.
-func NewMetricsHandler(getStatus func() engine.Status) http.Handler {
+// NewMetricsHandler returns the handler of one node's /metrics. It calls each function once for each scrape.
+func NewMetricsHandler(getStatus func() engine.Status, getProcessStatus func() ProcessStatus) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(&collector{getStatus}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(processCollector(getProcessStatus))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
 }
 

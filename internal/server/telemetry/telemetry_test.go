@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/security/certs"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -41,10 +43,18 @@ func TestMetricsAreValidCumulativeAndDocumented(t *testing.T) {
 	for _, duration := range []time.Duration{-time.Second, 5 * time.Second, 5*time.Second + 1, time.Hour} {
 		status.Counters.OrphanCleanup.Observe(duration)
 	}
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, "table"), make([]byte, 123), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	getProcessStatus := func() ProcessStatus {
+		return ProcessStatus{DataDirectory: directory, Certificates: []certs.Expiry{{Kind: "ca", NotAfter: time.Unix(77, 0)}}}
+	}
 	recorder := httptest.NewRecorder()
-	NewMetricsHandler(func() engine.Status { return status }).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	NewMetricsHandler(func() engine.Status { return status }, getProcessStatus).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	text := recorder.Body.String()
-	for _, expected := range []string{`fencetx_lock_in_doubt_holders 5`, `fencetx_replica_leader{group="a/shard-1"} 1`,
+	for _, expected := range []string{`fencetx_disk_used_bytes 123`, `fencetx_certificate_expiry_timestamp_seconds{kind="ca"} 77`,
+		`fencetx_lock_in_doubt_holders 5`, `fencetx_replica_leader{group="a/shard-1"} 1`,
 		`fencetx_orphan_cleanup_duration_seconds_bucket{le="0.001"} 1`, `fencetx_orphan_cleanup_duration_seconds_bucket{le="5"} 2`,
 		`fencetx_orphan_cleanup_duration_seconds_bucket{le="120"} 3`, `fencetx_orphan_cleanup_duration_seconds_count 4`} {
 		if !strings.Contains(text, "\n"+expected+"\n") {

@@ -1,0 +1,60 @@
+package telemetry
+
+import (
+	"io/fs"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/resource"
+	"github.com/galloway-freight/fencetx/internal/security/certs"
+)
+
+// ProcessStatus is the state of a node outside its engine.
+type ProcessStatus struct {
+	DataDirectory   string
+	NodeCount       int
+	ClusterVersion  version.Number
+	Certificates    []certs.Expiry
+	DroppedLogCount uint64
+}
+
+// processCollector is a prometheus.Collector that calls itself once for each scrape.
+type processCollector func() ProcessStatus
+
+// Describe implements prometheus.Collector.
+func (processCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (getStatus processCollector) Collect(metrics chan<- prometheus.Metric) {
+	status, s := getStatus(), scrape(metrics)
+	s.addGauge("build_info", "1, with the binary's release as a label.", 1, "version", version.GetRelease())
+	s.addGauge("node_max_version", "Highest cluster version that the binary supports.", float64(version.Supported.Max))
+	s.addGauge("cluster_version", "Committed version whose formats the node uses.", float64(status.ClusterVersion))
+	s.addGauge("cluster_nodes", "Nodes of the topology, reachable or not.", float64(status.NodeCount))
+	s.addGauge("node_memory_limit_bytes", "Memory that the node sizes itself for.", float64(resource.GetMemoryLimit()))
+	s.addCounter("log_dropped_records_total", "Log records that stderr did not accept.", status.DroppedLogCount)
+	for _, expiry := range status.Certificates {
+		s.addGauge("certificate_expiry_timestamp_seconds", "Unix time at which a certificate in use expires.",
+			float64(expiry.NotAfter.Unix()), "kind", expiry.Kind)
+	}
+	s.addGauge("disk_used_bytes", "Size of the files in the data directory.", float64(sumFileSizes(status.DataDirectory)))
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(status.DataDirectory, &fileSystem); err == nil {
+		s.addGauge("disk_available_bytes", "Free space of the data directory's file system.",
+			float64(fileSystem.Bavail)*float64(fileSystem.Bsize))
+	}
+}
+
+// sumFileSizes skips the files that are deleted meanwhile. The trailing separator follows a symbolic link to directory.
+func sumFileSizes(directory string) (byteCount int64) {
+	_ = filepath.Walk(directory+string(filepath.Separator), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			byteCount += info.Size()
+		}
+		return nil
+	})
+	return byteCount
+}

@@ -1,0 +1,97 @@
+package deployment_test
+
+import (
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/freight"
+)
+
+func (d *deployment) commitBooking(index, number int) {
+	d.t.Helper()
+	result, err := freight.NewClient(d.dialNode(index, "application")).Book(newWaitContext(d.t), newBooking(number))
+	if err != nil || result.Status != freight.StatusCommitted {
+		d.t.Fatalf("booking %d: result %+v, error %v", number, result, err)
+	}
+}
+
+// newFullPipe returns the ends of a pipe whose buffer is full.
+func newFullPipe(t *testing.T) (reader, writer *os.File) {
+	reader, writer, err := os.Pipe()
+	checkNoError(t, err)
+	t.Cleanup(func() { _, _ = reader.Close(), writer.Close() })
+	checkNoError(t, writer.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+	_, err = writer.Write(make([]byte, 4<<20))
+	checkErrorIs(t, err, os.ErrDeadlineExceeded)
+	return reader, writer
+}
+
+func TestNodesOutliveTheirLogReaderAndTerminal(t *testing.T) {
+	d := startDeployment(t, "", 0)
+	_, fullPipe := newFullPipe(t)
+	reader, brokenPipe := newFullPipe(t)
+	checkNoError(t, reader.Close())
+	for index, pipe := range []*os.File{fullPipe, brokenPipe} {
+		d.stopNode(index)
+		d.startNode(index, "1", func(process *exec.Cmd) { process.Stderr = pipe })
+		d.signalNode(index, syscall.SIGHUP)
+		d.waitForStatus(index, "/readyz", http.StatusOK)
+		d.commitBooking(index, index)
+		d.restartNode(index, "1")
+	}
+}
+
+func TestConnectionsCannotExhaustTheDescriptors(t *testing.T) {
+	const connectionCount = 300
+	d := startDeployment(t, "[tuning]\ncheckpoint-interval = '50ms'", 0)
+	d.stopNode(0)
+	d.startNode(0, "1", func(process *exec.Cmd) {
+		process.Path, process.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -n 256 && exec "$0" "$@"`}, process.Args...)
+	})
+	d.waitForStatus(0, "/readyz", http.StatusOK)
+	var connections []net.Conn
+	for range connectionCount {
+		connection, err := net.Dial("tcp", d.nodes[0].address)
+		checkNoError(t, err)
+		connections = append(connections, connection)
+	}
+	d.waitForLog(0, "descriptor_limit=256", 1)
+	for number := range 5 {
+		d.commitBooking(1, number)
+		time.Sleep(100 * time.Millisecond)
+	}
+	for _, connection := range connections {
+		checkNoError(t, connection.Close())
+	}
+	d.waitForStatus(0, "/readyz", http.StatusOK)
+}
+
+func TestSlowerHeartbeatsOfOneNodeCauseNoElection(t *testing.T) {
+	d := newDeployment(t, "[tuning]\nelection-timeout = '300ms'", 0)
+	path := d.nodes[0].getConfigPath()
+	writeFile(t, path, strings.Replace(readFile(t, path), "'300ms'", "'3s'\nheartbeat-interval = '1s'\nlease = '3s'", 1))
+	for index := range d.nodes {
+		d.startNode(index, "1")
+	}
+	d.waitUntilSettled()
+	countElections := func() (count int) {
+		for _, n := range d.nodes {
+			count += strings.Count(readFile(t, n.getLogPath()), `msg="became leader"`)
+		}
+		return count
+	}
+	expected := countElections()
+	time.Sleep(3 * time.Second)
+	if actual := countElections(); actual != expected || actual == 0 {
+		t.Errorf("%d elections; expected %d", actual, expected)
+	}
+	d.waitForLog(1, "election_timeout=3s", 1)
+	d.signalNode(0, syscall.SIGKILL)
+	d.waitForLog(1, "election_timeout=300ms", 1)
+}
