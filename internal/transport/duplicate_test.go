@@ -7,11 +7,12 @@ import (
 
 func listenOnOtherAddress(config *Config) { config.Listener, config.ListenAddress = nil, "127.0.0.1:0" }
 
-func TestSecondProcessOfNodeIsRefused(t *testing.T) {
+func TestClonedNodeTakesLink(t *testing.T) {
 	cluster, original, peer := startPair(t)
 	clone := cluster.startNode(1, listenOnOtherAddress)
 	clone.Send(2, []byte("clone"))
-	cluster.runUntil("the clone's failure", func() bool { return errors.Is(clone.GetFailure(), ErrIdentityInUse) })
+	cluster.runUntil("the clone's failure", func() bool { return errors.Is(clone.GetFailure(), ErrIdentityInUse) || peer.downCount > 0 })
+	requireEvents(t, peer, "up first")
 	cluster.waitForLog(peer, "a second process connects from")
 	cluster.deliverFrame(original, peer, "second")
 	requireEvents(t, peer, "up first second")

@@ -209,7 +209,7 @@ func TestHelloOfVersion3IsRefused(t *testing.T) {
 	cluster.waitForLog(node, "node 2 uses wire version 3, but this node needs 4")
 }
 
-func TestPeersAgreeOnHighestCommonVersion(t *testing.T) {
+func TestOldBinaryStaysConnected(t *testing.T) {
 	cluster := newTestCluster(t, 2)
 	older, newer := cluster.startNode(1, setVersions(4, 6)), cluster.startNode(2, setVersions(5, 7))
 	cluster.deliverFrame(older, newer, "first")
@@ -221,6 +221,8 @@ func TestPeersAgreeOnHighestCommonVersion(t *testing.T) {
 
 	newer.SetMinVersion(7)
 	newer.checkConnections()
+	newer.Poll(newer)
+	requireEvents(t, newer, "up first down")
 	cluster.runUntil("link down", func() bool { return older.downCount == 1 })
 	older.Send(2, []byte("lost"))
 	cluster.waitForLog(older, "node 2 uses wire version 7, but this node needs 4 to 6")

@@ -22,7 +22,7 @@ func checkError(t *testing.T, err error, expected string) {
 	}
 }
 
-func TestBinaryOutsideTheStoredVersionsIsRefused(t *testing.T) {
+func TestOldBinaryOpensNewerDirectory(t *testing.T) {
 	directory := t.TempDir()
 	state, err := loadState(directory, 4, 5)
 	checkError(t, err, "<nil>")

@@ -122,7 +122,7 @@ func (c *Connection) leaveBudget() bool {
 
 // evictClient does not block, because its caller may hold an executor's mutex.
 func (c *Connection) evictClient() {
-	byteCount := c.getWaitingBytes()
+	byteCount := c.unsentBytes.Load() + c.receivingBytes.Load()
 	wasOpen := c.leaveBudget()
 	if wasOpen {
 		go func() {
@@ -131,8 +131,6 @@ func (c *Connection) evictClient() {
 		}()
 	}
 }
-
-func (c *Connection) getWaitingBytes() int64 { return c.unsentBytes.Load() + c.receivingBytes.Load() }
 
 // checkBacklog refuses the requests of a client that does not keep up with its responses.
 func (c *Connection) checkBacklog() error {
@@ -193,11 +191,19 @@ func (b *Budget) listConnections() []*Connection {
 	return slices.Collect(maps.Keys(b.connections))
 }
 
-func (b *Budget) isUnderPressure() bool {
-	return b.usedBytes.Load()+b.unsentBytes.Load() > b.maxBytes/2
+func (b *Budget) hasRequestPressure() bool { return b.usedBytes.Load() > b.maxBytes/2 }
+
+func (b *Budget) hasResponsePressure() bool { return b.unsentBytes.Load() > b.maxBytes }
+
+func (b *Budget) isUnderPressure() bool { return b.hasRequestPressure() || b.hasResponsePressure() }
+
+// holdsScarceMemory reports that c keeps minStalledBytes waiting in a direction that is under pressure.
+func (b *Budget) holdsScarceMemory(c *Connection) bool {
+	return b.hasRequestPressure() && c.receivingBytes.Load() >= minStalledBytes ||
+		b.hasResponsePressure() && c.unsentBytes.Load() >= minStalledBytes
 }
 
-// relievePressure starts a search for stalled clients once half of the Budget is occupied. At the hard limit of
+// relievePressure starts a search for stalled clients once memory is scarce. At the hard limit of
 // unsent responses, it evicts the client with the most, whatever its progress.
 func (b *Budget) relievePressure() {
 	if !b.isUnderPressure() {
@@ -219,14 +225,13 @@ func (b *Budget) relievePressure() {
 
 // startSweep evicts, after sweepInterval, the clients that have stalled meanwhile. The caller has set isSweeping.
 func (b *Budget) startSweep() {
-	isIdle := func(c *Connection) bool { return c.getWaitingBytes() < minStalledBytes }
-	candidates := slices.DeleteFunc(b.listConnections(), isIdle)
+	candidates := slices.DeleteFunc(b.listConnections(), func(c *Connection) bool { return !b.holdsScarceMemory(c) })
 	for _, c := range candidates {
 		c.transferredBytes.Store(0)
 	}
 	time.AfterFunc(sweepInterval, func() {
 		for _, c := range candidates {
-			if !isIdle(c) && c.transferredBytes.Load() < minProgressBytes && b.isUnderPressure() {
+			if b.holdsScarceMemory(c) && c.transferredBytes.Load() < minProgressBytes {
 				c.evictClient()
 			}
 		}
