@@ -21,6 +21,7 @@ type cleanupChecker struct {
 	faults  *injector
 	// isEnabled reports that the bound is promised: the clocks are healthy and the variant is not lazy.
 	isEnabled       bool
+	isHybrid        bool
 	bound, deadline time.Duration
 	// transactions are those that may still hold locks, and activities the procedures that have not returned.
 	transactions []*transaction
@@ -41,14 +42,13 @@ func (c *cleanupChecker) addActivity(s *scope) {
 	}
 }
 
-// endSession starts the bound of an interactive transaction whose client sends no more requests. An
-// abandoned transaction aborts, and leaves its cohorts, one deadline after its last renewal. Without
-// faults its locks must go within the bound of the renewal itself.
+// endSession starts the bound of an interactive transaction whose client sends no more requests. It counts
+// from the last renewal, except in the eager variant under faults, where it counts from the abort one deadline later.
 func (c *cleanupChecker) endSession(t *transaction) {
 	switch {
 	case t.Outcome != history.OutcomeUnknown:
 		t.endTime = c.cluster.GetTime()
-	case c.faults.config.Weights == nil:
+	case c.faults.config.Weights == nil || c.isHybrid:
 		t.endTime = t.lastRenewal
 	default:
 		t.endTime = t.lastRenewal + c.deadline

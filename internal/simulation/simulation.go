@@ -79,7 +79,8 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 	s.faults, s.workload = newInjector(c.Faults, s.cluster, layout), w
 	w.generator, w.cluster, w.faults = s.faults.generator, s.cluster, s.faults
 	w.cleanup = &cleanupChecker{cluster: s.cluster, faults: s.faults, deadline: c.Settings.Deadline, topologyTransactions: map[ident.TransactionID]bool{},
-		bound: c.Settings.Deadline + c.Settings.SkewBound, isEnabled: !c.Faults.HasClockFaults && c.Settings.Elimination != protocol.EliminationLazy}
+		bound: c.Settings.Deadline + c.Settings.SkewBound, isEnabled: !c.Faults.HasClockFaults && c.Settings.Elimination != protocol.EliminationLazy,
+		isHybrid: c.Settings.Elimination == protocol.EliminationHybrid}
 	for _, site := range layout.Sites {
 		w.shards = append(w.shards, site.Shards...)
 	}

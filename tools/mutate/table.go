@@ -16,7 +16,7 @@ func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(),
 		listRecoveryMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
-		listFreshnessMutants(), listProcessMutants())
+		listFreshnessMutants(), listCleanupMutants(), listProcessMutants())
 }
 
 func listDeadlineMutants() []mutant {

@@ -18,3 +18,9 @@ func listFreshnessMutants() []mutant {
 		newMutant("margin-advances-clock", insertBefore(shardFile, "r.RequireReadIndex()", "l.env.Clock.Merge(timestamp); ")),
 	}
 }
+
+func listCleanupMutants() []mutant {
+	return []mutant{
+		newMutant("unrenewed-transaction-extended", replaceText("engine/activity/renewal.go", "t.session == nil ||", "true ||")),
+	}
+}

@@ -107,7 +107,7 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 		c.quiesce, c.mayFail = min(c.quiesce, c.getExtra().timeoutAt), call.Timeout > 0
 	}
 	if t.root != nil {
-		c.release = now.Add(env.Policy.Deadline)
+		c.release = t.root.getMaxRelease()
 		if call.IsLongRunning {
 			t.root.HandleCallee(c.shard)
 		}

@@ -27,6 +27,11 @@ func (p *rootPeriod) HandleTimer() {
 		if t.extendDeadline() {
 			period /= urgentDivisor
 		}
+		period = min(period, t.getExtensionEnd().Sub(env.Clock.GetNow()))
+		if period <= 0 {
+			t.suspendExtension()
+			return
+		}
 	default:
 		return
 	}
@@ -104,7 +109,7 @@ func (t *root) HandleCallee(group ident.GroupID) {
 	}
 	p.Flags |= protocol.ParticipantInView
 	// A root that is already being extended has no period to spare for each level of calls.
-	if t.runtime.env.Clock.GetNow().Sub(t.age) > t.runtime.env.Settings.CohortPeriod {
+	if t.runtime.env.Clock.GetNow().Sub(t.age) > t.runtime.env.Settings.CohortPeriod && !t.isExtensionSuspended {
 		p.membership = t.leader.Enrol(&t.entry, group)
 		p.membership.Expedite()
 	}

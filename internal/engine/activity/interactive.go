@@ -64,10 +64,6 @@ func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol
 		Outcome: protocol.OutcomeOpen, Deadline: r.env.Settings.Deadline}
 }
 
-func (t *root) renewDeadline() {
-	t.renewedUntil = t.runtime.env.Clock.GetNow().Add(t.runtime.env.Settings.Deadline)
-}
-
 // bindSecret returns the value that is retained with an outcome, so that only principal can learn the outcome.
 func bindSecret(secret uint64, principal string) uint64 {
 	hash := sha256.Sum256([]byte(principal))

@@ -50,6 +50,8 @@ type root struct {
 	hasAnnounced bool
 	// hasSlot reports that admission control counts the transaction as active.
 	hasSlot bool
+	// isExtensionSuspended reports that periodTimer waits for a renewal.
+	isExtensionSuspended bool
 	// timestamp is the commit timestamp, or while aborting the time of the abort.
 	timestamp clock.Timestamp
 	timeout   time.Duration
