@@ -80,9 +80,6 @@ func TestPlantedFreightAnomalies(t *testing.T) {
 		{"quote without the client's commit", func(f *fixture) {
 			*f.named["quote a"].Response = *newQuote("", 50, 10, "", "").Response
 		}, KindRealTime, "its client had received"},
-		{"quote without another client's commit", func(f *fixture) {
-			*f.named["quote a"].Response, f.named["quote a"].Client = *newQuote("", 50, 10, "", "").Response, 1
-		}, "", ""},
 		{"quote that allows staleness", func(f *fixture) {
 			*f.named["quote a"].Response, f.named["quote a"].Query.MaxStaleness = *newQuote("", 50, 10, "", "").Response, time.Minute
 		}, "", ""},

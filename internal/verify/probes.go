@@ -172,7 +172,7 @@ func (c *checker) checkProbeTransaction(target *probe, next *probeEntry, order [
 	for index, attempt := range order {
 		if writer := target.transactions[attempt]; writer.start > next.end {
 			maxLength = min(maxLength, index)
-		} else if writer.err == nil && writer.end < next.start && next.Role != history.RoleSnapshot {
+		} else if writer.err == nil && writer.end < next.start {
 			minLength = max(minLength, index+1)
 		}
 	}

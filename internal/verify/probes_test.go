@@ -70,6 +70,9 @@ func TestPlantedProbeAnomalies(t *testing.T) {
 		{"lost update", func(f *fixture) { f.named["second writer"].Probe.Steps[0] = newListRead(0) }, KindSerializability, "attempt 3"},
 		{"commit in part", func(f *fixture) { f.named["final"].Probe.Steps[1] = newListRead(1, 1) }, KindSerializability, "(final)"},
 		{"stale locking read", func(f *fixture) { f.named["lock test"].Probe.Steps[0] = newListRead(0, 1) }, KindRealTime, "the first 2 to 2"},
+		{"stale snapshot", func(f *fixture) {
+			f.named["lock test"].Probe.Role, f.named["lock test"].Probe.Steps[0] = history.RoleSnapshot, newListRead(0, 1)
+		}, KindRealTime, "the first 2 to 2"},
 		{"lost commit", setFinalOrder(1), KindDurability, "writer 3"},
 		{"abort that committed", setFinalOrder(1, 3, 4), KindAtMostOnce, "4 is an aborted"},
 		{"writer commits twice", setFinalOrder(1, 3, 3), KindAtMostOnce, "3 is an aborted transaction, an aborted child or a repeat"},

@@ -26,7 +26,7 @@ func describeAnswer(op *operation) string {
 // findState reports whether op can have observed a version that meets required. If not, versionCount is
 // the latest state that op can have observed. Such a state has no commit that started after op ended.
 // It has every commit that op's client had received before op started, and that of any client if op
-// reads only under locks.
+// is a quote or reads only under locks.
 func (c *checker) findState(op *operation, required condition) (versionCount int, isFound bool) {
 	target := &c.records[required.record]
 	versionCount = sort.Search(len(target.versions), func(index int) bool { return c.commits[target.versions[index].latestWriter].source.start > op.end })
@@ -38,7 +38,8 @@ func (c *checker) findState(op *operation, required condition) (versionCount int
 			return versionCount, false
 		}
 		writer := c.commits[target.versions[count-1].writer]
-		if writer.getAcknowledgement() < op.start && (writer.source.client == op.client || op.kind == history.OperationCancel || op.status == history.StatusHeld) {
+		if writer.getAcknowledgement() < op.start && (writer.source.client == op.client || op.kind == history.OperationCancel || op.status == history.StatusHeld ||
+			op.kind == history.OperationQuote) {
 			return versionCount, false
 		}
 	}

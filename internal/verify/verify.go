@@ -139,6 +139,7 @@ func Check(ctx context.Context, reader io.Reader) (*Report, error) {
 	c.checkTimedAnswers()
 	c.checkUntimedAnswers()
 	c.checkClientOrder()
+	c.checkFreshness()
 	c.checkProbes()
 	// A violation stands in a history that was cut short, but its absence does not.
 	if err := c.checkCompleteness(); err != nil && c.report.ViolationCount == 0 {

@@ -62,6 +62,12 @@ func (b *builder) newSnapshot(timestamp int64, children ...*Step) *Transaction {
 	return transaction
 }
 
+func (b *builder) newFreshSnapshot(timestamp int64, children ...*Step) *Transaction {
+	transaction := b.newSnapshot(timestamp, children...)
+	transaction.FreshFrom = transaction.Root.Started
+	return transaction
+}
+
 type transactions = []*Transaction
 
 func TestCheckAcceptsValidHistories(t *testing.T) {
@@ -93,6 +99,9 @@ func TestCheckAcceptsValidHistories(t *testing.T) {
 			return transactions{b.newCommit(1, b.newAdd(1, AddNotFound), b.newCounterPut(1)), b.newCommit(2, b.newAdd(-1, AddApplied)),
 				b.newCommit(3, b.newAdd(-1, AddOutOfBounds), b.newAdd(6, AddOutOfBounds), b.newPut("c", 9), b.newAdd(1, AddNotCounter))}
 		},
+		"fresh snapshot below a commit to another record": func(b *builder) transactions {
+			return transactions{b.newCommit(1, b.newPut("x", 1)), b.newCommit(3, b.newPut("y", 2)), b.newFreshSnapshot(2, b.newGet("x", 1))}
+		},
 		"snapshot at a commit's timestamp": func(b *builder) transactions {
 			return transactions{b.newCommit(1, b.newPut("x", 1)), b.newCommit(3, b.newPut("x", 2)), b.newSnapshot(1, b.newGet("x", 1))}
 		},
@@ -121,6 +130,12 @@ func TestCheckFindsPlantedAnomalies(t *testing.T) {
 	}{
 		"lost update": {ViolationSerializability, func(b *builder) transactions {
 			return transactions{b.newCommit(1, b.newGet("x", 0), b.newPut("x", 1)), b.newCommit(2, b.newGet("x", 0), b.newPut("x", 2))}
+		}},
+		"stale snapshot": {ViolationFreshness, func(b *builder) transactions {
+			return transactions{b.newCommit(1, b.newPut("x", 1)), b.newCommit(3, b.newPut("x", 2)), b.newFreshSnapshot(2, b.newGet("x", 1))}
+		}},
+		"stale error of a snapshot's child": {ViolationFreshness, func(b *builder) transactions {
+			return transactions{b.newCommit(1, b.newPut("x", 1)), b.newFreshSnapshot(0, b.newActivity(StatusRejected, b.newGet("x", 0)))}
 		}},
 		"write skew": {ViolationSerializability, func(b *builder) transactions {
 			return transactions{b.newCommit(1, b.newGet("x", 0), b.newPut("y", 1)), b.newCommit(2, b.newGet("y", 0), b.newPut("x", 2))}

@@ -1,0 +1,47 @@
+package verify
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/bench/history"
+)
+
+// checkFreshness requires each value of a quote to be one that its record had after every commit to it that any
+// client had received before the quote started. A quote's timestamp may be below a commit to another record.
+func (c *checker) checkFreshness() {
+	acknowledgements := make([][]time.Duration, len(c.records))
+	for _, op := range c.operations {
+		if op.kind != history.OperationQuote || op.isStale {
+			continue
+		}
+		for _, read := range op.reads {
+			target := &c.records[read.record]
+			if acknowledgements[read.record] == nil {
+				acknowledgements[read.record] = c.listFirstAcknowledgements(target)
+			}
+			times := acknowledgements[read.record]
+			requiredCount := sort.Search(len(times), func(index int) bool { return times[index] >= op.start })
+			if target.countVersions(op.timestamp) >= requiredCount {
+				// checkTimedAnswers has compared the value with a state that has those commits.
+				continue
+			}
+			observed := requireEqual(read.record, read.amount)
+			if _, isFound := c.findState(op, observed); !isFound {
+				c.addViolation(KindRealTime, op.line, "the quote says that %s, which omits %s, acknowledged %v before the quote started",
+					c.formatCondition(observed), c.formatCommit(c.commits[target.versions[requiredCount-1].writer]), op.start-times[requiredCount-1])
+			}
+		}
+	}
+}
+
+// listFirstAcknowledgements returns, for each version of target, the first acknowledgement of it or of a later one.
+func (c *checker) listFirstAcknowledgements(target *record) []time.Duration {
+	times, first := make([]time.Duration, len(target.versions)), neverTime
+	for index, next := range slices.Backward(target.versions) {
+		first = min(first, c.commits[next.writer].getAcknowledgement())
+		times[index] = first
+	}
+	return times
+}
