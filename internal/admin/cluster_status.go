@@ -75,7 +75,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 	result.IsHealthy = len(result.UnreachableNodes) == 0
 	result.Counters = &adminv1.Counters{}
 	for _, node := range result.Nodes {
-		result.IsHealthy = result.IsHealthy && node.IsReady
+		result.IsHealthy = result.IsHealthy && node.IsReady && !node.IsClockDoubt
 		result.IsHealthy = result.IsHealthy && node.CertificateError == ""
 		result.ClusterVersion = max(result.ClusterVersion, node.ClusterVersion)
 		maxSkew = max(maxSkew, node.ClockSkew.AsDuration().Abs())

@@ -20,7 +20,12 @@ func listFreshnessMutants() []mutant {
 }
 
 func listCleanupMutants() []mutant {
+	const directory, file = "internal/protocol/clock", "protocol/clock/monitor.go"
 	return []mutant{
+		newMutant("delay-taken-for-lead",
+			replaceText(file, "getProvenOffset(peer.offsets.Fence, peer.echo.Fence)", "peer.offsets.Fence")).withTestDirectory(directory),
+		newMutant("delay-taken-for-rate", disableCondition(file, "!p.hasRateError(local, remote)")).withTestDirectory(directory),
+		newMutant("delayed-peers-taken-for-level", replaceText(file, "case peer.echo.Fence <= farThreshold:", "default:")).withTestDirectory(directory),
 		newMutant("unrenewed-transaction-extended", replaceText("engine/activity/renewal.go", "t.session == nil ||", "true ||")),
 	}
 }

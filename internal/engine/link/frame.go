@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -34,10 +33,7 @@ func (t *trailer) encodeFields(w *wire.Writer) {
 	w.PutUint(t.sequence)
 	w.PutUint(t.lostSequence)
 	w.PutBool(t.needsReply)
-	protocol.PutTimestamp(w, t.sample.Now)
-	w.PutInt(int64(t.sample.Elapsed))
-	w.PutUint(t.sample.JumpCount)
-	w.PutFixed(uint64(t.sample.Wall))
+	putSample(w, &t.sample)
 	w.PutUint(t.version)
 	w.PutUint(t.ackedVersion)
 	w.PutUint(t.baseVersion)
@@ -45,7 +41,7 @@ func (t *trailer) encodeFields(w *wire.Writer) {
 
 func decodeTrailer(r *wire.Reader) trailer {
 	return trailer{sender: Incarnation(r.GetFixed()), receiver: Incarnation(r.GetFixed()), sequence: r.GetUint(), lostSequence: r.GetUint(), needsReply: r.GetBool(),
-		sample:  clock.Sample{Now: protocol.GetTimestamp(r), Elapsed: time.Duration(r.GetInt()), JumpCount: r.GetUint(), Wall: time.Duration(r.GetFixed())},
+		sample:  readSample(r),
 		version: r.GetUint(), ackedVersion: r.GetUint(), baseVersion: r.GetUint()}
 }
 
@@ -88,7 +84,7 @@ func (s *Set) transmitFrame(l *link, body []byte) (frame []byte) {
 	}
 	w := wire.Writer{Data: body}
 	metadata := trailer{sender: s.config.Incarnation, receiver: l.incarnation, sequence: l.sequence, lostSequence: l.received[l.incarnation].lostSequence,
-		needsReply: !l.isConnected(), sample: s.config.Clock.GetSample(), version: s.config.Revocations.GetVersion(), ackedVersion: l.peerVersion}
+		needsReply: !l.isConnected(), sample: s.config.Clock.GetSample(l.peer), version: s.config.Revocations.GetVersion(), ackedVersion: l.peerVersion}
 	// A frame on a link that is not connected has no messages, and so needs no revocation.
 	if metadata.baseVersion = metadata.version; l.isConnected() {
 		metadata.baseVersion, l.sentVersion = max(l.ackedVersion, l.sentVersion), metadata.version

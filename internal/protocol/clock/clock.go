@@ -35,7 +35,7 @@ type Clock struct {
 
 // New returns a clock that reads source. With usesWallClock it is never below the wall clock.
 func New(source Source, usesWallClock bool) *Clock {
-	c := &Clock{source: source, usesWallClock: usesWallClock, monotonic: source.GetMonotonic(), now: 1, monitor: newMonitor()}
+	c := &Clock{source: source, usesWallClock: usesWallClock, monotonic: source.GetMonotonic(), wall: source.GetWall(), now: 1, monitor: newMonitor()}
 	c.Update()
 	return c
 }

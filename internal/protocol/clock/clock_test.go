@@ -27,6 +27,15 @@ type testCluster struct {
 	*testing.T
 	nodes   []*testNode
 	elapsed time.Duration
+	// getDelay, unless nil, returns the delay of a sample that is sent now.
+	getDelay func(sender, receiver int) time.Duration
+	inFlight []delayedSample
+}
+
+type delayedSample struct {
+	Sample
+	sender, receiver int
+	arrival          time.Duration
 }
 
 func newCluster(t *testing.T, nodeCount int, usesWallClock bool) *testCluster {
@@ -64,15 +73,49 @@ func (c *testCluster) runFor(duration time.Duration) {
 }
 
 func (c *testCluster) exchangeSamples() {
-	for index, sender := range c.nodes {
-		for _, receiver := range c.nodes {
+	for from, sender := range c.nodes {
+		for to, receiver := range c.nodes {
 			if sender == receiver || sender.isPaused || sender.isCutOff || receiver.isPaused || receiver.isCutOff {
 				continue
 			}
-			if sample := sender.GetSample(); !receiver.Observe(ident.NodeID(index+1), sample) {
-				sender.refusedCount++
-			} else if receiver.GetNow() < sample.Now {
-				c.Fatalf("a frame with reading %d was accepted at %d", sample.Now, receiver.GetNow())
+			sample := delayedSample{Sample: sender.GetSample(ident.NodeID(to + 1)), sender: from, receiver: to}
+			if c.getDelay == nil {
+				c.deliverSample(sample)
+				continue
+			}
+			sample.arrival = c.elapsed + c.getDelay(from, to)
+			c.inFlight = append(c.inFlight, sample)
+		}
+	}
+	remaining := c.inFlight[:0]
+	for _, sample := range c.inFlight {
+		if sample.arrival <= c.elapsed {
+			c.deliverSample(sample)
+		} else {
+			remaining = append(remaining, sample)
+		}
+	}
+	c.inFlight = remaining
+}
+
+func (c *testCluster) deliverSample(sample delayedSample) {
+	receiver := c.nodes[sample.receiver]
+	isAccepted := receiver.Observe(ident.NodeID(sample.sender+1), sample.Sample)
+	if !isAccepted {
+		c.nodes[sample.sender].refusedCount++
+	} else if receiver.GetNow() < sample.Now {
+		c.Fatalf("a frame with reading %d was accepted at %d", sample.Now, receiver.GetNow())
+	}
+}
+
+// requireNoDoubt runs the cluster and requires that no node doubts its clock or is refused.
+func (c *testCluster) requireNoDoubt(duration time.Duration) {
+	c.Helper()
+	for range duration / (100 * time.Millisecond) {
+		c.requireRealRate(c.nodes[0], 100*time.Millisecond, 0)
+		for index, node := range c.nodes {
+			if health := node.GetHealth(); node.refusedCount > 0 || health.IsRateDoubt || health.IsAhead {
+				c.Fatalf("node %d has %d refused frames and health %+v", index, node.refusedCount, health)
 			}
 		}
 	}
@@ -203,13 +246,60 @@ func TestPausedNodesCatchUpWithoutRefusalOrDoubt(t *testing.T) {
 	paused.isPaused = false
 	c.requireRealRate(c.nodes[0], tickInterval, 0)
 	c.requireLevel(paused, 0)
-	for range 30 {
-		c.requireRealRate(c.nodes[0], 100*time.Millisecond, 0)
-		for index, node := range c.nodes {
-			if health := node.GetHealth(); node.refusedCount > 0 || health.IsRateDoubt || health.IsAhead {
-				t.Fatalf("node %d has %d refused frames and health %+v", index, node.refusedCount, health)
-			}
+	c.requireNoDoubt(3 * time.Second)
+}
+
+func TestDelayTakenForLead(t *testing.T) {
+	c := newCluster(t, 5, false)
+	c.getDelay = func(_, receiver int) time.Duration { return time.Duration(4-receiver) * time.Second }
+	c.requireNoDoubt(10 * time.Second)
+	if skew := c.nodes[0].GetHealth().Skew; skew != 0 {
+		t.Errorf("a correct wall clock has the skew %s", skew)
+	}
+}
+
+// The queues to node 0 grow for 5 s and then drain.
+func TestDelayTakenForRate(t *testing.T) {
+	c := newCluster(t, 5, false)
+	peak := c.elapsed + 5*time.Second
+	c.getDelay = func(_, receiver int) time.Duration {
+		if receiver != 0 {
+			return 0
 		}
+		return max(5*time.Second-(c.elapsed-peak).Abs(), 0) / 2
+	}
+	c.requireNoDoubt(15 * time.Second)
+}
+
+// Node 4 restarts behind a delay, so its clock trails. The link from node 0 recovers first.
+func TestDelayedPeersTakenForLevel(t *testing.T) {
+	c := newCluster(t, 5, false)
+	recovery := c.elapsed + 10*time.Second
+	c.getDelay = func(sender, receiver int) time.Duration {
+		if receiver != 4 || sender == 0 && c.elapsed > recovery {
+			return 0
+		}
+		return 2 * time.Second
+	}
+	c.nodes[4].Clock = New(c.nodes[4], false)
+	c.runFor(3 * time.Second)
+	c.nodes[4].Confirm()
+	c.requireNoDoubt(10 * time.Second)
+	c.requireLevel(c.nodes[4], 0)
+}
+
+func TestClockErrorsAreDetectedBehindDelay(t *testing.T) {
+	c := newCluster(t, 5, false)
+	c.getDelay = func(int, int) time.Duration { return 50 * time.Millisecond }
+	c.nodes[1].wall -= time.Hour
+	c.nodes[2].rate = 1.3
+	ahead := c.isolateFastNode(10 * time.Second)
+	c.runFor(time.Second)
+	if skew := c.nodes[1].GetHealth().Skew; (skew + time.Hour).Abs() > 200*time.Millisecond {
+		t.Errorf("a wall clock that is an hour late has the skew %s", skew)
+	}
+	if !c.nodes[2].GetHealth().IsRateDoubt || !ahead.CanRewind() {
+		t.Errorf("the fast node has health %+v, and the node far ahead %+v", c.nodes[2].GetHealth(), ahead.GetHealth())
 	}
 }
 

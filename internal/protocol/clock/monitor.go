@@ -18,6 +18,10 @@ const (
 	ratePeriod = time.Second
 	// rateTolerance is the relative rate error above which a clock is in doubt.
 	rateTolerance = 0.1
+	// minRateEvidence is how far below 0 a round trip must be to prove a rate error. It exceeds rounding and ordinary drift.
+	minRateEvidence = 10 * time.Millisecond
+	// unknownOffset is the Offsets.Elapsed of a peer that has not been heard. It proves no rate error.
+	unknownOffset = math.MaxInt64 / 2
 	// aheadPeriod is how long most peers must be far behind before this clock counts as ahead. It
 	// outlasts the delivery of old frames after a stall.
 	aheadPeriod = 500 * time.Millisecond
@@ -33,13 +37,19 @@ type Sample struct {
 	Elapsed   time.Duration
 	JumpCount uint64
 	Wall      time.Duration
+	// Echo has the sender's offsets from the last frame of the receiver.
+	Echo Offsets
 }
+
+// Offsets are a receiver's clocks minus the readings in a frame. Each is the true offset plus the frame's delay, so
+// the offsets of the two directions bound the true one. The monitor acts only on an error that those bounds prove.
+type Offsets struct{ Fence, Elapsed, Wall time.Duration }
 
 // Health is the comparison of a node's clocks with those of its peers.
 type Health struct {
 	// Rate is the monotonic clock's rate relative to the peers' median.
 	Rate float64
-	// Skew is the wall clock minus the peers' median, including the network delay.
+	// Skew is the wall clock minus the peers' median. Network delay can only make its magnitude smaller.
 	Skew time.Duration
 	// IsRateDoubt and IsAhead make the fence clock run slower than the monotonic clock.
 	IsRateDoubt, IsAhead bool
@@ -48,8 +58,8 @@ type Health struct {
 type peerClock struct {
 	heard          time.Duration
 	heardJumpCount uint64
-	// lead and skew are the local fence and wall clocks minus the peer's.
-	lead, skew time.Duration
+	// offsets are from the peer's last frame, and echo is that frame's Sample.Echo.
+	offsets, echo Offsets
 	// refusedSince is the local time of the first of the consecutive refused frames, if isRefused.
 	refusedSince time.Duration
 	isRefused    bool
@@ -85,9 +95,24 @@ func (m *monitor) getCorrection() float64 {
 	}
 }
 
-// GetSample returns the clock data for an outgoing frame.
-func (c *Clock) GetSample() Sample {
+func (c *Clock) getReadings() Sample {
 	return Sample{Now: c.now, Elapsed: c.elapsed, JumpCount: c.jumpCount, Wall: c.wall}
+}
+
+// GetSample returns the clock data for a frame to peer.
+func (c *Clock) GetSample(peer ident.NodeID) Sample {
+	sample := c.getReadings()
+	state := c.monitor.peers[peer]
+	if state == nil {
+		sample.Echo.Elapsed = unknownOffset
+		return sample
+	}
+	sample.Echo = state.offsets
+	if !state.isRefused {
+		// The merge has removed any lead of the peer.
+		sample.Echo.Fence = max(sample.Echo.Fence, 0)
+	}
+	return sample
 }
 
 // Observe merges the clock data of a frame from peer. If it returns false, the peer is far ahead of
@@ -95,13 +120,14 @@ func (c *Clock) GetSample() Sample {
 func (c *Clock) Observe(peer ident.NodeID, sample Sample) bool {
 	state := c.monitor.peers[peer]
 	if state == nil {
-		state = &peerClock{anchor: sample, localAnchor: c.GetSample()}
+		state = &peerClock{anchor: sample, localAnchor: c.getReadings()}
 		c.monitor.peers[peer] = state
 	}
 	state.heard, state.heardJumpCount = c.elapsed, c.jumpCount
-	state.lead, state.skew = c.now.Sub(sample.Now), c.wall-sample.Wall
-	state.measureRate(c.GetSample(), sample)
-	if -state.lead > farThreshold && c.isConfirmed && !c.usesWallClock && c.isLevelWithMajority() {
+	state.offsets = Offsets{Fence: c.now.Sub(sample.Now), Elapsed: c.elapsed - sample.Elapsed, Wall: c.wall - sample.Wall}
+	state.echo = sample.Echo
+	state.measureRate(c.getReadings(), sample)
+	if state.isFarAhead() && c.isConfirmed && !c.usesWallClock && c.isLevelWithMajority() {
 		if !state.isRefused {
 			state.isRefused, state.refusedSince = true, c.elapsed
 		}
@@ -109,7 +135,7 @@ func (c *Clock) Observe(peer ident.NodeID, sample Sample) bool {
 			return false
 		}
 	}
-	if -state.lead > farThreshold {
+	if state.isFarAhead() {
 		// The other peers were level with the old reading, and say nothing about the new one.
 		for _, other := range c.monitor.peers {
 			other.heard = c.elapsed - recentPeriod
@@ -120,6 +146,20 @@ func (c *Clock) Observe(peer ident.NodeID, sample Sample) bool {
 	return true
 }
 
+func (p *peerClock) isFarAhead() bool { return -p.offsets.Fence > farThreshold }
+
+// getProvenOffset returns the offset nearest to 0 between the bounds that a measured offset and its echo give.
+func getProvenOffset(measured, echoed time.Duration) time.Duration {
+	return getMedian([]time.Duration{0, measured, -echoed})
+}
+
+// hasRateError reports whether the clocks ran at different rates since the anchor. At equal rates, the offset of a
+// frame at one end of that period and that of an opposite frame at the other end add up to a round trip, which is positive.
+func (p *peerClock) hasRateError(local, remote Sample) bool {
+	firstOffset, lastOffset := p.localAnchor.Elapsed-p.anchor.Elapsed, local.Elapsed-remote.Elapsed
+	return min(firstOffset+remote.Echo.Elapsed, lastOffset+p.anchor.Echo.Elapsed) < -minRateEvidence
+}
+
 func (p *peerClock) measureRate(local, remote Sample) {
 	localPeriod, remotePeriod := local.Elapsed-p.localAnchor.Elapsed, remote.Elapsed-p.anchor.Elapsed
 	isContinuous := local.JumpCount == p.localAnchor.JumpCount && remote.JumpCount == p.anchor.JumpCount && remotePeriod >= 0
@@ -127,8 +167,12 @@ func (p *peerClock) measureRate(local, remote Sample) {
 		return
 	}
 	if isContinuous {
-		// A stalled link distorts one measurement, so only an error that two in a row share counts.
 		measured := float64(localPeriod) / float64(remotePeriod)
+		if math.Abs(measured-1) > rateTolerance && !p.hasRateError(local, remote) {
+			// A changing delay explains the measurement.
+			measured = 1
+		}
+		// A stall can still distort the size of an error, so only one that two measurements in a row share counts.
 		p.rate, p.lastMeasured = getMedian([]float64{1, cmp.Or(p.lastMeasured, 1), measured}), measured
 	}
 	p.anchor, p.localAnchor = remote, local
@@ -144,9 +188,10 @@ func (c *Clock) isLevelWithMajority() bool {
 	for _, peer := range c.monitor.peers {
 		switch {
 		case !c.isRecent(peer):
-		case -peer.lead > farThreshold:
+		case peer.isFarAhead():
 			aheadCount++
-		default:
+		case peer.echo.Fence <= farThreshold:
+			// Otherwise a delay may hide that the peer is far ahead.
 			levelCount++
 		}
 	}
@@ -163,7 +208,8 @@ func (c *Clock) Evaluate() {
 		if !c.isRecent(peer) {
 			continue
 		}
-		leads, skews = append(leads, peer.lead), append(skews, peer.skew)
+		leads = append(leads, getProvenOffset(peer.offsets.Fence, peer.echo.Fence))
+		skews = append(skews, getProvenOffset(peer.offsets.Wall, peer.echo.Wall))
 		if peer.rate != 0 {
 			rates = append(rates, peer.rate)
 		}
