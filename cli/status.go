@@ -76,6 +76,9 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 		}
 		summary = append(summary, []any{"Recovering", fmt.Sprintf("%s on %s: %s", replica.Group, replica.Node, state)})
 	}
+	for _, group := range status.ChangingGroups {
+		summary = append(summary, []any{"Changing", formatChangingGroup(group)})
+	}
 	return formatTable(summary) + "\n" + formatNodes(status)
 }
 

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,11 +26,12 @@ const waitReportDelay = 2 * time.Second
 type topologyCommands struct {
 	remote          *Remote
 	handoverTimeout time.Duration
+	source          string
 }
 
 // topologyResult is the output of a subcommand that changes the topology.
 type topologyResult struct {
-	// Changes are those that the command saw commit.
+	// Changes are the moves that the command requested and the changes that it saw commit.
 	Changes []topology.Change `json:"changes"`
 	// Directory has the files of a new node.
 	Directory string `json:"directory,omitempty"`
@@ -37,23 +40,28 @@ type topologyResult struct {
 func newTopologyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "topology",
-		Short: "Add and remove nodes, add sites and move replicas in a running cluster",
-		Long:  "Change a running cluster, one replica at a time. An interrupted subcommand leaves a working cluster; repeat it to continue.",
+		Short: "Add and remove nodes and sites, and move replicas in a running cluster",
+		Long:  "Change a running cluster. An interrupted subcommand leaves a working cluster; repeat it to continue.",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return WithExitCode(errors.New("topology needs a subcommand: show, add-node, add-site, remove-node, move or rebalance"), ExitUsage)
+			return WithExitCode(errors.New("topology needs a subcommand: show, add-node, add-site, remove-node, remove-site, move or rebalance"), ExitUsage)
 		},
 	}
 	t := &topologyCommands{remote: AddRemoteFlags(command, 0)}
+	move := t.newMoveCommand("move GROUP NODE", "Move one of a group's replicas to a node", func(arguments []string) topology.Change {
+		return topology.Change{Kind: topology.ChangeMoveReplica, Group: arguments[0], Node: arguments[1]}
+	})
+	move.Flags().StringVar(&t.source, "from", "", "the `node` that loses its replica (default: the one on the site of NODE, or else the last follower)")
 	command.AddCommand(
 		&cobra.Command{Use: "show", Short: "List the nodes of each group's replicas", Args: cobra.NoArgs, RunE: t.showTopology},
 		t.newAddNodeCommand(), t.newAddSiteCommand(),
-		t.newMoveCommand("remove-node NODE", "Move a node's replicas to the other nodes of its site, and remove it", func(arguments []string) topology.Change {
+		t.newMoveCommand("remove-node NODE", "Move a node's replicas to other nodes, of its site if there are any, and remove it", func(arguments []string) topology.Change {
 			return topology.Change{Kind: topology.ChangeRemoveNode, Node: arguments[0]}
 		}),
-		t.newMoveCommand("move GROUP NODE", "Move a group's replica to another node of the same site", func(arguments []string) topology.Change {
-			return topology.Change{Kind: topology.ChangeMoveReplica, Group: arguments[0], Node: arguments[1]}
+		t.newMoveCommand("remove-site SITE", "Move a site's replicas to other sites, and remove its nodes", func(arguments []string) topology.Change {
+			return topology.Change{Kind: topology.ChangeRemoveSite, Site: arguments[0]}
 		}),
+		move,
 		t.newMoveCommand("rebalance", "Spread each site's leaders and followers evenly over its nodes", func([]string) topology.Change { return topology.Change{} }))
 	return command
 }
@@ -65,11 +73,34 @@ func (t *topologyCommands) showTopology(command *cobra.Command, _ []string) erro
 	if err != nil {
 		return err
 	}
-	rows := [][]any{{"GROUP", "HOME", "FOLLOWERS"}}
+	rows := [][]any{{"GROUP", "HOME", "FOLLOWERS", "LEARNERS", "MOVING TO", "EPOCH"}}
 	for _, group := range response.Groups {
-		rows = append(rows, []any{group.Name, group.Replicas[0], strings.Join(group.Replicas[1:], ", ")})
+		rows = append(rows, []any{group.Name, group.Replicas[0], formatNames(group.Replicas[1:]), formatNames(group.Learners),
+			formatNames(listMoveTargets(group)), group.Epoch})
 	}
 	return PrintResult(command, response, fmt.Sprintf("Topology version %d\n\n%s", len(response.Changes), formatTable(rows)))
+}
+
+// listMoveTargets returns the nodes of the group's placement that are not its voters.
+func listMoveTargets(group *adminv1.GroupPlacement) []string {
+	return slices.DeleteFunc(slices.Clone(group.Placement), func(name string) bool { return slices.Contains(group.Replicas, name) })
+}
+
+func formatNames(names []string) string { return cmp.Or(strings.Join(names, ", "), "-") }
+
+// formatChangingGroup describes an element of ClusterStatus.ChangingGroups.
+func formatChangingGroup(group *adminv1.GroupPlacement) string {
+	text := group.Name + " on " + formatNames(group.Replicas)
+	if len(group.Learners) > 0 {
+		text += "; learners " + formatNames(group.Learners)
+	}
+	if targets := listMoveTargets(group); len(targets) > 0 {
+		text += "; moving to " + formatNames(targets)
+	}
+	if group.WaitReason != "" {
+		text += ": " + group.WaitReason
+	}
+	return text
 }
 
 // newMoveCommand returns a subcommand that takes the arguments that usage names.
@@ -93,12 +124,20 @@ func (t *topologyCommands) reachGoal(ctx context.Context, command *cobra.Command
 	result := &topologyResult{Changes: []topology.Change{}}
 	var waitReason, reportedReason string
 	lastProgress := time.Now()
-	err := t.remote.newAdminClient().ChangeTopology(ctx, goal, t.handoverTimeout, func(step *adminv1.ChangeTopologyResponse) {
-		waitReason = step.WaitReason
-		if change, err := admin.DecodeChange(step.Committed); err == nil && step.Committed != nil {
+	reportChange := func(label string, message *adminv1.TopologyChange) {
+		if change, err := admin.DecodeChange(message); err == nil && message != nil && !slices.Contains(result.Changes, change) {
 			result.Changes, lastProgress = append(result.Changes, change), time.Now()
-			command.PrintErrln("Committed:", change)
-		} else if waitReason != reportedReason && time.Since(lastProgress) > waitReportDelay {
+			command.PrintErrln(label, change)
+		}
+	}
+	request := &adminv1.ChangeTopologyRequest{Goal: admin.EncodeChange(goal), Source: t.source}
+	err := t.remote.newAdminClient().ChangeTopology(ctx, request, t.handoverTimeout, func(step *adminv1.ChangeTopologyResponse) {
+		waitReason = step.WaitReason
+		for _, move := range step.Requested {
+			reportChange("Requested:", move)
+		}
+		reportChange("Committed:", step.Committed)
+		if waitReason != "" && waitReason != reportedReason && time.Since(lastProgress) > waitReportDelay {
 			reportedReason = waitReason
 			command.PrintErrln("Waiting:", waitReason)
 		}

@@ -48,7 +48,7 @@ func GatherClusterStatus(ctx context.Context, cluster Cluster) *adminv1.ClusterS
 		result.Sites = append(result.Sites, site.Name)
 		result.Nodes = append(result.Nodes, sites[index].Nodes...)
 		result.UnreachableNodes = append(result.UnreachableNodes, sites[index].UnreachableNodes...)
-		if len(sites[index].Nodes) == 0 {
+		if len(sites[index].Nodes) == 0 && len(site.Nodes) > 0 {
 			result.UnreachableSites = append(result.UnreachableSites, site.Name)
 		}
 	}
@@ -84,7 +84,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 			result.ClockDoubtNodes = append(result.ClockDoubtNodes, node.Name)
 		}
 		for _, replica := range node.Replicas {
-			if !replica.IsRecovered {
+			if !replica.IsRecovered && replica.Role != roleRemoved {
 				result.RecoveringReplicas = append(result.RecoveringReplicas,
 					&adminv1.RecoveringReplica{Node: node.Name, Group: replica.Group, WaitingFor: replica.WaitingFor})
 			}
@@ -97,6 +97,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 			result.IsHealthy = false
 		}
 	}
+	addChangingGroups(result, layout)
 	result.Usage, result.OrphanUsage = &adminv1.Usage{}, &adminv1.Usage{}
 	for _, node := range result.Nodes {
 		for _, usage := range node.Coordinators {
@@ -105,6 +106,29 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 				addUsage(result.OrphanUsage, usage)
 			}
 		}
+	}
+}
+
+// roleRemoved is consensus.RoleRemoved. An operator's client does not link that package.
+const roleRemoved = "removed"
+
+func addChangingGroups(result *adminv1.ClusterStatus, layout *topology.Topology) {
+	waitReasons := map[string]string{}
+	for _, node := range result.Nodes {
+		for _, replica := range node.Replicas {
+			if replica.WaitReason != "" {
+				waitReasons[replica.Group] = replica.WaitReason
+			}
+		}
+	}
+	for index := range layout.Groups {
+		group := &layout.Groups[index]
+		if reason := waitReasons[group.Name]; reason != "" || !group.Descriptor.IsPlaced() {
+			placement := EncodeGroup(layout, group)
+			placement.WaitReason = reason
+			result.ChangingGroups = append(result.ChangingGroups, placement)
+		}
+		result.IsHealthy = result.IsHealthy && len(group.Replicas) >= topology.ReplicaCount
 	}
 }
 

@@ -19,6 +19,9 @@ func EncodeChange(change topology.Change) *adminv1.TopologyChange {
 	if change.Kind == topology.ChangeAddSite {
 		message.ReplicaSites = change.ReplicaSites[:]
 	}
+	if change.Kind == topology.ChangeRecordVoters {
+		message.Voters = change.Voters[:]
+	}
 	return message
 }
 
@@ -29,7 +32,18 @@ func DecodeChange(message *adminv1.TopologyChange) (topology.Change, error) {
 	if sites := message.GetReplicaSites(); copy(change.ReplicaSites[:], sites) < len(sites) {
 		return change, fmt.Errorf("replica_sites has %d elements, expected %d", len(sites), len(change.ReplicaSites))
 	}
+	if voters := message.GetVoters(); len(voters) > len(change.Voters) {
+		return change, fmt.Errorf("voters has %d elements, expected %d", len(voters), len(change.Voters))
+	}
+	copy(change.Voters[:], message.GetVoters())
 	return change, nil
+}
+
+// EncodeGroup converts the descriptor of group to its message.
+func EncodeGroup(layout *topology.Topology, group *topology.Group) *adminv1.GroupPlacement {
+	d := &group.Descriptor
+	return &adminv1.GroupPlacement{Name: group.Name, Epoch: d.Epoch,
+		Replicas: layout.GetNodeNames(d.Voters), Learners: layout.GetNodeNames(d.Learners), Placement: layout.GetNodeNames(d.Placement)}
 }
 
 // GetTopology returns the newest topology that the node knows.
@@ -37,16 +51,10 @@ func (c *Client) GetTopology(ctx context.Context) (*adminv1.GetTopologyResponse,
 	return callMethod(ctx, c, c.service.GetTopology, &adminv1.GetTopologyRequest{})
 }
 
-// YieldLeadership makes the node hand over its leadership of a group.
-func (c *Client) YieldLeadership(ctx context.Context, groupID uint32) error {
-	_, err := callMethod(ctx, c, c.service.YieldLeadership, &adminv1.YieldLeadershipRequest{GroupId: groupID})
-	return err
-}
-
-// ChangeTopology takes steps until goal is reached, and passes the result of each to onStep. The zero goal
-// is an even load. A leader that has not handed over within handoverTimeout is moved anyway.
-func (c *Client) ChangeTopology(ctx context.Context, goal topology.Change, handoverTimeout time.Duration, onStep func(*adminv1.ChangeTopologyResponse)) error {
-	request := &adminv1.ChangeTopologyRequest{Goal: EncodeChange(goal)}
+// ChangeTopology takes steps until the goal of request is reached, and passes the result of each to onStep.
+// A leader that has not handed over within handoverTimeout is moved anyway.
+func (c *Client) ChangeTopology(ctx context.Context, request *adminv1.ChangeTopologyRequest, handoverTimeout time.Duration,
+	onStep func(*adminv1.ChangeTopologyResponse)) error {
 	var handoverStart time.Time
 	for {
 		request.SkipHandover = !handoverStart.IsZero() && time.Since(handoverStart) >= handoverTimeout

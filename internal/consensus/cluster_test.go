@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -39,6 +40,7 @@ func (p packet) decodeRaft() *raftpb.Message {
 	r := &wire.Reader{Data: p.payload[2:]}
 	r.GetFixed()
 	r.GetUint32()
+	r.GetUint()
 	message, _ := decodeRaftMessage(r, uint64(p.from), uint64(p.to))
 	return message
 }
@@ -56,19 +58,18 @@ type testNode struct {
 	// machines is indexed by group ID minus 1.
 	machines                     []*testMachine
 	isLogStalled, isStoreStalled bool
-	// membership, if not nil, is the version of group 1 on the node's disk.
-	membership *GroupConfig
 }
 
-// testCluster runs every group on every node. Group n prefers node n, then the following nodes.
+// testCluster starts every group on the first voterCount nodes. Group n prefers node n, then the following nodes.
 type testCluster struct {
-	t         testing.TB
-	random    *rand.Rand
-	config    Config
-	now       time.Duration
-	nodes     []*testNode
-	histories []*history
-	packets   []packet
+	t          testing.TB
+	random     *rand.Rand
+	config     Config
+	now        time.Duration
+	nodes      []*testNode
+	histories  []*history
+	voterCount int
+	packets    []packet
 	// filter may change a packet when it is sent, or drop it by returning false.
 	filter func(*packet) bool
 	// blockedLinks drops packets on delivery.
@@ -85,7 +86,7 @@ type testCluster struct {
 var smallLimits = Config{CheckpointInterval: time.Second, CheckpointBytes: 8 << 10, RetainedBytes: 2 << 10, SnapshotChunkBytes: 128}
 
 func newCluster(t testing.TB, seed uint64, nodeCount, groupCount int, config Config) *testCluster {
-	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), config: config, blockedLinks: map[[2]ident.NodeID]bool{}, proposalBytes: 64}
+	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), config: config, blockedLinks: map[[2]ident.NodeID]bool{}, proposalBytes: 64, voterCount: nodeCount}
 	for range groupCount {
 		c.histories = append(c.histories, &history{leaders: map[uint64]*testMachine{}})
 	}
@@ -126,20 +127,19 @@ func (c *testCluster) startNode(id ident.NodeID) {
 			c.packets = append(c.packets, p)
 		}
 	}
-	node.machines = nil
-	for index, groupHistory := range c.histories {
-		machine := &testMachine{t: c.t, history: groupHistory}
-		node.machines = append(node.machines, machine)
-		group := GroupConfig{ID: ident.GroupID(index + 1), Machine: machine}
-		for rank := range c.nodes {
-			group.Replicas = append(group.Replicas, c.nodes[(index+rank)%len(c.nodes)].id)
+	node.machines = make([]*testMachine, len(c.histories))
+	config.CloseMachine = func(group ident.GroupID) {
+		node.machines[group-1] = &testMachine{t: c.t, history: c.histories[group-1]}
+	}
+	config.OpenMachine = func(group ident.GroupID) (Machine, func() error) { return node.machines[group-1], nil }
+	for index := range c.histories {
+		var voters []ident.NodeID
+		for rank := range c.voterCount {
+			voters = append(voters, c.nodes[(index+rank)%c.voterCount].id)
 		}
-		if node.membership != nil {
-			group.Replicas, group.SlotVersions = node.membership.Replicas, node.membership.SlotVersions
-		}
-		if slices.Contains(group.Replicas, id) {
-			config.Groups = append(config.Groups, group)
-		}
+		group := GroupConfig{ID: ident.GroupID(index + 1), Descriptor: topology.NewDescriptor(voters...)}
+		config.Groups = append(config.Groups, group)
+		config.CloseMachine(group.ID)
 	}
 	var err error
 	if node.host, err = NewHost(config); err != nil {

@@ -5,23 +5,18 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// GroupConfig describes one replica that a Host runs.
+// GroupConfig describes one group of the cluster, which the node need not host.
 type GroupConfig struct {
 	ID ident.GroupID
-	// Replicas lists the members in the order of leadership preference. It includes Config.Self.
-	Replicas []ident.NodeID
-	// SlotVersions has, for each element of Replicas, a number that grows whenever another node takes that slot. nil means zeros.
-	SlotVersions []uint64
-	Machine      Machine
-	// WaitForApply is nil unless Machine.Apply only queues its entry. It then returns once the queued entries are applied, with their error.
-	WaitForApply func() error
+	// Descriptor is that of epoch 0. The Host uses the later of it and the one on the node's disk.
+	Descriptor topology.Descriptor
 }
 
 // Config configures a Host. A zero duration or size selects its default.
@@ -30,6 +25,11 @@ type Config struct {
 	Groups []GroupConfig
 	Log    storage.Log
 	Store  storage.Store
+	// OpenMachine creates the state machine of a replica that starts. waitForApply is nil unless Machine.Apply only
+	// queues its entry. It then returns once the queued entries are applied, with their error.
+	OpenMachine func(group ident.GroupID) (machine Machine, waitForApply func() error)
+	// CloseMachine discards the state machine of a replica that the Host deletes.
+	CloseMachine func(group ident.GroupID)
 	// HedgesAppends makes an append urgent for every follower, and not only for the fastest quorum.
 	HedgesAppends bool
 	// Send copies payload and delivers it to Host.Step on the node to. It may lose, duplicate and
@@ -80,9 +80,8 @@ func (c *Config) validateFields() error {
 			return fmt.Errorf("group %d is configured twice", group.ID)
 		}
 		isConfigured[group.ID] = true
-		distinct := slices.Compact(slices.Sorted(slices.Values(group.Replicas)))
-		if !slices.Contains(distinct, c.Self) || distinct[0] == 0 || len(distinct) != len(group.Replicas) {
-			return fmt.Errorf("group %d: Replicas=%v must be distinct, non-zero and include Self=%d", group.ID, group.Replicas, c.Self)
+		if err := group.Descriptor.Validate(); err != nil {
+			return fmt.Errorf("group %d: %w", group.ID, err)
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -96,12 +97,10 @@ type raftStorage struct{ group *group }
 // replica cannot trust them; it grants no vote in the term in which it starts.
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	g := s.group
-	voters := []uint64{g.getRaftID()}
-	for _, m := range g.members {
-		voters = append(voters, m.getRaftID())
-	}
+	voters := container.ConvertSlice(g.descriptor.Voters, convertToRaftID)
+	learners := container.ConvertSlice(g.descriptor.Learners, convertToRaftID)
 	hardState := &raftpb.HardState{Term: new(g.term), Vote: new(g.getRaftID()), Commit: new(g.commitIndex)}
-	return hardState, &raftpb.ConfState{Voters: voters, AutoLeave: new(false)}, nil
+	return hardState, &raftpb.ConfState{Voters: voters, Learners: learners, AutoLeave: new(false)}, nil
 }
 
 // Entries returns at least one entry of [low, high), and no more than maxBytes beyond that.

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -32,12 +33,19 @@ type group struct {
 	// waitForApply may be nil.
 	waitForApply func() error
 	logger       *slog.Logger
-	// rank is this replica's index in GroupConfig.Replicas.
-	rank        int
-	slotVersion uint64
+
+	directoryEntry *directoryEntry
+	// descriptor is that of directoryEntry, except while updateMembers runs.
+	descriptor topology.Descriptor
+	// scannedIndex is the last committed entry that was checked for a descriptor.
+	scannedIndex uint64
+	// proposedEpoch is that of the last descriptor that the leader has proposed in its term, or 0.
+	proposedEpoch uint64
+	// rank is this replica's index among the voters and then the learners.
+	rank int
 	// yieldUntil is the end of a YieldLeadership.
 	yieldUntil time.Duration
-	// members are the other replicas, by rank.
+	// members are the other voters and learners, by rank.
 	members []*member
 
 	// node is nil while the replica takes no part in Raft: until it has heard every member, and while
@@ -71,11 +79,14 @@ type group struct {
 
 // member is another replica of a group.
 type member struct {
-	peer        *peer
-	rank        int
-	slotVersion uint64
-	// isEligible is the flagEligible of the member's last message.
-	isEligible bool
+	peer    *peer
+	rank    int
+	isVoter bool
+	// firstVersion is that of the descriptor with which this replica learned of the member. A message of an
+	// earlier version may be from or for a replica that has since been deleted.
+	firstVersion uint64
+	// isEligible and isRecovered are the flags of the member's last message.
+	isEligible, isRecovered bool
 	// isAckUrgent is the flagUrgent of the member's last append.
 	isAckUrgent bool
 	// report is the member's last answer to a position request, received at reportedAt.
@@ -86,19 +97,10 @@ type member struct {
 
 func (m *member) getRaftID() uint64 { return uint64(m.peer.id) }
 
-func (h *Host) newMember(config GroupConfig, rank int) *member {
-	return &member{peer: h.registerPeer(config.Replicas[rank]), rank: rank, slotVersion: config.getSlotVersion(rank), reportedAt: distantPast}
-}
-
-func newGroup(h *Host, config GroupConfig) *group {
-	g := &group{host: h, id: config.ID, machine: config.Machine, waitForApply: config.WaitForApply, logger: h.config.Logger.With("group", config.ID)}
-	for rank, id := range config.Replicas {
-		if id == h.config.Self {
-			g.rank, g.slotVersion = rank, config.getSlotVersion(rank)
-		} else {
-			g.members = append(g.members, h.newMember(config, rank))
-		}
-	}
+func newGroup(h *Host, e *directoryEntry) *group {
+	g := &group{host: h, id: e.id, directoryEntry: e, logger: h.config.Logger.With("group", e.id)}
+	g.machine, g.waitForApply = h.config.OpenMachine(e.id)
+	g.setDescriptor(e.descriptor)
 	return g
 }
 
@@ -113,8 +115,8 @@ func (g *group) findMember(raftID uint64) *member {
 	return nil
 }
 
-// getRemoteQuorum returns how many other members form a quorum together with this replica.
-func (g *group) getRemoteQuorum() int { return (len(g.members) + 1) / 2 }
+// getRemoteQuorum returns how many other voters form a quorum together with this replica.
+func (g *group) getRemoteQuorum() int { return len(g.descriptor.Voters) / 2 }
 
 func (g *group) reportFailure(action string, err error) {
 	g.host.reportFailure(fmt.Errorf("group %d: %s: %w", g.id, action, err))
@@ -165,7 +167,7 @@ func (g *group) stepNode(message *raftpb.Message) {
 
 func (g *group) runTimers() {
 	g.processReady()
-	if !g.recovery.isComplete {
+	if !g.recovery.isComplete && g.isMember() {
 		g.advanceRecovery()
 	}
 	g.expireInboundSnapshot()
@@ -174,6 +176,7 @@ func (g *group) runTimers() {
 	case g.state == raft.StateLeader:
 		g.runLeaderTimers()
 	default:
+		g.advanceLogCopies()
 		g.runElectionTimer()
 	}
 }
@@ -234,6 +237,9 @@ func (g *group) applyCommitted() {
 		entry := g.log.getEntry(g.appliedIndex + 1)
 		g.appliedIndex++
 		g.bytesSinceCheckpoint += getEntryBytes(entry)
+		if isDescriptorEntry(entry.Data) {
+			continue
+		}
 		if len(entry.Data) > 0 {
 			if err := g.machine.Apply(entry.GetTerm(), entry.Data); err != nil {
 				g.reportFailure(fmt.Sprintf("apply entry %d", g.appliedIndex), err)

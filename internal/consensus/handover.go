@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // Damping of the return to the preferred replica, in election timeouts. That replica must be eligible for
@@ -15,6 +17,9 @@ const (
 	maxDampingShift      = 4
 	dampingResetTimeouts = 100
 )
+
+// yieldTimeouts is the number of election timeouts for which YieldLeadership lasts.
+const yieldTimeouts = 10
 
 // handover moves the leadership to target. The machine prepares and steps down first, so no proposal
 // can be dropped. The leader then resigns in any case: if the target does not take over, an ordinary
@@ -29,15 +34,26 @@ type handover struct {
 	stalledAt time.Duration
 }
 
+// YieldLeadership makes the local replica of a group hand over its leadership, and not campaign, for
+// yieldTimeouts election timeouts.
+func (h *Host) YieldLeadership(id ident.GroupID) {
+	if g := h.groupsByID[id]; g != nil {
+		g.yieldUntil = h.now + yieldTimeouts*h.config.ElectionTimeout
+	}
+}
+
+func (g *group) isYielding() bool { return g.host.isDraining || g.host.now < g.yieldUntil }
+
 func (g *group) trackEligibility(m *member) {
 	now, timeout := g.host.now, g.host.config.ElectionTimeout
 	if m.matchIndex >= m.targetIndex {
 		if now-m.caughtUpAt < timeout {
 			m.snapshotBytes = 0
 		}
+		m.replicatedAsOf = m.caughtUpAt
 		m.targetIndex, m.caughtUpAt = g.log.getLastIndex(), now
 	}
-	if !m.isEligible || now-m.caughtUpAt >= timeout || now-m.heardAt >= timeout {
+	if !m.isVoter || !m.isEligible || now-m.caughtUpAt >= timeout || now-m.heardAt >= timeout {
 		m.ineligibleAt = now
 	}
 }

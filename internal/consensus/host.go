@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -26,6 +27,9 @@ type Host struct {
 	groupsByID map[ident.GroupID]*group
 	peers      []*peer
 	peersByID  map[ident.NodeID]*peer
+	watches    map[ident.NodeID]*watch
+	directory  directory
+	gossip     gossip
 
 	// incarnation distinguishes this process from every earlier one of the node.
 	incarnation uint64
@@ -50,17 +54,19 @@ func NewHost(config Config) (*Host, error) {
 		config:     config,
 		groupsByID: map[ident.GroupID]*group{},
 		peersByID:  map[ident.NodeID]*peer{},
+		watches:    map[ident.NodeID]*watch{},
 		wal:        sharedLog{log: config.Log},
 	}
 	h.incarnation = h.generateNonce()
-	for _, groupConfig := range config.Groups {
-		h.addGroup(groupConfig)
+	if err := h.loadDirectory(); err != nil {
+		return nil, err
 	}
 	if err := config.Log.Replay(h.replayRecord); err != nil {
 		return nil, fmt.Errorf("replay write-ahead log: %w", err)
 	}
 	for _, g := range h.groups {
 		g.loadCheckpoint()
+		g.adoptLoggedDescriptors()
 		g.applyCommitted()
 	}
 	if h.err != nil {
@@ -72,33 +78,62 @@ func NewHost(config Config) (*Host, error) {
 // Step processes a payload that the node from passed to Config.Send. It may keep payload. It ignores
 // a malformed payload.
 func (h *Host) Step(from ident.NodeID, payload []byte) {
-	sender := h.peersByID[from]
 	reader := wire.Reader{Data: payload}
-	if h.err != nil || sender == nil || reader.GetByte() != messageVersion {
+	if h.err != nil || reader.GetByte() != messageVersion {
 		return
 	}
-	kind := messageKind(reader.GetByte())
-	if kind == kindHello {
-		h.handleHello(sender, &reader)
-		return
+	switch kind := messageKind(reader.GetByte()); kind {
+	case kindHello:
+		h.handleHello(h.peersByID[from], &reader)
+	case kindDescriptors:
+		h.handleDescriptors(&reader)
+	case kindDescriptorRequest:
+		h.handleDescriptorRequest(from, &reader)
+	case kindDirectoryDigests:
+		h.handleDirectoryDigests(from, &reader)
+	case kindProbe:
+		h.handleProbe(from)
+	case kindProbeAnswer:
+		h.handleProbeAnswer(from)
+	case kindPlacementRequest:
+		h.handlePlacementRequest(&reader)
+	default:
+		h.handleGroupMessage(from, kind, &reader)
 	}
-	tag := reader.GetFixed()
-	if g := h.groupsByID[ident.GroupID(reader.GetUint32())]; g != nil && sender.isConnected() {
-		if m := g.findMember(uint64(from)); m != nil && tag == g.getMessageTag(m, kind) {
-			g.handleMessage(m, kind, &reader)
-			return
-		}
-	}
-	sender.needsHello = true
 }
 
-// Propose appends non-empty data to the log of a group. It has an effect only between BecomeLeader and
-// StepDown. If Raft drops the proposal, Propose calls StepDown.
+func (h *Host) handleGroupMessage(from ident.NodeID, kind messageKind, r *wire.Reader) {
+	tag, id, version := r.GetFixed(), ident.GroupID(r.GetUint32()), r.GetUint()
+	if r.Err != nil {
+		return
+	}
+	sender, g := h.peersByID[from], h.groupsByID[id]
+	if g == nil || version != g.descriptor.GetVersion() {
+		h.exchangeDescriptor(from, id, version)
+	}
+	if sender == nil || g == nil || version > g.descriptor.GetVersion() {
+		return
+	}
+	if !sender.isConnected() || tag != h.getSessionTag(sender) {
+		sender.needsHello = true
+	} else if m := g.findMember(uint64(from)); m != nil && version >= m.firstVersion {
+		g.handleMessage(m, kind, r)
+	}
+}
+
+// Propose appends data, which is not empty and does not start with 0xFF, to the log of a group. It has an effect
+// only between BecomeLeader and StepDown. If Raft drops the proposal, Propose calls StepDown.
 func (h *Host) Propose(group ident.GroupID, data []byte) {
 	g := h.groupsByID[group]
 	if g == nil || !g.isServing || len(data) == 0 {
 		return
 	}
+	invariant.Check(!isDescriptorEntry(data), "a machine's entry does not start with descriptorEntryTag")
+	g.proposeEntry(data)
+}
+
+func (g *group) proposeEntry(data []byte) {
+	h := g.host
 	// With nothing else in flight the log is lightly loaded, and the round trip may be shorter than a lazy sync.
 	h.wal.isUrgent = h.wal.isUrgent || !h.IsReplicating()
 	g.isDirty = true
@@ -122,6 +157,8 @@ func (h *Host) Advance(elapsed time.Duration) error {
 	isTick := h.now >= h.nextTickAt
 	if isTick {
 		h.nextTickAt = h.now + h.config.HeartbeatInterval/ticksPerHeartbeat
+		h.advanceDirectory()
+		h.pullDescriptors()
 		h.sendHellos()
 		for _, g := range h.groups {
 			g.runTimers()
@@ -164,6 +201,7 @@ func (h *Host) processGroups() {
 		}
 		h.wal.requestSync(h.now, h.config.LazySyncInterval)
 		for _, g := range h.groups {
+			g.adoptLoggedDescriptors()
 			g.applyCommitted()
 		}
 		isRepeated = false
@@ -223,9 +261,7 @@ func (h *Host) Drain() { h.isDraining = true }
 // Close releases the iterators of snapshot transfers. The Host must not be used afterwards.
 func (h *Host) Close() {
 	for _, g := range h.groups {
-		for _, m := range g.members {
-			g.stopTransfer(m)
-		}
+		g.stopTransfers()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -111,8 +112,8 @@ func TestNewHostRejectsBadInput(t *testing.T) {
 		"below ElectionTimeout=1ms":          func(config *Config) { config.ElectionTimeout = time.Millisecond },
 		"RetainedBytes=-1":                   func(config *Config) { config.RetainedBytes = -1 },
 		"group 1 is configured twice":        func(config *Config) { config.Groups = append(config.Groups, config.Groups...) },
-		"Replicas=[2 3]":                     func(config *Config) { config.Groups[0].Replicas = []ident.NodeID{2, 3} },
-		"Replicas=[1 1]":                     func(config *Config) { config.Groups[0].Replicas = []ident.NodeID{1, 1} },
+		"lists nodes [0 3]":                  func(config *Config) { config.Groups[0].Descriptor.Voters = []ident.NodeID{0, 3} },
+		"lists nodes [1 1]":                  func(config *Config) { config.Groups[0].Descriptor.Learners = []ident.NodeID{1} },
 		"record 1 has format version 9":      writeRecord(9),
 		"record 1: malformed":                writeRecord(recordVersion, 1),
 		"read manifest: format version is 9": func(config *Config) { config.Store = newStoreWithManifest(9) },
@@ -120,7 +121,8 @@ func TestNewHostRejectsBadInput(t *testing.T) {
 		disk := memdisk.New()
 		config := Config{
 			Self: 1, Log: disk.GetLog(), Store: disk.GetStore(), Random: rand.New(rand.NewPCG(1, 1)),
-			Groups: []GroupConfig{{ID: 1, Replicas: []ident.NodeID{1}, Machine: &testMachine{t: t, history: &history{}}}},
+			Groups:      []GroupConfig{{ID: 1, Descriptor: topology.NewDescriptor(1)}},
+			OpenMachine: func(ident.GroupID) (Machine, func() error) { return &testMachine{t: t, history: &history{}}, nil },
 		}
 		modify(&config)
 		if _, err := NewHost(config); err == nil || !strings.Contains(err.Error(), expected) {

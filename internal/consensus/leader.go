@@ -27,6 +27,11 @@ type follower struct {
 	// The member last reached targetIndex, the leader's last index at the previous such time, at caughtUpAt.
 	targetIndex uint64
 	caughtUpAt  time.Duration
+	// replicatedAsOf is a time at which the leader had no entry that the member lacks now.
+	replicatedAsOf time.Duration
+	// isCopyingLog reports that the member copies this learner's log. The last part sent follows copiedAfter.
+	isCopyingLog bool
+	copiedAfter  entryID
 	// ineligibleAt is the last time at which the member could not have taken over.
 	ineligibleAt time.Duration
 	transfer     *outboundSnapshot
@@ -35,6 +40,7 @@ type follower struct {
 }
 
 func (g *group) beginLeadership() {
+	g.proposedEpoch = 0
 	for _, m := range g.members {
 		g.resetFollower(m)
 		// Slow votes predict slow acknowledgements, so the first quorum check is extended as well.
@@ -42,10 +48,14 @@ func (g *group) beginLeadership() {
 	}
 }
 
-func (g *group) endLeadership() {
+func (g *group) stopTransfers() {
 	for _, m := range g.members {
 		g.stopTransfer(m)
 	}
+}
+
+func (g *group) endLeadership() {
+	g.stopTransfers()
 	g.handover.target, g.handover.isTransferring, g.handover.stalledAt = nil, false, 0
 	g.resetElectionTimer()
 	g.stopServing()
@@ -61,22 +71,24 @@ func (g *group) resignLeadership() {
 func (g *group) resetFollower(m *member) {
 	g.stopTransfer(m)
 	now := g.host.now
-	m.follower = follower{heardAt: now, ineligibleAt: now, caughtUpAt: distantPast, targetIndex: g.log.getLastIndex()}
+	m.follower = follower{
+		heardAt: now, ineligibleAt: now, caughtUpAt: distantPast, replicatedAsOf: distantPast, targetIndex: g.log.getLastIndex(),
+	}
 }
 
-// replaceProgress makes the library forget the acknowledgements of a member that has restarted or moved, whose
+// resetProgress makes the library forget the acknowledgements of a member that has restarted, whose
 // log may have shrunk. The library never lowers Match, so the member is removed and added in this node's
 // memory only. With the placeholder, every intermediate quorum contains a real one.
-func (g *group) replaceProgress(previous, next *member) {
-	applyChange := func(changeType raftpb.ConfChangeType, raftID uint64) {
-		g.node.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &raftID})
+func (g *group) resetProgress(m *member) {
+	addition := raftpb.ConfChangeAddLearnerNode
+	if m.isVoter {
+		addition = raftpb.ConfChangeAddNode
 	}
-	applyChange(raftpb.ConfChangeAddNode, placeholderRaftID)
-	applyChange(raftpb.ConfChangeRemoveNode, previous.getRaftID())
-	applyChange(raftpb.ConfChangeAddNode, next.getRaftID())
-	applyChange(raftpb.ConfChangeRemoveNode, placeholderRaftID)
-	g.resetFollower(next)
-	g.isDirty = true
+	g.applyConfChange(raftpb.ConfChangeAddNode, placeholderRaftID)
+	g.applyConfChange(raftpb.ConfChangeRemoveNode, m.getRaftID())
+	g.applyConfChange(addition, m.getRaftID())
+	g.applyConfChange(raftpb.ConfChangeRemoveNode, placeholderRaftID)
+	g.resetFollower(m)
 }
 
 func (g *group) refreshProgress() {
@@ -95,11 +107,11 @@ func (g *group) refreshProgress() {
 func (g *group) isInFastestQuorum(m *member) bool {
 	fasterCount := 0
 	for _, other := range g.members {
-		if other.matchIndex > m.matchIndex || other.matchIndex == m.matchIndex && other.rank < m.rank {
+		if other.isVoter && (other.matchIndex > m.matchIndex || other.matchIndex == m.matchIndex && other.rank < m.rank) {
 			fasterCount++
 		}
 	}
-	return fasterCount < g.getRemoteQuorum()
+	return m.isVoter && fasterCount < g.getRemoteQuorum()
 }
 
 func (g *group) isReachable(m *member) bool {
@@ -110,7 +122,7 @@ func (g *group) runLeaderTimers() {
 	g.refreshProgress()
 	reachableCount := 0
 	for _, m := range g.members {
-		if g.isReachable(m) {
+		if m.isVoter && g.isReachable(m) {
 			reachableCount++
 		}
 		g.sendDueHeartbeat(m)

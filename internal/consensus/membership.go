@@ -1,140 +1,139 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// A group has a fixed number of slots. A move gives one slot to another node, which starts empty and
-// recovers like a replica with a wiped disk. Three rules make the two cases equal:
+// A group's membership is its descriptor, which an entry of its own log replaces (rules N3 and N4). A replica
+// uses a descriptor once it knows that the entry is committed, from its own commit index or from any node.
 //
-//  1. Two replicas exchange messages only if they agree on the versions of both their slots. A member
-//     that has applied a move therefore ignores the previous holder, also if that node returns.
-//  2. A position report counts only between replicas that agree on the versions of all slots. The new
-//     holder therefore joins only after every other member has stopped listening to the previous one,
-//     and a member with an old disk cannot recover into an earlier membership.
-//  3. The caller applies a move only once it is on the node's disk.
+// Every message of a group carries the version of its sender's descriptor, and a replica acts on no message of a
+// later version than its own. A report or a vote therefore counts only in a membership at least as recent as
+// its sender's.
 
-// yieldTimeouts is the number of election timeouts for which YieldLeadership lasts.
-const yieldTimeouts = 10
+// descriptorEntryTag is the first byte of an entry that holds a descriptor. To the library it is an ordinary entry.
+const descriptorEntryTag = 0xFF
 
-func (c *GroupConfig) getSlotVersion(rank int) uint64 {
-	if c.SlotVersions == nil {
-		return 0
-	}
-	return c.SlotVersions[rank]
-}
+func isDescriptorEntry(data []byte) bool { return len(data) > 0 && data[0] == descriptorEntryTag }
 
-// getMessageTag implements rules 1 and 2. Slot versions only grow, so equal sums imply equal versions.
-func (g *group) getMessageTag(m *member, kind messageKind) uint64 {
-	versionSum := g.slotVersion + m.slotVersion
-	if kind == kindPositionReport {
-		for _, other := range g.members {
-			if other.rank != m.rank {
-				versionSum += other.slotVersion
-			}
+func (g *group) isVoter() bool { return g.descriptor.HasVoter(g.host.config.Self) }
+
+func (g *group) isMember() bool { return g.descriptor.HasMember(g.host.config.Self) }
+
+// adoptLoggedDescriptors does not wait for the machine to apply the entries before a descriptor.
+func (g *group) adoptLoggedDescriptors() {
+	for g.scannedIndex = max(g.scannedIndex, g.log.base.index); g.scannedIndex < g.commitIndex; {
+		g.scannedIndex++
+		data := g.log.getEntry(g.scannedIndex).Data
+		if !isDescriptorEntry(data) {
+			continue
+		}
+		r := wire.Reader{Data: data[1:]}
+		next := topology.GetDescriptor(&r)
+		if r.Err != nil {
+			g.logger.Error("a committed descriptor is malformed", "index", g.scannedIndex)
+		} else if next.GetVersion() > g.descriptor.GetVersion() {
+			g.host.adoptDescriptor(g.directoryEntry, next)
 		}
 	}
-	return g.host.getSessionTag(m.peer) ^ versionSum
 }
 
-// AddReplica starts an empty replica. The store must have no key of the group, and the configuration
-// must be on the node's disk.
-func (h *Host) AddReplica(config GroupConfig) {
-	g := h.addGroup(config)
-	// A record of term 0 makes a replay discard the records of an earlier replica of the group.
-	g.writeRecord(nil)
-	g.loadCheckpoint()
-}
-
-func (h *Host) addGroup(config GroupConfig) *group {
-	g := newGroup(h, config)
-	h.groups = append(h.groups, g)
-	h.groupsByID[g.id] = g
-	return g
-}
-
-// RemoveReplica stops the local replica of a group, as a crash would. The caller then deletes GetKeyRange(id).
-func (h *Host) RemoveReplica(id ident.GroupID) {
-	g := h.groupsByID[id]
-	g.stopNode()
-	h.groups = slices.DeleteFunc(h.groups, func(other *group) bool { return other == g })
-	delete(h.groupsByID, id)
-	h.removeUnusedPeers()
-}
-
-// UpdateMembers applies the moves of the other slots of a hosted group. The configuration must be on
-// the node's disk. Its Machine is ignored.
-func (h *Host) UpdateMembers(config GroupConfig) {
-	g := h.groupsByID[config.ID]
-	for index, m := range g.members {
-		if version := config.getSlotVersion(m.rank); version != m.slotVersion {
-			g.replaceMember(index, h.newMember(config, m.rank))
-		}
-	}
-	h.removeUnusedPeers()
-}
-
-func (g *group) replaceMember(index int, next *member) {
-	previous := g.members[index]
+// updateMembers makes the replica use the descriptor of its directory entry.
+func (g *group) updateMembers() {
+	h := g.host
 	g.processReady()
-	g.discardDeferred(previous)
-	g.stopTransfer(previous)
-	if s := g.inbound; s != nil && s.sender == previous && s.installed == nil {
+	previous, previousMembers := g.descriptor, g.members
+	g.setDescriptor(g.directoryEntry.descriptor)
+	next := &g.descriptor
+	g.logger.Info("membership changed", "epoch", next.Epoch,
+		"voters", fmt.Sprint(next.Voters), "learners", fmt.Sprint(next.Learners), "placement", fmt.Sprint(next.Placement))
+	for _, m := range previousMembers {
+		if !next.HasMember(m.peer.id) {
+			g.releaseMember(m)
+			h.sendDescriptors(m.peer.id, g.directoryEntry)
+		}
+	}
+	// The descriptor precedes the messages that carry its version.
+	for _, m := range g.members {
+		h.sendDescriptors(m.peer.id, g.directoryEntry)
+	}
+	h.removeUnusedPeers()
+	g.recovery.nextRequestAt = 0
+	if g.node != nil {
+		g.reconfigureNode(&previous)
+	}
+}
+
+// setDescriptor keeps the state of each member that stays.
+func (g *group) setDescriptor(next topology.Descriptor) {
+	var members []*member
+	for rank, id := range next.ListMembers() {
+		if id == g.host.config.Self {
+			g.rank = rank
+			continue
+		}
+		m := g.findMember(uint64(id))
+		if m == nil {
+			m = g.newMember(id, next.GetVersion())
+		}
+		m.rank, m.isVoter = rank, next.HasVoter(id)
+		members = append(members, m)
+	}
+	g.descriptor, g.members = next, members
+}
+
+func (g *group) newMember(id ident.NodeID, version uint64) *member {
+	m := &member{peer: g.host.registerPeer(id), firstVersion: version, reportedAt: distantPast}
+	if g.recovery.hasJoined {
+		// The node was no voter before this replica's restart, so no forgotten promise was made to it.
+		m.reportedAt = g.host.now
+	}
+	g.resetFollower(m)
+	return m
+}
+
+func (g *group) releaseMember(m *member) {
+	g.discardDeferred(m)
+	g.stopTransfer(m)
+	if s := g.inbound; s != nil && s.sender == m && s.installed == nil {
 		g.discardInboundSnapshot()
 	}
-	g.members[index] = next
-	if g.recovery.hasJoined {
-		// All members were in the earlier membership after this restart, so nothing was promised to next.
-		next.report, next.reportedAt = previous.report, previous.reportedAt
-	} else {
-		for _, m := range g.members {
-			m.reportedAt = distantPast
-		}
-	}
-	g.recovery.nextRequestAt = 0
-	switch {
-	case g.node == nil:
-	case g.state != raft.StateLeader:
-		g.restartFollower(previous)
-	case g.handover.target == previous && g.handover.isTransferring:
+}
+
+// reconfigureNode gives the library the descriptor that has replaced previous.
+func (g *group) reconfigureNode(previous *topology.Descriptor) {
+	next, target := &g.descriptor, g.handover.target
+	hasLostTarget := target != nil && !next.HasVoter(target.peer.id)
+	// A restart of the node also drops the votes that a candidate has collected.
+	if !next.HasVoter(g.leader) || !g.isMember() || hasLostTarget && g.handover.isTransferring {
 		g.resignLeadership()
-	default:
-		g.replaceProgress(previous, next)
-		if g.handover.target == previous {
-			g.cancelHandover()
+		return
+	}
+	if hasLostTarget {
+		g.cancelHandover()
+	}
+	changeTypes := [...]raftpb.ConfChangeType{
+		topology.MemberAbsent:  raftpb.ConfChangeRemoveNode,
+		topology.MemberLearner: raftpb.ConfChangeAddLearnerNode,
+		topology.MemberVoter:   raftpb.ConfChangeAddNode,
+	}
+	for _, id := range slices.Concat(next.ListMembers(), previous.ListMembers()) {
+		if state := next.GetMemberState(id); state != previous.GetMemberState(id) {
+			g.applyConfChange(changeTypes[state], uint64(id))
 		}
 	}
 }
 
-// restartFollower gives the library the current voters, and drops the votes that a candidate has collected.
-func (g *group) restartFollower(previous *member) {
-	hasLostLeader := g.leader == previous.peer.id
-	g.resignLeadership()
-	if hasLostLeader {
-		g.skipElectionTimeout()
-	}
+func (g *group) applyConfChange(changeType raftpb.ConfChangeType, raftID uint64) {
+	g.node.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &raftID})
+	g.isDirty = true
 }
 
-func (h *Host) removeUnusedPeers() {
-	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
-		isUsed := slices.ContainsFunc(h.groups, func(g *group) bool { return g.findMember(uint64(p.id)) != nil })
-		if !isUsed {
-			delete(h.peersByID, p.id)
-		}
-		return !isUsed
-	})
-}
-
-// YieldLeadership makes the local replica of a group hand over its leadership, and not campaign, for
-// yieldTimeouts election timeouts.
-func (h *Host) YieldLeadership(id ident.GroupID) {
-	if g := h.groupsByID[id]; g != nil {
-		g.yieldUntil = h.now + yieldTimeouts*h.config.ElectionTimeout
-	}
-}
-
-func (g *group) isYielding() bool { return g.host.isDraining || g.host.now < g.yieldUntil }
+func convertToRaftID(id ident.NodeID) uint64 { return uint64(id) }

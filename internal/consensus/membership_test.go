@@ -2,61 +2,80 @@ package consensus
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
-// The versions of group 1. Its last slot moves from node 3 to node 4 and back.
-var (
-	initialMembers  = GroupConfig{ID: 1, Replicas: []ident.NodeID{1, 2, 3}, SlotVersions: []uint64{0, 0, 0}}
-	movedMembers    = GroupConfig{ID: 1, Replicas: []ident.NodeID{1, 2, 4}, SlotVersions: []uint64{0, 0, 1}}
-	returnedMembers = GroupConfig{ID: 1, Replicas: []ident.NodeID{1, 2, 3}, SlotVersions: []uint64{0, 0, 2}}
+const (
+	absent  = topology.MemberAbsent
+	learner = topology.MemberLearner
+	voter   = topology.MemberVoter
 )
+
+// addSpares starts nodes without a replica.
+func (c *testCluster) addSpares(count int) {
+	for range count {
+		node := &testNode{id: ident.NodeID(len(c.nodes) + 1), disk: memdisk.New()}
+		c.nodes = append(c.nodes, node)
+		c.startNode(node.id)
+	}
+}
 
 // newClusterWithSpare returns a settled cluster with a fourth node that has no replica.
 func newClusterWithSpare(t *testing.T, config Config) *testCluster {
 	c := newSettledCluster(t, config)
-	c.nodes = append(c.nodes, &testNode{id: 4, disk: memdisk.New()})
-	for _, node := range c.nodes {
-		node.membership = &initialMembers
-	}
-	c.startNode(4)
+	c.addSpares(1)
 	return c
 }
 
-// applyMembership does on each of ids what the engine does with a later version.
-func (c *testCluster) applyMembership(next GroupConfig, ids ...ident.NodeID) {
-	for _, id := range ids {
-		node := c.getNode(id)
-		previousSlot, slot := slices.Index(node.membership.Replicas, id), slices.Index(next.Replicas, id)
-		isKept := slot >= 0 && node.membership.SlotVersions[slot] == next.SlotVersions[slot]
-		if previousSlot >= 0 && !isKept {
-			node.host.RemoveReplica(1)
-			node.disk.GetStore().Commit(storage.Batch{DeleteRanges: []storage.KeyRange{GetKeyRange(1)}})
-			for node.disk.HasPendingStore() {
-				node.disk.CompleteBatch()
-			}
-		}
-		node.membership = new(next)
-		if isKept {
-			node.host.UpdateMembers(next)
-		} else if slot >= 0 {
-			node.machines[0] = &testMachine{t: c.t, history: c.histories[0]}
-			next.Machine = node.machines[0]
-			node.host.AddReplica(next)
-		}
+func (c *testCluster) getDescriptor(id ident.NodeID) *topology.Descriptor {
+	return c.getNode(id).host.GetDescriptor(1)
+}
+
+func (c *testCluster) hasReplica(id ident.NodeID) bool {
+	return len(c.getNode(id).host.GetStatus()) > 0
+}
+
+func (c *testCluster) proposeState(leader, id ident.NodeID, state topology.MemberState) error {
+	return c.getNode(leader).host.ProposeDescriptor(1, c.getDescriptor(leader).WithMemberState(id, state))
+}
+
+// changeMember takes id through states. It returns before any other node knows that the last change has committed.
+func (c *testCluster) changeMember(leader, id ident.NodeID, states ...topology.MemberState) {
+	c.t.Helper()
+	for _, state := range states {
+		c.waitUntil("the leader accepts the change", func() bool { return c.proposeState(leader, id, state) == nil })
+		c.waitUntil("the change commits", func() bool { return c.getDescriptor(leader).GetMemberState(id) == state })
 	}
 }
 
-func (c *testCluster) waitForRecovery(id ident.NodeID) {
+func (c *testCluster) moveReplica(leader, source, target ident.NodeID) {
 	c.t.Helper()
-	c.waitUntil("the replica is recovered and current", func() bool {
-		return c.getStatus(id).IsRecovered && c.getMachine(id).appliedCount == len(c.histories[0].proposals)
-	})
+	c.changeMember(leader, target, learner, voter)
+	c.changeMember(leader, source, learner, absent)
+}
+
+func (c *testCluster) waitForRecovery(ids ...ident.NodeID) {
+	c.t.Helper()
+	for _, id := range ids {
+		c.waitUntil("the replica is recovered and current", func() bool {
+			return c.hasReplica(id) && c.getStatus(id).IsRecovered && c.getMachine(id).appliedCount == len(c.histories[0].proposals)
+		})
+	}
+}
+
+func (c *testCluster) requireRefusal(err error, expected string) {
+	c.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		c.t.Fatalf("ProposeDescriptor error = %v, expected it to contain %q", err, expected)
+	}
 }
 
 func TestMoveOfAFollowerKeepsTheLeader(t *testing.T) {
@@ -64,96 +83,310 @@ func TestMoveOfAFollowerKeepsTheLeader(t *testing.T) {
 	c.commitProposals(1, 200)
 	c.runFor(2 * time.Second)
 	term := c.getStatus(1).Term
-	c.applyMembership(movedMembers, 1, 2, 3, 4)
-	c.waitForRecovery(4)
+	c.moveReplica(1, 3, 4)
 	// The new replica forms a quorum with the leader.
 	c.isolateNode(2)
 	c.commitProposals(1, 1)
+	c.waitUntil("node 3 deletes its replica", func() bool { return !c.hasReplica(3) })
 	requireEqual(t, "term", c.getStatus(1).Term, term)
-	requireEqual(t, "replicas on node 3", len(c.getNode(3).host.GetStatus()), 0)
 }
 
-func TestNewHolderWaitsForEveryMember(t *testing.T) {
+// Only nodes 1 and 3 have the last commits when the move of node 3 starts and node 1 loses its disk.
+func TestSourceDeletedBeforeRemoval(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
-	c.applyMembership(movedMembers, 1, 4)
 	c.isolateNode(2)
-	c.proposeEntry(c.getNode(1), 0)
+	c.commitProposals(1, 20)
+	c.getNode(1).host.RequestPlacement(PlacementRequest{Group: 1, Previous: []ident.NodeID{1, 2, 3}, Next: []ident.NodeID{1, 2, 4}})
+	c.changeMember(1, 4, learner)
 	c.runFor(3 * time.Second)
-	requireEqual(t, "committed proposals", len(c.histories[0].proposals), 3)
-	requireEqual(t, "WaitingFor is node 2", slices.Equal(c.getStatus(4).WaitingFor, []ident.NodeID{2}), true)
-
+	c.restartNode(1, memdisk.New())
 	c.healLinks()
-	c.applyMembership(movedMembers, 2)
-	c.waitForRecovery(4)
+	c.waitForRecovery(1, 2, 3, 4)
+	requireEqual(t, "proposals applied on node 1", c.getMachine(1).appliedCount, 23)
 }
 
-// Node 3 has not learned of the move. Node 2 forgets it, and must not form a second quorum with node 3.
-func TestReportOfAnotherMembership(t *testing.T) {
+func TestRemovedMemberMustReport(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.crashNode(3)
+	c.changeMember(1, 3, learner, absent)
+	c.commitProposals(1, 1)
+	for _, disk := range []*memdisk.Disk{nil, memdisk.New()} {
+		c.restartNode(2, disk)
+		c.waitForRecovery(2)
+		c.commitProposals(c.waitForLeader(1), 1)
+	}
+}
+
+func TestRemovalInOneEntry(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.requireRefusal(c.proposeState(1, 3, absent), "node 3 must first become a learner")
+}
+
+func TestChangeOfTwoMembers(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	next := c.getDescriptor(1).WithMemberState(4, learner)
+	c.requireRefusal(c.getNode(1).host.ProposeDescriptor(1, next.WithMemberState(3, learner)), "expected one node")
+}
+
+func TestSecondPendingDescriptor(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	requireEqual(t, "error", c.proposeState(1, 3, learner), nil)
+	c.requireRefusal(c.proposeState(1, 2, learner), "epoch 1 has not committed")
+}
+
+func TestSingleVoterRemains(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.changeMember(1, 3, learner)
+	c.requireRefusal(c.proposeState(1, 2, learner), "below the minimum 2")
+}
+
+func TestPromotionBeforeRecovery(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.blockLink(2, 4)
+	c.changeMember(1, 4, learner)
+	c.runFor(3 * time.Second)
+	requireEqual(t, "WaitingFor is node 2", slices.Equal(c.getStatus(4).WaitingFor, []ident.NodeID{2}), true)
+	c.requireRefusal(c.proposeState(1, 4, voter), "learner 4 has not recovered")
+	c.healLinks()
+	c.changeMember(1, 4, voter)
+}
+
+// Node 3 is a voter again and commits with node 1, while node 2 takes it for a learner.
+func TestLearnerReportWaived(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.changeMember(1, 3, learner, voter)
+	c.isolateNode(2)
+	c.commitProposals(1, 1)
+	c.restartNode(1, memdisk.New())
+	c.healLinks()
+	c.isolateNode(3)
+	c.packets = nil
+	c.requireNoLeader(5*time.Second, 1, 2)
+	requireEqual(t, "state of node 3 on node 1", c.getDescriptor(1).GetMemberState(3), learner)
+	c.healLinks()
+	c.waitForRecovery(1, 2)
+}
+
+// Node 2 has acknowledged an entry only to node 4, which is not in the descriptor of its old disk.
+func TestStoredDescriptorTrusted(t *testing.T) {
 	runWithLostDisks(t, func(t *testing.T, takeBackup func(*testNode) *memdisk.Disk) {
 		c := newClusterWithSpare(t, Config{})
 		backup := takeBackup(c.getNode(2))
-		c.applyMembership(movedMembers, 1, 2, 4)
-		c.waitForRecovery(4)
-		c.getNode(2).membership = &initialMembers
-		c.restartNode(2, backup)
-		c.runFor(time.Second)
-		c.blockLink(1, 2)
+		c.changeMember(1, 4, learner, voter)
+		c.changeMember(1, 3, learner)
 		c.commitProposals(1, 1)
-		c.requireNoLeader(5*time.Second, 2, 3)
+		c.isolateNode(1)
+		c.isolateNode(3)
+		c.getNode(2).host.Drain()
+		c.commitProposals(c.waitForLeader(4), 1)
+		c.runFor(time.Second)
 
+		c.restartNode(2, backup)
 		c.healLinks()
-		c.applyMembership(movedMembers, 2)
-		c.waitForRecovery(2)
+		c.isolateNode(4)
+		c.filter = func(p *packet) bool { return p.getKind() != kindDescriptors }
+		c.requireNoLeader(5*time.Second, 1, 2)
+		c.filter = nil
+		c.requireNoLeader(5*time.Second, 1, 2)
+		requireEqual(t, "WaitingFor is node 4", slices.Equal(c.getStatus(2).WaitingFor, []ident.NodeID{4}), true)
+		c.healLinks()
+		c.waitForRecovery(1, 2)
 	})
 }
 
-// Node 2 has acknowledged entries only to node 4, so the report of node 3 does not cover what it has forgotten.
-func TestReportOfPreviousHolder(t *testing.T) {
-	c := newClusterWithSpare(t, Config{})
-	c.applyMembership(movedMembers, 1, 2, 4)
-	c.waitForRecovery(4)
-	c.getNode(2).membership = &initialMembers
-	c.restartNode(2, memdisk.New())
-	c.blockLink(2, 4)
-	c.runFor(time.Second)
-	c.applyMembership(movedMembers, 2)
-	c.runFor(3 * time.Second)
-	requireEqual(t, "role of node 2", c.getStatus(2).Role, RoleRecovering)
-
-	c.healLinks()
-	c.waitForRecovery(2)
+// Nodes 1 and 3 commit entries and the demotion of node 3, which then has the only copy.
+func TestLearnerLogNotCopied(t *testing.T) {
+	for name, config := range map[string]Config{"entries": {}, "snapshot": smallLimits} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, config)
+			c.isolateNode(2)
+			c.commitProposals(1, 200)
+			c.changeMember(1, 3, learner)
+			c.runFor(2 * time.Second)
+			c.restartNode(1, memdisk.New())
+			c.healLinks()
+			c.waitForRecovery(1, 2)
+			requireEqual(t, "proposals applied on node 1", c.getMachine(1).appliedCount, 203)
+		})
+	}
 }
 
-// Node 3 has missed both moves, so its replica lacks what node 4 has acknowledged in its slot.
-func TestPreviousHolderCounts(t *testing.T) {
+// Node 4 has the longest log and takes itself for a learner, so nobody else gets three votes of four.
+func TestCommitLearnedOnlyFromLeader(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
-	c.isolateNode(3)
-	c.applyMembership(movedMembers, 1, 2, 4)
-	c.waitForRecovery(4)
-	c.isolateNode(2)
+	c.changeMember(1, 4, learner)
+	c.waitUntil("the leader accepts the promotion", func() bool { return c.proposeState(1, 4, voter) == nil })
+	c.advanceNode(c.getNode(1), 0)
+	c.filter = func(p *packet) bool { return p.to == 4 || !p.hasType(raftpb.MsgApp) }
+	c.proposeEntry(c.getNode(1), 0)
+	c.waitUntil("the promotion commits", func() bool { return c.getDescriptor(1).HasVoter(4) })
+	c.isolateNode(4)
+	c.runFor(100 * time.Millisecond)
+	c.crashNode(1)
+	c.runFor(100 * time.Millisecond)
+	requireEqual(t, "role of node 4", c.getStatus(4).Role, RoleLearner)
+	requireEqual(t, "last index of node 4", c.getStatus(4).LastIndex, c.getStatus(2).LastIndex+1)
+	c.healLinks()
+	c.filter = nil
+	c.waitForLeader(4)
+}
+
+// Node 2 misses the end of the move, node 3 deletes its replica and restarts, and node 1 loses its disk.
+func TestRemovedReplicaKeepsNoTombstone(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	laggingDisk := c.getNode(2).disk.Clone()
+	c.getNode(2).isLogStalled, c.getNode(2).isStoreStalled = true, true
+	c.moveReplica(1, 3, 4)
 	c.commitProposals(1, 1)
-
-	c.applyMembership(returnedMembers, 1, 2, 4)
+	c.runFor(time.Second)
+	c.isolateNode(4)
+	c.getNode(2).isLogStalled, c.getNode(2).isStoreStalled, c.packets = false, false, nil
+	c.restartNode(1, memdisk.New())
+	c.restartNode(2, laggingDisk)
+	c.restartNode(3, nil)
+	c.requireNoLeader(5*time.Second, 1, 2)
+	requireEqual(t, "node 3 has a replica", c.hasReplica(3), false)
 	c.healLinks()
-	c.isolateNode(1)
-	c.requireNoLeader(5*time.Second, 2, 3)
+	c.waitForRecovery(1, 2)
+}
 
-	c.healLinks()
-	c.applyMembership(returnedMembers, 3)
+func TestDataDeletedBeforeReplacementVotes(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	lastIndex := c.getStatus(3).LastIndex
+	c.crashNode(3)
+	c.changeMember(1, 3, learner, absent)
+	c.changeMember(1, 4, learner)
+	for range 2 {
+		c.restartNode(3, nil)
+		c.runFor(time.Second)
+		requireEqual(t, "node 3 has a replica", c.hasReplica(3), true)
+		requireEqual(t, "role of node 3", c.getStatus(3).Role, RoleRemoved)
+		requireEqual(t, "last index of node 3", c.getStatus(3).LastIndex, lastIndex)
+	}
+	c.changeMember(1, 4, voter)
+	c.getNode(3).host.SetGossipPeers(nil, []ident.NodeID{2})
+	c.waitUntil("node 3 deletes its replica", func() bool { return !c.hasReplica(3) })
+}
+
+func TestRemovedReplicaRejoinsWithItsData(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	machine := c.getMachine(3)
+	c.changeMember(1, 3, learner, absent)
+	c.commitProposals(1, 5)
+	c.runFor(time.Second)
+	c.changeMember(1, 3, learner, voter)
 	c.waitForRecovery(3)
-	requireEqual(t, "proposals applied on node 3", c.getMachine(3).appliedCount, 4)
+	requireEqual(t, "restores of the first machine", c.getMachine(3) == machine && machine.restoreCount == 1, true)
 }
 
 func TestLogOfRemovedReplica(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
-	c.applyMembership(movedMembers, 1, 2, 3, 4)
-	c.waitForRecovery(4)
-	c.restartNode(3, nil)
+	c.moveReplica(1, 3, 4)
+	c.waitUntil("node 3 deletes its replica", func() bool { return !c.hasReplica(3) })
+	c.changeMember(1, 3, learner)
+	c.waitUntil("node 3 starts a replica", func() bool { return c.hasReplica(3) })
 	c.isolateNode(3)
-	c.applyMembership(returnedMembers, 3)
-	c.runFor(time.Second)
 	c.restartNode(3, nil)
 	requireEqual(t, "last index of the new replica", c.getStatus(3).LastIndex, 0)
+}
+
+// A restart would skip the log records of a replica that the store does not list.
+func TestReplicaBeforeItIsDurable(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.getNode(4).isStoreStalled = true
+	c.changeMember(1, 4, learner)
+	c.runFor(3 * time.Second)
+	c.requireRefusal(c.proposeState(1, 4, voter), "learner 4 has not recovered")
+	c.getNode(4).isStoreStalled = false
+	c.waitForRecovery(4)
+}
+
+func TestAcknowledgementOfDeletedReplica(t *testing.T) {
+	// Group 2 keeps the session between nodes 1 and 3.
+	c := newCluster(t, 1, 3, 2, Config{})
+	c.waitUntilSettled()
+	c.addSpares(1)
+	acknowledgements := c.capturePackets(func(p packet) bool { return p.from == 3 && p.to == 1 && p.hasType(raftpb.MsgAppResp) })
+	c.commitProposals(1, 1)
+	c.filter = nil
+	c.moveReplica(1, 3, 4)
+	c.runFor(time.Second)
+	c.isolateNode(3)
+	c.changeMember(1, 3, learner)
+	c.deliverPackets(*acknowledgements...)
+	c.runFor(100 * time.Millisecond)
+	requireEqual(t, "match index of the empty replica", c.getNode(1).host.groups[0].findMember(3).matchIndex, 0)
+}
+
+// Node 1 has missed changes that replaced both its followers, and must not commit with their successors.
+func TestOutdatedLeaderAdoptsDescriptor(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.changeMember(1, 4, learner)
+	c.waitForRecovery(4)
+	pausedHost := c.getNode(1).host
+	c.getNode(1).host = nil
+	c.changeMember(c.waitForLeader(2), 4, voter)
+	c.changeMember(2, 3, learner, absent)
+	pausedHost.SetDescriptor(1, *c.getDescriptor(2))
+	requireEqual(t, "term that node 1 serves", c.getMachine(1).leaderTerm, 0)
+}
+
+func TestLearnerKeepsLeaderAlive(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.changeMember(1, 4, learner)
+	c.waitForRecovery(4)
+	c.crashNode(2)
+	c.crashNode(3)
+	c.runFor(time.Second)
+	requireEqual(t, "term that node 1 serves", c.getMachine(1).leaderTerm, 0)
+}
+
+func TestRestartedLearnerCountsInQuorum(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.changeMember(1, 3, learner)
+	c.restartNode(3, nil)
+	c.waitForRecovery(3)
+	c.getNode(2).isLogStalled = true
+	c.proposeEntry(c.getNode(1), 0)
+	c.runFor(time.Second)
+	requireEqual(t, "committed proposals", len(c.histories[0].proposals), 3)
+}
+
+func TestCheckpointPrecedesDescriptor(t *testing.T) {
+	// Each entry starts a checkpoint, and the directory's periodic write comes much later.
+	c := newSettledCluster(t, Config{CheckpointBytes: 1, HeartbeatInterval: 200 * time.Millisecond, ElectionTimeout: time.Second})
+	c.changeMember(1, 3, learner)
+	c.runFor(40 * time.Millisecond)
+	c.changeMember(1, 3, absent)
+	c.waitUntil("the checkpoint includes the removal", func() bool { return c.getStatus(1).CheckpointIndex == c.getStatus(1).LastIndex })
+	value, err := c.getNode(1).disk.Clone().GetStore().Get(getDirectoryKey(1))
+	requireEqual(t, "Get error", err, nil)
+	requireEqual(t, "stored descriptor", string(value), string(c.getNode(1).host.directory.findEntry(1).encodeWrite().Value))
+}
+
+func TestDescriptorsReachNodesOutsideTheGroup(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.addSpares(3)
+	c.getNode(2).host.SetGossipPeers([]ident.NodeID{4}, nil)
+	c.getNode(4).host.SetGossipPeers([]ident.NodeID{5}, nil)
+	c.changeMember(1, 3, learner)
+	requireAtMost(t, "two pushes", c.waitUntil("node 5 has epoch 1", func() bool { return c.getDescriptor(5).Epoch == 1 }), 100*time.Millisecond)
+	c.getNode(6).host.SetGossipPeers(nil, []ident.NodeID{5})
+	c.waitUntil("node 6 has epoch 1", func() bool { return c.getDescriptor(6).Epoch == 1 })
+	c.runFor(time.Second)
+	c.restartNode(6, nil)
+	requireEqual(t, "epoch after a restart", c.getDescriptor(6).Epoch, 1)
+}
+
+func TestProbeNeedsBothDirections(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	host := c.getNode(1).host
+	for _, id := range []ident.NodeID{3, 4} {
+		c.waitUntil("the node answers", func() bool { return host.ProbeNode(id).IsAnswering })
+		c.blockedLinks[[2]ident.NodeID{1, id}] = true
+		c.waitUntil("the node is suspected", func() bool { return host.ProbeNode(id).IsSuspected })
+		requireEqual(t, "silence", host.ProbeNode(id).Silence, 3*time.Second)
+	}
 }
 
 func TestYieldedLeadershipReturnsAfterTheTimeout(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// A payload is messageVersion, a messageKind and a body. Except in a hello, the body starts with the
-// tag of getMessageTag and the group ID.
+// A payload is messageVersion, a messageKind and a body. The body of a message between two replicas starts
+// with the session's tag, the group ID and the version of the sender's descriptor.
 const messageVersion = 1
 
 type messageKind byte
@@ -22,6 +22,14 @@ const (
 	kindPositionReport
 	kindSnapshotChunk
 	kindSnapshotAck
+	kindLogRequest
+	kindLogEntries
+	kindDescriptors
+	kindDescriptorRequest
+	kindDirectoryDigests
+	kindProbe
+	kindProbeAnswer
+	kindPlacementRequest
 )
 
 type raftFlags byte
@@ -34,6 +42,8 @@ const (
 	flagUrgent
 	// flagEligible reports that the sender could take over the leadership.
 	flagEligible
+	// flagRecovered reports that the sender has recovered since its start.
+	flagRecovered
 )
 
 const (
@@ -60,8 +70,9 @@ func (h *Host) beginPayload(kind messageKind) *wire.Writer {
 // beginMessage returns the encoder, to which the caller adds a body before sendMessage.
 func (g *group) beginMessage(m *member, kind messageKind) *wire.Writer {
 	w := g.host.beginPayload(kind)
-	w.PutFixed(g.getMessageTag(m, kind))
+	w.PutFixed(g.host.getSessionTag(m.peer))
 	w.PutUint32(uint32(g.id))
+	w.PutUint(g.descriptor.GetVersion())
 	return w
 }
 
@@ -94,8 +105,12 @@ func encodeRaftMessage(w *wire.Writer, message *raftpb.Message, flags raftFlags)
 	w.PutUint(message.GetIndex())
 	w.PutUint(message.GetCommit())
 	w.PutUint(message.GetRejectHint())
-	w.PutCount(len(message.Entries))
-	for _, entry := range message.Entries {
+	encodeEntries(w, message.Entries)
+}
+
+func encodeEntries(w *wire.Writer, entries []*raftpb.Entry) {
+	w.PutCount(len(entries))
+	for _, entry := range entries {
 		w.PutUint(entry.GetTerm())
 		w.PutBytes(entry.Data)
 	}

@@ -13,19 +13,22 @@ import (
 
 var seedCount = flag.Uint64("consensus.seeds", 100, "number of seeds of TestRandomFaults")
 
-// faultInjector applies random faults, and keeps lost disks to a minority of the nodes.
+// faultInjector applies random faults, and keeps lost disks to maxDamagedCount.
 type faultInjector struct {
 	*testCluster
 	backups map[ident.NodeID][]*memdisk.Disk
 	// damagedNodes have lost their disk and have not yet recovered.
-	damagedNodes []ident.NodeID
+	damagedNodes    []ident.NodeID
+	maxDamagedCount int
+	isRepaired      func(*testNode) bool
+}
+
+func hasRecoveredAll(node *testNode) bool {
+	return node.host != nil && !slices.ContainsFunc(node.host.GetStatus(), func(status GroupStatus) bool { return !status.IsRecovered })
 }
 
 func (f *faultInjector) injectFault() {
-	f.damagedNodes = slices.DeleteFunc(f.damagedNodes, func(id ident.NodeID) bool {
-		host := f.getNode(id).host
-		return host != nil && !slices.ContainsFunc(host.GetStatus(), func(status GroupStatus) bool { return !status.IsRecovered })
-	})
+	f.damagedNodes = slices.DeleteFunc(f.damagedNodes, func(id ident.NodeID) bool { return f.isRepaired(f.getNode(id)) })
 	node, other := f.nodes[f.random.IntN(len(f.nodes))], f.nodes[f.random.IntN(len(f.nodes))]
 	switch f.random.IntN(20) {
 	case 0:
@@ -74,7 +77,7 @@ func (f *faultInjector) injectFault() {
 
 func (f *faultInjector) replaceDisk(node *testNode) {
 	if !slices.Contains(f.damagedNodes, node.id) {
-		if len(f.damagedNodes) == (len(f.nodes)-1)/2 {
+		if len(f.damagedNodes) == f.maxDamagedCount {
 			return
 		}
 		f.damagedNodes = append(f.damagedNodes, node.id)
@@ -116,7 +119,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 	config.RetainedBytes <<= seed % 3 * 4
 	c := newCluster(t, seed, nodeCount, 2, config)
 	c.proposalRate = []float64{0.01, 0.1, 0.1, 0.5}[seed%4]
-	injector := &faultInjector{testCluster: c, backups: map[ident.NodeID][]*memdisk.Disk{}}
+	injector := &faultInjector{testCluster: c, backups: map[ident.NodeID][]*memdisk.Disk{}, maxDamagedCount: (nodeCount - 1) / 2, isRepaired: hasRecoveredAll}
 	for c.now < 20*time.Second {
 		c.runFor(time.Duration(c.random.Float64() * c.random.Float64() * float64(time.Second)))
 		injector.injectFault()

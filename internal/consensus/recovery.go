@@ -14,16 +14,19 @@ import (
 // have forgotten votes and acknowledgements. Each was given to another member, which therefore has a
 // term and a log at least as recent. Recovery has two phases:
 //
-//  1. The replica takes no part in Raft until every other member has reported its term and last entry.
+//  1. The replica takes no part in Raft until every other voter and learner has reported its term and last
+//     entry. They are those of the newest descriptor that it or any of them knows (rule N3).
 //  2. It starts in the highest of those terms, with its vote spent. It votes, also for itself, only
 //     for a log at least as recent as all reports, until it holds such a log from a leader.
 //
-// The same steps serve a single restart, a restart of all members and a new group.
+// The same steps serve a single restart, a restart of all members, a new group and a new learner.
 type recovery struct {
 	hasJoined, isComplete bool
 	nextRequestAt         time.Duration
 	// finalPosition is the record whose durability completes the recovery, or 0 before the replica has caught up.
 	finalPosition storage.Position
+	// copied is the last entry that the replica has copied from a learner.
+	copied entryID
 }
 
 type positionReport struct {
@@ -34,6 +37,10 @@ type positionReport struct {
 func (m *member) hasReported() bool { return m.reportedAt != distantPast }
 
 func (g *group) sendPositionReport(m *member) {
+	// No log has a descriptor of epoch 0, so a crash could return this replica to the voters that it replaced.
+	if g.descriptor.Epoch == 0 && g.directoryEntry.ticket > g.host.durableTicket {
+		return
+	}
 	g.processReady()
 	w := g.beginMessage(m, kindPositionReport)
 	w.PutUint(g.term)
@@ -76,6 +83,7 @@ func (g *group) advanceRecovery() {
 			g.beginMessage(m, kindPositionRequest)
 			g.sendMessage(m, false)
 		}
+		g.requestLogCopy()
 	}
 	if hasAllReports {
 		g.joinRaft()
@@ -107,20 +115,23 @@ func (g *group) joinRaft() {
 	}
 }
 
-// HasJoinedAll reports whether every replica has heard all other members of its group since its start.
+// HasJoinedAll reports whether every voter on the node has heard all other members of its group since its start.
 func (h *Host) HasJoinedAll() bool {
-	return !slices.ContainsFunc(h.groups, func(g *group) bool { return !g.recovery.hasJoined })
+	return !slices.ContainsFunc(h.groups, func(g *group) bool { return g.isVoter() && !g.recovery.hasJoined })
 }
 
-// IsRecovered reports whether the replica of a hosted group has recovered.
-func (h *Host) IsRecovered(group ident.GroupID) bool { return h.groupsByID[group].recovery.isComplete }
+// IsRecoveringVoter reports whether the replica of a hosted group is a voter that has not recovered.
+func (h *Host) IsRecoveringVoter(group ident.GroupID) bool {
+	g := h.groupsByID[group]
+	return g.isVoter() && !g.recovery.isComplete
+}
 
 // DeclareCurrent ends the recovery of the local replica of group on an operator's statement that its
 // disk is intact. If the disk is old, committed entries may be lost.
 func (h *Host) DeclareCurrent(group ident.GroupID) error {
 	g := h.groupsByID[group]
-	if g == nil {
-		return fmt.Errorf("node %d has no replica of group %d", h.config.Self, group)
+	if g == nil || !g.isVoter() {
+		return fmt.Errorf("node %d is no voter of group %d", h.config.Self, group)
 	}
 	if !g.recovery.isComplete {
 		g.logger.Warn("operator declared the disk current", "term", g.term, "last_index", g.log.getLastIndex())

@@ -30,12 +30,16 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handleSnapshotChunk(m, r)
 	case kindSnapshotAck:
 		g.handleSnapshotAck(m, r)
+	case kindLogRequest:
+		g.handleLogRequest(m, r)
+	case kindLogEntries:
+		g.handleLogEntries(m, r)
 	}
 }
 
 // handleRaftMessage also drops the messages on which the library would panic.
 func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raftFlags) {
-	m.isEligible = flags&flagEligible != 0
+	m.isEligible, m.isRecovered = flags&flagEligible != 0, flags&flagRecovered != 0
 	messageType := message.GetType()
 	if messageType != raftpb.MsgApp && messageType != raftpb.MsgAppResp {
 		// The checks below need exact state. The frequent types do not, and are processed in batches.
@@ -56,7 +60,7 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 			return
 		}
 		if message.GetTerm() == g.term {
-			m.heardAt = g.host.now
+			m.heardAt, m.peer.answeredAt = g.host.now, g.host.now
 			m.isProbeAllowed = m.isProbeAllowed || messageType == raftpb.MsgHeartbeatResp
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -138,6 +142,9 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 	if isUrgent {
 		flags |= flagUrgent
 	}
+	if g.recovery.isComplete {
+		flags |= flagRecovered
+	}
 	if g.recovery.isComplete && g.mayCampaign() {
 		flags |= flagEligible
 	}
@@ -153,10 +160,10 @@ func (g *group) discardDeferred(m *member) {
 func (g *group) endSession(m *member) {
 	g.processReady()
 	g.discardDeferred(m)
-	m.isEligible = false
+	m.isEligible, m.isRecovered = false, false
 	g.recovery.nextRequestAt = 0
 	if g.state == raft.StateLeader {
-		g.replaceProgress(m, m)
+		g.resetProgress(m)
 	} else {
 		g.suspectLeader(m)
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -20,6 +21,8 @@ type peer struct {
 	challenge   uint64
 	needsHello  bool
 	nextHelloAt time.Duration
+	// answeredAt is the time of the last response to an append or a heartbeat.
+	answeredAt time.Duration
 }
 
 func (p *peer) isConnected() bool { return p.incarnation != 0 }
@@ -27,11 +30,21 @@ func (p *peer) isConnected() bool { return p.incarnation != 0 }
 func (h *Host) registerPeer(id ident.NodeID) *peer {
 	p := h.peersByID[id]
 	if p == nil {
-		p = &peer{id: id, challenge: h.generateNonce()}
+		p = &peer{id: id, challenge: h.generateNonce(), answeredAt: distantPast}
 		h.peers = append(h.peers, p)
 		h.peersByID[id] = p
 	}
 	return p
+}
+
+func (h *Host) removeUnusedPeers() {
+	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
+		isUsed := slices.ContainsFunc(h.groups, func(g *group) bool { return g.findMember(uint64(p.id)) != nil })
+		if !isUsed {
+			delete(h.peersByID, p.id)
+		}
+		return !isUsed
+	})
 }
 
 // generateNonce returns a non-zero random number.
@@ -44,6 +57,17 @@ func (h *Host) sendHellos() {
 		if (p.needsHello || !p.isConnected()) && h.now >= p.nextHelloAt {
 			p.needsHello, p.nextHelloAt = false, h.now+h.config.HeartbeatInterval
 			h.sendHello(p, 0)
+			h.sendVersions(p)
+		}
+	}
+}
+
+// sendVersions starts an exchange of descriptors with a peer that has no session, because it may share no group
+// with this node according to its own.
+func (h *Host) sendVersions(p *peer) {
+	for _, g := range h.groups {
+		if m := g.findMember(uint64(p.id)); m != nil && !p.isConnected() {
+			h.config.Send(p.id, g.beginMessage(m, kindPositionRequest).Data, false)
 		}
 	}
 }
@@ -59,7 +83,7 @@ func (h *Host) sendHello(p *peer, echoedChallenge uint64) {
 
 func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	incarnation, challenge, acceptedIncarnation, echoedChallenge := r.GetFixed(), r.GetFixed(), r.GetFixed(), r.GetFixed()
-	if r.Err != nil || incarnation == 0 {
+	if p == nil || r.Err != nil || incarnation == 0 {
 		return
 	}
 	if incarnation != p.incarnation && echoedChallenge == p.challenge {

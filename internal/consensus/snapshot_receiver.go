@@ -133,6 +133,11 @@ func (g *group) sendSnapshotAck() {
 // acknowledgeSnapshot presents the snapshot to the library as an empty append after last, which the
 // log contains by now. The library's acknowledgement ends the transfer at the leader.
 func (g *group) acknowledgeSnapshot(sender *member, id transferID, last entryID) {
+	if !sender.isVoter {
+		// The sender does not lead. The next request for its log ends the transfer.
+		g.storeCopiedEntries(nil, last.index)
+		return
+	}
 	g.recordLeaderContact(id.term)
 	g.stepNode(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(sender.getRaftID()), Term: &id.term,

@@ -15,13 +15,21 @@ const (
 	RoleFollower   Role = "follower"
 	RoleCandidate  Role = "candidate"
 	RoleLeader     Role = "leader"
+	RoleLearner    Role = "learner"
+	// RoleRemoved is that of a former member, which keeps its data until its replacement votes.
+	RoleRemoved Role = "removed"
 )
+
+// IsVoter reports whether a replica with the role is a voter.
+func (r Role) IsVoter() bool { return r != RoleLearner && r != RoleRemoved }
 
 // GroupStatus describes one replica.
 type GroupStatus struct {
 	Group ident.GroupID
 	Role  Role
 	Term  uint64
+	// Epoch is that of the replica's descriptor.
+	Epoch uint64
 	// Leader is 0 if the replica knows no leader of Term.
 	Leader ident.NodeID
 	// CheckpointIndex is the last entry that the durable checkpoint includes.
@@ -34,12 +42,12 @@ type GroupStatus struct {
 	IsReceivingSnapshot bool
 }
 
-// GetStatus describes the replicas in the order of Config.Groups.
+// GetStatus describes the replicas in the order of their start.
 func (h *Host) GetStatus() []GroupStatus {
 	statuses := make([]GroupStatus, len(h.groups))
 	for index, g := range h.groups {
 		statuses[index] = GroupStatus{
-			Group: g.id, Role: g.getRole(), Term: g.term, Leader: g.leader,
+			Group: g.id, Role: g.getRole(), Term: g.term, Epoch: g.descriptor.Epoch, Leader: g.leader,
 			CheckpointIndex: g.manifest.last.index, AppliedIndex: g.appliedIndex,
 			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(),
 			IsRecovered: g.recovery.isComplete, WaitingFor: g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
@@ -52,6 +60,10 @@ func (g *group) getRole() Role {
 	switch {
 	case g.state == raft.StateLeader:
 		return RoleLeader
+	case !g.isMember():
+		return RoleRemoved
+	case !g.isVoter():
+		return RoleLearner
 	case !g.recovery.isComplete:
 		return RoleRecovering
 	case g.state == raft.StateFollower:
@@ -62,7 +74,7 @@ func (g *group) getRole() Role {
 }
 
 func (g *group) getAwaitedMembers() []ident.NodeID {
-	if g.recovery.isComplete || g.leader != 0 {
+	if g.recovery.isComplete || g.leader != 0 || !g.isMember() {
 		return nil
 	}
 	var awaited []ident.NodeID

@@ -76,7 +76,7 @@ type Config struct {
 	Tracer activity.Tracer
 	// OnCommit, if not nil, observes the decisions that the node's coordinator replicas apply, with repeats.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
-	// OnTopology, if not nil, receives each version after Topology that the node adopts, before a frame goes to a
+	// OnTopology, if not nil, receives each later version or directory that the node adopts, before a frame goes to a
 	// node that it adds. It is called under the mutex, from New, HandleFrame and Distribute.
 	OnTopology func(*topology.Topology)
 }
@@ -103,10 +103,11 @@ type Engine struct {
 	messages link.Output
 	raft     protocol.Raft
 
-	store      storage.Store
-	placement  placement
-	onCommit   func(ident.TransactionID, clock.Timestamp)
-	onTopology func(*topology.Topology)
+	store storage.Store
+	// directoryRevision is that of the host when topology last took its descriptors.
+	directoryRevision uint64
+	onCommit          func(ident.TransactionID, clock.Timestamp)
+	onTopology        func(*topology.Topology)
 
 	wakeDriver        func()
 	advancedAt        time.Duration
@@ -128,7 +129,7 @@ func New(config Config) (*Engine, error) {
 	settings := config.Settings
 	e := &Engine{self: config.Self, topology: config.Topology, settings: settings, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		random: rand.NewChaCha8(config.Seed), rounds: proposalRounds{number: 1}, wakeDriver: config.Wake,
-		store: config.Store, placement: placement{durable: durable}, onCommit: config.OnCommit, onTopology: config.OnTopology}
+		store: config.Store, onCommit: config.OnCommit, onTopology: config.OnTopology}
 	e.incarnation, e.clock = e.newIncarnation(), clock.New(config.Clock, settings.GetPolicy().UsesWallClock)
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
@@ -143,10 +144,11 @@ func New(config Config) (*Engine, error) {
 	e.overlayPeers = config.Topology.ListOverlayPeers(config.Self)
 	e.setTopology(newest)
 	var groups []consensus.GroupConfig
-	for _, group := range durable.ListHostedGroups(config.Self) {
-		groups = append(groups, e.addReplica(group))
+	for _, group := range durable.Groups {
+		groups = append(groups, consensus.GroupConfig{ID: group.ID, Descriptor: group.Initial})
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
+		OpenMachine: e.openMachine, CloseMachine: e.closeMachine,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
 		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128,
@@ -154,6 +156,11 @@ func New(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	if durable.GetVersion() < newest.GetVersion() {
+		e.storeTopology()
+	}
+	e.setGossipPeers()
+	e.mergeDirectory()
 	// The clock must be above the readings in the log before the first frame.
 	e.lockExecutors()
 	e.unlockExecutors()
@@ -205,6 +212,10 @@ func (e *Engine) newIncarnation() link.Incarnation {
 }
 
 func (e *Engine) sendRaft(to ident.NodeID, payload []byte, isUrgent bool) {
+	// A descriptor may be durable although the change that adds one of its members is not.
+	if e.topology.GetNode(to) == nil {
+		return
+	}
 	e.raft = protocol.Raft{Payload: payload, IsUrgent: isUrgent}
 	e.links.SendRaft(to, &e.raft)
 }
@@ -218,9 +229,6 @@ func (e *Engine) Distribute() {
 	}
 	e.clock.Update()
 	elapsed := e.clock.GetElapsed()
-	if e.placement.durable != e.topology {
-		e.advancePlacement()
-	}
 	if e.advanceHost(elapsed - e.advancedAt); e.err != nil {
 		return
 	}
@@ -280,7 +288,7 @@ func (e *Engine) advanceHost(elapsed time.Duration) {
 // hasClockCaughtUp reports that the clock has merged every Raft peer, and that the log has every commit of the node's
 // coordinators. It does not wait for the shards' data, whose copy may take minutes.
 func (e *Engine) hasClockCaughtUp() bool {
-	isRecovering := func(m *machine) bool { return m.port == e.ports[coordinatorIndex] && !e.host.IsRecovered(m.group) }
+	isRecovering := func(m *machine) bool { return m.port == e.ports[coordinatorIndex] && e.host.IsRecoveringVoter(m.group) }
 	return e.links.HasHeardPeer() && e.host.HasJoinedAll() && !slices.ContainsFunc(e.machines, isRecovering)
 }
 
@@ -325,6 +333,10 @@ func (e *Engine) runMaintenance() {
 	}
 	e.readCommittedTopology()
 	e.links.RepeatChanges()
+	if e.directoryRevision != e.host.GetDirectoryRevision() {
+		e.mergeDirectory()
+	}
+	e.reconcileGroups()
 }
 
 // DeclareCurrent is the operator's statement that this node's disk has all of group's state (rule F10).

@@ -26,6 +26,7 @@ type machine struct {
 	isLeading  bool
 	// postedLeader belongs to the loop, and knownLeader to the executor.
 	postedLeader, knownLeader leaderTerm
+	reconciliation            reconciliation
 }
 
 func (m *machine) lockExecutor() *sync.Mutex { return &m.engine.lockExecutor(m.port).mutex }

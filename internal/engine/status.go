@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
@@ -16,14 +17,15 @@ import (
 
 // Status is a node's state at one moment.
 type Status struct {
-	// IsReady reports that every replica is recovered and knows its leader, and that the node is not removed.
+	// IsReady reports that every voter on the node is recovered and knows its leader, and that the node is not removed.
 	IsReady bool
-	// IsSettled reports that the node also serves exactly the groups whose home it is.
+	// IsSettled reports that the node also has only voters, and serves exactly the groups that prefer it.
 	IsSettled bool
-	// Topology is the version that the node routes by, and TopologyVersion the one that its replicas use.
-	Topology        *topology.Topology
-	TopologyVersion int
-	Now             clock.Timestamp
+	// Topology is the version that the node routes by.
+	Topology *topology.Topology
+	// Steps has the last step of each group that the node leads and that differs from its placement.
+	Steps map[ident.GroupID]membership.Step
+	Now   clock.Timestamp
 	// ClockRate is the rate of this node's clock relative to the median of its peers.
 	ClockRate    float64
 	IsClockDoubt bool
@@ -46,13 +48,20 @@ type Status struct {
 func (e *Engine) GetStatus() Status {
 	e.mutex.Lock()
 	health := e.clock.GetHealth()
-	status := Status{IsReady: !e.isClosed && !e.topology.GetNode(e.self).IsRemoved, IsSettled: e.placement.durable == e.topology,
-		Topology: e.topology, TopologyVersion: e.placement.durable.GetVersion(), Now: e.clock.GetNow(), ClockRate: health.Rate, ClockSkew: health.Skew,
+	status := Status{IsReady: !e.isClosed && !e.topology.GetNode(e.self).IsRemoved && !e.host.HasUnstartedVoter(),
+		IsSettled: !e.host.HasUnsettledReplica(), Steps: map[ident.GroupID]membership.Step{},
+		Topology: e.topology, Now: e.clock.GetNow(), ClockRate: health.Rate, ClockSkew: health.Skew,
 		IsClockDoubt: health.IsRateDoubt || health.IsAhead || health.Skew.Abs() > e.settings.SkewBound,
 		Groups:       e.host.GetStatus(), Revocations: e.revocations.GetSingleCount(), ConnectionCount: e.router.CountConnections(), Counters: e.counters}
+	for _, m := range e.machines {
+		if m.isLeading && m.reconciliation.step.WaitReason != "" {
+			status.Steps[m.group] = m.reconciliation.step
+		}
+	}
 	e.mutex.Unlock()
 	for _, group := range status.Groups {
-		status.IsReady = status.IsReady && group.IsRecovered && group.Leader != 0
+		status.IsReady = status.IsReady && (!group.Role.IsVoter() || group.IsRecovered && group.Leader != 0)
+		status.IsSettled = status.IsSettled && group.Role.IsVoter()
 	}
 	status.IsSettled = status.IsSettled && status.IsReady
 	byTerm := map[ident.TransactionID]*protocol.Usage{}

@@ -14,19 +14,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// topologyKey is the store key of the node's topology. Package consensus owns the keys that start with 'g'.
+// topologyKey is the store key of the node's topology. Package consensus owns the keys that start with 'd' and 'g'.
 const topologyKey = "t"
-
-// placement moves the node's replicas to the newest topology. Routing uses a version at once, in
-// Environment.Topology. Replicas use it only when it is on the disk, because a restart must not
-// return a replica to a membership that it has left.
-type placement struct {
-	// durable is the version that the replicas use.
-	durable *topology.Topology
-	// pending is the version that the batch ticket writes, or nil.
-	pending *topology.Topology
-	ticket  storage.Ticket
-}
 
 // loadTopology returns the version on the disk, and the later of it and configured.
 func loadTopology(store storage.Store, configured *topology.Topology) (durable, newest *topology.Topology, err error) {
@@ -48,6 +37,42 @@ func loadTopology(store storage.Store, configured *topology.Topology) (durable, 
 	return durable, newest, err
 }
 
+// adoptTopology requires that next is committed and follows the current version.
+func (e *Engine) adoptTopology(next *topology.Topology) {
+	e.setTopology(next)
+	e.setGossipPeers()
+	e.storeTopology()
+}
+
+// setGossipPeers makes the node pull descriptors from every member while it is connected to all of them anyway.
+func (e *Engine) setGossipPeers() {
+	pullPeers := e.overlayPeers
+	if len(e.topology.Nodes) <= maxEagerPeers || len(pullPeers) == 0 {
+		pullPeers = nil
+		for _, node := range e.topology.ListMembers() {
+			if node.ID != e.self && len(pullPeers) < maxEagerPeers {
+				pullPeers = append(pullPeers, node.ID)
+			}
+		}
+	}
+	e.host.SetGossipPeers(e.overlayPeers, pullPeers)
+}
+
+// storeTopology writes the version after the descriptors that it implies, from which a restart takes the node's replicas.
+func (e *Engine) storeTopology() {
+	for index := range e.topology.Groups {
+		group := &e.topology.Groups[index]
+		e.host.SetDescriptor(group.ID, group.Initial)
+	}
+	e.store.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte(topologyKey), Value: membership.EncodeChanges(e.topology.Changes)}}})
+}
+
+// mergeDirectory routes by the descriptors that the host has learned.
+func (e *Engine) mergeDirectory() {
+	e.directoryRevision = e.host.GetDirectoryRevision()
+	e.setTopology(e.topology.MergeDescriptors(e.host.GetDescriptor))
+}
+
 // setTopology routes by next, which must be committed and not precede the current version.
 func (e *Engine) setTopology(next *topology.Topology) {
 	if next == e.topology {
@@ -55,6 +80,9 @@ func (e *Engine) setTopology(next *topology.Topology) {
 	}
 	for index, change := range next.Changes[e.topology.GetVersion():] {
 		e.logger.Info("topology changed", "version", e.topology.GetVersion()+index+1, "change", change.String())
+	}
+	if next.GetNode(e.self).IsRemoved && !e.topology.GetNode(e.self).IsRemoved {
+		e.logger.Warn("this node is removed from the cluster and can be stopped")
 	}
 	e.topology = next
 	e.revocations.SetGroupCount(len(next.Groups))
@@ -65,9 +93,6 @@ func (e *Engine) setTopology(next *topology.Topology) {
 	e.router.SetTopology(next)
 	e.overlayPeers = next.ListOverlayPeers(e.self)
 	e.links.SetTopology(len(next.Nodes), next.Changes, len(next.ListHostedGroups(e.self)) == 0)
-	if e.topology.GetNode(e.self).IsRemoved {
-		e.logger.Warn("this node is removed from the cluster and can be stopped")
-	}
 	if e.onTopology != nil {
 		e.onTopology(next)
 	}
@@ -113,52 +138,12 @@ func (e *Engine) readCommittedTopology() {
 		e.logger.Error("the committed topology is invalid", "error", err)
 		return
 	}
-	e.setTopology(next)
+	e.adoptTopology(next)
 }
 
-// advancePlacement requires that placement.durable precedes the newest version.
-func (e *Engine) advancePlacement() {
-	p := &e.placement
-	if p.pending == nil {
-		p.pending = e.topology
-		// One batch records the version and deletes the data that it takes away.
-		p.ticket = e.store.Commit(storage.Batch{DeleteRanges: e.removeReplicas(p.durable, p.pending),
-			Writes: []storage.Write{{Key: []byte(topologyKey), Value: membership.EncodeChanges(p.pending.Changes)}}})
-	}
-	// The host reports an error of the store.
-	if ticket, err := e.store.GetDurable(); err != nil || ticket < p.ticket {
-		return
-	}
-	for _, group := range p.pending.ListHostedGroups(e.self) {
-		if e.isSameReplica(p.durable.GetGroup(group.ID), group) {
-			e.host.UpdateMembers(newGroupConfig(group))
-		} else {
-			e.host.AddReplica(e.addReplica(group))
-		}
-	}
-	*p = placement{durable: p.pending}
-}
-
-// isSameReplica reports that this node holds a slot in both versions of a group, and has not lost it in between.
-func (e *Engine) isSameReplica(previous, next *topology.Group) bool {
-	slot := slices.Index(next.Replicas, e.self)
-	return slot >= 0 && previous != nil && previous.SlotVersions[slot] == next.SlotVersions[slot]
-}
-
-// removeReplicas stops the replicas that next takes from this node, and returns their keys in the store.
-func (e *Engine) removeReplicas(previous, next *topology.Topology) (keyRanges []storage.KeyRange) {
-	for _, group := range previous.ListHostedGroups(e.self) {
-		if !e.isSameReplica(group, next.GetGroup(group.ID)) {
-			e.host.RemoveReplica(group.ID)
-			keyRanges = append(keyRanges, consensus.GetKeyRange(group.ID))
-			e.removeMachine(group.ID)
-		}
-	}
-	return keyRanges
-}
-
-// addReplica creates the state machine of group.
-func (e *Engine) addReplica(group *topology.Group) consensus.GroupConfig {
+// openMachine is consensus.Config.OpenMachine.
+func (e *Engine) openMachine(id ident.GroupID) (consensus.Machine, func() error) {
+	group := e.topology.GetGroup(id)
 	m := &machine{engine: e, port: e.ports[coordinatorIndex], group: group.ID}
 	if group.Role == topology.RoleShard {
 		m.port = e.ports[shardIndex]
@@ -170,7 +155,7 @@ func (e *Engine) addReplica(group *topology.Group) consensus.GroupConfig {
 		m.replica, executor.shards = replica, append(executor.shards, replica)
 	} else {
 		replica, index := coordinator.NewReplica(&executor.env, group.ID), len(executor.coordinators)
-		if group.Replicas[0] == e.self {
+		if group.Site == e.topology.GetNode(e.self).Site {
 			index = 0
 		}
 		m.replica, replica.OnCommit = replica, e.onCommit
@@ -178,12 +163,11 @@ func (e *Engine) addReplica(group *topology.Group) consensus.GroupConfig {
 		executor.gateway.SetCoordinators(executor.coordinators)
 	}
 	e.machines, executor.machines[group.ID] = append(e.machines, m), m
-	config := newGroupConfig(group)
-	config.Machine, config.WaitForApply = m, m.waitForApply
-	return config
+	return m, m.waitForApply
 }
 
-func (e *Engine) removeMachine(group ident.GroupID) {
+// closeMachine is consensus.Config.CloseMachine.
+func (e *Engine) closeMachine(group ident.GroupID) {
 	index := slices.IndexFunc(e.machines, func(m *machine) bool { return m.group == group })
 	executor := e.lockExecutor(e.machines[index].port)
 	defer executor.mutex.Unlock()
@@ -194,10 +178,6 @@ func (e *Engine) removeMachine(group ident.GroupID) {
 	executor.gateway.SetCoordinators(executor.coordinators)
 }
 
-func newGroupConfig(group *topology.Group) consensus.GroupConfig {
-	return consensus.GroupConfig{ID: group.ID, Replicas: group.Replicas, SlotVersions: group.SlotVersions[:]}
-}
-
 // HandleChanges implements link.Listener.
 func (l *linkListener) HandleChanges(changes []topology.Change) error {
 	next, err := l.topology.ApplyChanges(changes...)
@@ -205,7 +185,7 @@ func (l *linkListener) HandleChanges(changes []topology.Change) error {
 		l.logger.Error("a peer sent an invalid topology", "error", err)
 		return err
 	}
-	(*Engine)(l).setTopology(next)
+	(*Engine)(l).adoptTopology(next)
 	return nil
 }
 

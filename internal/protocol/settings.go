@@ -45,6 +45,8 @@ type Settings struct {
 	// DrainTimeout is how long a draining node's coordinators wait for interactive transactions, which a
 	// handover aborts.
 	DrainTimeout time.Duration
+	// ReplacementDelay is how long a voter does not answer its leader before another node takes its place.
+	ReplacementDelay time.Duration
 	// CohortPeriod is the interval between extension rounds.
 	CohortPeriod time.Duration
 	// HeartbeatInterval and ElectionTimeout configure Raft. An election starts after 1 to 2 ElectionTimeouts.
@@ -85,6 +87,7 @@ func NewSettings() Settings {
 		SkewBound:              2 * time.Second,
 		Lease:                  500 * time.Millisecond,
 		DrainTimeout:           10 * time.Second,
+		ReplacementDelay:       time.Minute,
 		CohortPeriod:           500 * time.Millisecond,
 		HeartbeatInterval:      50 * time.Millisecond,
 		ElectionTimeout:        300 * time.Millisecond,

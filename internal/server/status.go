@@ -32,7 +32,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		ClusterId:        s.config.Cluster.ID,
 		IsReady:          status.IsReady && !isDraining,
 		IsSettled:        status.IsSettled && !isDraining,
-		TopologyVersion:  uint32(status.TopologyVersion),
+		TopologyVersion:  uint32(status.Topology.GetVersion()),
 		IsDraining:       isDraining,
 		FenceTime:        int64(status.Now),
 		ClockRate:        status.ClockRate,
@@ -47,7 +47,9 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		HotRecords:       container.ConvertSlice(s.engine.FindHotRecords(admin.MaxHotRecords), s.convertHotRecord),
 	}
 	for _, group := range status.Groups {
-		result.Replicas = append(result.Replicas, s.convertReplica(group))
+		replica, step := s.convertReplica(group), status.Steps[group.Group]
+		replica.WaitReason, replica.IsHandingOver = step.WaitReason, step.NeedsHandover
+		result.Replicas = append(result.Replicas, replica)
 	}
 	for _, usage := range status.Coordinators {
 		result.Coordinators = append(result.Coordinators, s.convertUsage(usage))
@@ -79,12 +81,10 @@ func (s *Server) convertReplica(group consensus.GroupStatus) *adminv1.ReplicaSta
 		Group: layout.GetGroup(group.Group).Name, GroupId: uint32(group.Group), Role: string(group.Role), Term: group.Term,
 		CheckpointIndex: group.CheckpointIndex, AppliedIndex: group.AppliedIndex, CommitIndex: group.CommitIndex, LastIndex: group.LastIndex,
 		IsRecovered: group.IsRecovered, IsReceivingSnapshot: group.IsReceivingSnapshot,
+		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(group.WaitingFor),
 	}
 	if leader := layout.GetNode(group.Leader); leader != nil {
 		replica.Leader = leader.Name
-	}
-	for _, id := range group.WaitingFor {
-		replica.WaitingFor = append(replica.WaitingFor, layout.GetNode(id).Name)
 	}
 	return replica
 }

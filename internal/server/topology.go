@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/transport"
@@ -40,9 +41,8 @@ func (a adminService) GetTopology(context.Context, *connect.Request[adminv1.GetT
 	cluster := a.server.config.Live.GetCluster()
 	layout := cluster.GetTopology()
 	response := &adminv1.GetTopologyResponse{Identity: cluster.GetStorageIdentity(), Changes: container.ConvertSlice(layout.Changes, admin.EncodeChange)}
-	for _, group := range layout.Groups {
-		response.Groups = append(response.Groups, &adminv1.GroupPlacement{Name: group.Name,
-			Replicas: container.ConvertSlice(group.Replicas, func(id ident.NodeID) string { return layout.GetNode(id).Name })})
+	for index := range layout.Groups {
+		response.Groups = append(response.Groups, admin.EncodeGroup(layout, &layout.Groups[index]))
 	}
 	return connect.NewResponse(response), nil
 }
@@ -53,12 +53,13 @@ func (a adminService) ChangeTopology(ctx context.Context, request *connect.Reque
 		return nil, newArgumentError("%w", err)
 	}
 	cluster := a.server.config.Live.GetCluster()
-	controller := membership.Controller{Topology: cluster.GetTopology(), Cluster: controlledCluster{ctx, a.server}, CheckTopology: cluster.CheckTopology}
-	progress, err := controller.Advance(membership.Goal{Change: goal, SkipsHandover: request.Msg.SkipHandover})
+	controller := membership.Controller{Topology: cluster.GetTopology(), Cluster: controlledCluster{a.server.engine, ctx, a.server}, CheckTopology: cluster.CheckTopology}
+	progress, err := controller.Advance(membership.Goal{Change: goal, Source: request.Msg.Source, SkipsHandover: request.Msg.SkipHandover})
 	if err != nil {
 		return nil, newArgumentError("%w", err)
 	}
-	response := &adminv1.ChangeTopologyResponse{IsDone: progress.IsDone, WaitReason: progress.WaitReason, IsHandover: progress.IsHandover}
+	response := &adminv1.ChangeTopologyResponse{IsDone: progress.IsDone, WaitReason: progress.WaitReason, IsHandover: progress.IsHandover,
+		Requested: container.ConvertSlice(progress.Requested, admin.EncodeChange)}
 	if progress.Change.Kind != "" {
 		response.Committed = admin.EncodeChange(progress.Change)
 	}
@@ -72,6 +73,7 @@ func (a adminService) YieldLeadership(_ context.Context, request *connect.Reques
 
 // controlledCluster implements membership.Cluster for one request.
 type controlledCluster struct {
+	*engine.Engine
 	ctx    context.Context
 	server *Server
 }
@@ -81,17 +83,13 @@ func (c controlledCluster) FetchState(node ident.NodeID) *membership.NodeState {
 	if err != nil {
 		return nil
 	}
-	state := &membership.NodeState{Version: int(status.TopologyVersion)}
+	state := &membership.NodeState{Version: int(status.TopologyVersion), Replicas: map[ident.GroupID]membership.ReplicaState{}}
 	for _, replica := range status.Replicas {
-		state.AddReplica(ident.GroupID(replica.GroupId), replica.IsRecovered, consensus.Role(replica.Role))
+		state.Replicas[ident.GroupID(replica.GroupId)] = membership.ReplicaState{
+			Role: consensus.Role(replica.Role), Epoch: replica.Epoch, WaitReason: replica.WaitReason, NeedsHandover: replica.IsHandingOver,
+		}
 	}
 	return state
-}
-
-func (c controlledCluster) YieldLeadership(node ident.NodeID, group ident.GroupID) {
-	ctx, cancel := context.WithTimeout(c.ctx, controllerTimeout)
-	defer cancel()
-	_ = c.server.newAdminClient(node).YieldLeadership(ctx, uint32(group)) // The next step repeats the request.
 }
 
 func (c controlledCluster) RunTransaction(request *protocol.Request) *txerror.Error {

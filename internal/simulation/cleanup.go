@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -93,7 +94,6 @@ func (c *cleanupChecker) checkPeriodically() {
 // checkLocks fails if node has more lock holders of a coordinator's term than the transactions within
 // their bound can account for.
 func (c *cleanupChecker) checkLocks(node *harness.Node) {
-	c.faults.refreshTopology()
 	status := node.GetEngine().GetStatus()
 	for _, usage := range status.Coordinators {
 		allowedCount := 0
@@ -107,7 +107,7 @@ func (c *cleanupChecker) checkLocks(node *harness.Node) {
 				continue
 			}
 			for _, shard := range t.shards {
-				if slices.Contains(c.faults.topology.GetGroup(shard).Replicas, node.GetID()) || c.faults.topology.GetVersion() > status.TopologyVersion {
+				if slices.ContainsFunc(status.Groups, func(group consensus.GroupStatus) bool { return group.Group == shard }) {
 					allowedCount++
 				}
 			}

@@ -13,6 +13,8 @@ import (
 // variantNames is indexed by protocol.Elimination.
 var variantNames = [...]string{"hybrid", "eager", "lazy"}
 
+const shortReplacementDelay = time.Second
+
 // generator draws the random choices of a simulation.
 type generator struct{ *rand.Rand }
 
@@ -108,6 +110,10 @@ func drawConfig(seed uint64) config {
 		for index, site := range c.Sites {
 			c.Sites[index].Relays = site.Nodes[g.drawInt(0, len(site.Nodes)):]
 		}
+	}
+	if g.drawBool(0.5) {
+		// A voter is then replaced as soon as it is suspected.
+		c.Settings.ReplacementDelay = shortReplacementDelay
 	}
 	return c
 }

@@ -97,12 +97,11 @@ type injector struct {
 	generator
 	config  faultConfig
 	cluster *harness.Cluster
-	// topology is the result of the last refreshTopology, and versions has every one that may have committed.
-	topology     *topology.Topology
-	versions     []*topology.Topology
-	pendingMoves []pendingMove
-	counts       map[string]uint64
-	isActive     bool
+	// topology has every change and descriptor that a node has adopted, and memberships the members of all of those.
+	topology    *topology.Topology
+	memberships map[groupMember]bool
+	counts      map[string]uint64
+	isActive    bool
 	// undoFunctions has one idempotent function for each injected fault.
 	undoFunctions []func()
 	nodes         map[*harness.Node]*nodeFaults
@@ -118,11 +117,12 @@ type nodeFaults struct {
 }
 
 func newInjector(config faultConfig, cluster *harness.Cluster, layout *topology.Topology) *injector {
-	i := &injector{generator: generator{cluster.GetRandom()}, config: config, cluster: cluster, topology: layout, versions: []*topology.Topology{layout},
+	i := &injector{generator: generator{cluster.GetRandom()}, config: config, cluster: cluster, topology: layout, memberships: map[groupMember]bool{},
 		counts: map[string]uint64{}, nodes: map[*harness.Node]*nodeFaults{}}
 	for _, node := range cluster.GetNodes() {
 		i.nodes[node] = &nodeFaults{}
 	}
+	i.mergeTopology(0, layout)
 	return i
 }
 

@@ -71,7 +71,11 @@ func (i *injector) hasRecovered(node *harness.Node) bool {
 		return false
 	}
 	status := node.GetEngine().GetStatus()
-	return status.TopologyVersion == i.topology.GetVersion() && !slices.ContainsFunc(status.Groups, func(group consensus.GroupStatus) bool { return !group.IsRecovered })
+	isRecovering := func(group consensus.GroupStatus) bool {
+		return !group.IsRecovered && group.Role != consensus.RoleRemoved
+	}
+	isRemoved := status.Topology.GetNode(node.GetID()).IsRemoved
+	return i.hasNewestTopology(status.Topology) && (status.IsReady || isRemoved) && !slices.ContainsFunc(status.Groups, isRecovering)
 }
 
 func (i *injector) stallDisk(target faultTarget) func() {

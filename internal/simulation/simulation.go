@@ -74,6 +74,7 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 		Seed: seed, Topology: layout, Settings: c.Settings, Procedures: map[string]activity.Procedure{procedureName: w.runProcedure, scan.ProcedureName: scan.RunProcedure,
 			membership.ProcedureName: w.runTopologyProcedure},
 		GetRoundTrip: c.getRoundTrip, DiskLatency: c.DiskLatency, TaskLatency: c.TaskLatency, OnCommit: w.recordLoggedCommit, Trace: trace,
+		OnTopology: func(node ident.NodeID, adopted *topology.Topology) { s.faults.mergeTopology(node, adopted) },
 	})
 	s.cluster.Tracef("config %+v\ngroups %+v", *c, layout.Groups)
 	s.faults, s.workload = newInjector(c.Faults, s.cluster, layout), w
@@ -120,6 +121,7 @@ func (s *simulation) runPhases() error {
 		absent := s.faults.drawNode()
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *harness.Node) bool { return node == absent })
 		s.runEvent(func() { endOutage = s.faults.startOutage(absent) })
+		s.restartAfterReplacement(absent, drawElement(s.faults.generator, nodes...))
 	}
 	expectedCount := s.statistics.AcknowledgedCommits + minCommitCount
 	s.waitUntil("the minimum commit count", func() bool { return s.statistics.AcknowledgedCommits >= expectedCount })
@@ -139,6 +141,16 @@ func (s *simulation) runPhases() error {
 		s.checkFinalState(cluster.GetNodes())
 	}
 	return s.checkHistory()
+}
+
+// restartAfterReplacement waits until no group needs absent, if the seed lets the groups replace it. It then restarts neighbour.
+func (s *simulation) restartAfterReplacement(absent, neighbour *harness.Node) {
+	if s.config.Settings.ReplacementDelay != shortReplacementDelay || !isReplaceable(s.faults.topology, absent.GetID()) {
+		return
+	}
+	s.waitUntilAbsent(func() string { return s.faults.findUnreplacedGroup(absent.GetID()) })
+	s.faults.counts["restart_after_replacement"]++
+	s.runEvent(s.faults.newRestart(faultTarget{Node: neighbour}))
 }
 
 // runEvent runs action inside the event loop, which reports a panic as a failure.
@@ -215,6 +227,14 @@ func (s *simulation) checkHistory() error {
 	statistics.TopologyChanges = map[string]uint64{}
 	for _, change := range s.faults.topology.Changes {
 		statistics.TopologyChanges[string(change.Kind)]++
+	}
+	for _, group := range s.faults.topology.Groups {
+		statistics.TopologyChanges["descriptor"] += group.Descriptor.Epoch
+	}
+	for _, site := range s.faults.topology.Sites {
+		if len(site.Nodes) == 0 {
+			statistics.TopologyChanges[string(topology.ChangeRemoveSite)]++
+		}
 	}
 	if err := s.cluster.Close(phaseTimeout); err != nil {
 		return err

@@ -51,8 +51,8 @@ func TestFixedSeeds(t *testing.T) {
 			t.Errorf("no seed injected the fault %s", kind.name)
 		}
 	}
-	if len(totals.TopologyChanges) != 4 {
-		t.Errorf("topology changes are %v, expected all 4 kinds", totals.TopologyChanges)
+	if len(totals.TopologyChanges) != 6 || totals.Faults["restart_after_replacement"] == 0 {
+		t.Errorf("topology changes are %v, expected all 6 kinds and a replacement", totals.TopologyChanges)
 	}
 	if totals.RecordedErrors == 0 {
 		t.Error("no seed recorded an error as a final answer")

@@ -7,17 +7,17 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
-	// changeFaultProbability is the chance that a proposed change starts a fault at a node that it involves.
-	changeFaultProbability = 0.4
+	// changeFaultProbability is the chance that a new descriptor starts a fault at one of its members.
+	changeFaultProbability = 0.08
 	storeStallProbability  = 0.15
 	// maxAbsence bounds the outage of a node that misses the move of its replicas.
 	maxAbsence = 15 * time.Second
@@ -27,16 +27,21 @@ const (
 type changer struct {
 	*workload
 	nameCount, reachedCount int
+	movedGroup              ident.GroupID
 }
 
 // runGoals reaches goalCount random goals in turn. Sometimes two controllers work on one goal at once.
 func (c *changer) runGoals(goalCount int) {
 	for range goalCount {
 		c.cluster.Sleep(c.drawDuration(time.Millisecond, 2*time.Second))
-		goal := membership.Goal{Change: c.drawChange(c.faults.refreshTopology()), SkipsHandover: c.drawBool(0.3)}
+		goal := c.drawGoal(c.faults.topology)
+		goal.SkipsHandover = c.drawBool(0.3)
 		c.cluster.Tracef("topology goal %+v", goal)
-		if source := findSource(c.faults.topology, goal.Change); source != 0 && c.faults.isActive && c.drawBool(0.5) {
-			c.faults.scheduleUndo(c.drawDuration(time.Second, maxAbsence), c.faults.startOutage(c.cluster.GetNode(source)))
+		if c.faults.isActive && c.drawBool(0.5) {
+			absence := c.drawDuration(time.Second, maxAbsence)
+			for _, source := range listSources(c.faults.topology, goal) {
+				c.faults.scheduleUndo(absence, c.faults.startOutage(c.cluster.GetNode(source)))
+			}
 		}
 		controllers := []*harness.ClientTask{c.cluster.Spawn(func() { c.reachGoal(goal) })}
 		if c.drawBool(0.3) {
@@ -52,47 +57,72 @@ func (c *changer) runGoals(goalCount int) {
 	}
 }
 
-// findSource returns the node from which goal takes replicas, or 0.
-func findSource(layout *topology.Topology, goal topology.Change) ident.NodeID {
-	switch goal.Kind {
-	case topology.ChangeRemoveNode:
-		return layout.FindNode(goal.Node).ID
-	case topology.ChangeMoveReplica:
-		group := layout.FindGroup(goal.Group)
-		return group.Replicas[layout.FindSlot(group, layout.FindNode(goal.Node).Site)]
+// listSources returns the nodes from which goal takes replicas, as far as it names them.
+func listSources(layout *topology.Topology, goal membership.Goal) []ident.NodeID {
+	switch {
+	case goal.Change.Kind == topology.ChangeRemoveNode:
+		return []ident.NodeID{layout.FindNode(goal.Change.Node).ID}
+	case goal.Change.Kind == topology.ChangeRemoveSite:
+		return layout.FindSite(goal.Change.Site).Nodes
+	case goal.Source != "":
+		return []ident.NodeID{layout.FindNode(goal.Source).ID}
 	default:
-		return 0
+		return nil
 	}
 }
 
-// drawChange returns a goal that is possible in layout. The zero value is a rebalance.
-func (c *changer) drawChange(layout *topology.Topology) topology.Change {
+// drawGoal returns a goal that is possible in layout. The zero value is a rebalance.
+func (c *changer) drawGoal(layout *topology.Topology) membership.Goal {
 	c.nameCount++
-	name := fmt.Sprintf("added-%d", c.nameCount)
-	// These nodes have a neighbour in their site, with which they can exchange replicas.
-	candidates := slices.DeleteFunc(layout.ListMembers(), func(node topology.Node) bool { return len(layout.Sites[node.Site].Nodes) == 1 })
-	switch choice := c.IntN(10); {
+	name, node := fmt.Sprintf("added-%d", c.nameCount), drawElement(c.generator, layout.ListMembers()...)
+	sites := slices.DeleteFunc(slices.Clone(layout.Sites), func(site topology.Site) bool { return len(site.Nodes) == 0 })
+	var change topology.Change
+	switch choice := c.IntN(12); {
 	case choice == 0:
-		order := c.Perm(len(layout.Sites))
-		return topology.Change{Kind: topology.ChangeAddSite, Site: name, Node: name, ShardCount: uint32(c.drawInt(1, 2)), CoordinatorCount: 1,
-			ReplicaSites: [...]string{layout.Sites[order[0]].Name, layout.Sites[order[1]].Name}}
-	case choice == 1 || len(candidates) == 0:
-		// The first site stores the topology.
-		return topology.Change{Kind: topology.ChangeAddNode, Node: name, Site: layout.Sites[drawElement(c.generator, 0, c.IntN(len(layout.Sites)))].Name}
-	case choice < 4:
-		return topology.Change{Kind: topology.ChangeRemoveNode, Node: drawElement(c.generator, candidates...).Name}
-	case choice < 5:
-		return topology.Change{}
+		order := c.Perm(len(sites))
+		change = topology.Change{Kind: topology.ChangeAddSite, Site: name, Node: name, ShardCount: uint32(c.drawInt(1, 2)), CoordinatorCount: 1,
+			ReplicaSites: [...]string{sites[order[0]].Name, sites[order[1]].Name}}
+	case choice < 3:
+		// The first site is the home of the topology's record.
+		change = topology.Change{Kind: topology.ChangeAddNode, Node: name, Site: layout.Sites[drawElement(c.generator, 0, c.IntN(len(layout.Sites)))].Name}
+	case choice == 3:
+	case choice == 4 && len(sites) > topology.ReplicaCount:
+		change = topology.Change{Kind: topology.ChangeRemoveSite, Site: layout.Sites[node.Site].Name}
+	case choice < 7 && isReplaceable(layout, node.ID):
+		change = topology.Change{Kind: topology.ChangeRemoveNode, Node: node.Name}
+	default:
+		return c.drawMove(layout, node)
 	}
-	// A return to the previous holder is the case in which a slot's node alone does not identify it.
-	if last := layout.GetVersion() - 1; last >= 0 && layout.Changes[last].Kind == topology.ChangeMoveReplica && c.drawBool(0.5) {
-		move := layout.Changes[last]
-		move.Node = layout.GetNode(drawElement(c.generator, layout.Sites[layout.FindNode(move.Node).Site].Nodes...)).Name
-		return move
+	return membership.Goal{Change: change}
+}
+
+// isReplaceable reports that layout has enough sites without the node.
+func isReplaceable(layout *topology.Topology, id ident.NodeID) bool {
+	sites := map[int]bool{}
+	for _, node := range layout.ListMembers() {
+		if node.ID != id {
+			sites[node.Site] = true
+		}
 	}
-	target := drawElement(c.generator, candidates...)
-	groups := slices.DeleteFunc(slices.Clone(layout.Groups), func(group topology.Group) bool { return layout.FindSlot(&group, target.Site) < 0 })
-	return topology.Change{Kind: topology.ChangeMoveReplica, Group: drawElement(c.generator, groups...).Name, Node: target.Name}
+	return len(sites) >= topology.ReplicaCount
+}
+
+// drawMove often repeats a group, so that replicas return to nodes that have deleted them.
+func (c *changer) drawMove(layout *topology.Topology, target topology.Node) membership.Goal {
+	if c.movedGroup == 0 || c.drawBool(0.5) {
+		c.movedGroup = drawElement(c.generator, layout.Groups...).ID
+	}
+	group := layout.GetGroup(c.movedGroup)
+	goal := membership.Goal{Change: topology.Change{Kind: topology.ChangeMoveReplica, Group: group.Name, Node: target.Name}}
+	placement := group.Descriptor.Placement
+	source := drawElement(c.generator, placement...)
+	if index := layout.FindSiteIndex(placement, target.Site); index >= 0 {
+		source = placement[index]
+	}
+	if source != target.ID {
+		goal.Source = layout.GetNode(source).Name
+	}
+	return goal
 }
 
 // reachGoal takes each step at a random node, with the topology that this node knows.
@@ -102,10 +132,8 @@ func (c *changer) reachGoal(goal membership.Goal) {
 		if !node.IsRunning() {
 			continue
 		}
-		// The node may be the only one with its version, and crash before the next goal is drawn.
-		c.faults.refreshTopology()
 		layout := node.GetEngine().GetTopology()
-		progress, err := membership.Controller{Topology: layout, Cluster: controlledCluster{c, node, layout}}.Advance(goal)
+		progress, err := membership.Controller{Topology: layout, Cluster: controlledCluster{c, node.GetEngine(), node}}.Advance(goal)
 		c.cluster.Tracef("topology step at node %d in version %d: %+v", node.GetID(), layout.GetVersion(), progress)
 		if err != nil {
 			c.cluster.Failf("goal %+v failed: %v", goal, err)
@@ -118,7 +146,12 @@ func (c *changer) reachGoal(goal membership.Goal) {
 
 // startNewNode starts the last node of the topology. If it starts a site, the workload gets records there.
 func (c *changer) startNewNode() {
-	layout := c.faults.refreshTopology()
+	// A cluster file has the changes and no descriptor.
+	layout, err := c.faults.topology.GetInitial().ApplyChanges(c.faults.topology.Changes...)
+	if err != nil {
+		c.cluster.Failf("the committed changes are invalid: %v", err)
+		return
+	}
 	node := c.cluster.AddNode(layout)
 	c.faults.nodes[node] = &nodeFaults{}
 	c.faults.startNode(node)
@@ -135,11 +168,11 @@ func (w *workload) runTopologyProcedure(a *activity.Activity, arguments []byte) 
 	return membership.RunProcedure(a, arguments)
 }
 
-// controlledCluster implements membership.Cluster for one step, which node takes from layout. Only the transaction takes time.
+// controlledCluster implements membership.Cluster for one step, which node takes. Only the transaction takes time.
 type controlledCluster struct {
 	*changer
-	node   *harness.Node
-	layout *topology.Topology
+	*engine.Engine
+	node *harness.Node
 }
 
 func (c controlledCluster) isReachable(id ident.NodeID) bool {
@@ -152,101 +185,105 @@ func (c controlledCluster) FetchState(id ident.NodeID) *membership.NodeState {
 		return nil
 	}
 	status := c.cluster.GetNode(id).GetEngine().GetStatus()
-	state := &membership.NodeState{Version: status.TopologyVersion}
+	state := &membership.NodeState{Version: status.Topology.GetVersion(), Replicas: map[ident.GroupID]membership.ReplicaState{}}
 	for _, group := range status.Groups {
-		state.AddReplica(group.Group, group.IsRecovered, group.Role)
+		step := status.Steps[group.Group]
+		state.Replicas[group.Group] = membership.ReplicaState{Role: group.Role, Epoch: group.Epoch, WaitReason: step.WaitReason, NeedsHandover: step.NeedsHandover}
 	}
 	return state
 }
 
-func (c controlledCluster) YieldLeadership(id ident.NodeID, group ident.GroupID) {
-	c.cluster.GetNode(id).GetEngine().YieldLeadership(group)
-}
-
 func (c controlledCluster) RunTransaction(request *protocol.Request) *txerror.Error {
-	r := wire.Reader{Data: request.Arguments}
-	r.GetUint()
-	changes, decodeErr := membership.DecodeChanges(r.Data)
-	next, err := c.layout.MergeChanges(changes)
-	if decodeErr != nil || err != nil {
-		c.cluster.Failf("the controller proposed an invalid topology: %v, %v", decodeErr, err)
-	} else if next != c.layout {
-		c.faults.recordProposal(c.layout, next)
-	}
 	return c.node.Submit(request).WaitForResponse().Err
 }
 
-// refreshTopology returns the newest version that any node has had, and fails if two nodes disagree on a version.
-func (i *injector) refreshTopology() *topology.Topology {
-	for _, node := range i.cluster.GetNodes() {
-		if node.IsStopped() {
-			continue
+// mergeTopology receives each topology that a node adopts, and fails if two nodes disagree on a version or an epoch.
+func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) {
+	previous := i.topology
+	next, err := previous.MergeChanges(adopted.Changes)
+	if err != nil {
+		i.cluster.Failf("node %d: %v", node, err)
+		return
+	}
+	i.topology = next.MergeDescriptors(adopted.FindDescriptor)
+	if next != previous {
+		i.stallStores(i.cluster.GetNodes()...)
+	}
+	for _, group := range adopted.Groups {
+		d, known := &group.Descriptor, next.FindDescriptor(group.ID)
+		if d.GetVersion() == known.GetVersion() && fmt.Sprint(*d) != fmt.Sprint(*known) {
+			i.cluster.Failf("node %d has descriptor %+v of group %d, and another node %+v", node, *d, group.ID, *known)
 		}
-		if next, err := i.topology.MergeChanges(node.GetEngine().GetTopology().Changes); err != nil {
-			i.cluster.Failf("node %d: %v", node.GetID(), err)
-		} else {
-			i.topology = next
+		for _, member := range d.ListMembers() {
+			i.memberships[groupMember{group.ID, member}] = true
+		}
+		if d.GetVersion() > known.GetVersion() {
+			i.disturbMembers(d)
 		}
 	}
-	return i.topology
 }
 
-// pendingMove is a slot that a proposed version may leave empty.
-type pendingMove struct {
-	version int
-	group   ident.GroupID
-	slot    int
+// disturbMembers may start faults at the members of a new descriptor.
+func (i *injector) disturbMembers(d *topology.Descriptor) {
+	members := slices.DeleteFunc(d.ListMembers(), func(id ident.NodeID) bool { return int(id) > len(i.cluster.GetNodes()) })
+	i.stallStores(i.cluster.GetNode(drawElement(i.generator, members...)))
+	i.scheduleFaults(changeFaultProbability, 300*time.Millisecond, members...)
 }
 
-// recordProposal notes a version that may commit, and may start faults at the nodes of the group that it changes.
-func (i *injector) recordProposal(previous, next *topology.Topology) {
-	i.versions = append(i.versions, next)
-	// A slow store lets a node use a version that a crash then loses.
-	for _, node := range i.cluster.GetNodes() {
+// stallStores lets nodes use a version or a descriptor that a crash then loses.
+func (i *injector) stallStores(nodes ...*harness.Node) {
+	for _, node := range nodes {
 		if i.isActive && i.drawBool(storeStallProbability) {
 			node.StallStore(i.drawDuration(20*time.Millisecond, 3*time.Second))
 		}
 	}
-	change := next.Changes[previous.GetVersion()]
-	if change.Kind != topology.ChangeMoveReplica {
-		return
-	}
-	group, target := previous.FindGroup(change.Group), previous.FindNode(change.Node)
-	i.pendingMoves = append(i.pendingMoves, pendingMove{next.GetVersion(), group.ID, previous.FindSlot(group, target.Site)})
-	i.scheduleFaults(changeFaultProbability, time.Second, append(slices.Clone(group.Replicas), target.ID)...)
 }
 
-// isMoveComplete reports that the version of move is decided, and that its slot has a recovered replica.
-func (i *injector) isMoveComplete(move pendingMove) bool {
-	holder := i.cluster.GetNode(i.topology.GetGroup(move.group).Replicas[move.slot])
-	return i.topology.GetVersion() >= move.version && i.hasRecovered(holder)
+type groupMember struct {
+	group ident.GroupID
+	node  ident.NodeID
 }
 
-// mayLoseDisk reports that no version of a group would then have two replicas with lost disks, which F10
-// does not tolerate. The slot of a pending move counts as lost.
+// mayLoseDisk reports that no group would then have two present or former members with lost disks, which F10 does not tolerate.
 func (i *injector) mayLoseDisk(target ident.NodeID) bool {
-	i.refreshTopology()
-	i.pendingMoves = slices.DeleteFunc(i.pendingMoves, i.isMoveComplete)
-	for _, layout := range i.versions {
-		for _, group := range layout.ListHostedGroups(target) {
-			for slot, id := range group.Replicas {
-				isMoving := slices.ContainsFunc(i.pendingMoves, func(move pendingMove) bool { return move.group == group.ID && move.slot == slot })
-				if id != target && (isMoving || int(id) <= len(i.cluster.GetNodes()) && i.hasLostDisk(i.cluster.GetNode(id))) {
-					return false
-				}
-			}
+	for _, other := range i.cluster.GetNodes() {
+		sharesGroup := func(group topology.Group) bool {
+			return i.memberships[groupMember{group.ID, target}] && i.memberships[groupMember{group.ID, other.GetID()}]
+		}
+		if other.GetID() != target && i.hasLostDisk(other) && slices.ContainsFunc(i.topology.Groups, sharesGroup) {
+			return false
 		}
 	}
 	return true
 }
 
-// findStaleNode describes a node that lacks the newest topology, or that stores data of a group which it
-// does not host, or returns "".
+// hasNewestTopology reports that layout has every change and descriptor that any node has had.
+func (i *injector) hasNewestTopology(layout *topology.Topology) bool {
+	return layout.GetVersion() == i.topology.GetVersion() && layout.MergeDescriptors(i.topology.FindDescriptor) == layout
+}
+
+// findUnreplacedGroup describes a group that has absent as a member or lacks three voters on distinct sites, or returns "".
+func (i *injector) findUnreplacedGroup(absent ident.NodeID) string {
+	for _, group := range i.topology.Groups {
+		if d := &group.Descriptor; d.HasMember(absent) || !d.IsStable() || !i.topology.HasDistinctSites(d.Voters) {
+			return fmt.Sprintf("group %d has descriptor %+v", group.ID, *d)
+		}
+	}
+	return ""
+}
+
+// findStaleNode describes a group that differs from its placement, a node that lacks the newest topology, or one
+// that stores data of a group which it does not host, or returns "".
 func (i *injector) findStaleNode() string {
-	layout := i.refreshTopology()
+	layout := i.topology
+	for _, group := range layout.Groups {
+		if !group.Descriptor.IsPlaced() || !layout.HasDistinctSites(group.Replicas) {
+			return fmt.Sprintf("group %d has descriptor %+v", group.ID, group.Descriptor)
+		}
+	}
 	for _, node := range i.cluster.GetNodes() {
-		if version := node.GetEngine().GetStatus().TopologyVersion; version != layout.GetVersion() {
-			return fmt.Sprintf("node %d has topology version %d, expected %d", node.GetID(), version, layout.GetVersion())
+		if !i.hasNewestTopology(node.GetEngine().GetTopology()) {
+			return fmt.Sprintf("node %d lacks a change or a descriptor", node.GetID())
 		}
 		for _, group := range layout.Groups {
 			if !slices.Contains(group.Replicas, node.GetID()) && node.HasStoredGroup(group.ID) {

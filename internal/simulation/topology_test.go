@@ -54,7 +54,8 @@ func TestChangeOfAnOutdatedVersion(t *testing.T) {
 	}
 }
 
-// A restart would return node 2 to the membership that has node 4, so the new holder must not rely on its report.
+// A list of changes from before descriptors can have a move that a node has not stored. A restart would return
+// node 2 to the membership that has node 4, so the new holder must not rely on its report.
 func TestMoveBeforeItIsDurable(t *testing.T) {
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})

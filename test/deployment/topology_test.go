@@ -64,7 +64,7 @@ func TestReplacementOfEveryNodeLosesNoBookingAndNoHold(t *testing.T) {
 	for _, site := range sites {
 		d.addNode("add-node", "--site", site)
 	}
-	checkContains(t, d.runTopology(0, 0, "rebalance"), "Committed: move a replica")
+	checkContains(t, d.runTopology(0, 0, "rebalance"), "Requested: move a replica")
 	d.waitUntilSettled()
 	checkContains(t, d.runTopology(3, 0, "rebalance"), "Done after 0 changes")
 	for index := range sites {

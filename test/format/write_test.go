@@ -15,6 +15,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 )
@@ -59,7 +60,7 @@ func TestNewFixture(t *testing.T) {
 
 func (c *cluster) moveReplica(group, node string) {
 	change := topology.Change{Kind: topology.ChangeMoveReplica, Group: group, Node: node}
-	requireNoError(c.t, c.admin.ChangeTopology(c.ctx, change, time.Minute, func(*adminv1.ChangeTopologyResponse) {}))
+	requireNoError(c.t, c.admin.ChangeTopology(c.ctx, &adminv1.ChangeTopologyRequest{Goal: admin.EncodeChange(change)}, time.Minute, func(*adminv1.ChangeTopologyResponse) {}))
 }
 
 // writeBookings leaves bookings with their first and their second choice of a berth, a cancelled one and an adjustment.

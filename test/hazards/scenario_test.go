@@ -67,7 +67,7 @@ type option func(*harness.Config)
 
 // withReplicas places group on nodes, of which the first is its home.
 func withReplicas(group ident.GroupID, nodes ...ident.NodeID) option {
-	return func(config *harness.Config) { config.Topology.GetGroup(group).Replicas = nodes }
+	return func(config *harness.Config) { config.Topology.GetGroup(group).SetInitial(nodes, 0) }
 }
 
 func withLease(lease time.Duration) option {
@@ -94,7 +94,8 @@ func buildTopology(t *testing.T) *topology.Topology {
 			site.Coordinators, role = []ident.GroupID{id}, topology.RoleCoordinator
 		}
 		if id <= shardZ {
-			layout.Groups = append(layout.Groups, topology.Group{ID: id, Name: site.Name, Role: role, Site: index, Replicas: []ident.NodeID{site.Nodes[0], nodeP, nodeQ}})
+			layout.Groups = append(layout.Groups, topology.Group{ID: id, Name: site.Name, Role: role, Site: index})
+			layout.GetGroup(id).SetInitial([]ident.NodeID{site.Nodes[0], nodeP, nodeQ}, 0)
 		}
 	}
 	return layout

@@ -15,7 +15,7 @@ var (
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(),
-		listRecoveryMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
+		listRecoveryMutants(), listMembershipMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listFreshnessMutants(), listCleanupMutants(), listProcessMutants())
 }
 
@@ -200,11 +200,6 @@ func listRecoveryMutants() []mutant {
 		newMutant("old-disk-acknowledges-append", replaceText("consensus/recovery.go", "if hasAllReports {", "if true {")).withTestDirectory(directory),
 		newMutant("old-disk-votes-twice", replaceText("consensus/entrylog.go", "Vote: new(g.getRaftID())", "Vote: new(uint64(0))")).withTestDirectory(directory),
 		newMutant("restart-with-dead-member", replaceText("consensus/recovery.go", "g.recovery.isComplete = true", "")).withTestDirectory(directory),
-		newMutant("report-of-another-membership", disableCondition("consensus/membership.go", "kind == kindPositionReport")).withTestDirectory(directory),
-		newMutant("previous-holder-counts", replaceText("consensus/membership.go", "g.slotVersion + m.slotVersion", "uint64(0)")).withTestDirectory(directory),
-		newMutant("report-of-previous-holder", replaceText("consensus/membership.go", "if g.recovery.hasJoined {", "if true {")).withTestDirectory(directory),
-		newMutant("log-of-removed-replica", disableCondition("consensus/sharedlog.go", "term == 0")).withTestDirectory(directory),
-		newMutant("move-before-it-is-durable", disableCondition("engine/topology.go", "ticket < p.ticket")).withTestDirectory("internal/simulation"),
 		newMutant("snapshot-that-omits-a-site", disableCondition("builtin/scan/cluster.go", "layout.FindSite(change.Site) == nil")).withTestDirectory("internal/simulation"),
 		newMutant("change-of-an-outdated-version", disableCondition("builtin/membership/record.go", "uint64(storedVersion) > expectedVersion")).withTestDirectory("internal/simulation"),
 	}

@@ -308,6 +308,8 @@ type ClusterStatus struct {
 	Nodes    []*NodeStatus `protobuf:"bytes,16,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The highest NodeStatus.cluster_version.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The groups whose members differ from their placement, or that cannot replace a voter.
+	ChangingGroups []*GroupPlacement `protobuf:"bytes,50,rep,name=changing_groups,json=changingGroups,proto3" json:"changing_groups,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *ClusterStatus) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetChangingGroups() []*GroupPlacement {
+	if x != nil {
+		return x.ChangingGroups
+	}
+	return nil
 }
 
 type UnreachableNode struct {
@@ -923,7 +932,7 @@ type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	GroupId uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// The Raft role, such as "leader" or "follower".
+	// The Raft role, such as "leader", "follower" or "learner". A "removed" replica keeps its data until its replacement votes.
 	Role string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
 	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// The leader's node name; empty if unknown.
@@ -936,8 +945,14 @@ type ReplicaStatus struct {
 	CheckpointIndex     uint64   `protobuf:"varint,10,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
 	LastIndex           uint64   `protobuf:"varint,11,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	IsReceivingSnapshot bool     `protobuf:"varint,12,opt,name=is_receiving_snapshot,json=isReceivingSnapshot,proto3" json:"is_receiving_snapshot,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The number of changes of the group's descriptor that the replica knows.
+	Epoch uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// At a leader, why the members differ from the placement, or why a voter cannot be replaced.
+	WaitReason string `protobuf:"bytes,51,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	// The leader hands over because its replica is to go.
+	IsHandingOver bool `protobuf:"varint,52,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1050,6 +1065,27 @@ func (x *ReplicaStatus) GetLastIndex() uint64 {
 func (x *ReplicaStatus) GetIsReceivingSnapshot() bool {
 	if x != nil {
 		return x.IsReceivingSnapshot
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetIsHandingOver() bool {
+	if x != nil {
+		return x.IsHandingOver
 	}
 	return false
 }
@@ -2140,7 +2176,7 @@ func (*StoreVersionResponse) Descriptor() ([]byte, []int) {
 // TopologyChange is the difference between two successive versions of the topology.
 type TopologyChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "add-node", "add-site", "move-replica" or "remove-node".
+	// "add-node", "add-site", "move-replica", "remove-node", "remove-site" (only a goal) or "record-voters" (never a goal).
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The node that is added or removed, or that receives the replica.
 	Node             string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
@@ -2151,7 +2187,9 @@ type TopologyChange struct {
 	ShardCount       uint32 `protobuf:"varint,7,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	CoordinatorCount uint32 `protobuf:"varint,8,opt,name=coordinator_count,json=coordinatorCount,proto3" json:"coordinator_count,omitempty"`
 	// The two sites that replicate a new site, the nearest first.
-	ReplicaSites  []string `protobuf:"bytes,9,rep,name=replica_sites,json=replicaSites,proto3" json:"replica_sites,omitempty"`
+	ReplicaSites []string `protobuf:"bytes,9,rep,name=replica_sites,json=replicaSites,proto3" json:"replica_sites,omitempty"`
+	// The three nodes of "record-voters".
+	Voters        []string `protobuf:"bytes,10,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2249,11 +2287,26 @@ func (x *TopologyChange) GetReplicaSites() []string {
 	return nil
 }
 
-// GroupPlacement names the nodes of a group's replicas. The first leads when it is healthy.
+func (x *TopologyChange) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+// GroupPlacement is the descriptor of a group, with node names.
 type GroupPlacement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Replicas      []string               `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The voters. The first leads when it is healthy.
+	Replicas []string `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Learners []string `protobuf:"bytes,3,rep,name=learners,proto3" json:"learners,omitempty"`
+	// The voters that the group converges to while these nodes answer.
+	Placement []string `protobuf:"bytes,4,rep,name=placement,proto3" json:"placement,omitempty"`
+	// The number of changes of the descriptor.
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// In a ClusterStatus, the leader's ReplicaStatus.wait_reason.
+	WaitReason    string `protobuf:"bytes,6,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2300,6 +2353,34 @@ func (x *GroupPlacement) GetReplicas() []string {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *GroupPlacement) GetLearners() []string {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *GroupPlacement) GetPlacement() []string {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+func (x *GroupPlacement) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupPlacement) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
 }
 
 type GetTopologyRequest struct {
@@ -2405,7 +2486,10 @@ type ChangeTopologyRequest struct {
 	// The removal of a node includes the moves of its replicas. An empty goal is an even load within each site.
 	Goal *TopologyChange `protobuf:"bytes,1,opt,name=goal,proto3" json:"goal,omitempty"`
 	// Move a replica although it leads, which aborts the transactions that depend on it.
-	SkipHandover  bool `protobuf:"varint,2,opt,name=skip_handover,json=skipHandover,proto3" json:"skip_handover,omitempty"`
+	SkipHandover bool `protobuf:"varint,2,opt,name=skip_handover,json=skipHandover,proto3" json:"skip_handover,omitempty"`
+	// The node whose replica a move takes. By default the one on the target's site, or else a node of the placement
+	// that is no voter, or else the last follower.
+	Source        string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2454,6 +2538,13 @@ func (x *ChangeTopologyRequest) GetSkipHandover() bool {
 	return false
 }
 
+func (x *ChangeTopologyRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 // ChangeTopologyResponse has one of is_done, committed and wait_reason.
 type ChangeTopologyResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2461,7 +2552,9 @@ type ChangeTopologyResponse struct {
 	Committed  *TopologyChange        `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
 	WaitReason string                 `protobuf:"bytes,3,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The wait is for a leader to hand over.
-	IsHandover    bool `protobuf:"varint,4,opt,name=is_handover,json=isHandover,proto3" json:"is_handover,omitempty"`
+	IsHandover bool `protobuf:"varint,4,opt,name=is_handover,json=isHandover,proto3" json:"is_handover,omitempty"`
+	// With wait_reason, the moves that the step asked groups for. A later step may repeat them.
+	Requested     []*TopologyChange `protobuf:"bytes,5,rep,name=requested,proto3" json:"requested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2522,6 +2615,13 @@ func (x *ChangeTopologyResponse) GetIsHandover() bool {
 		return x.IsHandover
 	}
 	return false
+}
+
+func (x *ChangeTopologyResponse) GetRequested() []*TopologyChange {
+	if x != nil {
+		return x.Requested
+	}
+	return nil
 }
 
 type YieldLeadershipRequest struct {
@@ -2619,7 +2719,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\"\x9b\x01\n" +
 	"\x15GetSiteStatusResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12N\n" +
-	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\xf0\x06\n" +
+	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\xbb\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -2641,7 +2741,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\forphan_usage\x18\x0e \x01(\v2\x17.fencetx.admin.v1.UsageR\vorphanUsage\x126\n" +
 	"\bcounters\x18\x0f \x01(\v2\x1a.fencetx.admin.v1.CountersR\bcounters\x122\n" +
 	"\x05nodes\x18\x10 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12'\n" +
-	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"a\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12I\n" +
+	"\x0fchanging_groups\x182 \x03(\v2 .fencetx.admin.v1.GroupPlacementR\x0echangingGroups\"a\n" +
 	"\x0fUnreachableNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
@@ -2695,7 +2796,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\x8a\x03\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xe9\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -2711,7 +2812,11 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04R\x0fcheckpointIndex\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\v \x01(\x04R\tlastIndex\x122\n" +
-	"\x15is_receiving_snapshot\x18\f \x01(\bR\x13isReceivingSnapshot\"\x92\x02\n" +
+	"\x15is_receiving_snapshot\x18\f \x01(\bR\x13isReceivingSnapshot\x12\x14\n" +
+	"\x05epoch\x182 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vwait_reason\x183 \x01(\tR\n" +
+	"waitReason\x12&\n" +
+	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +
@@ -2789,7 +2894,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\rR\x06active\x12\x1a\n" +
 	"\brequired\x18\x03 \x01(\rR\brequired\"\x16\n" +
-	"\x14StoreVersionResponse\"\x9f\x02\n" +
+	"\x14StoreVersionResponse\"\xb7\x02\n" +
 	"\x0eTopologyChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2800,25 +2905,34 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\vshard_count\x18\a \x01(\rR\n" +
 	"shardCount\x12+\n" +
 	"\x11coordinator_count\x18\b \x01(\rR\x10coordinatorCount\x12#\n" +
-	"\rreplica_sites\x18\t \x03(\tR\freplicaSites\"@\n" +
+	"\rreplica_sites\x18\t \x03(\tR\freplicaSites\x12\x16\n" +
+	"\x06voters\x18\n" +
+	" \x03(\tR\x06voters\"\xb1\x01\n" +
 	"\x0eGroupPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x14\n" +
+	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x1a\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\x12\x1c\n" +
+	"\tplacement\x18\x04 \x03(\tR\tplacement\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vwait_reason\x18\x06 \x01(\tR\n" +
+	"waitReason\"\x14\n" +
 	"\x12GetTopologyRequest\"\xa7\x01\n" +
 	"\x13GetTopologyResponse\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12:\n" +
 	"\achanges\x18\x02 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\achanges\x128\n" +
-	"\x06groups\x18\x03 \x03(\v2 .fencetx.admin.v1.GroupPlacementR\x06groups\"r\n" +
+	"\x06groups\x18\x03 \x03(\v2 .fencetx.admin.v1.GroupPlacementR\x06groups\"\x8a\x01\n" +
 	"\x15ChangeTopologyRequest\x124\n" +
 	"\x04goal\x18\x01 \x01(\v2 .fencetx.admin.v1.TopologyChangeR\x04goal\x12#\n" +
-	"\rskip_handover\x18\x02 \x01(\bR\fskipHandover\"\xb3\x01\n" +
+	"\rskip_handover\x18\x02 \x01(\bR\fskipHandover\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\"\xf3\x01\n" +
 	"\x16ChangeTopologyResponse\x12\x17\n" +
 	"\ais_done\x18\x01 \x01(\bR\x06isDone\x12>\n" +
 	"\tcommitted\x18\x02 \x01(\v2 .fencetx.admin.v1.TopologyChangeR\tcommitted\x12\x1f\n" +
 	"\vwait_reason\x18\x03 \x01(\tR\n" +
 	"waitReason\x12\x1f\n" +
 	"\vis_handover\x18\x04 \x01(\bR\n" +
-	"isHandover\"3\n" +
+	"isHandover\x12>\n" +
+	"\trequested\x18\x05 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\trequested\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
 	"\x17YieldLeadershipResponse2\xc7\x0e\n" +
@@ -2924,71 +3038,73 @@ var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	12, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
 	13, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	38, // 14: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
-	11, // 15: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
-	12, // 16: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
-	13, // 17: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
-	14, // 18: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	39, // 19: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	40, // 20: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
-	10, // 21: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
-	41, // 22: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	38, // 23: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	38, // 24: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	38, // 25: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	38, // 26: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	38, // 27: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	38, // 28: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	38, // 29: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	15, // 30: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	17, // 31: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	19, // 32: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	37, // 33: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
-	29, // 34: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	30, // 35: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	29, // 36: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	29, // 37: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 38: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 39: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 40: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	42, // 41: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	43, // 42: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	44, // 43: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	45, // 44: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	46, // 45: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	15, // 46: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	17, // 47: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	19, // 48: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	21, // 49: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	23, // 50: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	25, // 51: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
-	27, // 52: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
-	31, // 53: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	33, // 54: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	35, // 55: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 56: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 57: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 58: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	47, // 59: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	48, // 60: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	49, // 61: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	50, // 62: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	51, // 63: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	16, // 64: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	18, // 65: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	20, // 66: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	22, // 67: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	24, // 68: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	26, // 69: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
-	28, // 70: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
-	32, // 71: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	34, // 72: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	36, // 73: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	56, // [56:74] is the sub-list for method output_type
-	38, // [38:56] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	30, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	38, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	11, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
+	12, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
+	13, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
+	14, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
+	39, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	40, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	10, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
+	41, // 23: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	38, // 24: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	38, // 25: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	38, // 26: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	38, // 27: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	38, // 28: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	38, // 29: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	38, // 30: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	15, // 31: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	17, // 32: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	19, // 33: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	37, // 34: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
+	29, // 35: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	30, // 36: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	29, // 37: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	29, // 38: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	29, // 39: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 40: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 41: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 42: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	42, // 43: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	43, // 44: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	44, // 45: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	45, // 46: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	46, // 47: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	15, // 48: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	17, // 49: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	19, // 50: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	21, // 51: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	23, // 52: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	25, // 53: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
+	27, // 54: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
+	31, // 55: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	33, // 56: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	35, // 57: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 58: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 59: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 60: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	47, // 61: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	48, // 62: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	49, // 63: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	50, // 64: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	51, // 65: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	16, // 66: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	18, // 67: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	20, // 68: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	22, // 69: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	24, // 70: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	26, // 71: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
+	28, // 72: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
+	32, // 73: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	34, // 74: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	36, // 75: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	58, // [58:76] is the sub-list for method output_type
+	40, // [40:58] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }

@@ -14,28 +14,26 @@ import (
 
 // NodeState is what a node reports at one instant.
 type NodeState struct {
-	// Version is the topology that the node's replicas use.
-	Version int
-	// Recovered and Led list the groups whose replica on the node is recovered, and leads.
-	Recovered, Led []ident.GroupID
+	// Version is that of the node's topology.
+	Version  int
+	Replicas map[ident.GroupID]ReplicaState
 }
 
-// AddReplica records the state of one replica.
-func (s *NodeState) AddReplica(group ident.GroupID, isRecovered bool, role consensus.Role) {
-	if isRecovered {
-		s.Recovered = append(s.Recovered, group)
-	}
-	if role == consensus.RoleLeader {
-		s.Led = append(s.Led, group)
-	}
+// ReplicaState describes one replica. A leader has the WaitReason and NeedsHandover of its last Step.
+type ReplicaState struct {
+	Role          consensus.Role
+	Epoch         uint64
+	WaitReason    string
+	NeedsHandover bool
 }
 
 // Cluster is a Controller's access to the nodes. Its methods may block for a bounded time.
 type Cluster interface {
 	// FetchState returns nil if node does not answer.
 	FetchState(node ident.NodeID) *NodeState
-	// YieldLeadership asks node to hand over its leadership of group. The request may be lost.
-	YieldLeadership(node ident.NodeID, group ident.GroupID)
+	// ProbeNode and RequestPlacement are those of a consensus.Host.
+	ProbeNode(node ident.NodeID) consensus.Liveness
+	RequestPlacement(request consensus.PlacementRequest)
 	// RunTransaction returns nil if request has committed.
 	RunTransaction(request *protocol.Request) *txerror.Error
 }
@@ -44,9 +42,11 @@ type Cluster interface {
 type Progress struct {
 	IsDone bool
 	Change topology.Change
-	// WaitReason says what must happen before the next change.
+	// Requested has the moves that the step asked groups for. A later step may repeat them.
+	Requested []topology.Change
+	// WaitReason says what must happen next.
 	WaitReason string
-	// IsHandover reports that the wait is for a leader to hand over.
+	// IsHandover reports that a leader waits for its transactions before it hands over.
 	IsHandover bool
 }
 
@@ -57,17 +57,21 @@ type Controller struct {
 	Cluster  Cluster
 	// CheckTopology, if not nil, may refuse the result of a change.
 	CheckTopology func(*topology.Topology) error
+
+	states map[ident.NodeID]*NodeState
 }
 
-// Advance commits at most one change towards goal. The caller repeats it, with the newest topology that
-// it knows, until the result is done. An error reports that goal is impossible.
+// Advance requests the moves that goal needs, or commits one change. The caller repeats it, with the newest
+// topology that it knows, until the result is done. An error reports that goal is impossible.
 func (c Controller) Advance(goal Goal) (Progress, error) {
-	candidates, err := listCandidates(c.Topology, goal.Change)
-	next := c.Topology
-	if err == nil && len(candidates) > 0 {
-		if next, err = c.Topology.ApplyChanges(candidates[0]); err == nil && c.CheckTopology != nil {
-			err = c.CheckTopology(next)
-		}
+	c.states = map[ident.NodeID]*NodeState{}
+	work, err := planner{layout: c.Topology, probe: c.Cluster.ProbeNode}.planGoal(goal)
+	if err == nil && len(work.moves)+len(work.awaited) > 0 {
+		return c.advanceMoves(work, goal.SkipsHandover), nil
+	}
+	var next *topology.Topology
+	if err == nil {
+		next, err = c.applyChanges(work.changes)
 	}
 	if err != nil {
 		// A later version may make the goal possible.
@@ -76,104 +80,111 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 		}
 		return Progress{}, err
 	}
-	if reason := cmp.Or(c.checkLastMove(goal.Change), c.checkNewFollowers(next)); reason != "" {
+	if goal.Change.Kind == topology.ChangeMoveReplica {
+		return c.confirmDescriptor(c.Topology.FindGroup(goal.Change.Group)), nil
+	}
+	if reason := cmp.Or(c.checkNewFollowers(next), c.checkRemovedNodes(next)); reason != "" {
 		return Progress{WaitReason: reason}, nil
 	}
-	if len(candidates) == 0 || candidates[0].Kind != topology.ChangeMoveReplica {
-		return c.commitTopology(next), nil
-	}
-	return c.advanceMove(candidates, goal.SkipsHandover)
+	return c.commitTopology(next), nil
 }
 
-// checkLastMove makes moves run one at a time, and a goal wait for its last one. It exempts the goals
-// that repair a move to a node that has failed.
-func (c Controller) checkLastMove(goal topology.Change) (waitReason string) {
-	version := c.Topology.GetVersion()
-	if version == 0 {
-		return ""
+func (c Controller) applyChanges(changes []topology.Change) (*topology.Topology, error) {
+	next, err := c.Topology.ApplyChanges(changes...)
+	if err == nil && c.CheckTopology != nil {
+		err = c.CheckTopology(next)
 	}
-	last := c.Topology.Changes[version-1]
-	if last.Kind != topology.ChangeMoveReplica {
-		return ""
+	return next, err
+}
+
+// fetchState asks a node at most once in a step, and not at all if that would take a timeout.
+func (c Controller) fetchState(node ident.NodeID) *NodeState {
+	if _, isFetched := c.states[node]; !isFetched && c.Cluster.ProbeNode(node).IsAnswering {
+		c.states[node] = c.Cluster.FetchState(node)
 	}
-	isRepair := goal.AddsNode() || goal.Kind == topology.ChangeRemoveNode && goal.Node == last.Node ||
-		goal.Kind == topology.ChangeMoveReplica && goal.Group == last.Group && goal.Node != last.Node
-	if isRepair {
-		return ""
+	return c.states[node]
+}
+
+// fetchLeader returns the state of the group's leader, or one with only a WaitReason.
+func (c Controller) fetchLeader(group *topology.Group) ReplicaState {
+	for _, node := range group.Descriptor.ListMembers() {
+		if state := c.fetchState(node); state != nil && state.Replicas[group.ID].Role == consensus.RoleLeader {
+			return state.Replicas[group.ID]
+		}
 	}
-	return c.checkReplica(c.Topology.FindNode(last.Node).ID, c.Topology.FindGroup(last.Group))
+	return ReplicaState{WaitReason: "no leader answers"}
+}
+
+func describeWait(group *topology.Group, leader ReplicaState) string {
+	return group.Name + ": " + cmp.Or(leader.WaitReason, "its descriptor is changing")
+}
+
+// confirmDescriptor is done if the group's leader has the controller's descriptor. It needs no other group.
+func (c Controller) confirmDescriptor(group *topology.Group) Progress {
+	leader := c.fetchLeader(group)
+	if leader.Role == consensus.RoleLeader && leader.Epoch == group.Descriptor.Epoch {
+		return Progress{IsDone: true}
+	}
+	return Progress{WaitReason: describeWait(group, leader)}
+}
+
+// advanceMoves requests every move whose target answers. Each group then works on its own.
+func (c Controller) advanceMoves(work plan, skipsHandover bool) (progress Progress) {
+	for _, m := range work.moves {
+		if !c.Cluster.ProbeNode(m.target).IsAnswering {
+			progress.WaitReason = cmp.Or(progress.WaitReason, describeSilence(c.Topology, m.target))
+			continue
+		}
+		previous := m.group.Descriptor.Placement
+		next := slices.Clone(previous)
+		next[m.index] = m.target
+		c.Cluster.RequestPlacement(consensus.PlacementRequest{Group: m.group.ID, Previous: previous, Next: next})
+		progress.Requested = append(progress.Requested,
+			topology.Change{Kind: topology.ChangeMoveReplica, Group: m.group.Name, Node: c.Topology.GetNode(m.target).Name})
+	}
+	for _, group := range work.awaited {
+		leader, placement := c.fetchLeader(group), group.Descriptor.Placement
+		progress.WaitReason = cmp.Or(progress.WaitReason, describeWait(group, leader))
+		progress.IsHandover = progress.IsHandover || leader.NeedsHandover
+		if leader.NeedsHandover && skipsHandover {
+			c.Cluster.RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: placement, Next: placement, SkipsHandover: true})
+		}
+	}
+	if progress.WaitReason == "" {
+		group := work.moves[0].group
+		progress.WaitReason = describeWait(group, c.fetchLeader(group))
+	}
+	return progress
 }
 
 // checkNewFollowers requires the nodes that next gives replicas of new groups, because a group starts only with all its members.
 func (c Controller) checkNewFollowers(next *topology.Topology) (waitReason string) {
-	var followers []ident.NodeID
 	for _, group := range next.Groups[len(c.Topology.Groups):] {
-		followers = append(followers, group.Replicas[1:]...)
+		for _, node := range group.Replicas[1:] {
+			if state := c.fetchState(node); state == nil {
+				waitReason = describeSilence(c.Topology, node)
+			} else if version := c.Topology.GetVersion(); state.Version != version {
+				waitReason = fmt.Sprintf("node %s has topology version %d, expected %d", next.GetNode(node).Name, state.Version, version)
+			}
+		}
 	}
-	for _, node := range slices.Compact(slices.Sorted(slices.Values(followers))) {
-		if _, reason := c.fetchCurrentState(node); reason != "" {
-			return reason
+	return waitReason
+}
+
+// checkRemovedNodes asks a node that next removes, because it may be in a descriptor that the controller lacks.
+func (c Controller) checkRemovedNodes(next *topology.Topology) (waitReason string) {
+	for _, node := range c.Topology.ListMembers() {
+		if !next.GetNode(node.ID).IsRemoved {
+			continue
+		}
+		if liveness := c.Cluster.ProbeNode(node.ID); !liveness.IsAnswering && !liveness.IsSuspected {
+			return describeSilence(c.Topology, node.ID)
+		}
+		if state := c.fetchState(node.ID); state != nil && len(state.Replicas) > 0 {
+			return fmt.Sprintf("node %s still has %d replicas", node.Name, len(state.Replicas))
 		}
 	}
 	return ""
-}
-
-// fetchCurrentState returns the state of node, or the reason why it has none in the controller's version.
-func (c Controller) fetchCurrentState(node ident.NodeID) (state *NodeState, waitReason string) {
-	name := c.Topology.GetNode(node).Name
-	if state = c.Cluster.FetchState(node); state == nil {
-		return nil, fmt.Sprintf("node %s does not answer", name)
-	}
-	if state.Version != c.Topology.GetVersion() {
-		return nil, fmt.Sprintf("node %s has topology version %d, expected %d", name, state.Version, c.Topology.GetVersion())
-	}
-	return state, ""
-}
-
-func (c Controller) checkReplica(node ident.NodeID, group *topology.Group) (waitReason string) {
-	state, reason := c.fetchCurrentState(node)
-	if state != nil && !slices.Contains(state.Recovered, group.ID) {
-		return fmt.Sprintf("the replica of %s on %s is recovering", group.Name, c.Topology.GetNode(node).Name)
-	}
-	return reason
-}
-
-// advanceMove takes the first of moves whose target answers. All of them move the same replica.
-func (c Controller) advanceMove(moves []topology.Change, skipsHandover bool) (Progress, error) {
-	var targetReason string
-	index := slices.IndexFunc(moves, func(move topology.Change) bool {
-		_, reason := c.fetchCurrentState(c.Topology.FindNode(move.Node).ID)
-		targetReason = cmp.Or(targetReason, reason)
-		return reason == ""
-	})
-	if index < 0 {
-		return Progress{WaitReason: targetReason}, nil
-	}
-	move := moves[index]
-	group := c.Topology.FindGroup(move.Group)
-	source := group.Replicas[c.Topology.FindSlot(group, c.Topology.FindNode(move.Node).Site)]
-	// A source that is gone answers only after a timeout, so it is asked before the checks that safety depends on.
-	sourceState := c.Cluster.FetchState(source)
-	for _, node := range group.Replicas {
-		if node == source {
-			continue
-		}
-		if reason := c.checkReplica(node, group); reason != "" {
-			return Progress{WaitReason: reason}, nil
-		}
-	}
-	if sourceState != nil {
-		// A follower yields too, or the leadership could return to it before the move commits.
-		c.Cluster.YieldLeadership(source, group.ID)
-		if slices.Contains(sourceState.Led, group.ID) && !skipsHandover {
-			return Progress{WaitReason: fmt.Sprintf("node %s is handing over %s", c.Topology.GetNode(source).Name, group.Name), IsHandover: true}, nil
-		}
-	}
-	next, err := c.Topology.ApplyChanges(move)
-	if err != nil {
-		return Progress{}, err
-	}
-	return c.commitTopology(next), nil
 }
 
 // commitTopology is done if next is the controller's version and no later one is committed.
@@ -184,5 +195,5 @@ func (c Controller) commitTopology(next *topology.Topology) Progress {
 	if next == c.Topology {
 		return Progress{IsDone: true}
 	}
-	return Progress{Change: next.Changes[c.Topology.GetVersion()]}
+	return Progress{Change: next.Changes[next.GetVersion()-1]}
 }

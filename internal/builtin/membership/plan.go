@@ -6,115 +6,206 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// Goal is a state of the topology. It is the result of Change or, if Change is the zero value, an even
-// load on the nodes of each site. The removal of a node includes the moves of its replicas.
+// Goal is a state of the cluster. It is the result of Change or, if Change is the zero value, an even
+// load on the nodes of each site. The removal of a node or a site includes the moves of its replicas.
 type Goal struct {
 	Change topology.Change
-	// SkipsHandover moves a replica although it leads. That aborts the transactions that depend on it.
+	// Source names the node whose replica a move takes. If it is empty, selectSource chooses it.
+	Source string
+	// SkipsHandover makes a leader whose replica goes hand over at once. That aborts the transactions that depend on it.
 	SkipsHandover bool
 }
 
-// listCandidates returns the alternatives for the next change towards goal, the best first, or none if goal is reached.
-func listCandidates(layout *topology.Topology, goal topology.Change) ([]topology.Change, error) {
-	node := layout.FindNode(goal.Node)
+// move gives target the element of its group's placement with the given index.
+type move struct {
+	group  *topology.Group
+	index  int
+	target ident.NodeID
+}
+
+// plan is the work that a goal still needs.
+type plan struct {
+	moves []move
+	// awaited are the groups that must converge, apart from those of moves.
+	awaited []*topology.Group
+	// changes are committed once there is no move and no awaited group.
+	changes []topology.Change
+}
+
+// planner derives plans from one node's directory, which may be out of date.
+type planner struct {
+	layout *topology.Topology
+	probe  Prober
+}
+
+func (p planner) planGoal(goal Goal) (plan, error) {
+	layout, change := p.layout, goal.Change
+	node := layout.FindNode(change.Node)
 	switch {
-	case goal == topology.Change{}:
-		return planRebalance(layout), nil
+	case change == topology.Change{}:
+		return p.planRebalance(), nil
+	case change.Kind == topology.ChangeMoveReplica:
+		return p.planMove(goal)
+	case change.Kind == topology.ChangeRemoveSite:
+		if site := layout.FindSite(change.Site); site != nil {
+			return p.planRemoval(site.Nodes)
+		}
+		return plan{}, fmt.Errorf("site %.64q is unknown", change.Site)
+	case change.Kind == topology.ChangeRecordVoters:
+		return plan{}, fmt.Errorf("a change of kind %q is not a goal", change.Kind)
 	case node == nil:
-	case goal.Kind == topology.ChangeRemoveNode:
-		return planRemoval(layout, node)
-	case goal.Kind == topology.ChangeMoveReplica:
-		if group := layout.FindGroup(goal.Group); group != nil && slices.Contains(group.Replicas, node.ID) {
-			return nil, nil
+	case change.Kind == topology.ChangeRemoveNode && !node.IsRemoved:
+		return p.planRemoval([]ident.NodeID{node.ID})
+	case change.Kind == topology.ChangeRemoveNode, !node.IsRemoved && slices.Contains(layout.Changes, change):
+		return plan{}, nil
+	}
+	return plan{changes: []topology.Change{change}}, nil
+}
+
+// isDisplaced reports that id is no voter of d and cannot become one now.
+func (p planner) isDisplaced(d *topology.Descriptor, id ident.NodeID) bool {
+	return !d.HasVoter(id) && p.probe(id).IsSuspected
+}
+
+// isConverged reports that the members are the placement, apart from substitutes.
+func (p planner) isConverged(d *topology.Descriptor) bool {
+	return d.IsStable() && !slices.ContainsFunc(d.Placement, func(id ident.NodeID) bool { return !d.HasVoter(id) && !p.isDisplaced(d, id) })
+}
+
+func (p planner) planMove(goal Goal) (plan, error) {
+	target, err := p.layout.FindMember(goal.Change.Node)
+	if err != nil {
+		return plan{}, err
+	}
+	group := p.layout.FindGroup(goal.Change.Group)
+	if group == nil {
+		return plan{}, fmt.Errorf("group %.64q is unknown", goal.Change.Group)
+	}
+	d, source := &group.Descriptor, p.layout.FindNode(goal.Source)
+	if source == nil && goal.Source != "" {
+		return plan{}, fmt.Errorf("source node %.64q is unknown", goal.Source)
+	}
+	switch {
+	case !slices.Contains(d.Placement, target.ID):
+		index, err := p.selectSource(group, source, target)
+		return plan{moves: []move{{group, index, target.ID}}}, err
+	case source != nil && slices.Contains(d.Placement, source.ID):
+		return plan{}, fmt.Errorf("node %s already has a replica of group %s", target.Name, group.Name)
+	case d.HasVoter(target.ID) && p.isConverged(d):
+		return plan{}, nil
+	default:
+		return plan{awaited: []*topology.Group{group}}, nil
+	}
+}
+
+// selectSource returns the index in the group's placement that target takes. If source is nil, it is that of the
+// node on the site of target, or else of a node that is no voter, or else the last.
+func (p planner) selectSource(group *topology.Group, source, target *topology.Node) (int, error) {
+	d := &group.Descriptor
+	siteIndex := p.layout.FindSiteIndex(d.Placement, target.Site)
+	if source == nil {
+		if siteIndex >= 0 {
+			return siteIndex, nil
 		}
-	case !node.IsRemoved && slices.Contains(layout.Changes, goal):
-		return nil, nil
+		unfilled := findNode(d.Placement, func(id ident.NodeID) bool { return !d.HasVoter(id) })
+		return slices.Index(d.Placement, cmp.Or(unfilled, d.Placement[len(d.Placement)-1])), nil
 	}
-	return []topology.Change{goal}, nil
-}
-
-func newMove(layout *topology.Topology, group *topology.Group, target ident.NodeID) topology.Change {
-	return topology.Change{Kind: topology.ChangeMoveReplica, Group: group.Name, Node: layout.GetNode(target).Name}
-}
-
-// replicaClass separates replicas whose costs differ. A replica at its group's home leads, and so costs most.
-type replicaClass struct {
-	role   topology.Role
-	isHome bool
-}
-
-var replicaClasses = []replicaClass{{topology.RoleShard, true}, {topology.RoleCoordinator, true}, {topology.RoleShard, false}, {topology.RoleCoordinator, false}}
-
-func getClass(group *topology.Group, node ident.NodeID) replicaClass {
-	return replicaClass{role: group.Role, isHome: group.Replicas[0] == node}
-}
-
-// nodeLoad has the groups of one node's replicas.
-type nodeLoad struct {
-	node         ident.NodeID
-	groups       map[replicaClass][]*topology.Group
-	replicaCount int
-}
-
-// measureLoads returns the loads of the nodes of each site.
-func measureLoads(layout *topology.Topology) [][]*nodeLoad {
-	bySite, byNode := make([][]*nodeLoad, len(layout.Sites)), map[ident.NodeID]*nodeLoad{}
-	for _, node := range layout.ListMembers() {
-		byNode[node.ID] = &nodeLoad{node: node.ID, groups: map[replicaClass][]*topology.Group{}}
-		bySite[node.Site] = append(bySite[node.Site], byNode[node.ID])
+	switch index := slices.Index(d.Placement, source.ID); {
+	case index < 0:
+		return 0, fmt.Errorf("node %s is not in the placement of group %s, which is %q", source.Name, group.Name, p.layout.GetNodeNames(d.Placement))
+	case siteIndex >= 0 && siteIndex != index:
+		return 0, fmt.Errorf("group %s would have two replicas on site %s", group.Name, p.layout.Sites[target.Site].Name)
+	default:
+		return index, nil
 	}
-	for index := range layout.Groups {
-		group := &layout.Groups[index]
-		for _, node := range group.Replicas {
-			load, class := byNode[node], getClass(group, node)
-			load.groups[class] = append(load.groups[class], group)
-			load.replicaCount++
-		}
-	}
-	return bySite
 }
 
-// sortLoads puts the node with the fewest replicas of class first.
-func sortLoads(loads []*nodeLoad, class replicaClass) {
-	slices.SortFunc(loads, func(left, right *nodeLoad) int {
-		return cmp.Or(cmp.Compare(len(left.groups[class]), len(right.groups[class])), cmp.Compare(left.replicaCount, right.replicaCount), cmp.Compare(left.node, right.node))
-	})
-}
-
-// planRebalance returns a move unless, in each site and class, the replica counts of the nodes differ by at most 1.
-func planRebalance(layout *topology.Topology) []topology.Change {
-	for _, loads := range measureLoads(layout) {
+// planRebalance makes the replica counts of the nodes differ by at most 1, in each site and class.
+func (p planner) planRebalance() (result plan) {
+	allLoads := measureLoads(p.layout, getPlacement)
+	for siteIndex, site := range p.layout.Sites {
+		loads := container.ConvertSlice(site.Nodes, func(id ident.NodeID) *nodeLoad { return allLoads[id-1] })
 		for _, class := range replicaClasses {
-			sortLoads(loads, class)
-			if groups := loads[len(loads)-1].groups[class]; len(groups) > len(loads[0].groups[class])+1 {
-				return []topology.Change{newMove(layout, groups[len(groups)-1], loads[0].node)}
+			compare := func(left, right *nodeLoad) int { return compareLoads(left, right, class) }
+			for len(loads) > 1 {
+				source, target := slices.MaxFunc(loads, compare), slices.MinFunc(loads, compare)
+				if len(source.groups[class]) <= len(target.groups[class])+1 {
+					break
+				}
+				group := source.removeLastReplica(class)
+				target.addReplica(group)
+				result.moves = append(result.moves, move{group, p.layout.FindSiteIndex(group.Descriptor.Placement, siteIndex), target.ID})
 			}
 		}
 	}
-	return nil
-}
-
-// planRemoval offers every target for a replica, because the least loaded node may be unreachable.
-func planRemoval(layout *topology.Topology, node *topology.Node) (candidates []topology.Change, err error) {
-	if node.IsRemoved {
-		return nil, nil
-	}
-	groups := layout.ListHostedGroups(node.ID)
-	if len(groups) == 0 {
-		return []topology.Change{{Kind: topology.ChangeRemoveNode, Node: node.Name}}, nil
-	}
-	loads := measureLoads(layout)[node.Site]
-	if len(loads) == 1 {
-		return nil, fmt.Errorf("node %s is the only node of site %s; add its replacement first", node.Name, layout.Sites[node.Site].Name)
-	}
-	sortLoads(loads, getClass(groups[0], node.ID))
-	for _, load := range loads {
-		if load.node != node.ID {
-			candidates = append(candidates, newMove(layout, groups[0], load.node))
+	for index := range p.layout.Groups {
+		if group := &p.layout.Groups[index]; !p.isConverged(&group.Descriptor) {
+			result.awaited = append(result.awaited, group)
 		}
 	}
-	return candidates, nil
+	return result
+}
+
+// planRemoval moves the replicas of all of leaving, and removes the first of them.
+func (p planner) planRemoval(leaving []ident.NodeID) (result plan, err error) {
+	if len(leaving) == 0 {
+		return plan{}, nil
+	}
+	layout, loads := p.layout, measureLoads(p.layout, getPlacement)
+	isLeaving := func(id ident.NodeID) bool { return slices.Contains(leaving, id) }
+	remainingSites := slices.DeleteFunc(slices.Clone(layout.Sites), func(site topology.Site) bool {
+		return len(excludeNodes(site.Nodes, leaving...)) == 0
+	})
+	first := layout.GetNode(leaving[0])
+	if len(remainingSites) < topology.ReplicaCount {
+		return plan{}, fmt.Errorf("site %s would have no node, and a cluster needs nodes at %d sites; add its replacement first",
+			layout.Sites[first.Site].Name, topology.ReplicaCount)
+	}
+	for index := range layout.Groups {
+		group := &layout.Groups[index]
+		d := &group.Descriptor
+		hasLeavingMember, isInitialVoter := slices.ContainsFunc(d.ListMembers(), isLeaving), group.Initial.HasVoter(first.ID)
+		// A leaving member stays for as long as the node that should take its place does not answer.
+		vacated := slices.IndexFunc(d.Placement, func(id ident.NodeID) bool { return isLeaving(id) || hasLeavingMember && p.isDisplaced(d, id) })
+		if target := p.selectReplacement(loads, group, vacated, leaving); target != 0 {
+			loads[target-1].addReplica(group)
+			result.moves = append(result.moves, move{group, vacated, target})
+		} else if vacated >= 0 || hasLeavingMember || isInitialVoter && !p.isRecordable(d) {
+			result.awaited = append(result.awaited, group)
+		} else if isInitialVoter {
+			voters := [topology.ReplicaCount]string(layout.GetNodeNames(d.Voters))
+			result.changes = append(result.changes, topology.Change{Kind: topology.ChangeRecordVoters, Group: group.Name, Voters: voters})
+		}
+	}
+	result.changes = append(result.changes, topology.Change{Kind: topology.ChangeRemoveNode, Node: first.Name})
+	return result, nil
+}
+
+// isRecordable reports that the voters of d can be a group's initial voters.
+func (p planner) isRecordable(d *topology.Descriptor) bool {
+	isRemoved := func(id ident.NodeID) bool { return p.layout.GetNode(id).IsRemoved }
+	return d.IsStable() && p.layout.HasDistinctSites(d.Voters) && !slices.ContainsFunc(d.Voters, isRemoved)
+}
+
+// selectReplacement returns the node for the element of the group's placement with the given index, or 0 if there
+// is none or index is negative. The replica stays on its site unless that has no other node.
+func (p planner) selectReplacement(loads []*nodeLoad, group *topology.Group, index int, leaving []ident.NodeID) ident.NodeID {
+	if index < 0 {
+		return 0
+	}
+	layout, placement := p.layout, group.Descriptor.Placement
+	excluded := append(slices.Clip(leaving), placement[index])
+	targets := excludeNodes(layout.Sites[layout.GetNode(placement[index]).Site].Nodes, excluded...)
+	if len(targets) == 0 {
+		targets = excludeNodes(listTargets(layout, excludeNodes(placement, placement[index])), excluded...)
+	}
+	if len(targets) == 0 {
+		return 0
+	}
+	sortTargets(layout, loads, group, targets)
+	return cmp.Or(selectTarget(targets, p.probe), targets[0])
 }

@@ -1,11 +1,9 @@
-// Package membership changes the topology of a running cluster.
+// Package membership changes the nodes and sites of a running cluster, and the members of its groups.
 //
-// The committed topology is one record: the list of all changes since the cluster's creation. An
-// ordinary transaction appends to it, on the condition that no other change came first. Controller
-// chooses the changes, and keeps no state of its own.
-//
-// Invariant: a replica moves only after both other replicas of its group were seen recovered in the
-// version that the move follows. A group therefore has at most one replica that a move left empty.
+// Nodes and sites are one record: the list of all changes since the cluster's creation. An ordinary transaction
+// appends to it, on the condition that no other change came first. A group's members are its descriptor, in its
+// own log. Controller turns an operator's goal into changes and placements, and each group's leader runs a
+// Reconciler towards its placement. Neither keeps any state.
 package membership
 
 import (

@@ -63,6 +63,8 @@ type Tuning struct {
 	HedgeAppends *bool `toml:"hedge-appends,omitempty"`
 	// DrainTimeout is how long a graceful shutdown waits for open interactive transactions.
 	DrainTimeout Duration `toml:"drain-timeout,omitzero"`
+	// ReplacementDelay is how long a node may be silent before the groups that this node leads replace its replicas.
+	ReplacementDelay Duration `toml:"replacement-delay,omitzero"`
 	// BlockCacheBytes bounds the store's cache of file blocks and, separately, its filter of all keys.
 	BlockCacheBytes uint64 `toml:"block-cache-bytes,omitempty"`
 	// MaxClientConnections bounds the connections of the client port, and MaxClientStreams those of Go clients.
@@ -214,6 +216,7 @@ func (n *Node) GetSettings() protocol.Settings {
 	settings.SetDeadline(n.Cluster.Deadline.Duration)
 	settings.SkewBound = n.Cluster.SkewBound.Duration
 	settings.DrainTimeout = cmp.Or(tuning.DrainTimeout.Duration, settings.DrainTimeout)
+	settings.ReplacementDelay = cmp.Or(tuning.ReplacementDelay.Duration, settings.ReplacementDelay)
 	settings.Lease = cmp.Or(tuning.Lease.Duration, settings.Lease)
 	settings.CohortPeriod = cmp.Or(tuning.CohortPeriod.Duration, settings.CohortPeriod)
 	settings.HeartbeatInterval = cmp.Or(tuning.HeartbeatInterval.Duration, settings.HeartbeatInterval)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -18,10 +19,16 @@ const (
 	ChangeAddNode ChangeKind = "add-node"
 	// ChangeAddSite adds Site, with Node as its first node, and its groups.
 	ChangeAddSite ChangeKind = "add-site"
-	// ChangeMoveReplica gives Node the slot that its site has in Group.
+	// ChangeMoveReplica, as a goal, gives Node a replica of Group. In a list from before descriptors, it
+	// replaces the initial voter on the site of Node.
 	ChangeMoveReplica ChangeKind = "move-replica"
-	// ChangeRemoveNode removes Node, which must have no replica.
+	// ChangeRecordVoters makes Voters, which are those of a committed descriptor, the initial voters of Group. A
+	// cluster that starts with empty disks then needs no removed node.
+	ChangeRecordVoters ChangeKind = "record-voters"
+	// ChangeRemoveNode removes Node, which must be no group's initial voter.
 	ChangeRemoveNode ChangeKind = "remove-node"
+	// ChangeRemoveSite is only a goal: the removal of every node of Site.
+	ChangeRemoveSite ChangeKind = "remove-site"
 )
 
 // Change is the difference between two successive versions of a topology.
@@ -37,6 +44,8 @@ type Change struct {
 	ShardCount       uint32                   `toml:"shards,omitempty" json:"shards,omitempty"`
 	CoordinatorCount uint32                   `toml:"coordinators,omitempty" json:"coordinators,omitempty"`
 	ReplicaSites     [ReplicaCount - 1]string `toml:"replica-sites,omitzero" json:"replica_sites,omitzero"`
+	// Voters are node names.
+	Voters [ReplicaCount]string `toml:"voters,omitzero" json:"voters,omitzero"`
 }
 
 // AddsNode reports whether the change takes the next node ID.
@@ -53,6 +62,10 @@ func (c Change) String() string {
 		return fmt.Sprintf("move a replica of %s to %s", c.Group, c.Node)
 	case ChangeRemoveNode:
 		return "remove node " + c.Node
+	case ChangeRemoveSite:
+		return "remove site " + c.Site
+	case ChangeRecordVoters:
+		return fmt.Sprintf("record the voters of %s: %s", c.Group, strings.Join(c.Voters[:], ", "))
 	default:
 		return fmt.Sprintf("change of kind %.64q", c.Kind)
 	}
@@ -66,15 +79,24 @@ func PutChanges(w *wire.Writer, changes []Change) {
 		}
 		w.PutUint32(c.ShardCount)
 		w.PutUint32(c.CoordinatorCount)
+		if c.Kind == ChangeRecordVoters {
+			for _, name := range c.Voters {
+				w.PutString(name)
+			}
+		}
 	})
 }
 
 // GetChanges decodes the result of PutChanges.
 func GetChanges(r *wire.Reader) []Change {
 	return wire.GetList(r, func(r *wire.Reader) Change {
-		return Change{Kind: ChangeKind(r.GetString()), Node: r.GetString(), Group: r.GetString(), Site: r.GetString(),
+		c := Change{Kind: ChangeKind(r.GetString()), Node: r.GetString(), Group: r.GetString(), Site: r.GetString(),
 			PeerAddress: r.GetString(), ClientAddress: r.GetString(), ReplicaSites: [...]string{r.GetString(), r.GetString()},
 			ShardCount: r.GetUint32(), CoordinatorCount: r.GetUint32()}
+		if c.Kind == ChangeRecordVoters {
+			c.Voters = [...]string{r.GetString(), r.GetString(), r.GetString()}
+		}
+		return c
 	})
 }
 
@@ -104,19 +126,29 @@ func (t *Topology) ListMembers() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return node.IsRemoved })
 }
 
-// ListHostedGroups returns the groups that have a replica on node.
+// ListHostedGroups returns the groups of which node is a voter or a learner.
 func (t *Topology) ListHostedGroups(node ident.NodeID) (groups []*Group) {
 	for index := range t.Groups {
-		if group := &t.Groups[index]; slices.Contains(group.Replicas, node) {
+		if group := &t.Groups[index]; group.Descriptor.HasMember(node) {
 			groups = append(groups, group)
 		}
 	}
 	return groups
 }
 
-// FindSlot returns the index in group.Replicas of the replica on site, or -1.
-func (t *Topology) FindSlot(group *Group, site int) int {
-	return slices.IndexFunc(group.Replicas, func(id ident.NodeID) bool { return t.GetNode(id).Site == site })
+// FindSiteIndex returns the index of the first of nodes that is on site, or -1.
+func (t *Topology) FindSiteIndex(nodes []ident.NodeID, site int) int {
+	return slices.IndexFunc(nodes, func(id ident.NodeID) bool { return t.GetNode(id).Site == site })
+}
+
+// HasDistinctSites reports whether no two of nodes are on one site.
+func (t *Topology) HasDistinctSites(nodes []ident.NodeID) bool {
+	for index, id := range nodes {
+		if t.FindSiteIndex(nodes, t.GetNode(id).Site) != index {
+			return false
+		}
+	}
+	return true
 }
 
 // ApplyChanges returns the version that follows t by changes. It does not modify t.
@@ -156,6 +188,8 @@ func (t *Topology) applyChange(change Change) error {
 		return t.addSite(change)
 	case ChangeMoveReplica:
 		return t.moveReplica(change)
+	case ChangeRecordVoters:
+		return t.recordVoters(change)
 	case ChangeRemoveNode:
 		return t.removeNode(change)
 	default:
@@ -204,6 +238,9 @@ func (t *Topology) addSite(change Change) error {
 		if !exists || slices.Contains(replicaSites, entry.index) {
 			return fmt.Errorf("replica site %.64q is unknown or repeated", name)
 		}
+		if len(t.Sites[entry.index].Nodes) == 0 {
+			return fmt.Errorf("replica site %s has no node", name)
+		}
 		replicaSites = append(replicaSites, entry.index)
 	}
 	t.Sites, t.siteEntries = append(t.Sites, Site{Name: change.Site, IsAdded: true, initialSite: t.Sites[replicaSites[1]].initialSite}), maps.Clone(t.siteEntries)
@@ -224,15 +261,36 @@ func (t *Topology) moveReplica(change Change) error {
 	if group == nil {
 		return fmt.Errorf("group %.64q is unknown", change.Group)
 	}
-	slot := t.FindSlot(group, node.Site)
+	voters := slices.Clone(group.Initial.Voters)
+	slot := t.FindSiteIndex(voters, node.Site)
 	if slot < 0 {
-		return fmt.Errorf("group %s has no replica on site %s of node %s; a replica moves only within its site", group.Name, t.Sites[node.Site].Name, node.Name)
+		return fmt.Errorf("group %s has no initial voter on site %s of node %s", group.Name, t.Sites[node.Site].Name, node.Name)
 	}
-	if group.Replicas[slot] == node.ID {
+	if voters[slot] == node.ID {
 		return fmt.Errorf("node %s already has a replica of group %s", node.Name, group.Name)
 	}
-	group.Replicas = slices.Clone(group.Replicas)
-	group.Replicas[slot], group.SlotVersions[slot] = node.ID, uint64(t.GetVersion())
+	voters[slot] = node.ID
+	group.SetInitial(voters, t.GetVersion())
+	return nil
+}
+
+func (t *Topology) recordVoters(change Change) error {
+	group := t.FindGroup(change.Group)
+	if group == nil {
+		return fmt.Errorf("group %.64q is unknown", change.Group)
+	}
+	var voters []ident.NodeID
+	for _, name := range change.Voters {
+		node, err := t.FindMember(name)
+		if err != nil {
+			return err
+		}
+		voters = append(voters, node.ID)
+	}
+	if !t.HasDistinctSites(voters) {
+		return fmt.Errorf("voters %q of group %s are not on distinct sites", change.Voters, group.Name)
+	}
+	group.SetInitial(voters, t.GetVersion())
 	return nil
 }
 
@@ -241,8 +299,10 @@ func (t *Topology) removeNode(change Change) error {
 	if err != nil {
 		return err
 	}
-	if groups := t.ListHostedGroups(node.ID); len(groups) > 0 {
-		return fmt.Errorf("node %s has a replica of group %s", node.Name, groups[0].Name)
+	for index := range t.Groups {
+		if group := &t.Groups[index]; group.Initial.HasVoter(node.ID) {
+			return fmt.Errorf("node %s has a replica of group %s", node.Name, group.Name)
+		}
 	}
 	site := &t.Sites[node.Site]
 	node.IsRemoved = true

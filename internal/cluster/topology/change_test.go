@@ -18,6 +18,7 @@ var testChanges = []Change{
 	{Kind: ChangeAddSite, Node: "e1", Site: "e", ShardCount: 2, CoordinatorCount: 1, ReplicaSites: [...]string{"c", "d"}},
 	{Kind: ChangeAddNode, Node: "a3", Site: "a"},
 	{Kind: ChangeRemoveNode, Node: "a3"},
+	{Kind: ChangeRecordVoters, Group: "c/shard-1", Voters: [...]string{"c1", "e1", "b1"}},
 }
 
 func buildVersions(t *testing.T) (initial, changed *Topology) {
@@ -38,7 +39,7 @@ func buildVersions(t *testing.T) (initial, changed *Topology) {
 
 func TestChangesKeepIDsKeysAndEarlierVersions(t *testing.T) {
 	initial, changed := buildVersions(t)
-	if group := changed.FindGroup("b/shard-1"); !slices.Equal(group.Replicas, []ident.NodeID{2, 3, 5}) || group.SlotVersions != [...]uint64{0, 0, 2} {
+	if group := changed.FindGroup("b/shard-1"); !slices.Equal(group.Replicas, []ident.NodeID{2, 3, 5}) || group.Descriptor.Origin != 2 {
 		t.Errorf("moved group = %+v", group)
 	}
 	if group := changed.FindGroup("e/shard-2"); group.ID != 10 || !slices.Equal(group.Replicas, []ident.NodeID{6, 3, 4}) {
@@ -73,9 +74,10 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 		`"a3" is empty or taken`:         {Kind: ChangeAddNode, Node: "a3", Site: "a"},
 		`"a3" is not a member`:           {Kind: ChangeMoveReplica, Group: "a/shard-1", Node: "a3"},
 		`group "x" is unknown`:           {Kind: ChangeMoveReplica, Group: "x", Node: "a2"},
-		"moves only within its site":     {Kind: ChangeMoveReplica, Group: "a/shard-1", Node: "c1"},
+		"has no initial voter on site c": {Kind: ChangeMoveReplica, Group: "a/shard-1", Node: "c1"},
 		"already has a replica":          {Kind: ChangeMoveReplica, Group: "b/shard-1", Node: "a2"},
 		"a2 has a replica":               {Kind: ChangeRemoveNode, Node: "a2"},
+		"not on distinct sites":          {Kind: ChangeRecordVoters, Group: "a/shard-1", Voters: [...]string{"a1", "a2", "b1"}},
 		`site name "e"`:                  newSite("e", 1, "a", "b"),
 		"has 0 shards":                   newSite("f", 0, "a", "b"),
 		"has 1025 shards":                newSite("f", 1025, "a", "b"),

@@ -12,7 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// ReplicaCount is the number of replicas of every group.
+// ReplicaCount is the number of voters of a group that is not being changed.
 const ReplicaCount = 3
 
 // PartitionCount is the number of partitions that global keys hash to. It is part of the disk format.
@@ -46,7 +46,8 @@ type SiteSpec struct {
 	Relays []string
 }
 
-// Site is a region with its current nodes and the groups whose home it is.
+// Site is a region with its current nodes and the groups whose home it is. A removed site has no node, and keeps
+// its name, its groups and their records.
 type Site struct {
 	Name         string
 	Nodes        []ident.NodeID
@@ -70,19 +71,22 @@ type Node struct {
 	IsRemoved bool
 }
 
-// Group is one Raft group. Site is an index into Topology.Sites. Replicas are on distinct sites, in
-// order of preference for the leadership: the first is on the home site.
+// Group is one Raft group. Site, an index into Topology.Sites, is its home.
 type Group struct {
-	ID       ident.GroupID
-	Name     string
-	Role     Role
-	Site     int
+	ID   ident.GroupID
+	Name string
+	Role Role
+	Site int
+	// Replicas is Descriptor.Voters.
 	Replicas []ident.NodeID
-	// SlotVersions has, for each element of Replicas, the version of the topology that assigned it.
-	SlotVersions [ReplicaCount]uint64
+	// Descriptor is the newest one that the topology's owner has learned. The group itself may have a later one.
+	Descriptor Descriptor
+	// Initial is the descriptor of epoch 0, which depends only on Topology.Changes.
+	Initial Descriptor
 }
 
-// Topology is one immutable version of a cluster. Nodes and Groups are indexed by ID minus 1.
+// Topology is one immutable version of a cluster, with a directory of its groups' descriptors. Nodes and Groups
+// are indexed by ID minus 1.
 type Topology struct {
 	Sites  []Site
 	Nodes  []Node
@@ -183,9 +187,14 @@ func (t *Topology) addGroups(role Role, roleName string, count int, replicaSites
 	for index := range ids {
 		ids[index] = ident.GroupID(len(t.Groups) + 1)
 		group := Group{ID: ids[index], Name: fmt.Sprintf("%s/%s-%d", t.Sites[home].Name, roleName, index+1), Role: role, Site: home}
-		for slot, site := range replicaSites {
-			group.Replicas = append(group.Replicas, selectReplicaNode(t.Sites[site].Nodes, count, index, slot))
+		if role == RoleShard {
+			group.Initial.HashRange = getHashRange(index, count)
 		}
+		var voters []ident.NodeID
+		for slot, site := range replicaSites {
+			voters = append(voters, selectReplicaNode(t.Sites[site].Nodes, count, index, slot))
+		}
+		group.SetInitial(voters, 0)
 		t.Groups = append(t.Groups, group)
 	}
 	return ids

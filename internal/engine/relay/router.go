@@ -60,7 +60,7 @@ func (r *Router) SetTopology(next *topology.Topology) {
 	r.config.Topology, r.neighbours = next, container.Extend(r.neighbours, len(next.Nodes)+1)
 	r.isReplicaPeer = make([]bool, len(next.Nodes)+1)
 	for _, group := range next.ListHostedGroups(r.config.Self) {
-		for _, node := range group.Replicas {
+		for _, node := range group.Descriptor.ListMembers() {
 			r.isReplicaPeer[node] = true
 		}
 	}

@@ -29,8 +29,10 @@ const maxEventsPerMillisecond = 200_000
 
 // Config describes a Cluster.
 type Config struct {
-	Seed       uint64
-	Topology   *topology.Topology
+	Seed     uint64
+	Topology *topology.Topology
+	// OnTopology, if not nil, is the engine.Config.OnTopology of every node. It must not call an engine.
+	OnTopology func(node ident.NodeID, adopted *topology.Topology)
 	Settings   protocol.Settings
 	Procedures map[string]activity.Procedure
 	// GetRoundTrip returns the round trip between two sites, given their indexes.

@@ -96,7 +96,7 @@ func (n *Node) Start() {
 	n.clock.monotonicOffset = c.DrawDuration(time.Hour) - n.clock.getElapsed()
 	p := &process{node: n, connections: make([]*connection, len(c.nodes)), hasParallelExecutors: c.random.IntN(4) != 0}
 	config := engine.Config{
-		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock,
+		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: [...]activity.Scheduler{p, p},
 		Procedures: c.config.Procedures, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 	}
@@ -187,6 +187,12 @@ func (n *Node) HasStoredGroup(group ident.GroupID) bool {
 	}
 	_, _, hasKey := iterator.Next()
 	return iterator.Close() != nil || hasKey
+}
+
+func (n *Node) reportTopology(adopted *topology.Topology) {
+	if onTopology := n.cluster.config.OnTopology; onTopology != nil {
+		onTopology(n.id, adopted)
+	}
 }
 
 // ReplaceDisk gives a stopped node another disk.

@@ -1,0 +1,132 @@
+package consensus
+
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// A descriptor is committed, so it is true whoever sends it and however late it arrives. Its messages need no session.
+
+// pageLength is the number of directory entries that one digest covers, and that one message carries at most.
+const pageLength = 256
+
+// gossip spreads descriptors to the nodes outside their groups, which need them to route. A node pushes what it
+// learns, and periodically pulls what it has missed.
+type gossip struct {
+	pushPeers, pullPeers   []ident.NodeID
+	nextPushAt, nextPullAt time.Duration
+	pullCount              int
+}
+
+// SetGossipPeers names the nodes to which this one announces new descriptors, and those that it asks in turn for
+// the ones that it lacks. Neither list includes Config.Self.
+func (h *Host) SetGossipPeers(pushPeers, pullPeers []ident.NodeID) {
+	h.gossip.pushPeers, h.gossip.pullPeers = pushPeers, pullPeers
+}
+
+// publishChanges stores and announces the changed entries, with at most one batch per HeartbeatInterval.
+func (h *Host) publishChanges() {
+	changed := h.directory.changed
+	if len(changed) == 0 || h.now < h.gossip.nextPushAt {
+		return
+	}
+	h.directory.changed, h.gossip.nextPushAt = nil, h.now+h.config.HeartbeatInterval
+	slices.SortFunc(changed, func(left, right *directoryEntry) int { return cmp.Compare(left.id, right.id) })
+	changed = slices.Compact(changed)
+	h.config.Store.Commit(storage.Batch{Writes: container.ConvertSlice(changed, (*directoryEntry).encodeWrite)})
+	for page := range slices.Chunk(changed, pageLength) {
+		for _, peer := range h.gossip.pushPeers {
+			h.sendDescriptors(peer, page...)
+		}
+	}
+}
+
+func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
+	w := h.beginPayload(kindDescriptors)
+	for _, e := range entries {
+		w.PutUint32(uint32(e.id))
+		topology.PutDescriptor(w, &e.descriptor)
+	}
+	h.config.Send(to, w.Data, false)
+}
+
+func (h *Host) handleDescriptors(r *wire.Reader) {
+	for r.HasMore() {
+		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
+		if r.Err == nil && h.directory.findEntry(id) != nil {
+			h.SetDescriptor(id, descriptor)
+		}
+	}
+}
+
+// exchangeDescriptor gives a group's descriptor to whichever of this node and peer has the lower version.
+func (h *Host) exchangeDescriptor(peer ident.NodeID, id ident.GroupID, peerVersion uint64) {
+	e := h.directory.findEntry(id)
+	switch {
+	case e == nil:
+	case peerVersion < e.descriptor.GetVersion():
+		h.sendDescriptors(peer, e)
+	case peerVersion > e.descriptor.GetVersion():
+		w := h.beginPayload(kindDescriptorRequest)
+		w.PutUint32(uint32(id))
+		h.config.Send(peer, w.Data, false)
+	}
+}
+
+func (h *Host) handleDescriptorRequest(from ident.NodeID, r *wire.Reader) {
+	id := ident.GroupID(r.GetUint32())
+	if e := h.directory.findEntry(id); e != nil {
+		h.sendDescriptors(from, e)
+	}
+}
+
+// listLoggedEntries returns the entries of page that the topology alone does not imply.
+func listLoggedEntries(page []*directoryEntry) (logged []*directoryEntry) {
+	for _, e := range page {
+		if e != nil && e.descriptor.Epoch > 0 {
+			logged = append(logged, e)
+		}
+	}
+	return logged
+}
+
+func computePageDigest(logged []*directoryEntry) uint32 {
+	var w wire.Writer
+	for _, e := range logged {
+		w.PutUint32(uint32(e.id))
+		w.PutUint(e.descriptor.Epoch)
+	}
+	return crc32.ChecksumIEEE(w.Data)
+}
+
+// pullDescriptors sends the digest of each page to one peer per ElectionTimeout.
+func (h *Host) pullDescriptors() {
+	state := &h.gossip
+	if len(state.pullPeers) == 0 || h.now < state.nextPullAt {
+		return
+	}
+	state.nextPullAt = h.now + h.config.ElectionTimeout
+	state.pullCount++
+	w := h.beginPayload(kindDirectoryDigests)
+	for page := range slices.Chunk(h.directory.entries, pageLength) {
+		w.PutUint32(computePageDigest(listLoggedEntries(page)))
+	}
+	h.config.Send(state.pullPeers[(state.pullCount+int(h.config.Self))%len(state.pullPeers)], w.Data, false)
+}
+
+func (h *Host) handleDirectoryDigests(from ident.NodeID, r *wire.Reader) {
+	for page := range slices.Chunk(h.directory.entries, pageLength) {
+		digest, logged := r.GetUint32(), listLoggedEntries(page)
+		if r.Err == nil && len(logged) > 0 && digest != computePageDigest(logged) {
+			h.sendDescriptors(from, logged...)
+		}
+	}
+}

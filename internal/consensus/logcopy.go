@@ -1,0 +1,130 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// A learner may hold the most recent log that a restarted voter has heard of. The voter then votes for no other
+// log, and the learner cannot campaign. So the voter copies that log (rule N3), in parts and in order. Each
+// state in between is a prefix of the learner's log, and the voter acknowledges none of it to anyone.
+
+// findLogSource returns the learner whose log this replica must copy, or nil.
+func (g *group) findLogSource() (source *member) {
+	if g.node == nil || g.leader != 0 || !g.isVoter() || g.mayVoteFor(g.log.getLastID()) {
+		return nil
+	}
+	for _, m := range g.members {
+		if g.host.now-m.reportedAt > answeringTimeouts*g.host.config.ElectionTimeout || !g.mayVoteFor(m.report.last) {
+			continue
+		}
+		if m.isVoter {
+			return nil
+		}
+		source = m
+	}
+	return source
+}
+
+func (g *group) requestLogCopy() {
+	source := g.findLogSource()
+	if source == nil {
+		return
+	}
+	g.raiseTerm(source.report.term)
+	if g.inbound == nil {
+		// The transfer IDs of a learner and of the term's leader have no order.
+		g.lastTransferID = transferID{}
+	}
+	committed := g.log.getID(g.commitIndex)
+	if copied := g.recovery.copied; copied.index < committed.index || !g.log.containsEntry(copied) {
+		g.recovery.copied = committed
+	}
+	w := g.beginMessage(source, kindLogRequest)
+	w.PutUint(g.term)
+	putEntryID(w, committed)
+	putEntryID(w, g.recovery.copied)
+	g.sendMessage(source, false)
+}
+
+func (g *group) raiseTerm(term uint64) {
+	if term > g.term {
+		g.stopNode()
+		g.term = term
+		g.writeRecord(nil)
+		g.startNode()
+	}
+}
+
+func (g *group) handleLogRequest(m *member, r *wire.Reader) {
+	term, committed, previous := getOrdinal(r), getEntryID(r), getEntryID(r)
+	g.processReady()
+	if r.Err != nil || g.node == nil || g.isVoter() || g.leader != 0 {
+		return
+	}
+	g.raiseTerm(term)
+	if !g.log.containsEntry(previous) {
+		previous = committed
+	}
+	// advanceLogCopies sends a snapshot if the entry after previous is no longer in memory.
+	m.isCopyingLog, m.matchIndex, m.nextIndex, m.heardAt = true, committed.index, previous.index+1, g.host.now
+	isRepeat := previous == m.copiedAfter && g.host.now-m.sentAt < g.host.config.ElectionTimeout
+	if isRepeat || !g.log.containsEntry(previous) {
+		return
+	}
+	entries, err := raftStorage{g}.Entries(previous.index+1, g.log.getLastIndex()+1, maxAppendBytes)
+	if err != nil {
+		return
+	}
+	m.copiedAfter, m.sentAt = previous, g.host.now
+	w := g.beginMessage(m, kindLogEntries)
+	putEntryID(w, g.log.getLastID())
+	putEntryID(w, previous)
+	w.PutUint(g.commitIndex)
+	encodeEntries(w, entries)
+	g.sendMessage(m, false)
+}
+
+// advanceLogCopies runs on a replica that does not lead.
+func (g *group) advanceLogCopies() {
+	for _, m := range g.members {
+		m.isCopyingLog = m.isCopyingLog && g.leader == 0 && g.isReachable(m)
+		if m.isCopyingLog {
+			g.advanceTransfer(m)
+		} else {
+			g.stopTransfer(m)
+		}
+	}
+}
+
+func (g *group) handleLogEntries(m *member, r *wire.Reader) {
+	sourceLast, previous, commitIndex := getEntryID(r), getEntryID(r), getOrdinal(r)
+	g.processReady()
+	entries := decodeEntries(r, previous, g.term)
+	if r.Err != nil || len(entries) == 0 || g.findLogSource() != m || !g.log.containsEntry(previous) {
+		return
+	}
+	// The message may be from before the source's log became the most recent one.
+	if !g.mayVoteFor(sourceLast) {
+		return
+	}
+	last := entries[len(entries)-1]
+	for len(entries) > 0 && g.log.containsEntry(entryID{term: entries[0].GetTerm(), index: entries[0].GetIndex()}) {
+		entries = entries[1:]
+	}
+	if len(entries) > 0 && entries[0].GetIndex() <= g.commitIndex {
+		return
+	}
+	g.storeCopiedEntries(entries, min(commitIndex, last.GetIndex()))
+	g.recovery.copied = entryID{term: last.GetTerm(), index: last.GetIndex()}
+	g.requestLogCopy()
+}
+
+// storeCopiedEntries bypasses the library, which accepts entries only from a leader.
+func (g *group) storeCopiedEntries(entries []*raftpb.Entry, commitIndex uint64) {
+	g.stopNode()
+	g.commitIndex = max(g.commitIndex, commitIndex)
+	g.writeRecord(entries)
+	g.startNode()
+}
