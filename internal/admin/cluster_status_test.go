@@ -104,3 +104,11 @@ func TestEveryCounterIsAUint64(t *testing.T) {
 		}
 	}
 }
+
+func TestClockDoubtMakesTheClusterDegraded(t *testing.T) {
+	faulty := newLeaderStatus(2)
+	faulty.IsClockDoubt = true
+	if status := gatherFromFakes(t, newLeaderStatus(1), faulty, newLeaderStatus(3)); status.IsHealthy {
+		t.Errorf("a cluster with clock doubt is healthy: %v", status)
+	}
+}
