@@ -137,8 +137,6 @@ func (g *Gateway) HandleResult(from ident.NodeID, result *protocol.ForwardResult
 	switch {
 	case f == nil || f.delivery.Node != from:
 	case !result.IsRefused:
-		// A later snapshot at this node must reflect the commit.
-		g.env.Clock.MergeDurable(result.Response.Timestamp)
 		f.finishRequest(result.Response)
 	case f.isCanceled:
 		f.delivery.Node = 0

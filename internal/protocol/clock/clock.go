@@ -75,7 +75,7 @@ func (c *Clock) Tick() Timestamp {
 // Merge raises the clock to reading.
 func (c *Clock) Merge(reading Timestamp) { c.now = max(c.now, reading) }
 
-// MergeDurable raises the clock to a reading that replicated state or a client depends on. Neither
+// MergeDurable raises the clock to a reading that replicated state depends on. Neither
 // a restart nor Rewind goes below it.
 func (c *Clock) MergeDurable(reading Timestamp) {
 	c.floor = max(c.floor, reading)
