@@ -33,6 +33,13 @@ func (e activityExecutor) runCalls(ctx context.Context, calls []activity.Call, r
 	e.activity.RunCalls(ctx, calls, results)
 }
 
+func (e activityExecutor) recordError(replacement *protocol.Replacement, err *Error) error {
+	if !e.activity.IsOneShotRoot() {
+		return err
+	}
+	return e.activity.SetFinalAnswer(activity.FinalAnswer{Replacement: replacement, Err: err})
+}
+
 // childFrame gives the values of a local child, which all escape to the heap, a single allocation.
 type childFrame struct {
 	parent *activity.Activity

@@ -30,6 +30,7 @@ type Batch struct {
 	tx      *Tx
 	calls   []activity.Call
 	results []activity.Result
+	inserts []queuedInsert
 	// buffer has the arguments of the latest steps.
 	buffer []byte
 	// err is the error of the first invalid step.
@@ -47,7 +48,7 @@ func (b *Batch) Reset(tx *Tx) {
 		b.buffer = nil
 	}
 	clear(b.results)
-	*b = Batch{tx: tx, calls: b.calls[:0], results: b.results[:0], buffer: b.buffer[:0]}
+	*b = Batch{tx: tx, calls: b.calls[:0], results: b.results[:0], inserts: b.inserts[:0], buffer: b.buffer[:0]}
 }
 
 // QueueGet adds a read of the record at key, as in Tx.Get or Tx.GetCounter.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -64,10 +65,12 @@ var (
 
 // Targets for errors.Is that match one code and one reason.
 var (
-	// ErrIdempotencyKeyReused reports a key that committed with another procedure or input.
-	ErrIdempotencyKeyReused error = &Error{Code: CodeInvalidArgument, Reason: "idempotency_key_reused", Message: "idempotency key reused"}
+	// ErrIdempotencyKeyReused reports a key that was used with another procedure or input.
+	ErrIdempotencyKeyReused error = &Error{Code: CodeInvalidArgument, Reason: idempotency.ReasonKeyReused, Message: "idempotency key reused"}
 	// ErrUnknownProcedure reports a call that did not start because its node lacks the procedure, as during an upgrade.
 	ErrUnknownProcedure error = &Error{Code: CodeNotFound, Reason: protocol.ReasonUnknownProcedure, Message: "unknown procedure"}
+	// ErrSkipped reports a record that an operation with SkipLocked has skipped.
+	ErrSkipped error = &Error{Code: CodeConflict, Reason: protocol.ReasonSkipped, Message: "record is held by an open transaction"}
 	// ErrAlreadyCommitted reports an Abort, or another operation, on a Session that has committed.
 	ErrAlreadyCommitted error = &Error{Code: CodeInvalidArgument, Reason: "already_committed", Message: "transaction has already committed"}
 )

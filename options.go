@@ -12,7 +12,7 @@ import (
 // LockOption changes how an operation on a record locks it.
 type LockOption func(lockSettings) lockSettings
 
-type lockSettings struct{ isExclusive, noWait bool }
+type lockSettings struct{ isExclusive, noWait, skipsLocked bool }
 
 // ForUpdate makes a read take an exclusive lock. Use it before a write of the same record, so that
 // two such transactions queue instead of conflicting when both upgrade a shared lock.
@@ -23,6 +23,13 @@ func ForUpdate() LockOption {
 // NoWait makes an operation fail with CodeConflict where it would wait for another transaction.
 func NoWait() LockOption {
 	return func(s lockSettings) lockSettings { s.noWait = true; return s }
+}
+
+// SkipLocked makes an operation fail with ErrSkipped if an open interactive transaction has written the record
+// or read it with ForUpdate. It still waits for any other holder, which may already have committed. An aborted
+// transaction counts as open until Client.WaitForRelease returns.
+func SkipLocked() LockOption {
+	return func(s lockSettings) lockSettings { s.skipsLocked = true; return s }
 }
 
 // CallOption changes a call of a procedure from a Tx.
@@ -84,9 +91,9 @@ func WithMaxStaleness(maxStaleness time.Duration) RunOption {
 	return func(s runSettings) runSettings { s.isSnapshot, s.maxStaleness = true, maxStaleness; return s }
 }
 
-// WithIdempotencyKey makes Procedure.Run take effect at most once for key, from any client. After a
-// commit, a repeat returns the recorded output, and another procedure or input fails with
-// ErrIdempotencyKeyReused. Errors are not recorded. The record stays until
+// WithIdempotencyKey makes Procedure.Run take effect at most once for key, from any client. The
+// procedure's output or error is recorded: a repeat returns it, and another procedure or input fails with
+// ErrIdempotencyKeyReused. A conflict, a timeout or a panic is not recorded. The record stays until
 // Client.DeleteIdempotencyKey or Client.PruneIdempotencyKeys. The option implies WithIdempotent.
 func WithIdempotencyKey(key string) RunOption {
 	return func(s runSettings) runSettings {

@@ -71,7 +71,7 @@ func (p *Procedure[In, Out]) Register(registry *Registry, body func(ctx context.
 			return nil, txerror.New(CodeInvalidArgument, "input of procedure %q is malformed: %v", p.name, err)
 		}
 		if frame.output, err = body(ctx, &frame.tx, frame.input); err != nil {
-			return nil, err
+			return nil, frame.tx.applyRecordedError(err)
 		}
 		result, err := p.output.encode(nil, &frame.output)
 		return result, p.checkPayload("output", len(result), err)

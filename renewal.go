@@ -67,6 +67,21 @@ func (c *Client) GetOutcome(ctx context.Context, handle Handle) (Outcome, Timest
 	return Outcome(response.Outcome), Timestamp(response.Timestamp), nil
 }
 
+// WaitForRelease returns once the locks of the aborted transaction of handle are gone at every shard. That takes
+// one round trip, or at most the cleanup bound if a shard is unreachable. It retries until ctx ends, and fails
+// with CodeInvalidArgument if the transaction has not aborted.
+func (c *Client) WaitForRelease(ctx context.Context, handle Handle) error {
+	parsed, err := protocol.ParseHandle(string(handle))
+	if err != nil {
+		return err
+	}
+	response, err := c.sendQuery(ctx, protocol.Request{Kind: protocol.RequestAwaitRelease, Handle: parsed})
+	if err == nil && response.Outcome != protocol.OutcomeAborted {
+		return txerror.New(CodeInvalidArgument, "WaitForRelease: transaction %s has not aborted", parsed.Transaction)
+	}
+	return err
+}
+
 // Renew extends the transactions of handles by one deadline and returns those that it did not renew.
 // Only transactions that began with WithManualRenewal need it.
 func (c *Client) Renew(ctx context.Context, handles []Handle) ([]Ended, error) {

@@ -73,6 +73,10 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 			c.observeTimestamp(Timestamp(response.Timestamp))
 			return response.Result, nil
 		}
+		if response.Outcome == protocol.OutcomeRecorded {
+			// No earlier attempt can commit after it, so it also resolves an unknown outcome.
+			return nil, response.Err
+		}
 		if request.Age == 0 {
 			request.Age = response.Age
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,7 +152,7 @@ func testRootPanic(ctx context.Context, t *testing.T, cluster *fencetxtest.Clust
 }
 
 func testIdempotencyKey(ctx context.Context, t *testing.T, cluster *fencetxtest.Cluster) {
-	_, key, other := newKeys(t)
+	_, key, _ := newKeys(t)
 	client := cluster.Dial(0)
 	checkIncrement := func(client *fencetx.Client, expected int64) {
 		t.Helper()
@@ -168,21 +167,6 @@ func testIdempotencyKey(ctx context.Context, t *testing.T, cluster *fencetxtest.
 	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 1, {Name: "a"}: absent})
 	requireNoError(t, client.DeleteIdempotencyKey(ctx, "a"))
 	checkIncrement(client, 2)
-
-	// The first run's error is not recorded, and the record overrides the third run's error.
-	var isFailing atomic.Bool
-	id := storeClosure(func(ctx context.Context, tx *fencetx.Tx) error {
-		if isFailing.Load() {
-			return errSoldOut
-		}
-		return tx.PutCounter(ctx, other, 1)
-	})
-	for index, expected := range []error{errSoldOut, nil, nil} {
-		isFailing.Store(index != 1)
-		_, err := closureProcedure.Run(ctx, client, id, fencetx.WithIdempotencyKey("b"))
-		checkError(t, err, expected)
-	}
-	checkCounters(ctx, t, client, map[fencetx.Key]int64{other: 1})
 }
 
 func TestPruneDeletesOnlyKeysBeforeCutoff(t *testing.T) {

@@ -153,7 +153,8 @@ func (tx *Tx) completeOperation(key Key, operation *protocol.Operation, options 
 		return 0, txerror.New(CodeInvalidArgument, "floor %d of record %s is above ceiling %d", operation.Floor, key, operation.Ceiling)
 	}
 	settings := applyOptions(options)
-	if operation.NoWait = settings.noWait; settings.isExclusive && operation.Kind == protocol.OperationGet {
+	operation.NoWait, operation.SkipsLocked = settings.noWait, settings.skipsLocked
+	if settings.isExclusive && operation.Kind == protocol.OperationGet {
 		operation.Kind = protocol.OperationGetForUpdate
 	}
 	shard, operation.Key, err = keyspace.LocateRecord(tx.layout, key.Site, key.Name)

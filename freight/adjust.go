@@ -1,32 +1,38 @@
 package freight
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 
 	"github.com/galloway-freight/fencetx"
 )
 
-// adjustInventory applies signed changes in order, and records the request's ID in the same round.
+// adjustInventory applies signed changes in order, and records its answer under the request's ID in the same round.
 func adjustInventory(ctx context.Context, tx *fencetx.Tx, request inventoryRequest) (recordCount, error) {
 	if err := request.validateAdjustment(); err != nil {
 		return 0, err
 	}
 	digest := sha256.Sum256(appendItems(nil, request.items))
-	record := string(append([]byte{recordVersion}, digest[:]...))
-	operations := []operation{{kind: operationInsertID, key: fencetx.Key{Name: adjustmentPrefix + request.id}, data: record}}
-	operations = appendItemOperations(operations, request.items, operationAdjust)
+	id := idInsert{key: fencetx.Key{Name: adjustmentPrefix + request.id}, record: append([]byte{recordVersion}, digest[:]...)}
+	operations := appendItemOperations(nil, request.items, operationAdjust)
 
-	outcomes, err := executeOperations(ctx, tx, operations)
+	outcomes, err := executeWithID(ctx, tx, operations, &id)
+	switch reason, isSameContent := bytes.CutPrefix(id.Existing, id.record); {
+	case !id.Exists:
+	case !isSameContent:
+		return 0, newError(ErrIDReused, "id %q belongs to an adjustment with other changes", request.id)
+	case len(reason) > 0:
+		return 0, newError(errAlreadyRejected, "%s", reason)
+	default:
+		return 0, errAlreadyCommitted
+	}
 	for _, result := range outcomes {
 		op := &operations[result.index]
 		switch {
-		case op.kind == operationInsertID && result.data == record:
-			return 0, errAlreadyCommitted
-		case op.kind == operationInsertID:
-			return 0, newError(ErrIDReused, "id %q belongs to an adjustment with other changes", request.id)
 		case result.isUnknownRecord():
 			return 0, newUnknownRecordError(fmt.Sprintf("changes[%d]", op.entryIndex), "id", op.key, result.status)
 		case err != nil || result.status != outcomeRefused:
@@ -36,6 +42,9 @@ func adjustInventory(ctx context.Context, tx *fencetx.Tx, request inventoryReque
 		default:
 			err = newShortageError(op.key, uint64(-op.number))
 		}
+	}
+	if errors.Is(err, errRejected) {
+		err = id.RecordError(append(id.record, err.Error()...), err)
 	}
 	return recordCount(len(request.items)), err
 }

@@ -77,21 +77,15 @@ func claimNextChoice(ctx context.Context, tx *fencetx.Tx, op *operation, claim *
 	return outcomes[0], nil // The outcome is never omitted: its number or its status is not 0.
 }
 
-// takeWindow returns errWindowTaken if the window has a holder. It reads under a shared lock, so that
-// bookings and holds that find the same window taken do not conflict with each other.
+// takeWindow returns errWindowTaken if the window has a holder. The lock is then shared, so that bookings
+// and holds that find the same window taken do not conflict with each other.
 func takeWindow(ctx context.Context, tx *fencetx.Tx, key fencetx.Key, bookingID string, skipLocked bool) error {
 	var options []fencetx.LockOption
 	if skipLocked {
-		options = []fencetx.LockOption{fencetx.NoWait()}
+		options = []fencetx.LockOption{fencetx.SkipLocked()}
 	}
-	_, err := tx.Get(ctx, key, options...)
-	if err == nil {
-		return errWindowTaken
-	}
-	if errors.Is(err, fencetx.ErrNotFound) {
-		err = tx.Put(ctx, key, []byte(bookingID), options...)
-	}
-	if skipLocked && errors.Is(err, fencetx.ErrConflict) {
+	insertion, err := tx.Insert(ctx, key, []byte(bookingID), options...)
+	if insertion.Exists || errors.Is(err, fencetx.ErrSkipped) {
 		return errWindowTaken
 	}
 	return err

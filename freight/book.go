@@ -3,44 +3,60 @@ package freight
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/galloway-freight/fencetx"
 )
 
-// planPool has the buffers of planBooking.
-var planPool = sync.Pool{New: func() any { return new([]operation) }}
+// bookingPlan is the first round of a booking.
+type bookingPlan struct {
+	id         idInsert
+	operations []operation
+}
+
+var planPool = sync.Pool{New: func() any { return &bookingPlan{} }}
 
 // runBooking is the root of a booking. It takes one wide-area round: the insert of the booking's ID runs in
-// parallel with every reservation, and an existing ID aborts them all.
+// parallel with every reservation. An existing ID aborts them all, and a rejection commits only the ID (rule N5).
 func runBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
 	booking := &request.booking
 	if err := booking.Validate(); err != nil {
 		return bookingState{}, err
 	}
 	choices := make([]byte, len(booking.Berths), MaxBerthRequests)
-	plan := planPool.Get().(*[]operation)
+	plan := planPool.Get().(*bookingPlan)
 	defer planPool.Put(plan)
-	*plan = planBooking((*plan)[:0], &request)
-	if err := runBookingRound(ctx, tx, booking, *plan, choices); err != nil {
-		return bookingState{}, err
+	plan.planBooking(&request)
+	id := plan.id
+	outcomes, err := executeWithID(ctx, tx, plan.operations, &id)
+	if id.Exists {
+		_, err := matchBookingRecord(booking, string(id.Existing))
+		return bookingState{}, cmp.Or(err, error(errAlreadyCommitted))
+	}
+	err = interpretOutcomes(booking, plan.operations, outcomes, err, choices)
+	if err == nil && request.rejection != "" {
+		err = newError(errRejected, "%s", request.rejection)
 	}
 	// Parallel claims of one window would race, so such a request waits for the earlier ones.
-	for index := range booking.Berths {
+	for index := 0; index < len(booking.Berths) && err == nil; index++ {
 		if overlapsEarlierRequest(booking.Berths, index) {
 			claim := []operation{newBerthOperation(operationClaim, booking, index)}
-			if err := runBookingRound(ctx, tx, booking, claim, choices); err != nil {
-				return bookingState{}, err
-			}
+			outcomes, err = executeOperations(ctx, tx, claim)
+			err = interpretOutcomes(booking, claim, outcomes, err, choices)
 		}
 	}
-	return bookingState{status: StatusCommitted, choices: string(choices)}, nil
+	if errors.Is(err, errRejected) {
+		err = id.RecordError(append(encodeRejectionPrefix(booking), err.Error()...), err)
+	}
+	return bookingState{status: StatusCommitted, choices: string(choices)}, err
 }
 
-// planBooking appends the operations of the first round. The insert of the ID is the first.
-func planBooking(operations []operation, request *bookRequest) []operation {
+// planBooking replaces the content of p, and reuses its memory.
+func (p *bookingPlan) planBooking(request *bookRequest) {
 	booking := &request.booking
 	operationCount := 2 + len(booking.Slots) + len(booking.Berths)
 	for _, berth := range booking.Berths {
@@ -49,8 +65,13 @@ func planBooking(operations []operation, request *bookRequest) []operation {
 	var keys keyBuilder
 	keys.names.Grow(typicalNameBytes * operationCount)
 
-	operations = append(slices.Grow(operations, operationCount), operation{
-		kind: operationInsertID, key: keys.buildKey("", bookingPrefix, booking.ID), data: encodeBookingRecord(StatusCommitted, booking)})
+	p.id.key = keys.buildKey("", bookingPrefix, booking.ID)
+	p.id.record = appendBookingRecord(p.id.record[:0], StatusCommitted, booking)
+	p.operations = p.operations[:0]
+	if request.rejection != "" {
+		return
+	}
+	operations := slices.Grow(p.operations, operationCount)
 	addKind := operationAddNoWait
 	if request.isStockContended {
 		addKind = operationAdd
@@ -66,7 +87,7 @@ func planBooking(operations []operation, request *bookRequest) []operation {
 			operations = append(operations, newBerthOperation(operationClaim, booking, requestIndex))
 		}
 	}
-	return operations
+	p.operations = operations
 }
 
 // appendCounterOperations appends an operation for each slot request and for the payment. Its number is
@@ -83,17 +104,13 @@ func appendCounterOperations(operations []operation, keys *keyBuilder, booking *
 	return operations
 }
 
-// runBookingRound executes operations and stores the index of each window taken in choices. Its error does
-// not depend on the order of the replies: an existing ID overrides an unknown record, which overrides a
-// failed call, which overrides a rejection. A failed call may be the one that would have found the ID.
-func runBookingRound(ctx context.Context, tx *fencetx.Tx, booking *Booking, operations []operation, choices []byte) error {
-	outcomes, callErr := executeOperations(ctx, tx, operations)
+// interpretOutcomes stores the index of each window taken in choices. Its error does not depend on the order
+// of the replies: an unknown record overrides callErr, the error of a failed call, which overrides a rejection.
+func interpretOutcomes(booking *Booking, operations []operation, outcomes []outcome, callErr error, choices []byte) error {
 	var rejection, uncertainty error
 	for _, result := range outcomes {
 		op := &operations[result.index]
 		switch {
-		case result.status == outcomeExists:
-			return newRepeatError(booking, result.data)
 		case result.isUnknownRecord():
 			return newUnknownBookingRecordError(op, result.status)
 		case result.status == outcomeUncertain:
@@ -122,26 +139,17 @@ func newUnknownBookingRecordError(op *operation, status outcomeStatus) error {
 	return newUnknownRecordError(entry, kind.String(), op.key, status)
 }
 
-// newRepeatError returns the error that aborts a booking whose ID has the given record.
-func newRepeatError(booking *Booking, record string) error {
-	status, err := matchBookingRecord(booking, record)
-	switch {
-	case err != nil:
-		return err
-	case status == StatusCancelled:
-		return errAlreadyCancelled
-	default:
-		return errAlreadyCommitted
-	}
-}
-
-// matchBookingRecord returns the status in record, or ErrIDReused if its content is not that of booking.
+// matchBookingRecord returns the status in record, or ErrIDReused if its content is not that of booking, or
+// errAlreadyRejected with the recorded reason.
 func matchBookingRecord(booking *Booking, record string) (Status, error) {
 	stored, err := decodeBookingRecord(booking.ID, record)
-	if err == nil && record != encodeBookingRecord(stored.Status, booking) {
-		err = newError(ErrIDReused, "id %q belongs to a booking with other content", booking.ID)
+	if err != nil || record == string(appendBookingRecord(make([]byte, 0, typicalRecordBytes), stored.Status, booking)) {
+		return stored.Status, err
 	}
-	return stored.Status, err
+	if reason, isRejected := strings.CutPrefix(record, string(encodeRejectionPrefix(booking))); isRejected {
+		return stored.Status, newError(errAlreadyRejected, "%s", reason)
+	}
+	return stored.Status, newError(ErrIDReused, "id %q belongs to a booking with other content", booking.ID)
 }
 
 // inspectBooking runs in a snapshot after book aborted without an answer. In one round it finds the state

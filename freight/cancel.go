@@ -29,8 +29,11 @@ func cancelAtShard(ctx context.Context, tx *fencetx.Tx, input rawString) (record
 	if err != nil || stored.Status == StatusCancelled {
 		return 0, err
 	}
+	if stored.Status == StatusAbsent {
+		return 0, newBookingNotFoundError(bookingID)
+	}
 	booking := &stored.Booking
-	if err := tx.Put(ctx, key, []byte(encodeBookingRecord(StatusCancelled, booking))); err != nil {
+	if err := tx.Put(ctx, key, appendBookingRecord(record[:0], StatusCancelled, booking)); err != nil {
 		return 0, err
 	}
 

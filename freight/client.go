@@ -33,69 +33,72 @@ type Client struct {
 // NewClient returns a Client for a cluster whose nodes called Register. The caller closes cluster.
 func NewClient(cluster *fencetx.Client) *Client { return &Client{cluster: cluster} }
 
-// Book commits or rejects a booking. A repeat of a committed ID returns its current status, or
-// ErrIDReused if the content differs. After fencetx.ErrOutcomeUnknown, call Book again.
+// Book commits or rejects a booking. Either answer is final for the ID: a repeat returns its current status,
+// or ErrIDReused if the content differs. After fencetx.ErrOutcomeUnknown, call Book again.
 func (c *Client) Book(ctx context.Context, booking Booking) (Result, error) {
-	var result Result
-	err := repeatWhileUnknown(ctx, func() error {
-		return c.resolveBooking(ctx, &booking, &result, func(request bookRequest) (bookingState, error) {
-			return runProcedure(ctx, c, bookProcedure, request, &result)
-		})
-	})
+	if err := booking.Validate(); err != nil {
+		return Result{}, err
+	}
+	return c.runBook(ctx, bookRequest{booking: booking}, Result{})
+}
+
+// runBook runs the book procedure until the ID has a recorded answer. It continues the counts in result.
+func (c *Client) runBook(ctx context.Context, request bookRequest, result Result) (Result, error) {
+	attempt := func(request bookRequest) (bookingState, error) {
+		return runProcedure(ctx, c, bookProcedure, request, &result)
+	}
+	err := repeatWhileUnknown(ctx, func() error { return c.resolveBooking(ctx, request, &result, attempt) })
 	return finishResult(result, err)
 }
 
 // resolveBooking calls attempt, which runs the book procedure, until it or a snapshot gives an answer.
-func (c *Client) resolveBooking(ctx context.Context, booking *Booking, result *Result, attempt func(bookRequest) (bookingState, error)) error {
-	if err := booking.Validate(); err != nil {
-		return err
-	}
-	request := bookRequest{booking: *booking}
+func (c *Client) resolveBooking(ctx context.Context, request bookRequest, result *Result, attempt func(bookRequest) (bookingState, error)) error {
 	for {
 		state, err := attempt(request)
-		if minStatus, isInspected := getInspectionStatus(err); isInspected {
-			request.isStockContended = minStatus == StatusAbsent
+		if errors.Is(err, errAlreadyCommitted) || errors.Is(err, errStockUncertain) {
+			request.isStockContended = errors.Is(err, errStockUncertain)
 			var info fencetx.RunInfo
 			state, err = inspectProcedure.Run(ctx, c.cluster, request, fencetx.WithSnapshot(), fencetx.WithInfo(&info))
-			// After a failover, the snapshot may be older than the record that the attempt found.
-			isStale := minStatus > state.status && (err == nil || errors.Is(err, errRejected))
-			if isStale || err == nil && state.status == StatusAbsent {
+			switch {
+			case errors.Is(err, errRejected):
+				// A snapshot cannot record its rejection, so the next attempt does (rule N5).
+				request.rejection = getRejectionReason(err)
 				continue
-			}
-			if err == nil {
+			case err != nil:
+			case state.status == StatusAbsent:
+				continue
+			default:
 				result.IsRepeat, result.Timestamp = true, info.Timestamp
 			}
 		}
 		if err != nil {
 			return err
 		}
-		result.Status, result.Berths = state.status, selectWindows(booking.Berths, state.choices)
+		result.Status, result.Berths = state.status, selectWindows(request.booking.Berths, state.choices)
 		return nil
 	}
 }
 
-// getInspectionStatus reports whether a snapshot must answer an attempt that failed with err, and the
-// status of the booking that the attempt saw.
-func getInspectionStatus(err error) (status Status, isInspected bool) {
-	switch {
-	case errors.Is(err, errAlreadyCommitted):
-		return StatusCommitted, true
-	case errors.Is(err, errAlreadyCancelled):
-		return StatusCancelled, true
-	default:
-		return StatusAbsent, errors.Is(err, errStockUncertain)
-	}
+func isRejection(err error) bool {
+	return errors.Is(err, errRejected) || errors.Is(err, errAlreadyRejected)
 }
 
-// finishResult turns a rejection, which aborts its transaction as an error, into a Result.
+// finishResult turns a rejection, which a procedure returns as an error, into a Result.
 func finishResult(result Result, err error) (Result, error) {
-	if errors.Is(err, errRejected) {
-		result.Status, result.Reason, err = StatusRejected, err.Error(), nil
+	if !isRejection(err) {
+		return result, err
 	}
-	return result, err
+	result.Status, result.Reason, result.IsRepeat = StatusRejected, getRejectionReason(err), errors.Is(err, errAlreadyRejected)
+	return result, nil
 }
 
-// GetBooking returns the status of a booking, or ErrBookingNotFound. It reads under a lock, so it reflects
+// getRejectionReason returns the procedure's message, without the error of a context that has ended since.
+func getRejectionReason(err error) string {
+	rejection, _ := errors.AsType[*fencetx.Error](err)
+	return rejection.Message
+}
+
+// GetBooking returns the status of a booking, or ErrBookingNotFound if it has not committed. It reads under a lock, so it reflects
 // every commit that any node has acknowledged, and the ID of an open hold is a conflict. ErrBookingNotFound
 // does not resolve an unknown outcome, because the booking may commit later.
 func (c *Client) GetBooking(ctx context.Context, bookingID string) (Result, error) {
@@ -213,10 +216,10 @@ func repeatWhileUnknown(ctx context.Context, request func() error) error {
 	err := request()
 	for errors.Is(err, fencetx.ErrOutcomeUnknown) && waitForRetry(ctx) {
 		switch next := request(); {
-		case next == nil || errors.Is(next, ErrIDReused):
+		case next == nil || isRejection(next) || errors.Is(next, ErrIDReused):
 			return next
 		case fencetx.GetRetryClass(next) == fencetx.RetryNever:
-			// Not even a rejection proves an abort: a paused node may still run the earlier attempt.
+			// The error is not recorded, so a paused node may still run the earlier attempt.
 			return fmt.Errorf("%w; a repeat failed with: %v", err, next)
 		}
 	}

@@ -1,6 +1,7 @@
 package freight
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 )
@@ -150,20 +151,30 @@ func (d *decoder) readContent(booking *Booking) {
 	booking.Payment.Site, booking.Payment.Account, booking.Payment.Amount = d.readEntry()
 }
 
-// encodeBookingRecord returns the stored form of a booking: the version, the status and the content.
-// The ID is in the key.
-func encodeBookingRecord(status Status, booking *Booking) string {
-	var buffer [typicalRecordBytes]byte
-	return string(appendContent(append(buffer[:0], recordVersion, byte(status)), booking))
+// appendBookingRecord appends the stored form of a committed or cancelled booking: the version, the status and
+// the content. The ID is in the key.
+func appendBookingRecord(data []byte, status Status, booking *Booking) []byte {
+	return appendContent(append(data, recordVersion, byte(status)), booking)
 }
 
-// decodeBookingRecord is the inverse of encodeBookingRecord.
+// encodeRejectionPrefix returns the stored form of a rejected booking up to its reason: the version, the status
+// and the digest of the content.
+func encodeRejectionPrefix(booking *Booking) []byte {
+	digest := sha256.Sum256(appendContent(make([]byte, 0, typicalRecordBytes), booking))
+	return append([]byte{recordVersion, byte(StatusRejected)}, digest[:]...)
+}
+
+// decodeBookingRecord is the inverse of appendBookingRecord. A rejected booking has not committed, so its
+// record gives StatusAbsent.
 func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
 	d := decoder{data: record}
 	if version := d.readByte(); version != recordVersion {
 		return StoredBooking{}, newInvalidError("the record of booking %q has version %d; this program reads version %d", bookingID, version, recordVersion)
 	}
 	stored := StoredBooking{Status: Status(d.readByte()), Booking: Booking{ID: bookingID}}
+	if stored.Status == StatusRejected && len(d.data) >= sha256.Size {
+		return StoredBooking{Booking: stored.Booking}, nil
+	}
 	if stored.Status != StatusCommitted && stored.Status != StatusCancelled {
 		d.markFailed()
 	}

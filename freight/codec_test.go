@@ -52,7 +52,7 @@ func checkRoundTrip[T encoding.BinaryAppender, P decodable[T]](t *rapid.T, expec
 
 func TestMessagesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		checkRoundTrip(t, bookRequest{drawBooking(t), rapid.Bool().Draw(t, "isStockContended")})
+		checkRoundTrip(t, bookRequest{drawBooking(t), rapid.Bool().Draw(t, "isStockContended"), rapid.String().Draw(t, "rejection")})
 		checkRoundTrip(t, bookingState{rapid.Make[Status]().Draw(t, "status"), rapid.String().Draw(t, "choices")})
 		checkRoundTrip(t, stringList(drawList[string](t, 10)))
 		checkRoundTrip(t, quoteRequest{Voyages: drawList[Record](t, 10), Berths: drawList[BerthWindow](t, 10), Accounts: drawList[Record](t, 10)})
@@ -65,7 +65,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 func TestBookingRecordRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := StoredBooking{Status: rapid.SampledFrom([]Status{StatusCommitted, StatusCancelled}).Draw(t, "status"), Booking: drawBooking(t)}
-		record := encodeBookingRecord(expected.Status, &expected.Booking)
+		record := string(appendBookingRecord(nil, expected.Status, &expected.Booking))
 		expected.Booking.SkipLocked = false
 		if actual, err := decodeBookingRecord(expected.Booking.ID, record); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", actual, err, expected)
@@ -106,7 +106,7 @@ var exampleBooking = Booking{ID: "bk-1",
 // Stored data outlives the program, so a change to one of these values needs a new record version.
 func TestRecordFormatIsStable(t *testing.T) {
 	const expectedRecord = "0101" + "02" + "047332" + "045631" + "04" + "0204" + "047332" + "044231" + "c007" + "047333" + "044237" + "c007" + "047331" + "044339" + "90a10f"
-	if actual := hex.EncodeToString([]byte(encodeBookingRecord(StatusCommitted, &exampleBooking))); actual != expectedRecord {
+	if actual := hex.EncodeToString(appendBookingRecord(nil, StatusCommitted, &exampleBooking)); actual != expectedRecord {
 		t.Errorf("record is %s, expected %s", actual, expectedRecord)
 	}
 	choices := exampleBooking.Berths[0].Choices
@@ -118,7 +118,7 @@ func TestRecordFormatIsStable(t *testing.T) {
 }
 
 func TestBookingRecordOfLaterVersionIsRefused(t *testing.T) {
-	record := "\x02" + encodeBookingRecord(StatusCommitted, &exampleBooking)[1:]
+	record := "\x02" + string(appendBookingRecord(nil, StatusCommitted, &exampleBooking))[1:]
 	if _, err := decodeBookingRecord("bk-1", record); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Fatalf("error is %v, expected one that names version 2", err)
 	}
@@ -140,7 +140,7 @@ func FuzzDecoders(f *testing.F) {
 	for _, message := range []encoding.BinaryAppender{
 		bookRequest{booking: exampleBooking}, stringList{"a", ""}, inventoryRequest{"id", []Item{{KindVoyage, "s1", "V1", -5}}},
 		quoteRequest{Berths: exampleBooking.Berths[0].Choices}, quoteResponse{Voyages: []int64{1 << 40}},
-		rawString(encodeBookingRecord(StatusCancelled, &exampleBooking)), rawString(newBerthOperation(operationClaim, &exampleBooking, 0).data),
+		rawString(appendBookingRecord(nil, StatusCancelled, &exampleBooking)), rawString(newBerthOperation(operationClaim, &exampleBooking, 0).data),
 	} {
 		data, err := message.AppendBinary(nil)
 		if err != nil {

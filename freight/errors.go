@@ -18,11 +18,11 @@ var (
 	ErrBookingNotFound = &fencetx.Error{Code: fencetx.CodeNotFound, Reason: "booking_not_found", Message: "booking not found"}
 )
 
-// A procedure aborts its transaction with these errors. Client turns each into a Result or a retry.
+// A procedure undoes its writes with these errors. Client turns each into a Result or a retry.
 var (
 	errRejected         = fencetx.NewError("rejected", "rejected")
+	errAlreadyRejected  = fencetx.NewError("already_rejected", "the ID has already been rejected")
 	errAlreadyCommitted = fencetx.NewError("already_committed", "the ID has already committed")
-	errAlreadyCancelled = fencetx.NewError("already_cancelled", "the booking has already been cancelled")
 	// errStockUncertain replaces the conflict of an Add, so that Procedure.Run does not retry it.
 	errStockUncertain = fencetx.NewError("stock_uncertain", "open transactions decide whether the quantity suffices")
 	errWindowTaken    = fencetx.NewError("window_taken", "the berth window is taken")

@@ -25,9 +25,6 @@ func executeAtShard(ctx context.Context, tx *fencetx.Tx, input operationList) (r
 			result.index = index
 			output = appendOutcome(output, result)
 		}
-		if op.kind == operationInsertID && result.status == outcomeExists {
-			break
-		}
 	}
 	return rawString(output), nil
 }
@@ -47,8 +44,6 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 		return classifyError(outcome{}, tx.Add(ctx, op.key, op.number, 0, math.MaxInt64))
 	case operationAddNoWait:
 		return classifyNoWaitError(tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, fencetx.NoWait()))
-	case operationInsertID:
-		return insertID(ctx, tx, op)
 	case operationClaim:
 		return claimWindow(ctx, tx, op)
 	case operationRelease:
@@ -116,15 +111,6 @@ func classifyError(success outcome, err error) (outcome, error) {
 	default:
 		return outcome{}, err
 	}
-}
-
-func insertID(ctx context.Context, tx *fencetx.Tx, op *operation) (outcome, error) {
-	existing, err := tx.Get(ctx, op.key, fencetx.ForUpdate())
-	if errors.Is(err, fencetx.ErrNotFound) {
-		// Put copies the value, so this copy can stay on the stack.
-		return outcome{}, tx.Put(ctx, op.key, append(make([]byte, 0, typicalRecordBytes), op.data...))
-	}
-	return outcome{status: outcomeExists, data: string(existing)}, err
 }
 
 // createRecord tests for the record with the weakest lock that bookings are compatible with, so that

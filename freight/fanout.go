@@ -25,9 +25,7 @@ const (
 	operationAdd
 	// operationAddNoWait is operationAdd with outcomeUncertain where that would wait.
 	operationAddNoWait
-	// operationInsertID stores data under an ID's key. If the key exists, the outcome is outcomeExists with
-	// its value, and the shard skips its remaining operations, whose errors would hide that outcome.
-	operationInsertID
+	_
 	// operationClaim takes the first free window of the berthClaim in data, from the choice at index
 	// number. outcome.number is the index of the choice taken.
 	operationClaim
@@ -82,6 +80,18 @@ func (o *outcome) isUnknownRecord() bool {
 // operations in order. It returns the outcomes by ascending index. With an error, which is that of the
 // first call that failed, it still returns the outcomes of the other calls.
 func executeOperations(ctx context.Context, tx *fencetx.Tx, operations []operation) ([]outcome, error) {
+	return executeWithID(ctx, tx, operations, nil)
+}
+
+// idInsert is the insert of a request's ID, and its result.
+type idInsert struct {
+	key    fencetx.Key
+	record []byte
+	fencetx.Insertion
+}
+
+// executeWithID is executeOperations with the insert id, unless that is nil, in the same round.
+func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, id *idInsert) ([]outcome, error) {
 	f := fanOutPool.Get().(*fanOut)
 	defer func() {
 		f.batch.Reset(nil)
@@ -91,8 +101,16 @@ func executeOperations(ctx context.Context, tx *fencetx.Tx, operations []operati
 	if unknownSiteIndex := f.queueSteps(tx, operations); unknownSiteIndex >= 0 {
 		return []outcome{{index: unknownSiteIndex, status: outcomeUnknownSite}}, nil
 	}
+	if id != nil {
+		f.batch.QueueInsert(id.key, id.record)
+	}
 	f.batch.Run(ctx)
-	return f.collectOutcomes()
+	var insertErr error
+	if id != nil {
+		id.Insertion, insertErr = f.batch.GetInsertion(len(f.steps))
+	}
+	outcomes, err := f.collectOutcomes()
+	return outcomes, cmp.Or(insertErr, err)
 }
 
 // readValues is executeOperations with an outcome for every operation.

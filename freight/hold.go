@@ -10,11 +10,17 @@ import (
 )
 
 // Hold runs a booking in an open transaction that the site of this Client's node coordinates. It returns
-// StatusHeld with a HoldID, a rejection, or the current status of an ID that has committed. The hold keeps
+// StatusHeld with a HoldID, a final rejection, or the current status of an ID that has one. The hold keeps
 // its locks until CommitHold or AbortHold, or until one deadline passes without KeepAlive.
 func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
+	if err := booking.Validate(); err != nil {
+		return Result{}, err
+	}
 	var result Result
-	err := c.resolveBooking(ctx, &booking, &result, func(request bookRequest) (bookingState, error) {
+	err := c.resolveBooking(ctx, bookRequest{booking: booking}, &result, func(request bookRequest) (bookingState, error) {
+		if request.rejection != "" {
+			return bookingState{}, newError(errRejected, "%s", request.rejection)
+		}
 		for start := time.Now(); ; {
 			state, err := c.attemptHold(ctx, request, &result)
 			isConflictFinal := errors.Is(err, fencetx.ErrConflict) && time.Since(start) >= ConflictTimeout
@@ -23,6 +29,10 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 			}
 		}
 	})
+	if errors.Is(err, errRejected) {
+		// A hold's ID is not prepared, so a transaction of its own records the rejection.
+		return c.runBook(ctx, bookRequest{booking: booking, rejection: getRejectionReason(err)}, result)
+	}
 	return finishResult(result, err)
 }
 
@@ -34,7 +44,7 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 	}
 	state, err := bookProcedure.Call(ctx, session.Tx, fencetx.Key{}, request)
 	if err != nil {
-		_ = session.Abort(ctx) // Nobody renews the transaction, so it ends at its deadline if this fails.
+		_ = c.abortSession(ctx, session) // Nobody renews the transaction, so it ends at its deadline if this fails.
 		return bookingState{}, err
 	}
 	state.status, result.HoldID = StatusHeld, string(session.GetHandle())
@@ -80,13 +90,13 @@ func (c *Client) CommitHold(ctx context.Context, holdID string) (Result, error) 
 }
 
 // AbortHold ends a hold through any node. It returns StatusAborted, also for a repeat or an expired hold,
-// or StatusCommitted if the hold committed first.
+// or StatusCommitted if the hold committed first. After StatusAborted, no booking skips the hold's windows.
 func (c *Client) AbortHold(ctx context.Context, holdID string) (Result, error) {
 	session, err := c.resumeHold(holdID)
 	if err != nil {
 		return Result{}, err
 	}
-	switch err := session.Abort(ctx); {
+	switch err := c.abortSession(ctx, session); {
 	case err == nil:
 		return Result{Status: StatusAborted}, nil
 	case errors.Is(err, fencetx.ErrAlreadyCommitted):
@@ -95,6 +105,14 @@ func (c *Client) AbortHold(ctx context.Context, holdID string) (Result, error) {
 	default:
 		return Result{}, err
 	}
+}
+
+// abortSession returns once a later request with SkipLocked cannot meet the locks of session (rule N2).
+func (c *Client) abortSession(ctx context.Context, session *fencetx.Session) error {
+	if err := session.Abort(ctx); err != nil {
+		return err
+	}
+	return c.cluster.WaitForRelease(ctx, session.GetHandle())
 }
 
 func (c *Client) resumeHold(holdID string) (*fencetx.Session, error) {

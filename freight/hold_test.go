@@ -92,7 +92,7 @@ func checkAbortHold(f *fixture) {
 
 func checkHoldWithoutLocks(f *fixture) {
 	voyage, window := f.createVoyage(siteB, "V", 1), f.createWindows(siteC)[0]
-	rejection := f.expectStatus(freight.StatusRejected)(f.client.Hold(f.ctx, f.newBooking("1", withSlots(voyage, 2), withBerth(window))))
+	rejection := f.expectStatus(freight.StatusRejected)(f.client.Hold(f.ctx, f.newBooking("0", withSlots(voyage, 2), withBerth(window))))
 	f.expectFragments(rejection.Reason, voyage.ID)
 	booking := f.newBooking("1", withSlots(voyage, 1), withBerth(window))
 	f.commitBooking(booking, window)
@@ -130,7 +130,7 @@ func checkSkipLocked(f *fixture) {
 	booking := f.newBooking("1", withBerth(windows[0]))
 	booking.SkipLocked = true
 	f.expectRejection(booking, "locked")
-	booking.Berths[0].Choices = windows
+	booking.ID, booking.Berths[0].Choices = f.qualifyName("2"), windows
 	f.commitBooking(booking, windows[1])
 
 	// None of these depends on the held window, although it is the booking's first choice.

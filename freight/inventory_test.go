@@ -47,12 +47,12 @@ func checkAdjustFailures(f *fixture) {
 	adjust := func(change freight.Item) (freight.Result, error) {
 		return f.client.AdjustInventory(f.ctx, f.qualifyName("1"), []freight.Item{newVoyageChange(first, 1), change})
 	}
-	f.expectFragments(f.expectStatus(freight.StatusRejected)(adjust(newVoyageChange(second, -6))).Reason, second.ID)
 	f.expectError(freight.ErrInvalidField, "overflows", second.ID)(adjust(newVoyageChange(second, math.MaxInt64)))
 	f.expectError(freight.ErrInvalidField, "changes[1].quantity")(adjust(newVoyageChange(second, math.MinInt64)))
 	f.expectError(freight.ErrInvalidField, "changes[1].kind")(adjust(freight.Item{Site: siteA, ID: "V"}))
 	f.expectError(freight.ErrUnknownRecord, "changes[1].id", "missing")(adjust(newVoyageChange(freight.Record{Site: siteA, ID: "missing"}, -1)))
 	f.expectError(freight.ErrUnknownRecord, "changes[1].site", "atlantis")(adjust(newVoyageChange(freight.Record{Site: "atlantis", ID: "V"}, 1)))
+	f.expectFragments(f.expectStatus(freight.StatusRejected)(adjust(newVoyageChange(second, -6))).Reason, second.ID)
 	f.expectSlots(first, 5)
 	f.expectSlots(second, 5)
 }

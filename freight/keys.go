@@ -14,8 +14,8 @@ const (
 	berthPrefix      = "b/" // the record version; never changed
 	windowPrefix     = "w/" // the holder's booking ID; absent if the window is free
 	fallbackPrefix   = "f/" // one byte: the index of the choice that was taken; absent for index 0
-	bookingPrefix    = "k/" // global: see encodeBookingRecord
-	adjustmentPrefix = "j/" // global: the record version and the SHA-256 digest of the changes
+	bookingPrefix    = "k/" // global: see appendBookingRecord and encodeRejectionPrefix
+	adjustmentPrefix = "j/" // global: the record version, the SHA-256 digest of the changes, and the reason of a rejection
 )
 
 var kindPrefixes = [...]string{KindVoyage: voyagePrefix, KindBerth: berthPrefix, KindAccount: accountPrefix}

@@ -18,21 +18,21 @@ func TestRepeatWhileUnknown(t *testing.T) {
 		"a known outcome is final":                {[]error{fencetx.ErrConflict}, fencetx.ErrConflict},
 		"a commit resolves":                       {[]error{unknown, unknown, fencetx.ErrConflict, nil}, nil},
 		"other content resolves":                  {[]error{unknown, ErrIDReused}, ErrIDReused},
-		"a rejection does not resolve":            {[]error{unknown, errRejected}, unknown},
+		"a rejection resolves":                    {[]error{unknown, errRejected}, errRejected},
 		"not found does not resolve":              {[]error{unknown, ErrBookingNotFound}, unknown},
 		"an outage until the end stays ambiguous": {[]error{unknown, fencetx.ErrUnavailable}, unknown},
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
 		requestCount := 0
-		result, err := finishResult(Result{}, repeatWhileUnknown(ctx, func() error {
+		err := repeatWhileUnknown(ctx, func() error {
 			if requestCount++; requestCount == len(test.responses) {
 				cancel()
 			}
 			return test.responses[requestCount-1]
-		}))
+		})
 		cancel()
-		if !errors.Is(err, test.expected) || errors.Is(err, ErrBookingNotFound) || result.Status == StatusRejected || requestCount != len(test.responses) {
-			t.Errorf("%s: result is %+v with error %v after %d requests, expected %v after %d", name, result, err, requestCount, test.expected, len(test.responses))
+		if !errors.Is(err, test.expected) || errors.Is(err, ErrBookingNotFound) || requestCount != len(test.responses) {
+			t.Errorf("%s: error is %v after %d requests, expected %v after %d", name, err, requestCount, test.expected, len(test.responses))
 		}
 	}
 }

@@ -55,6 +55,9 @@ func (s *Snapshot) IterateBookings(ctx context.Context) iter.Seq2[StoredBooking,
 			if err == nil {
 				stored, err = joinFallbacks(record, fallbacks)
 			}
+			if err == nil && stored.Status == StatusAbsent {
+				continue
+			}
 			if !yield(stored, err) || err != nil {
 				return
 			}

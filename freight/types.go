@@ -9,15 +9,15 @@ import (
 
 // Booking reserves slots, holds berth windows and debits an account: all of them or none.
 type Booking struct {
-	// ID takes effect at most once, also after the booking is cancelled.
+	// ID takes effect at most once, also after the booking is cancelled. A rejected ID stays rejected.
 	ID    string
 	Slots []SlotRequest
 	// Berths are served in order: a window that an earlier request took is taken for a later one.
 	Berths []BerthRequest
 	// Payment is optional: the zero value debits nothing.
 	Payment Payment
-	// SkipLocked treats a window that another open transaction has locked as taken, where it would
-	// otherwise be a conflict. It is not part of the content that a repeat must match.
+	// SkipLocked treats a window under a hold as taken, where it would otherwise be a conflict.
+	// It is not part of the content that a repeat must match.
 	SkipLocked bool
 }
 
@@ -47,7 +47,7 @@ type Payment struct {
 // Status is the state of a booking, a hold or an adjustment.
 type Status uint8
 
-// The statuses. The values of StatusCommitted and StatusCancelled are part of the record format.
+// The statuses. The values of StatusCommitted, StatusCancelled and StatusRejected are part of the record format.
 const (
 	// StatusAbsent means that the booking ID has not committed.
 	StatusAbsent Status = iota
@@ -55,7 +55,7 @@ const (
 	StatusCommitted
 	// StatusCancelled means that the booking committed and that its cancel committed too.
 	StatusCancelled
-	// StatusRejected means that the inventory cannot satisfy the request. Nothing is recorded.
+	// StatusRejected means that the inventory could not satisfy the request. No request with its ID will commit.
 	StatusRejected
 	// StatusHeld means that an open transaction holds the booking's locks.
 	StatusHeld

@@ -163,7 +163,8 @@ func DecodeOperationResult(result []byte) Value {
 // maxErrorTextBytes bounds the reason and the message of an encoded error.
 const maxErrorTextBytes = 16 << 10
 
-func putError(w *wire.Writer, err *txerror.Error) {
+// PutError encodes err, which may be nil.
+func PutError(w *wire.Writer, err *txerror.Error) {
 	w.PutBool(err != nil)
 	if err == nil {
 		return
@@ -174,7 +175,8 @@ func putError(w *wire.Writer, err *txerror.Error) {
 	w.PutInt(int64(err.RetryAfter))
 }
 
-func getError(r *wire.Reader) *txerror.Error {
+// GetError decodes the result of PutError.
+func GetError(r *wire.Reader) *txerror.Error {
 	if !r.GetBool() {
 		return nil
 	}

@@ -189,8 +189,8 @@ func TestParseHandleAcceptsOnlyWholeHandle(t *testing.T) {
 func TestEncodedErrorTextIsBounded(t *testing.T) {
 	var w wire.Writer
 	text := strings.Repeat("x", 2*maxErrorTextBytes)
-	putError(&w, &txerror.Error{Reason: text, Message: text})
-	if err := getError(&wire.Reader{Data: w.Data}); len(err.Reason) != maxErrorTextBytes || len(err.Message) != maxErrorTextBytes {
+	PutError(&w, &txerror.Error{Reason: text, Message: text})
+	if err := GetError(&wire.Reader{Data: w.Data}); len(err.Reason) != maxErrorTextBytes || len(err.Message) != maxErrorTextBytes {
 		t.Errorf("the reason has %d bytes and the message %d, expected %d", len(err.Reason), len(err.Message), maxErrorTextBytes)
 	}
 }

@@ -173,7 +173,7 @@ func (m *Reply) Encode(w *wire.Writer) {
 	}
 	wire.PutList(w, m.Failures, nesting.PutFact)
 	w.PutBytes(m.Result)
-	putError(w, m.Err)
+	PutError(w, m.Err)
 	putGroupSet(w, m.Writers)
 }
 
@@ -184,7 +184,7 @@ func (m *Reply) Decode(r *wire.Reader) {
 	for range r.GetCount() {
 		m.Participants = append(m.Participants, Participant{Shard: GetGroup(r), Flags: ParticipantFlags(r.GetByte())})
 	}
-	m.Failures, m.Result, m.Err = wire.GetList(r, nesting.GetFact), r.GetBytes(), getError(r)
+	m.Failures, m.Result, m.Err = wire.GetList(r, nesting.GetFact), r.GetBytes(), GetError(r)
 	m.Writers = m.Writers[:0]
 	readGroupSet(r, &m.Writers)
 	if m.Activity.Path == "" {

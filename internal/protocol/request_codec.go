@@ -51,7 +51,7 @@ func ReadRequest(r *wire.Reader) *Request {
 
 // AppendResponse encodes response.
 func AppendResponse(w *wire.Writer, response *Response) {
-	putError(w, response.Err)
+	PutError(w, response.Err)
 	w.PutBytes(response.Result)
 	PutValue(w, response.Value)
 	w.PutInt(int64(response.Timestamp))
@@ -61,7 +61,7 @@ func AppendResponse(w *wire.Writer, response *Response) {
 	wire.PutList(w, response.Ended, func(w *wire.Writer, ended Ended) {
 		w.PutUint32(uint32(ended.Index))
 		w.PutByte(byte(ended.Outcome))
-		putError(w, ended.Cause)
+		PutError(w, ended.Cause)
 	})
 	hasHandle := response.Handle != Handle{}
 	w.PutBool(hasHandle)
@@ -72,10 +72,10 @@ func AppendResponse(w *wire.Writer, response *Response) {
 
 // ReadResponse decodes the result of AppendResponse.
 func ReadResponse(r *wire.Reader) Response {
-	response := Response{Err: getError(r), Result: r.GetBytes(), Value: GetValue(r), Timestamp: clock.Timestamp(r.GetInt()),
+	response := Response{Err: GetError(r), Result: r.GetBytes(), Value: GetValue(r), Timestamp: clock.Timestamp(r.GetInt()),
 		Age: clock.Timestamp(r.GetInt()), Outcome: Outcome(r.GetByte()), Deadline: time.Duration(r.GetInt())}
 	response.Ended = wire.GetList(r, func(r *wire.Reader) Ended {
-		return Ended{Index: int(r.GetUint32()), Outcome: Outcome(r.GetByte()), Cause: getError(r)}
+		return Ended{Index: int(r.GetUint32()), Outcome: Outcome(r.GetByte()), Cause: GetError(r)}
 	})
 	if r.GetBool() {
 		response.Handle = getHandle(r)

@@ -70,3 +70,8 @@ export function decodeDetail(detail: ErrorDetail, metadata?: Headers): FencetxEr
 export function hasAbortedOutcome(error: FencetxError): boolean {
   return error.metadata.get("Fencetx-Outcome") === "aborted";
 }
+
+/** hasRecordedOutcome reports whether the error is the request's recorded answer, so that no earlier attempt can commit. */
+export function hasRecordedOutcome(error: FencetxError): boolean {
+  return error.metadata.get("Fencetx-Outcome") === "recorded";
+}

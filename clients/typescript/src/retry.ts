@@ -4,7 +4,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Attempt } from "./endpoint.js";
-import { FencetxError } from "./errors.js";
+import { FencetxError, hasRecordedOutcome } from "./errors.js";
 
 /** RetryOptions limit a request and its retries. */
 export interface RetryOptions {
@@ -51,7 +51,7 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
       failure = error;
     }
     if (failure instanceof FencetxError) {
-      if (policy.isFinal?.(failure)) {
+      if (hasRecordedOutcome(failure) || policy.isFinal?.(failure)) {
         throw failure;
       }
       const error = policy.effect === "none" && failure.code === "outcome_unknown" ? convertLostResponse(failure, signal) : failure;

@@ -151,9 +151,8 @@ test("a lost response of a run is an unknown outcome, unless the run has an idem
   await client.runProcedure(finishJob, "absent-job", { idempotencyKey: "key-1" });
   assert.equal(proxy.getBodies("Run").length, 3);
 
-  // The second attempt's definite error does not prove that the first one failed.
+  // The key's record proves that the first attempt cannot commit.
   proxy.dropCounts.set("Run", 1);
-  await assert.rejects(client.runProcedure(finishJob, "other-job", { idempotencyKey: "key-1" }), { code: "outcome_unknown" });
   await assert.rejects(client.runProcedure(finishJob, "other-job", { idempotencyKey: "key-1" }), { reason: "idempotency_key_reused" });
   assert.ok(proxy.requests.every(({ headers }) => headers.authorization === undefined), "a token was sent to an http URL");
 });

@@ -1,7 +1,6 @@
 // Package idempotency encodes the requests and records of idempotency keys, and deletes old records.
 //
-// Invariant: a key's record is written in the same transaction as the procedure's effects, so it
-// exists if and only if they committed. The root package implements RunProcedure and DeleteProcedure.
+// Package keyedrun implements RunProcedure and DeleteProcedure.
 package idempotency
 
 import (
@@ -16,10 +15,13 @@ import (
 // The names of the built-in procedures.
 const (
 	// RunProcedure takes the arguments that WrapRequest encodes.
-	RunProcedure = "fencetx.run_idempotent"
+	RunProcedure = protocol.KeyedRunProcedure
 	// DeleteProcedure takes a key as its arguments and deletes the key's record.
 	DeleteProcedure = "fencetx.delete_idempotency_key"
 )
+
+// ReasonKeyReused is the reason of the error for a key that was used with another procedure or input.
+const ReasonKeyReused = "idempotency_key_reused"
 
 // Invocation is the decoded arguments of RunProcedure.
 type Invocation struct {
@@ -32,7 +34,7 @@ type Invocation struct {
 // WrapRequest changes a RequestRun so that it takes effect at most once for key.
 func WrapRequest(request *protocol.Request, key string) error {
 	if request.Kind != protocol.RequestRun {
-		return txerror.New(txerror.InvalidArgument, "idempotency key %.64q applies only to a procedure that runs as a read-write transaction", key)
+		return NewMisuseError(key)
 	}
 	if err := CheckKey(key); err != nil {
 		return err
@@ -45,11 +47,9 @@ func WrapRequest(request *protocol.Request, key string) error {
 	return nil
 }
 
-// GetWrappedProcedure returns the Procedure of ParseInvocation's result, without the cost of the hash.
-func GetWrappedProcedure(arguments []byte) string {
-	r := wire.Reader{Data: arguments}
-	r.GetString()
-	return r.GetString()
+// NewMisuseError returns the error for a key on anything but a one-shot read-write transaction.
+func NewMisuseError(key string) error {
+	return txerror.New(txerror.InvalidArgument, "idempotency key %.64q applies only to a procedure that runs as a read-write transaction", key)
 }
 
 // CheckKey returns an error if key is empty or too long.

@@ -6,11 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // RecordOverheadBytes is the size of a record without its result.
 const RecordOverheadBytes = sha256.Size + 8
+
+// errorFlag is the bit of the stored creation time that marks a record with an error.
+const errorFlag = 1 << 63
 
 // Record is what a key's first commit stores. Its fields are in the order of the disk format.
 type Record struct {
@@ -19,11 +24,19 @@ type Record struct {
 	// CreatedAt is from the coordinator's wall clock, because a fence timestamp means nothing after a restore.
 	CreatedAt time.Time
 	Result    []byte
+	// Err, if not nil, is stored in place of Result.
+	Err *txerror.Error
 }
 
 // Encode returns the stored value.
 func (r Record) Encode() []byte {
-	return slices.Concat(r.Hash[:], binary.LittleEndian.AppendUint64(nil, uint64(r.CreatedAt.UnixMilli())), r.Result)
+	createdAt, answer := uint64(max(r.CreatedAt.UnixMilli(), 0)), r.Result
+	if r.Err != nil {
+		var w wire.Writer
+		protocol.PutError(&w, r.Err)
+		createdAt, answer = createdAt|errorFlag, w.Data
+	}
+	return slices.Concat(r.Hash[:], binary.LittleEndian.AppendUint64(nil, createdAt), answer)
 }
 
 // DecodeRecord is the inverse of Encode. The result aliases value.
@@ -31,6 +44,16 @@ func DecodeRecord(key string, value []byte) (Record, error) {
 	if len(value) < RecordOverheadBytes {
 		return Record{}, txerror.New(txerror.Internal, "record of idempotency key %.64q has %d bytes, expected at least %d", key, len(value), RecordOverheadBytes)
 	}
-	createdAt := time.UnixMilli(int64(binary.LittleEndian.Uint64(value[sha256.Size:])))
-	return Record{Hash: [sha256.Size]byte(value), CreatedAt: createdAt, Result: value[RecordOverheadBytes:]}, nil
+	createdAt := binary.LittleEndian.Uint64(value[sha256.Size:])
+	record := Record{Hash: [sha256.Size]byte(value), CreatedAt: time.UnixMilli(int64(createdAt &^ errorFlag))}
+	if createdAt&errorFlag == 0 {
+		record.Result = value[RecordOverheadBytes:]
+		return record, nil
+	}
+	r := wire.Reader{Data: value[RecordOverheadBytes:]}
+	record.Err = protocol.GetError(&r)
+	if r.Err != nil || record.Err == nil {
+		return Record{}, txerror.New(txerror.Internal, "record of idempotency key %.64q has a malformed error", key)
+	}
+	return record, nil
 }

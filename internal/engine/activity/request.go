@@ -90,7 +90,7 @@ func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol
 		t = r.beginSnapshot(request, timeout)
 	}
 	r.oneShotCount++
-	t.observeStart(request.Procedure)
+	t.observeStart(request.GetProcedureName())
 	t.listeners = append(t.listeners, done)
 	t.top.spawnBody(procedure, request.Arguments)
 	return t

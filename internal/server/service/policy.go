@@ -26,9 +26,7 @@ func (s *Service) authorizeProcedure(caller *auth.Caller, request *protocol.Requ
 	if err := caller.CheckRight(auth.RightApplication); err != nil || name == idempotency.DeleteProcedure {
 		return err
 	}
-	if name == idempotency.RunProcedure {
-		name = idempotency.GetWrappedProcedure(request.Arguments)
-	}
+	name = request.GetProcedureName()
 	switch isPublic, exists := s.policy.IsPublic[name]; {
 	case isPublic:
 		return nil

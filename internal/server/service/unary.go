@@ -49,8 +49,11 @@ func executeRequest[Message any](ctx context.Context, s *Service, request protoc
 		if response.Age != 0 {
 			encoded.Meta().Set(headerAge, strconv.FormatInt(int64(response.Age), 10))
 		}
-		if response.Outcome == protocol.OutcomeAborted {
+		switch response.Outcome {
+		case protocol.OutcomeAborted:
 			encoded.Meta().Set(headerOutcome, "aborted")
+		case protocol.OutcomeRecorded:
+			encoded.Meta().Set(headerOutcome, "recorded")
 		}
 	}
 	return nil, err
