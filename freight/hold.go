@@ -9,6 +9,9 @@ import (
 	"github.com/galloway-freight/fencetx"
 )
 
+// retryReleaseTimeout bounds the wait for the release of an attempt that may be retried. It exceeds a round trip.
+const retryReleaseTimeout = 250 * time.Millisecond
+
 // Hold runs a booking in an open transaction that the site of this Client's node coordinates. It returns
 // StatusHeld with a HoldID, a final rejection, or the current status of an ID that has one. The hold keeps
 // its locks until CommitHold or AbortHold, or until one deadline passes without KeepAlive.
@@ -44,6 +47,12 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 	}
 	state, err := bookProcedure.Call(ctx, session.Tx, fencetx.Key{}, request)
 	if err != nil {
+		// After a lost or preempted call the wait takes a deadline. Only a retry that skips its own locks needs it.
+		if fencetx.GetRetryClass(err) != fencetx.RetryNever && !request.booking.SkipLocked {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, retryReleaseTimeout)
+			defer cancel()
+		}
 		_ = c.abortSession(ctx, session) // Nobody renews the transaction, so it ends at its deadline if this fails.
 		return bookingState{}, err
 	}

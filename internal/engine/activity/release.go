@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -62,9 +63,9 @@ func (r *Runtime) trackRelease(id ident.TransactionID, abortedAt clock.Timestamp
 func (t *root) listReleasedShards() {
 	env := t.runtime.env
 	p := t.runtime.pendingReleases[t.id]
-	// A call that was abandoned without a reply may have left locks at shards that the root does not know.
-	mayHaveAbandonedCalls := env.Clock.GetNow().Sub(t.timestamp) >= stallDelay || !t.leader.IsAccepting(false)
-	if p == nil || mayHaveAbandonedCalls {
+	// An aborted call may not have replied, so its own calls may have locks at shards that the root does not know.
+	isAborted := func(failure nesting.Fact) bool { return failure.Status == nesting.Aborted }
+	if p == nil || slices.ContainsFunc(t.GetFailures(), isAborted) {
 		return
 	}
 	for _, participant := range t.participants {
