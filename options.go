@@ -75,7 +75,8 @@ type RunInfo struct {
 }
 
 // WithSnapshot makes Procedure.Run read one consistent state without locks. The procedure cannot
-// write. The state includes every commit and snapshot that the same Client has returned.
+// write. The state includes every commit that any node has acknowledged. To ensure that, the node may
+// run the procedure more than once in one attempt.
 func WithSnapshot() RunOption {
 	return func(s runSettings) runSettings { s.isSnapshot = true; return s }
 }

@@ -64,7 +64,7 @@ type Snapshot struct {
 	layout   *topology.Topology
 }
 
-// OpenSnapshot returns a state that includes every commit that c has returned. It needs operator rights,
+// OpenSnapshot returns a state that includes every acknowledged commit. It needs operator rights,
 // and retries for up to a minute while a shard has no leader or an in-doubt intent. The caller closes it.
 func (c *Client) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
 	layout := c.getLayout()

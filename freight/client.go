@@ -163,7 +163,7 @@ func (c *Client) Cancel(ctx context.Context, bookingID string) (Result, error) {
 }
 
 // Quote reads committed state at one timestamp and takes no lock. Unless query.MaxStaleness is set, it
-// reflects every commit that this Client's node or its *fencetx.Client acknowledged before it.
+// reflects every commit that any node acknowledged before it.
 func (c *Client) Quote(ctx context.Context, query Query) (Quote, error) {
 	if err := query.validateFields(); err != nil {
 		return Quote{}, err

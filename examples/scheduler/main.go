@@ -96,8 +96,7 @@ func newFinishCommand() *cobra.Command {
 func newPoolCommand() *cobra.Command {
 	command := &cobra.Command{Use: "pool SITE", Short: "Show the free resources of a site", Args: cobra.ExactArgs(1)}
 	return attachAction(command, func(ctx context.Context, client *fencetx.Client, arguments []string) (any, string, error) {
-		// A new process has seen no commit timestamp, so only a read under locks reflects every commit.
-		pool, err := getPool.Run(ctx, client, arguments[0], fencetx.WithIdempotent())
+		pool, err := getPool.Run(ctx, client, arguments[0], fencetx.WithSnapshot())
 		return pool, fmt.Sprintf("%s has %d CPUs and %d GPUs free", pool.Site, pool.CPUCount, pool.GPUCount), err
 	})
 }

@@ -900,10 +900,10 @@ type QuoteRequest struct {
 	Voyages  []*VoyageQuote         `protobuf:"bytes,1,rep,name=voyages,proto3" json:"voyages,omitempty"`
 	Berths   []*BerthQuote          `protobuf:"bytes,2,rep,name=berths,proto3" json:"berths,omitempty"`
 	Accounts []*AccountQuote        `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	// Accept a state that is up to this old. By default the quote reflects every commit that the called
+	// Accept a state that is up to this old. By default the quote reflects every commit that any
 	// node has acknowledged.
 	MaxStalenessMs uint32 `protobuf:"varint,4,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
-	// Reflect every commit up to this commit_timestamp, which another node may have returned.
+	// Reflect every commit up to this commit_timestamp, also with max_staleness_ms.
 	MinTimestamp  int64 `protobuf:"varint,5,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -58,6 +58,10 @@ func callUntilAnswered[Request, Response any](ctx context.Context, c *serviceCli
 
 func (c *serviceClient) checkQuote(ctx context.Context, node int, minTimestamp, expected int64) error {
 	request := &freightv1.QuoteRequest{MinTimestamp: minTimestamp}
+	if minTimestamp != 0 {
+		// Only minTimestamp then makes the quote include the commit.
+		request.MaxStalenessMs = 1000
+	}
 	for _, site := range c.sites {
 		request.Voyages = append(request.Voyages, &freightv1.VoyageQuote{Site: site, Voyage: c.voyage})
 	}
@@ -89,7 +93,7 @@ func (c *serviceClient) runRound(ctx context.Context, node int, round int64) err
 	if err != nil || booked.Status != statusCommitted {
 		return errors.Join(err, fmt.Errorf("booking %s has the answer %v", id, booked))
 	}
-	if err := c.checkQuote(ctx, node, 0, round+1); err != nil {
+	if err := c.checkQuote(ctx, node+2, 0, round+1); err != nil {
 		return err
 	}
 	stored, _, err := callUntilAnswered(ctx, c, node+1, 1, freightv1.FreightServiceClient.GetBooking, &freightv1.GetBookingRequest{BookingId: id})
@@ -100,7 +104,7 @@ func (c *serviceClient) runRound(ctx context.Context, node int, round int64) err
 }
 
 // TestServiceKeepsItsPromises covers what a history lacks: HTTP/JSON, AdjustInventory, GetBooking,
-// minTimestamp, and a quote at the node that acknowledged a commit.
+// minTimestamp, and a quote by a client that carries no timestamp.
 func TestServiceKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	const siteCount, clientsPerSite = 4, 4

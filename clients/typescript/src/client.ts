@@ -10,7 +10,7 @@ import { Renewer } from "./renewer.js";
 import { runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { runBody, Transaction } from "./transaction.js";
 
-/** SnapshotOptions bound the timestamp of a read. By default it includes every commit that the client has returned. */
+/** SnapshotOptions bound the timestamp of a read. By default it includes every commit that any node has acknowledged. */
 export interface SnapshotOptions {
   /** A commit of another client that the snapshot must include. */
   minTimestamp?: bigint;

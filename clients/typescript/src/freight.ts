@@ -26,7 +26,7 @@ const policies: Record<MethodName, RetryPolicy> = {
   adjustInventory: { effect: "idempotent" },
 };
 
-/** createFreightClient returns a client whose quotes reflect every commit that client has returned, through any node. */
+/** createFreightClient returns a client of the freight service whose quotes have no timestamp below one that client has returned. */
 export function createFreightClient(client: Client): FreightClient {
   const service = client.createServiceClient(FreightService, ({ localName }) => policies[localName as MethodName]);
   const observeCommit = <Response extends { commitTimestamp: bigint }>(response: Response): Response => {

@@ -421,7 +421,7 @@ export type QuoteRequest = Message<"fencetx.freight.v1.QuoteRequest"> & {
   accounts: AccountQuote[];
 
   /**
-   * Accept a state that is up to this old. By default the quote reflects every commit that the called
+   * Accept a state that is up to this old. By default the quote reflects every commit that any
    * node has acknowledged.
    *
    * @generated from field: uint32 max_staleness_ms = 4;
@@ -429,7 +429,7 @@ export type QuoteRequest = Message<"fencetx.freight.v1.QuoteRequest"> & {
   maxStalenessMs: number;
 
   /**
-   * Reflect every commit up to this commit_timestamp, which another node may have returned.
+   * Reflect every commit up to this commit_timestamp, also with max_staleness_ms.
    *
    * @generated from field: int64 min_timestamp = 5;
    */
