@@ -35,6 +35,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
+	"github.com/galloway-freight/fencetx/internal/server/heap"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 	"github.com/galloway-freight/fencetx/internal/storage/datadir"
@@ -219,7 +220,12 @@ func (s *Server) closeResources() error {
 
 // Submit starts request. done runs exactly once, under an executor's mutex and possibly before Submit
 // returns, so it must neither block nor call the Server.
-func (s *Server) Submit(request *protocol.Request, done func(protocol.Response)) engine.Ticket {
+func (s *Server) Submit(request *protocol.Request, done func(protocol.Response)) (ticket engine.Ticket) {
+	if err := checkMemory(request.Kind, heap.GetOccupancy()); err != nil {
+		s.logger.Warn("a new transaction was refused", "error", err)
+		done(protocol.Response{Err: err, Age: request.Age})
+		return ticket
+	}
 	return s.engine.Submit(request, done)
 }
 

@@ -1,6 +1,10 @@
 package deployment_test
 
 import (
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -94,4 +98,44 @@ func TestSlowerHeartbeatsOfOneNodeCauseNoElection(t *testing.T) {
 	d.waitForLog(1, "election_timeout=3s", 1)
 	d.signalNode(0, syscall.SIGKILL)
 	d.waitForLog(1, "election_timeout=300ms", 1)
+}
+
+func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
+	const maxTransactionCount = 400
+	d := startDeployment(t, "", 0)
+	d.stopNode(0)
+	d.startNode(0, "1", func(process *exec.Cmd) { process.Env = append(process.Env, "GOMEMLIMIT=128MiB") })
+	d.waitUntilSettled()
+	client, url := d.newHTTPClient("application"), d.getURL(0)+transactionPath
+	value := base64.StdEncoding.EncodeToString(make([]byte, 512<<10))
+	var handles []string
+	for {
+		status, text := sendRequest(client, url+"Begin", "{}")
+		if status != http.StatusOK || len(handles) == maxTransactionCount {
+			checkContains(t, text, "memory limit")
+			break
+		}
+		var response struct{ Handle string }
+		checkNoError(t, json.Unmarshal([]byte(text), &response))
+		handles = append(handles, response.Handle)
+		checkResponse(t, http.StatusOK, client, url+"Put", fmt.Sprintf(
+			`{"handle": %q, "key": {"site": %q, "name": "example/%d"}, "value": {"data": %q}}`, response.Handle, sites[0], len(handles), value))
+	}
+	for _, handle := range handles {
+		checkResponse(t, http.StatusOK, client, url+"Abort", fmt.Sprintf(`{"handle": %q}`, handle))
+	}
+	waitUntil(t, func() error {
+		if status, text := sendRequest(client, url+"Begin", "{}"); status != http.StatusOK {
+			return errors.New(text)
+		}
+		return nil
+	})
+}
+
+// The Go runtime exits with code 2 after a panic.
+func TestServiceUnitRestartsAfterEveryExitCode(t *testing.T) {
+	unit := readFile(t, "../../deploy/fencetx.service")
+	if !strings.Contains(unit, "\nRestart=always\n") || strings.Contains(unit, "RestartPreventExitStatus") {
+		t.Errorf("the unit does not restart a node after every exit code:\n%s", unit)
+	}
 }

@@ -37,6 +37,7 @@ func Tune(ctx context.Context) {
 	// The kernel may fill a huge page that the runtime counts as released, so half of the heap at most gets them.
 	adviseHugePages(softLimit / 2)
 	debug.SetMemoryLimit(int64(softLimit))
+	go measureOccupancy(ctx)
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(ctx, softLimit)
 	}
