@@ -131,6 +131,7 @@ func (r *run) connectCluster(ctx context.Context) (err error) {
 		r.cluster.EnableFaults = scenarios[r.scenario].needsFaults || r.storedBookingCount > 0
 		r.cluster.FirstSiteProcessorCount = scenarios[r.scenario].faultSiteProcessorCount
 		r.cluster.HasLowPriority = scenarios[r.scenario].isSaturating
+		r.shortenReplacementDelay()
 		r.bed, err = testbed.Start(ctx, r.cluster)
 	}
 	if err != nil {

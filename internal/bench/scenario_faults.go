@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,14 @@ func (o *options) selectFaultKinds() ([]string, error) {
 		}
 	}
 	return o.faultKinds, nil
+}
+
+// shortenReplacementDelay applies if a node is to be replaced and --tuning does not set the delay.
+func (o *options) shortenReplacementDelay() {
+	if o.scenario == scenarioFaults && (len(o.faultKinds) == 0 || slices.Contains(o.faultKinds, faults.KindReplace)) {
+		delay := &o.cluster.Tuning.ReplacementDelay
+		delay.Duration = cmp.Or(delay.Duration, faults.ReplacementDelay)
+	}
 }
 
 // planFaults adds random faults, holds and probes to the mix.

@@ -15,15 +15,21 @@ import (
 
 // A descriptor is committed, so it is true whoever sends it and however late it arrives. Its messages need no session.
 
-// pageLength is the number of directory entries that one digest covers, and that one message carries at most.
-const pageLength = 256
+const (
+	// pageLength is the number of directory entries that one digest covers, and that one message carries at most.
+	pageLength      = 256
+	maxStartupPulls = 32
+)
 
 // gossip spreads descriptors to the nodes outside their groups, which need them to route. A node pushes what it
 // learns, and periodically pulls what it has missed.
 type gossip struct {
-	pushPeers, pullPeers   []ident.NodeID
-	nextPushAt, nextPullAt time.Duration
-	pullCount              int
+	pushPeers, pullPeers        []ident.NodeID
+	nextPushAt, nextPullAt      time.Duration
+	pullCount, startupPullCount int
+	hasPulled                   bool
+	// connectedPeers are asked in the next tick.
+	connectedPeers []ident.NodeID
 }
 
 // SetGossipPeers names the nodes to which this one announces new descriptors, and those that it asks in turn for
@@ -107,26 +113,51 @@ func computePageDigest(logged []*directoryEntry) uint32 {
 	return crc32.ChecksumIEEE(w.Data)
 }
 
-// pullDescriptors sends the digest of each page to one peer per ElectionTimeout.
+// pullDescriptors asks one peer per ElectionTimeout.
 func (h *Host) pullDescriptors() {
 	state := &h.gossip
+	for _, peer := range state.connectedPeers {
+		h.sendDigests(peer)
+	}
+	state.connectedPeers = nil
 	if len(state.pullPeers) == 0 || h.now < state.nextPullAt {
 		return
 	}
 	state.nextPullAt = h.now + h.config.ElectionTimeout
 	state.pullCount++
+	h.sendDigests(state.pullPeers[(state.pullCount+int(h.config.Self))%len(state.pullPeers)])
+}
+
+// ReportConnected reports a new connection to peer. A node that has just started asks several peers at once, because
+// its disk may lack descriptors, and so may those of its nearest peers.
+func (h *Host) ReportConnected(peer ident.NodeID) {
+	if h.gossip.startupPullCount < maxStartupPulls {
+		h.gossip.startupPullCount++
+		h.gossip.connectedPeers = append(h.gossip.connectedPeers, peer)
+	}
+}
+
+// HasPulledDirectory reports that a peer has sent the descriptors which the node lacked at its start.
+func (h *Host) HasPulledDirectory() bool { return h.gossip.hasPulled }
+
+func (h *Host) sendDigests(to ident.NodeID) {
 	w := h.beginPayload(kindDirectoryDigests)
+	w.PutBool(h.gossip.hasPulled)
 	for page := range slices.Chunk(h.directory.entries, pageLength) {
 		w.PutUint32(computePageDigest(listLoggedEntries(page)))
 	}
-	h.config.Send(state.pullPeers[(state.pullCount+int(h.config.Self))%len(state.pullPeers)], w.Data, false)
+	h.config.Send(to, w.Data, false)
 }
 
 func (h *Host) handleDirectoryDigests(from ident.NodeID, r *wire.Reader) {
+	hasPulled := r.GetBool()
 	for page := range slices.Chunk(h.directory.entries, pageLength) {
 		digest, logged := r.GetUint32(), listLoggedEntries(page)
-		if r.Err == nil && len(logged) > 0 && digest != computePageDigest(logged) {
+		if len(logged) > 0 && digest != computePageDigest(logged) {
 			h.sendDescriptors(from, logged...)
 		}
+	}
+	if !hasPulled {
+		h.config.Send(from, h.beginPayload(kindDirectoryEnd).Data, false)
 	}
 }

@@ -91,6 +91,8 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 		h.handleDescriptorRequest(from, &reader)
 	case kindDirectoryDigests:
 		h.handleDirectoryDigests(from, &reader)
+	case kindDirectoryEnd:
+		h.gossip.hasPulled = true
 	case kindProbe:
 		h.handleProbe(from)
 	case kindProbeAnswer:

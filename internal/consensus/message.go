@@ -27,6 +27,7 @@ const (
 	kindDescriptors
 	kindDescriptorRequest
 	kindDirectoryDigests
+	kindDirectoryEnd
 	kindProbe
 	kindProbeAnswer
 	kindPlacementRequest

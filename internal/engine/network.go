@@ -72,7 +72,10 @@ type linkListener Engine
 
 func (l *linkListener) HandleLoss(peer ident.NodeID) { l.queueEvent(eventLoss, peer) }
 
-func (l *linkListener) HandleConnect(peer ident.NodeID) { l.queueEvent(eventConnect, peer) }
+func (l *linkListener) HandleConnect(peer ident.NodeID) {
+	l.queueEvent(eventConnect, peer)
+	l.host.ReportConnected(peer)
+}
 
 func (l *linkListener) queueEvent(kind eventKind, peer ident.NodeID) {
 	for _, p := range l.ports {

@@ -48,7 +48,7 @@ type Status struct {
 func (e *Engine) GetStatus() Status {
 	e.mutex.Lock()
 	health := e.clock.GetHealth()
-	status := Status{IsReady: !e.isClosed && !e.topology.GetNode(e.self).IsRemoved && !e.host.HasUnstartedVoter(),
+	status := Status{IsReady: !e.isClosed && !e.topology.GetNode(e.self).IsRemoved && e.host.HasPulledDirectory() && !e.host.HasUnstartedVoter(),
 		IsSettled: !e.host.HasUnsettledReplica(), Steps: map[ident.GroupID]membership.Step{},
 		Topology: e.topology, Now: e.clock.GetNow(), ClockRate: health.Rate, ClockSkew: health.Skew,
 		IsClockDoubt: health.IsRateDoubt || health.IsAhead || health.Skew.Abs() > e.settings.SkewBound,

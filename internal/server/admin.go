@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/transport"
 )
@@ -113,7 +114,7 @@ func (a adminService) DeclareCurrent(_ context.Context, request *connect.Request
 	response := &adminv1.DeclareCurrentResponse{}
 	var recoveringGroups []string
 	for _, replica := range a.server.getNodeStatus().Replicas {
-		if replica.IsRecovered {
+		if replica.IsRecovered || !consensus.Role(replica.Role).IsVoter() {
 			continue
 		}
 		recoveringGroups = append(recoveringGroups, replica.Group)

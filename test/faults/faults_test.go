@@ -107,6 +107,21 @@ func TestParallelExecutorsKeepThePromises(t *testing.T) {
 	checkHistory(t, path)
 }
 
+func TestMovesAndReplacementsKeepThePromises(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	path := filepath.Join(directory, "history.jsonl")
+	stdout, _ := runCommand(t, 0, append(strings.Fields("bench --json --scenario faults --seed 1 --sites 4 --rtt 2ms-10ms --records-per-site 100 "+
+		"--rate 40 --scale 0.4 --warm-up 1s --duration 15s --tuning checkpoint-interval='1s' --faults move,replace,link-cut"),
+		"--history", path, "--data-dir", directory)...)
+	for _, expected := range []string{" wiped=", " restarted="} {
+		if !bytes.Contains(stdout, []byte(expected)) {
+			t.Errorf("no fault's description has %q:\n%s", expected, stdout)
+		}
+	}
+	checkHistory(t, path)
+}
+
 // checkHistory requires that the history at path has something of each kind to check, and that `verify`
 // fails once a commit in it has no effect.
 func checkHistory(t *testing.T, path string) {

@@ -22,30 +22,32 @@ const (
 // nodeRequest is a call of the operator service of the node with the given index.
 type nodeRequest func(ctx context.Context, index int) error
 
-// injectAndUndo sends inject to the nodes, waits, and sends undo, also if ctx has ended.
+// injectAndUndo sends inject to each node, waits, and sends undo, also if ctx has ended. A node that the other
+// sequence has stopped does not prolong the fault of the others, because it may stay stopped until they replace it.
 func (s *sequence) injectAndUndo(ctx context.Context, indexes []int, inject, undo nodeRequest) error {
-	if err := sendToNodes(ctx, indexes, inject); err != nil {
-		return err
-	}
-	waitForDuration(ctx, s.drawFaultDuration())
-	return sendToNodes(ctx, indexes, undo)
-}
-
-// sendToNodes repeats a request until each node has accepted it, because the other sequence may have stopped the node.
-func sendToNodes(ctx context.Context, indexes []int, send nodeRequest) error {
-	requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
-	defer cancel()
-	var requests errgroup.Group
+	duration := s.drawFaultDuration()
+	var nodes errgroup.Group
 	for _, index := range indexes {
-		requests.Go(func() error {
-			err := send(requestContext, index)
-			for err != nil && requestContext.Err() == nil && driver.SleepUntil(ctx, time.Now().Add(retryInterval)) {
-				err = send(requestContext, index)
+		nodes.Go(func() error {
+			if err := sendToNode(ctx, index, inject); err != nil {
+				return err
 			}
-			return err
+			waitForDuration(ctx, duration)
+			return sendToNode(ctx, index, undo)
 		})
 	}
-	return requests.Wait()
+	return nodes.Wait()
+}
+
+// sendToNode repeats a request until the node has accepted it, because the other sequence may have stopped the node.
+func sendToNode(ctx context.Context, index int, send nodeRequest) error {
+	requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
+	defer cancel()
+	err := send(requestContext, index)
+	for err != nil && requestContext.Err() == nil && driver.SleepUntil(ctx, time.Now().Add(retryInterval)) {
+		err = send(requestContext, index)
+	}
+	return err
 }
 
 func (s *sequence) injectLinkFault(ctx context.Context, indexes []int, request *adminv1.InjectLinkFaultRequest) error {

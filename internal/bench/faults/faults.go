@@ -40,6 +40,8 @@ var kinds = slices.Concat([]kind{
 	{"rollback", true, (*sequence).rollBackNode},
 	{"corrupt-log", true, (*sequence).corruptLog},
 	{"corrupt-checkpoint", true, (*sequence).corruptCheckpoint},
+	{"move", true, (*sequence).moveReplica},
+	{KindReplace, true, (*sequence).replaceNode},
 	{"partition", false, (*sequence).partitionNodes},
 	{"one-way-partition", false, (*sequence).partitionOneWay},
 	{"link-cut", false, (*sequence).cutLink},

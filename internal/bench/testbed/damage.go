@@ -60,9 +60,12 @@ func (t *Testbed) RunDamagedNode(ctx context.Context, index int, timeout time.Du
 	return hasStopped, nil
 }
 
-// WaitReady blocks until every node is ready. The error names one that was not when ctx ended.
+// WaitReady blocks until every node that is not killed is ready. The error names one that was not when ctx ended.
 func (t *Testbed) WaitReady(ctx context.Context) error {
-	for _, node := range t.Nodes {
+	for index, node := range t.Nodes {
+		if t.IsLocal() && t.isNodeKilled(index) {
+			continue
+		}
 		for {
 			// The request outlives ctx, so that the error has the node's state and not the cancellation.
 			requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)

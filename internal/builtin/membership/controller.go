@@ -74,11 +74,7 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 		next, err = c.applyChanges(work.changes)
 	}
 	if err != nil {
-		// A later version may make the goal possible.
-		if progress := c.commitTopology(c.Topology); !progress.IsDone {
-			return progress, nil
-		}
-		return Progress{}, err
+		return c.confirmError(goal, err)
 	}
 	if goal.Change.Kind == topology.ChangeMoveReplica {
 		return c.confirmDescriptor(c.Topology.FindGroup(goal.Change.Group)), nil
@@ -87,6 +83,18 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 		return Progress{WaitReason: reason}, nil
 	}
 	return c.commitTopology(next), nil
+}
+
+// confirmError returns err unless a later version or descriptor exists, which may make goal possible.
+func (c Controller) confirmError(goal Goal, err error) (Progress, error) {
+	progress := c.commitTopology(c.Topology)
+	if group := c.Topology.FindGroup(goal.Change.Group); progress.IsDone && group != nil && goal.Source != "" {
+		progress = c.confirmDescriptor(group)
+	}
+	if progress.IsDone {
+		return Progress{}, err
+	}
+	return progress, nil
 }
 
 func (c Controller) applyChanges(changes []topology.Change) (*topology.Topology, error) {

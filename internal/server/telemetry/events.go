@@ -82,7 +82,7 @@ func (l *eventLog) logReadiness(status *engine.Status) {
 	}
 	var groups []string
 	for _, group := range status.Groups {
-		if !group.IsRecovered || group.Leader == 0 {
+		if group.Role.IsVoter() && (!group.IsRecovered || group.Leader == 0) {
 			groups = append(groups, status.Topology.GetGroup(group.Group).Name)
 		}
 	}

@@ -38,7 +38,9 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	s.addLocks(&status)
 	s.addNode(&status)
 	for _, group := range status.Groups {
-		s.addReplica(status.Topology.GetGroup(group.Group).Name, group)
+		layout := status.Topology.GetGroup(group.Group)
+		s.addReplica(layout.Name, group)
+		s.addGauge("group_voters", "Voters in the group's descriptor.", float64(len(layout.Replicas)), "group", layout.Name)
 	}
 }
 
@@ -83,7 +85,7 @@ func (s scrape) addLocks(status *engine.Status) {
 
 func (s scrape) addNode(status *engine.Status) {
 	counters := &status.Counters
-	s.addGauge("node_ready", "1 if every replica is recovered and knows its leader.", convertBool(status.IsReady))
+	s.addGauge("node_ready", "1 if every voter on the node is recovered and knows its leader.", convertBool(status.IsReady))
 	s.addGauge("clock_doubt", "1 if the node's clock disagrees with most peers.", convertBool(status.IsClockDoubt))
 	s.addGauge("clock_skew_seconds", "The node's wall clock minus the median of its peers.", status.ClockSkew.Seconds())
 	s.addGauge("clock_rate_ratio", "Rate of the node's clock relative to the median of its peers.", status.ClockRate)
@@ -99,7 +101,7 @@ func (s scrape) addNode(status *engine.Status) {
 func (s scrape) addReplica(name string, group consensus.GroupStatus) {
 	s.addGauge("replica_leader", "1 if this replica leads its group.", convertBool(group.Role == consensus.RoleLeader), "group", name)
 	s.addGauge("replica_has_leader", "1 if this replica knows its group's leader.", convertBool(group.Leader != 0), "group", name)
-	s.addGauge("replica_recovered", "1 if this replica counts in quorums.", convertBool(group.IsRecovered), "group", name)
+	s.addGauge("replica_recovered", "1 if this replica counts in quorums.", convertBool(group.IsRecovered && group.Role.IsVoter()), "group", name)
 	s.addGauge("replica_term", "Raft term.", float64(group.Term), "group", name)
 	s.addGauge("replica_applied_index", "Index of the last applied log entry.", float64(group.AppliedIndex), "group", name)
 	s.addGauge("replica_checkpoint_index", "Index of the last checkpointed log entry.", float64(group.CheckpointIndex), "group", name)

@@ -4,7 +4,7 @@
 /**
  * @typedef {{site?: string, name?: string, isSystem?: boolean}} RecordKey
  * @typedef {{key: RecordKey, accessRate?: number, contentionRate?: number}} HotRecord
- * @typedef {{name: string, nodeCount: number, reachableCount?: number, readyCount?: number, clockDoubtCount?: number,
+ * @typedef {{name: string, nodeCount?: number, reachableCount?: number, readyCount?: number, clockDoubtCount?: number,
  *   leaderlessGroupCount?: number, clockSkewSeconds?: number, commitRate?: number, lockHolderCount?: number, inDoubtCount?: number}} Site
  * @typedef {{unixSeconds: number, commitRate?: number, snapshotRate?: number, abortRate?: number, cleanupRate?: number,
  *   latencyP50Seconds?: number, latencyP99Seconds?: number, openCount?: number, orphanActivityCount?: number,

@@ -90,10 +90,11 @@ function renderProblems({ problems = [], problemCount = 0 }) {
  * Returns the site's most severe condition.
  * @param {Site} site
  */
-function getSiteState({ nodeCount, reachableCount = 0, readyCount = 0, leaderlessGroupCount = 0, inDoubtCount = 0, clockDoubtCount = 0, clockSkewSeconds = 0 }) {
+function getSiteState({ nodeCount = 0, reachableCount = 0, readyCount = 0, leaderlessGroupCount = 0, inDoubtCount = 0, clockDoubtCount = 0, clockSkewSeconds = 0 }) {
   const conditions = [
-    { isMet: reachableCount === 0, tone: "failure", text: "unreachable" },
+    { isMet: reachableCount === 0 && nodeCount > 0, tone: "failure", text: "unreachable" },
     { isMet: leaderlessGroupCount > 0, tone: "failure", text: formatCount(leaderlessGroupCount, "leaderless group") },
+    { isMet: nodeCount === 0, tone: "healthy", text: "removed, served by other sites" },
     { isMet: readyCount === 0, tone: "failure", text: "not ready" },
     { isMet: readyCount < nodeCount, tone: "warning", text: `${readyCount} of ${nodeCount} nodes ready` },
     { isMet: inDoubtCount > 0, tone: "warning", text: `${formatNumber(inDoubtCount)} in doubt` },

@@ -1,0 +1,99 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
+)
+
+// waitForDescriptors waits until every descriptor that node 1 knows is as expected.
+func (s *scenario) waitForDescriptors(description string, isExpected func(*topology.Descriptor) bool) {
+	s.t.Helper()
+	s.waitUntil(description, func() bool {
+		groups := s.GetNode(1).GetEngine().GetTopology().Groups
+		return !slices.ContainsFunc(groups, func(group topology.Group) bool { return !isExpected(&group.Descriptor) })
+	})
+}
+
+func (s *scenario) requireCounter(node ident.NodeID, site int, name string, expected int64) {
+	s.t.Helper()
+	var value int64
+	s.commitTransaction(node, func(root *activity.Activity) (err error) {
+		value, err = s.readCounter(root, site, name)
+		return err
+	})
+	if value != expected {
+		s.t.Errorf("%s = %d at node %d, expected %d", name, value, node, expected)
+	}
+}
+
+func TestDeadNodeIsReplacedAfterTheDefaultDelayAndReturns(t *testing.T) {
+	s := startScenario(t, protocol.NewSettings())
+	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, 3, "x", 1) })
+	s.GetNode(3).Crash(true)
+	s.RunFor(59 * time.Second)
+	s.waitForDescriptors("no change before the delay", func(d *topology.Descriptor) bool { return d.Epoch == 0 })
+	s.RunFor(3 * time.Second)
+	if groups := s.GetNode(1).GetEngine().GetTopology().ListHostedGroups(3); len(groups) > 0 {
+		t.Fatalf("after 62 s, node 3 is a member of %+v", groups[0])
+	}
+	s.GetNode(2).Crash(true)
+	s.GetNode(2).Start()
+	s.waitUntil("the neighbour's recovery", func() bool { return s.GetNode(2).GetEngine().GetStatus().IsReady })
+	s.waitForDescriptors("three voters", (*topology.Descriptor).IsStable)
+	s.RunFor(3 * time.Second)
+	s.requireCounter(1, 3, "x", 1)
+
+	s.GetNode(3).Start()
+	s.waitForDescriptors("the return of node 3", (*topology.Descriptor).IsPlaced)
+}
+
+// Nodes 3, 4 and 5 take themselves for the voters of a new group.
+func TestEmptyDisksOfAllFormerMembers(t *testing.T) {
+	s := startScenario(t, protocol.NewSettings())
+	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
+	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, 4, "x", 1) })
+	group := s.topology.FindGroup("site-4/shard-1")
+	s.GetNode(1).GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: []ident.NodeID{added.GetID(), 1, 2}})
+	s.RunFor(time.Second)
+	s.waitForDescriptors("the move of all replicas", (*topology.Descriptor).IsPlaced)
+	for _, id := range group.Replicas {
+		s.GetNode(id).Crash(true)
+		s.GetNode(id).ReplaceDisk(memdisk.New())
+	}
+	for _, id := range group.Replicas {
+		s.GetNode(id).Start()
+	}
+	s.waitUntil("the deletion of the empty replica", func() bool {
+		groups := s.GetNode(4).GetEngine().GetStatus().Groups
+		index := slices.IndexFunc(groups, func(status consensus.GroupStatus) bool { return status.Group == group.ID })
+		if index >= 0 && groups[index].Term > 0 {
+			t.Fatalf("the former members have started the group anew: %+v", groups[index])
+		}
+		return index < 0
+	})
+}
+
+func TestEmptyDiskIsNotReadyBeforeItKnowsItsReplicas(t *testing.T) {
+	s := startScenario(t, protocol.NewSettings())
+	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
+	group := s.topology.FindGroup("site-4/shard-1")
+	next := append([]ident.NodeID{added.GetID()}, group.Replicas[1:]...)
+	s.GetNode(1).GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: next})
+	s.RunFor(time.Second)
+	s.waitForDescriptors("the move", (*topology.Descriptor).IsPlaced)
+	added.Crash(true)
+	added.ReplaceDisk(memdisk.New())
+	added.Start()
+	s.waitUntil("readiness", func() bool { return added.GetEngine().GetStatus().IsReady })
+	if groups := added.GetEngine().GetStatus().Groups; len(groups) != 1 || !groups[0].IsRecovered {
+		t.Errorf("the ready node has the replicas %+v, expected one that has recovered", groups)
+	}
+}
