@@ -67,16 +67,20 @@ func (s *Server) hasEnoughReplicas(isStrict bool) bool {
 	return status.IsReady || !isStrict && s.hasBeenReady.Load() && isOutageConfined(status.Groups)
 }
 
-// isOutageConfined reports that some of a node's replicas are unavailable, but at most half. The node is then
+// isOutageConfined reports that some of a node's voters are unavailable, but at most half. The node is then
 // connected, and another node would serve their groups no better.
 func isOutageConfined(groups []consensus.GroupStatus) bool {
-	unavailableCount := 0
+	voterCount, unavailableCount := 0, 0
 	for _, group := range groups {
+		if !group.Role.IsVoter() {
+			continue
+		}
+		voterCount++
 		if !group.IsRecovered || group.Leader == 0 {
 			unavailableCount++
 		}
 	}
-	return unavailableCount > 0 && 2*unavailableCount <= len(groups)
+	return unavailableCount > 0 && 2*unavailableCount <= voterCount
 }
 
 func writeChecks(writer http.ResponseWriter, checks ...healthCheck) {
