@@ -40,6 +40,9 @@ func (w *workload) runClient() {
 			request.MaxStaleness = drawElement(w.generator, 0, 0, w.drawDuration(time.Millisecond, time.Second))
 		}
 		response := w.runOneShot(w.drawNode(), root, request, w.drawBool(w.config.CancelProbability/2))
+		if response.Err == nil && kind != kindSnapshot {
+			w.readBackCommit(root.transaction, response.Timestamp)
+		}
 		if age = 0; response.Err != nil && w.drawBool(0.7) {
 			age = response.Age
 		}

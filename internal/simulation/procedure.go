@@ -192,6 +192,7 @@ func writePair(s *scope) error {
 	if s.drawBool(s.config.TypeChangeProbability) {
 		value = protocol.Value{}
 	}
+	s.transaction.usedRecords = []*record{first, first.partner}
 	writes := []access{newPut(first, value), newPut(first.partner, value)}
 	switch s.IntN(3) {
 	case 0:
