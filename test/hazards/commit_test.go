@@ -3,6 +3,8 @@ package hazards
 import (
 	"testing"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
 // Rule F9: commit timestamps, votes and the delivery of outcomes.
@@ -109,4 +111,17 @@ func TestLateCommitOverwrites(t *testing.T) {
 	}
 	s.restoreLinks()
 	s.requireCommittedValue(expected, x)
+}
+
+// The followers have the decision, and A does not hear them.
+func TestReleaseSentAtStepDown(t *testing.T) {
+	s := newScenario(t)
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x)
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin})
+	s.cutLink(nodeP, nodeA)
+	s.cutLink(nodeQ, nodeA)
+	s.requireSetup(writer.tryCommit().Err != nil, "the deposed leader acknowledged the commit")
+	s.restoreLinks()
+	s.requireCommittedValue(1, x)
 }

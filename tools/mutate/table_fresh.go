@@ -26,6 +26,7 @@ func listCleanupMutants() []mutant {
 			replaceText(file, "getProvenOffset(peer.offsets.Fence, peer.echo.Fence)", "peer.offsets.Fence")).withTestDirectory(directory),
 		newMutant("delay-taken-for-rate", disableCondition(file, "!p.hasRateError(local, remote)")).withTestDirectory(directory),
 		newMutant("delayed-peers-taken-for-level", replaceText(file, "case peer.echo.Fence <= farThreshold:", "default:")).withTestDirectory(directory),
+		newMutant("release-sent-at-step-down", replaceText("engine/coordinator/leader.go", "l.isEnded = true", "")),
 		newMutant("unrenewed-transaction-extended", replaceText("engine/activity/renewal.go", "t.session == nil ||", "true ||")),
 	}
 }

@@ -61,11 +61,13 @@ type handover struct {
 
 // Leader is the state of a coordinator's leader in one term.
 type Leader struct {
-	replica   *Replica
-	env       *environment.Environment
-	term      uint32
-	batcher   *replication.Batcher
-	handover  handover
+	replica  *Replica
+	env      *environment.Environment
+	term     uint32
+	batcher  *replication.Batcher
+	handover handover
+	// isEnded reports a step-down, after which a release could contradict a proposed commit.
+	isEnded   bool
 	termStart clock.Timestamp
 
 	sequence         uint64
@@ -210,6 +212,7 @@ func (l *Leader) handleApplied() {
 }
 
 func (l *Leader) endTerm() {
+	l.isEnded = true
 	l.batcher.Close()
 	l.handover.phase = handoverOneShot
 	cause := txerror.New(txerror.Unavailable, "the leader of coordinator %s stepped down in term %d", l.env.Topology.GetGroup(l.replica.group).Name, l.term)
@@ -233,6 +236,9 @@ func (l *Leader) Advance() {
 
 // FlushOutcomes sends the queued commits and releases.
 func (l *Leader) FlushOutcomes() {
+	if l.isEnded {
+		return
+	}
 	for count := l.dirty.GetLength(); count > 0; count-- {
 		l.dirty.PopFront().sendOutcomes()
 	}
