@@ -76,6 +76,7 @@ func startEngineCluster(b *testing.B, sites []string) *engineCluster {
 			arrivals[index] = append(arrivals[index], peerFrame{from: self.ID, data: bytes.Clone(data)})
 		}
 		node.engine, err = engine.New(engine.Config{Topology: layout, Self: self.ID, Settings: protocol.NewSettings(), Clock: c, Log: node.disk.GetLog(),
+			Instance: node.disk.GetInstance(), SaveInstance: node.disk.SaveInstance,
 			Store: node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: [...]activity.Scheduler{node, node}, Procedures: fencetx.BindProcedures(registry, layout), Seed: [32]byte{byte(self.ID)}})
 		if err != nil {
 			b.Fatal(err)

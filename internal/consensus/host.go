@@ -35,6 +35,7 @@ type Host struct {
 	incarnation uint64
 	// now is the sum of the capped elapsed times.
 	now, nextTickAt time.Duration
+	nodeRecord      nodeRecord
 	wal             sharedLog
 	durableTicket   storage.Ticket
 	lastTransferID  uint64

@@ -108,6 +108,10 @@ func (g *group) writeRecord(entries []*raftpb.Entry) {
 }
 
 func (h *Host) replayRecord(position storage.Position, record []byte) error {
+	if len(record) > 0 && record[0] == nodeRecordTag {
+		h.wal.lastPosition, h.nodeRecord = position, nodeRecord{replayed: record[1:], position: position}
+		return nil
+	}
 	r := &wire.Reader{Data: record}
 	if version := r.GetByte(); version != recordVersion {
 		return fmt.Errorf("record %d has format version %d, expected %d", position, version, recordVersion)
@@ -137,6 +141,9 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 // truncateLog releases the records that the durable checkpoints of all groups have replaced.
 func (h *Host) truncateLog() {
 	position := h.wal.durablePosition + 1
+	if h.nodeRecord.position != 0 {
+		position = min(position, h.nodeRecord.position)
+	}
 	for _, g := range h.groups {
 		if g.firstPosition != 0 {
 			position = min(position, g.firstPosition)

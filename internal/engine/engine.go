@@ -21,7 +21,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/engine/relay"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -62,6 +64,10 @@ type Config struct {
 	Clock    clock.Source
 	Log      storage.Log
 	Store    storage.Store
+	// Instance is the ID on the node's disk. If it is not valid, the engine calls SaveInstance once, before it has
+	// exchanged a message. SaveInstance returns when the ID is durable.
+	Instance     instance.ID
+	SaveInstance func(instance.ID) error
 	// Send transmits a frame, which it copies. It is called only from Flush.
 	Send func(peer ident.NodeID, frame []byte)
 	// Wake asks for an iteration. It is called from any goroutine, under a mutex.
@@ -103,6 +109,10 @@ type Engine struct {
 	messages link.Output
 	raft     protocol.Raft
 
+	instance     instance.Resolver
+	saveInstance func(instance.ID) error
+	progress     *progress.Tracker
+
 	store storage.Store
 	// directoryRevision is that of the host when topology last took its descriptors.
 	directoryRevision uint64
@@ -134,9 +144,13 @@ func New(config Config) (*Engine, error) {
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, Deliver: e.deliverFrame})
+	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
+	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
+		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger})
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
 		Changes: config.Topology.Changes, HasNoReplica: len(config.Topology.ListHostedGroups(config.Self)) == 0,
 		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval,
+		Instance: config.Instance, OnInstance: e.handleInstance, Section: e.progress,
 		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send})
 	e.ports[shardIndex] = &port{executor: e.newExecutor(&config, topology.RoleShard, link.ReceiverShards, config.Schedulers[shardIndex])}
 	e.ports[coordinatorIndex] = &port{executor: e.newExecutor(&config, topology.RoleCoordinator, link.ReceiverCoordinators, config.Schedulers[coordinatorIndex])}
@@ -155,6 +169,9 @@ func New(config Config) (*Engine, error) {
 		Random: rand.New(rand.NewPCG(e.random.Uint64(), e.random.Uint64())), Logger: e.logger})
 	if err != nil {
 		return nil, err
+	}
+	if err := e.progress.Attach(e.host, e.links); err != nil {
+		return nil, fmt.Errorf("load the evidence of the groups' progress: %w", err)
 	}
 	if durable.GetVersion() < newest.GetVersion() {
 		e.storeTopology()
@@ -313,6 +330,10 @@ func (e *Engine) rewindClock() {
 }
 
 func (e *Engine) runMaintenance() {
+	if !e.instance.Own.IsValid() {
+		e.resolveInstance()
+	}
+	e.progress.RunTimers()
 	e.revocations.RemoveExpired()
 	e.clock.Evaluate()
 	if e.clock.CanRewind() && !slices.ContainsFunc(e.machines, func(m *machine) bool { return m.isLeading }) {

@@ -73,6 +73,7 @@ type linkListener Engine
 func (l *linkListener) HandleLoss(peer ident.NodeID) { l.queueEvent(eventLoss, peer) }
 
 func (l *linkListener) HandleConnect(peer ident.NodeID) {
+	l.progress.HandleConnect(peer)
 	l.queueEvent(eventConnect, peer)
 	l.host.ReportConnected(peer)
 }

@@ -17,7 +17,8 @@ import (
 
 // Status is a node's state at one moment.
 type Status struct {
-	// IsReady reports that every voter on the node is recovered and knows its leader, and that the node is not removed.
+	// IsReady reports that every voter on the node is recovered and knows its leader, that no data is known to be missing,
+	// and that the node is not removed.
 	IsReady bool
 	// IsSettled reports that the node also has only voters, and serves exactly the groups that prefer it.
 	IsSettled bool
@@ -32,6 +33,7 @@ type Status struct {
 	// ClockSkew is this node's wall clock minus the median of its peers' wall clocks.
 	ClockSkew time.Duration
 	Groups    []consensus.GroupStatus
+	DataStatus
 	// Coordinators has one element for each coordinator and term that has state on this node.
 	Coordinators []protocol.Usage
 	// PendingDecisions counts the (commit, shard) pairs that the node's coordinators still have to deliver.
@@ -58,6 +60,7 @@ func (e *Engine) GetStatus() Status {
 			status.Steps[m.group] = m.reconciliation.step
 		}
 	}
+	e.addDataStatus(&status)
 	e.mutex.Unlock()
 	for _, group := range status.Groups {
 		status.IsReady = status.IsReady && (!group.Role.IsVoter() || group.IsRecovered && group.Leader != 0)

@@ -91,6 +91,7 @@ func (e *Engine) setTopology(next *topology.Topology) {
 		p.executor.mutex.Unlock()
 	}
 	e.router.SetTopology(next)
+	e.progress.SetTopology(next)
 	e.overlayPeers = next.ListOverlayPeers(e.self)
 	e.links.SetTopology(len(next.Nodes), next.Changes, len(next.ListHostedGroups(e.self)) == 0)
 	if e.onTopology != nil {
@@ -163,7 +164,7 @@ func (e *Engine) openMachine(id ident.GroupID) (consensus.Machine, func() error)
 		executor.gateway.SetCoordinators(executor.coordinators)
 	}
 	e.machines, executor.machines[group.ID] = append(e.machines, m), m
-	return m, m.waitForApply
+	return e.progress.AddGuard(group.ID, m), m.waitForApply
 }
 
 // closeMachine is consensus.Config.CloseMachine.
@@ -172,6 +173,7 @@ func (e *Engine) closeMachine(group ident.GroupID) {
 	executor := e.lockExecutor(e.machines[index].port)
 	defer executor.mutex.Unlock()
 	e.machines = slices.Delete(e.machines, index, index+1)
+	e.progress.RemoveGuard(group)
 	delete(executor.machines, group)
 	executor.shards = slices.DeleteFunc(executor.shards, func(replica *shard.Replica) bool { return replica.GetGroup() == group })
 	executor.coordinators = slices.DeleteFunc(executor.coordinators, func(replica *coordinator.Replica) bool { return replica.GetGroup() == group })

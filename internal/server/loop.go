@@ -1,8 +1,11 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 )
 
 const (
@@ -28,6 +31,9 @@ func (s *Server) runLoop() error {
 		hasMore := s.executors.runExecutors(pollEnd)
 		executorsEnd := time.Since(origin)
 		timeout, err := s.engine.Flush()
+		if errors.Is(err, instance.ErrSuperseded) {
+			return fmt.Errorf("%s: %w", s.config.DataDirectory, err)
+		}
 		if err != nil {
 			return fmt.Errorf("unrecoverable error; check the disk of %s: %w", s.config.DataDirectory, err)
 		}

@@ -159,7 +159,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
-		Log: s.directory.Log, Store: s.directory.Store,
+		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.directory.SaveInstance,
 		Send: s.transport.Send, Wake: s.transport.Wake, Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {

@@ -102,7 +102,8 @@ func TestLogNamesAGroupThatTheStoredTopologyLacks(t *testing.T) {
 			}
 		}
 	}
-	s.RunFor(time.Second)
+	// A restarted group that hears only a minority of the nodes waits 3 s for their evidence.
+	s.RunFor(4 * time.Second)
 	if status := s.GetNode(4).GetEngine().GetStatus(); status.Topology.GetVersion() != 0 || len(status.Coordinators) == 0 {
 		t.Fatalf("node 4 has version %d and the usage %+v, expected version 0 and a lock holder", status.Topology.GetVersion(), status.Coordinators)
 	}

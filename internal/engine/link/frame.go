@@ -13,8 +13,8 @@ import (
 // metadata comes last so that it is current when the frame leaves, without a copy of the messages.
 const lengthBytes = 4
 
-// trailer is followed by the result of encodeChanges, and then by the sender's revocations that are newer
-// than baseVersion.
+// trailer is followed by the results of encodeInstance and encodeChanges, the sender's revocations that are newer
+// than baseVersion, and Config.Section.
 type trailer struct {
 	sender, receiver Incarnation
 	sequence         uint64
@@ -90,8 +90,15 @@ func (s *Set) transmitFrame(l *link, body []byte) (frame []byte) {
 		metadata.baseVersion, l.sentVersion = max(l.ackedVersion, l.sentVersion), metadata.version
 	}
 	metadata.encodeFields(&w)
+	s.encodeInstance(&w, l)
 	s.encodeChanges(&w, l)
 	s.config.Revocations.Encode(&w, metadata.baseVersion)
+	if s.config.Section != nil {
+		// A pointer to w would move it to the heap.
+		s.sectionWriter = w
+		s.config.Section.EncodeSection(&s.sectionWriter, l.peer)
+		w, s.sectionWriter = s.sectionWriter, wire.Writer{}
+	}
 	frame = binary.LittleEndian.AppendUint32(w.Data, uint32(len(body)))
 	s.config.Counters.Frames++
 	s.config.Counters.Sent.Bytes += uint64(len(frame) - len(body))
@@ -100,7 +107,7 @@ func (s *Set) transmitFrame(l *link, body []byte) (frame []byte) {
 }
 
 // Receive merges the clock and the revocations of frame and returns its messages. It returns none
-// for a frame that is malformed, repeated, late, addressed to another incarnation or far ahead.
+// for a frame that is malformed, repeated, late, from another instance, addressed to another incarnation or far ahead.
 func (s *Set) Receive(peer ident.NodeID, frame []byte) []byte {
 	body, isAccepted := s.acceptFrame(s.getLink(peer), frame)
 	if !isAccepted {
@@ -117,6 +124,10 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 	body = frame[:binary.LittleEndian.Uint32(frame[end:])]
 	r := wire.Reader{Data: frame[len(body):end]}
 	metadata := decodeTrailer(&r)
+	isSameInstance := s.readInstance(&r, l, &metadata)
+	if !isSameInstance {
+		return nil, len(body) == 0 && r.Err == nil
+	}
 	received := l.received[metadata.sender]
 	previous := received.sequence
 	if r.Err != nil || metadata.sender == 0 || metadata.sequence <= previous || !s.config.Clock.Observe(l.peer, metadata.sample) {
@@ -167,6 +178,10 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 	}
 	if hasRestarted || !wasConnected {
 		s.config.Listener.HandleConnect(l.peer)
+	}
+	if s.config.Section != nil {
+		s.sectionReader = r
+		s.config.Section.MergeSection(&s.sectionReader, l.peer)
 	}
 	if !isAddressed || !hasRevocations {
 		return nil, len(body) == 0

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -41,6 +42,13 @@ type Listener interface {
 	HandleChanges(changes []topology.Change) error
 }
 
+// Section is a part of each frame that another package owns.
+type Section interface {
+	EncodeSection(w *wire.Writer, to ident.NodeID)
+	// MergeSection reads the result of EncodeSection, before the frame's messages are delivered.
+	MergeSection(r *wire.Reader, from ident.NodeID)
+}
+
 // Config configures a Set.
 type Config struct {
 	Self        ident.NodeID
@@ -58,6 +66,12 @@ type Config struct {
 	Revocations    *revocation.Set
 	Counters       *protocol.Counters
 	Listener       Listener
+	// Instance is what the node announces. A link connects only if both ends have the same valid ID.
+	Instance instance.ID
+	// OnInstance, if not nil, receives the announcements of peers.
+	OnInstance func(peer ident.NodeID, id instance.ID)
+	// Section is nil on all nodes or on none.
+	Section Section
 	// Transmit sends a frame, which it copies.
 	Transmit func(peer ident.NodeID, frame []byte)
 }
@@ -86,6 +100,7 @@ type link struct {
 	fullBodies       [][]byte
 	body             wire.Writer
 	isUrgent         bool
+	needsInstance    bool
 	needsHello       bool
 	interval, sentAt time.Duration
 	pacer            timer.Pacer
@@ -120,6 +135,8 @@ type Set struct {
 	committedAt   time.Duration
 	hasNewCommit  bool
 	helloThrottle timer.Throttle
+	sectionWriter wire.Writer
+	sectionReader wire.Reader
 }
 
 // NewSet returns a Set with no connected link.

@@ -59,6 +59,9 @@ func (c *Clock) Update() time.Duration {
 // GetNow returns the current reading.
 func (c *Clock) GetNow() Timestamp { return c.now }
 
+// GetWall returns the wall clock at the last Evaluate.
+func (c *Clock) GetWall() time.Duration { return c.wall }
+
 // GetElapsed returns the sum of the steps of Update. It is local time for pacing and retries.
 func (c *Clock) GetElapsed() time.Duration { return c.elapsed }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
@@ -98,6 +99,7 @@ func (n *Node) Start() {
 	config := engine.Config{
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: [...]activity.Scheduler{p, p},
+		Instance: n.disk.GetInstance(), SaveInstance: n.disk.SaveInstance,
 		Procedures: c.config.Procedures, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 	}
 	for index := range config.Seed {
@@ -239,7 +241,7 @@ func (p *process) runLoop() {
 	p.engine.Distribute()
 	hasMore := p.runExecutors()
 	next, err := p.engine.Flush()
-	if errors.Is(err, errInjected) {
+	if errors.Is(err, errInjected) || errors.Is(err, instance.ErrSuperseded) {
 		p.node.Crash(false)
 		return
 	} else if err != nil {

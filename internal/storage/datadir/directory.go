@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/pebblestore"
 	"github.com/galloway-freight/fencetx/internal/storage/wal"
@@ -39,6 +40,7 @@ type Directory struct {
 	Log   storage.Log
 	Store storage.Store
 
+	files   layout
 	stall   stallGate
 	closers []io.Closer // in order of acquisition
 }
@@ -54,14 +56,15 @@ func Open(path string, options Options) (*Directory, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	d := &Directory{}
-	if err := d.openParts(layout{fs: options.FS, path: path}, options); err != nil {
+	expected := identity{FormatVersion: formatVersion, ClusterID: options.ClusterID, NodeName: options.NodeName}
+	d := &Directory{files: layout{fs: options.FS, path: path, identity: expected}}
+	if err := d.openParts(&d.files, options); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Directory) openParts(files layout, options Options) error {
+func (d *Directory) openParts(files *layout, options Options) error {
 	lock, err := files.acquireLock()
 	if err != nil {
 		return err
@@ -75,8 +78,7 @@ func (d *Directory) openParts(files layout, options Options) error {
 		OnDurable:   options.OnDurable,
 		BeforeWrite: d.stall.waitForRelease,
 	}
-	expected := identity{FormatVersion: formatVersion, ClusterID: options.ClusterID, NodeName: options.NodeName}
-	if err := files.ensureInitialized(expected, storeOptions); err != nil {
+	if err := files.ensureInitialized(storeOptions); err != nil {
 		return err
 	}
 
@@ -97,6 +99,12 @@ func (d *Directory) openParts(files layout, options Options) error {
 	d.Store, d.closers = store, append(d.closers, store)
 	return nil
 }
+
+// GetInstance returns the cluster instance that the directory belongs to, or the zero ID.
+func (d *Directory) GetInstance() instance.ID { return d.files.identity.Instance }
+
+// SaveInstance durably assigns a new directory to a cluster instance.
+func (d *Directory) SaveInstance(id instance.ID) error { return d.files.saveInstance(id) }
 
 // SetStall injects a fault: neither the log nor the store starts a write until duration has passed.
 // A call replaces the previous stall, so zero ends it. Any goroutine may call it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
@@ -123,6 +124,8 @@ func TestCrashAtEachSyncOfInitialization(t *testing.T) {
 	const path = "/data/node"
 	recorder := storagetest.NewCrashRecorder(vfs.NewCrashableMem())
 	directory := openDirectory(t, path, newOptions(recorder))
+	id := instance.ID{CreatedAt: 5, Nonce: 7}
+	storagetest.RequireNoError(t, directory.SaveInstance(id))
 	startWrites(directory)
 	waitForWrites(t, directory)
 	recorder.Acknowledge(1)
@@ -131,6 +134,9 @@ func TestCrashAtEachSyncOfInitialization(t *testing.T) {
 		directory := openDirectory(t, path, newOptions(image.FS))
 		if image.Acknowledged == 1 {
 			checkWrites(t, directory)
+		}
+		if stored := directory.GetInstance(); stored != id && (image.Acknowledged == 1 || stored.IsValid()) {
+			t.Errorf("the instance is %q, expected %q", stored, id)
 		}
 		storagetest.RequireNoError(t, directory.Close())
 	}
@@ -147,9 +153,9 @@ func TestCrashAtEachSyncOfVersionChange(t *testing.T) {
 
 	recorder := storagetest.NewCrashRecorder(fs)
 	directory = openDirectory(t, path, newOptions(recorder))
-	version, err := verifyIdentity(fs.CrashClone(vfs.CrashCloneCfg{}), identityPath, oldIdentity)
-	if err != nil || version != formatVersion {
-		t.Errorf("the durable format version after Open is %d, with error %v, expected %d", version, err, formatVersion)
+	stored, err := verifyIdentity(fs.CrashClone(vfs.CrashCloneCfg{}), identityPath, oldIdentity)
+	if err != nil || stored.FormatVersion != formatVersion || stored.Instance != instance.Legacy {
+		t.Errorf("the durable identity after Open is %+v, with error %v, expected the legacy instance in version %d", stored, err, formatVersion)
 	}
 	storagetest.RequireNoError(t, directory.Close())
 	for _, image := range recorder.GetImages() {

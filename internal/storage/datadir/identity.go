@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 )
 
@@ -22,6 +23,8 @@ type identity struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	NodeName      string `json:"node_name"`
+	// Instance is absent until the node has joined the cluster.
+	Instance instance.ID `json:"instance,omitzero"`
 }
 
 func writeIdentity(fs vfs.FS, path string, value identity) error {
@@ -32,12 +35,12 @@ func writeIdentity(fs vfs.FS, path string, value identity) error {
 	return errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close())
 }
 
-// verifyIdentity returns the format version of the file at path. It fails unless the file names the cluster
+// verifyIdentity returns the contents of the file at path. It fails unless the file names the cluster
 // and the node of expected, in a version that this program reads.
-func verifyIdentity(fs vfs.FS, path string, expected identity) (version int, err error) {
+func verifyIdentity(fs vfs.FS, path string, expected identity) (identity, error) {
 	data, err := fsutil.ReadFile(fs, path)
 	if err != nil {
-		return 0, err
+		return identity{}, err
 	}
 	var actual identity
 	err = json.Unmarshal(data, &actual)
@@ -55,5 +58,5 @@ func verifyIdentity(fs vfs.FS, path string, expected identity) (version int, err
 	case actual.NodeName != expected.NodeName:
 		err = fmt.Errorf("belongs to node %q, but this node is configured as %q", actual.NodeName, expected.NodeName)
 	}
-	return actual.FormatVersion, err
+	return actual, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 	"github.com/galloway-freight/fencetx/internal/storage/pebblestore"
 	"github.com/galloway-freight/fencetx/internal/storage/wal"
@@ -34,12 +35,14 @@ var ignoredNames = []string{lockName, "lost+found", ".DS_Store"}
 type layout struct {
 	fs   vfs.FS
 	path string
+	// identity is the expected identity, and after ensureInitialized the stored one.
+	identity identity
 }
 
-func (l layout) getPath(name string) string { return l.fs.PathJoin(l.path, name) }
+func (l *layout) getPath(name string) string { return l.fs.PathJoin(l.path, name) }
 
 // acquireLock creates the directory if it is absent, and locks it.
-func (l layout) acquireLock() (io.Closer, error) {
+func (l *layout) acquireLock() (io.Closer, error) {
 	if err := l.createDirectory(l.path); err != nil {
 		return nil, err
 	}
@@ -56,7 +59,7 @@ func (l layout) acquireLock() (io.Closer, error) {
 
 // checkContents reports whether the directory is initialized. It fails unless the directory is
 // complete, empty or left by an interrupted initialization.
-func (l layout) checkContents() (isInitialized bool, err error) {
+func (l *layout) checkContents() (isInitialized bool, err error) {
 	names, err := l.fs.List(l.path)
 	if err != nil {
 		return false, err
@@ -78,25 +81,23 @@ func (l layout) checkContents() (isInitialized bool, err error) {
 
 // ensureInitialized verifies the identity of an existing directory, or initializes a new one. The
 // caller holds the lock.
-func (l layout) ensureInitialized(expected identity, storeOptions pebblestore.Options) error {
+func (l *layout) ensureInitialized(storeOptions pebblestore.Options) error {
 	isInitialized, err := l.checkContents()
 	if err != nil {
 		return err
 	}
 	if isInitialized {
-		if err := l.adoptParts(expected); err != nil {
-			return err
-		}
-	} else if err := l.createParts(expected, storeOptions); err != nil {
+		return l.adoptParts()
+	}
+	if err := l.createParts(storeOptions); err != nil {
 		return fmt.Errorf("initialize: %w", err)
 	}
-	// This also covers a process that was killed just after it renamed the identity file.
-	return fsutil.SyncDirectory(l.fs, l.path)
+	return nil
 }
 
 // adoptParts verifies an initialized directory and raises its format version, so that an earlier release refuses it.
-func (l layout) adoptParts(expected identity) error {
-	version, err := verifyIdentity(l.fs, l.getPath(identityName), expected)
+func (l *layout) adoptParts() error {
+	stored, err := verifyIdentity(l.fs, l.getPath(identityName), l.identity)
 	if err != nil {
 		return err
 	}
@@ -105,10 +106,17 @@ func (l layout) adoptParts(expected identity) error {
 			return fmt.Errorf("subdirectory %s is missing; %s", name, recoveryAdvice)
 		}
 	}
-	if version == formatVersion {
-		return nil
+	if stored.FormatVersion == formatVersion {
+		l.identity = stored
+		// This covers a process that was killed just after it renamed the identity file.
+		return fsutil.SyncDirectory(l.fs, l.path)
 	}
-	if err := writeIdentity(l.fs, l.getPath(pendingIdentityName), expected); err != nil {
+	return l.saveInstance(instance.Legacy)
+}
+
+func (l *layout) saveInstance(id instance.ID) error {
+	l.identity.Instance = id
+	if err := writeIdentity(l.fs, l.getPath(pendingIdentityName), l.identity); err != nil {
 		return err
 	}
 	return l.publishIdentity()
@@ -116,7 +124,7 @@ func (l layout) adoptParts(expected identity) error {
 
 // createParts writes the identity under its pending name first, which marks the other entries as an
 // unfinished initialization that a later attempt may delete.
-func (l layout) createParts(value identity, storeOptions pebblestore.Options) error {
+func (l *layout) createParts(storeOptions pebblestore.Options) error {
 	for _, name := range []string{logName, storeName} {
 		if err := l.fs.RemoveAll(l.getPath(name)); err != nil {
 			return err
@@ -126,7 +134,7 @@ func (l layout) createParts(value identity, storeOptions pebblestore.Options) er
 	if err := fsutil.SyncDirectory(l.fs, l.path); err != nil {
 		return err
 	}
-	if err := writeIdentity(l.fs, l.getPath(pendingIdentityName), value); err != nil {
+	if err := writeIdentity(l.fs, l.getPath(pendingIdentityName), l.identity); err != nil {
 		return err
 	}
 	if err := fsutil.SyncDirectory(l.fs, l.path); err != nil {
@@ -141,12 +149,15 @@ func (l layout) createParts(value identity, storeOptions pebblestore.Options) er
 	return l.publishIdentity()
 }
 
-func (l layout) publishIdentity() error {
-	return l.fs.Rename(l.getPath(pendingIdentityName), l.getPath(identityName))
+func (l *layout) publishIdentity() error {
+	if err := l.fs.Rename(l.getPath(pendingIdentityName), l.getPath(identityName)); err != nil {
+		return err
+	}
+	return fsutil.SyncDirectory(l.fs, l.path)
 }
 
 // createDirectory durably creates path and its missing ancestors.
-func (l layout) createDirectory(path string) error {
+func (l *layout) createDirectory(path string) error {
 	parent := l.fs.PathDir(path)
 	if _, err := l.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err

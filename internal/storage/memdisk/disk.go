@@ -9,12 +9,15 @@ package memdisk
 
 import (
 	"math/rand/v2"
+
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 )
 
 // Disk holds the log and the store of one node.
 type Disk struct {
-	log   *Log
-	store *Store
+	log      *Log
+	store    *Store
+	instance instance.ID
 }
 
 // New returns an empty disk.
@@ -27,6 +30,15 @@ func (d *Disk) GetLog() *Log { return d.log }
 
 // GetStore returns the store. Call it again after Crash.
 func (d *Disk) GetStore() *Store { return d.store }
+
+// GetInstance returns the argument of SaveInstance, or the zero ID.
+func (d *Disk) GetInstance() instance.ID { return d.instance }
+
+// SaveInstance records the cluster instance that the disk belongs to, which is durable at once.
+func (d *Disk) SaveInstance(id instance.ID) error {
+	d.instance = id
+	return nil
+}
 
 // HasPending reports whether CompleteLog or CompleteStore would make progress.
 func (d *Disk) HasPending() bool { return d.HasPendingLog() || d.HasPendingStore() }
@@ -93,8 +105,9 @@ func (d *Disk) Crash(random *rand.Rand) {
 // Restarting a node from an earlier clone simulates the restoration of an old backup.
 func (d *Disk) Clone() *Disk {
 	return &Disk{
-		log:   d.log.reopenRange(d.log.firstPosition, d.log.durable),
-		store: &Store{durableContents: d.store.durableContents},
+		log:      d.log.reopenRange(d.log.firstPosition, d.log.durable),
+		store:    &Store{durableContents: d.store.durableContents},
+		instance: d.instance,
 	}
 }
 

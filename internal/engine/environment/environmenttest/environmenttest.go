@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/engine/route"
@@ -78,7 +79,8 @@ func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation l
 	n.Clock = clock.New(&n.Source, false)
 	n.Revocations = revocation.NewSet(n.Clock, len(n.Topology.Groups), func(revocation.Revocation) {})
 	n.Links = link.NewOutbox(self, incarnation, n.Clock)
-	n.LinkSet = link.NewSet(link.Config{Self: self, Incarnation: incarnation, NodeCount: len(n.Topology.Nodes), Clock: n.Clock, Revocations: n.Revocations,
+	n.LinkSet = link.NewSet(link.Config{Self: self, Incarnation: incarnation, Instance: instance.Legacy,
+		NodeCount: len(n.Topology.Nodes), Clock: n.Clock, Revocations: n.Revocations,
 		Counters: &n.Counters, Listener: n, Transmit: func(peer ident.NodeID, frame []byte) {
 			n.Frames = append(n.Frames, Frame{From: self, To: peer, Data: bytes.Clone(frame)})
 		}})

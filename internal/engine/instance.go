@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// listInstancePeers returns the nodes that a node without an instance ID asks for theirs.
+func (e *Engine) listInstancePeers() (peers []ident.NodeID) {
+	isSmall := len(e.topology.Nodes) <= maxEagerPeers
+	if !isSmall {
+		peers = slices.Clone(e.overlayPeers)
+	}
+	for _, group := range e.topology.Groups {
+		if isSmall || slices.Contains(group.Replicas, e.self) {
+			peers = append(peers, group.Replicas...)
+		}
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(node ident.NodeID) bool {
+		return node == e.self || e.topology.GetNode(node).IsRemoved
+	})
+}
+
+// handleInstance is link.Config.OnInstance.
+func (e *Engine) handleInstance(peer ident.NodeID, id instance.ID) {
+	isNewConflict := e.instance.RecordAnnouncement(peer, id, e.clock.GetElapsed())
+	e.links.SetInstance(e.instance.GetAnnouncement())
+	if isNewConflict {
+		e.logger.Warn("a peer's data directory belongs to another instance of the cluster, so the peer is ignored",
+			"peer", e.topology.GetNode(peer).Name, "peer_instance", id.String(), "instance", e.instance.Own.String())
+		e.reportFailure(e.instance.CheckCurrent())
+	}
+}
+
+// resolveInstance requires that the node has no instance ID. The first member creates one.
+func (e *Engine) resolveInstance() {
+	peers := e.listInstancePeers()
+	for _, peer := range peers {
+		e.links.Connect(peer)
+	}
+	id := e.instance.SelectExisting(peers, e.clock.GetElapsed())
+	if e.self == e.topology.ListMembers()[0].ID && e.instance.IsClusterNew(peers) {
+		id = instance.ID{CreatedAt: e.clock.GetWall().Milliseconds(), Nonce: e.random.Uint64() | 1}
+	}
+	if !id.IsValid() {
+		return
+	}
+	if err := e.saveInstance(id); err != nil {
+		e.reportFailure(fmt.Errorf("save the cluster's instance ID: %w", err))
+		return
+	}
+	e.logger.Info("joined the cluster", "instance", id.String())
+	e.instance.Own = id
+	e.links.SetInstance(id)
+}

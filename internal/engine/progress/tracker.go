@@ -1,0 +1,181 @@
+package progress
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// fixedWitnessCount is the number of nodes that get a group's marks even if they have no traffic with its leader.
+const fixedWitnessCount = 5
+
+// Config configures a Tracker.
+type Config struct {
+	Self     ident.NodeID
+	Topology *topology.Topology
+	// MaxWitnessCount is the cluster size up to which a leader that needs evidence asks every node.
+	MaxWitnessCount int
+	Clock           *clock.Clock
+	Random          *rand.Rand
+	Logger          *slog.Logger
+}
+
+// Tracker has the guards of a node's replicas, and the node's evidence of all groups. It is not safe for concurrent use.
+type Tracker struct {
+	config Config
+	host   *consensus.Host
+	links  *link.Set
+	guards []*Guard
+	// members has the nodes that are not removed, in ascending order.
+	members []ident.NodeID
+	// peers is indexed by node.
+	peers     []peer
+	tickCount int
+	evidenceTable
+}
+
+type peer struct {
+	incarnation link.Incarnation
+	// unsent has the messages for the next frame.
+	unsent wire.Writer
+	// nextGuard is the index from which the next frame takes its marks.
+	nextGuard int
+}
+
+// NewTracker returns a Tracker without guards. Attach must precede the first Host.Advance and the first frame.
+func NewTracker(config Config) *Tracker {
+	t := &Tracker{config: config}
+	t.SetTopology(config.Topology)
+	return t
+}
+
+// Attach supplies the two parts of the node whose construction needs the Tracker, and reads the node's evidence.
+func (t *Tracker) Attach(host *consensus.Host, links *link.Set) error {
+	t.host, t.links = host, links
+	return t.loadEvidence()
+}
+
+// SetTopology replaces Config.Topology with a later version.
+func (t *Tracker) SetTopology(next *topology.Topology) {
+	t.config.Topology = next
+	t.peers = container.Extend(t.peers, len(next.Nodes)+1)
+	t.members = container.ConvertSlice(next.ListMembers(), func(node topology.Node) ident.NodeID { return node.ID })
+}
+
+// AddGuard returns the machine that the host must run in place of machine.
+func (t *Tracker) AddGuard(group ident.GroupID, machine consensus.Machine) *Guard {
+	g := &Guard{Machine: machine, tracker: t, group: group}
+	t.guards = append(t.guards, g)
+	return g
+}
+
+// RemoveGuard forgets the guard of a replica that the host has stopped.
+func (t *Tracker) RemoveGuard(group ident.GroupID) {
+	t.guards = slices.DeleteFunc(t.guards, func(g *Guard) bool { return g.group == group })
+}
+
+func (t *Tracker) findGuard(group ident.GroupID) *Guard {
+	for _, g := range t.guards {
+		if g.group == group {
+			return g
+		}
+	}
+	return nil
+}
+
+func (t *Tracker) getWallSeconds() int64 { return int64(t.config.Clock.GetWall() / time.Second) }
+
+// getFixedWitness spreads the witnesses of group evenly over the members, which are in the order of their sites.
+func (t *Tracker) getFixedWitness(group ident.GroupID, index int) ident.NodeID {
+	home, _ := slices.BinarySearch(t.members, t.config.Topology.GetGroup(group).Replicas[0])
+	return t.members[(home+(index+1)*len(t.members)/(fixedWitnessCount+1))%len(t.members)]
+}
+
+// listWitnesses returns the other nodes that a leader of group asks for evidence.
+func (t *Tracker) listWitnesses(group ident.GroupID) (witnesses []ident.NodeID) {
+	if len(t.members) <= t.config.MaxWitnessCount {
+		witnesses = slices.Clone(t.members)
+	} else {
+		for index := range fixedWitnessCount {
+			witnesses = append(witnesses, t.getFixedWitness(group, index))
+		}
+	}
+	return slices.DeleteFunc(witnesses, func(node ident.NodeID) bool { return node == t.config.Self })
+}
+
+// HandleConnect reports that the link to node is connected.
+func (t *Tracker) HandleConnect(node ident.NodeID) {
+	p, incarnation := &t.peers[node], t.links.GetPeerState(node).Incarnation
+	if p.incarnation != 0 && p.incarnation != incarnation {
+		for _, g := range t.guards {
+			g.needsEvidence = true
+		}
+	}
+	p.incarnation = incarnation
+}
+
+// RunTimers must be called about ten times a second. Each call sends the leaders' marks to one of their fixed witnesses.
+func (t *Tracker) RunTimers() {
+	t.tickCount++
+	for _, g := range t.guards {
+		if current := g.getPublishedMark(); current != (Mark{}) {
+			t.updateOwnEvidence(g, current)
+			t.sendMark(t.getFixedWitness(g.group, t.tickCount%fixedWitnessCount), g.group, current)
+		}
+		if g.state != stateFollowing {
+			g.runTimers()
+		}
+	}
+	t.storeDueEvidence()
+}
+
+// updateOwnEvidence treats the leader's node like any other witness.
+func (t *Tracker) updateOwnEvidence(g *Guard, current Mark) {
+	isPresent := g.checkEvidence(t.config.Self, *t.getEvidence(g.group))
+	if isPresent {
+		t.setEvidence(g.group, current)
+	}
+}
+
+// AcceptLoss proposes that group, which this node leads, continues from the entries that it has.
+func (t *Tracker) AcceptLoss(group ident.GroupID) error {
+	g := t.findGuard(group)
+	if g == nil || g.state == stateFollowing || !g.history.hasLoss() {
+		return fmt.Errorf("node %d does not lead group %d, or the group has no loss", t.config.Self, group)
+	}
+	t.config.Logger.Warn("an operator accepted the loss of committed entries", "group", group)
+	g.proposeEntry(beginEntry(entryAcceptance))
+	return nil
+}
+
+// Status describes the history that one replica has applied.
+type Status struct {
+	// LoggedAt is the last wall clock reading in the log, in Unix seconds, or 0.
+	LoggedAt int64
+	Loss     Loss
+	// IsRefusing reports that the group has a loss, or that the replica is Raft's leader and does not serve.
+	IsRefusing bool
+	// NeedsEvidence reports that the replica, if it were elected, would wait for other nodes' evidence.
+	NeedsEvidence bool
+}
+
+// GetStatus returns the zero Status for a group without a replica on this node.
+func (t *Tracker) GetStatus(group ident.GroupID) Status {
+	g := t.findGuard(group)
+	if g == nil {
+		return Status{}
+	}
+	isRefusing := g.history.hasLoss() || g.state == stateWaiting || g.state == stateRefusing
+	return Status{LoggedAt: g.history.loggedAt, Loss: g.history.loss, IsRefusing: isRefusing,
+		NeedsEvidence: g.needsEvidence && g.state != stateServing}
+}
