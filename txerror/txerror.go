@@ -3,6 +3,7 @@
 package txerror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,23 +88,39 @@ type Error struct {
 	RetryAfter time.Duration
 }
 
+// errNilPointer stands for a nil *Error in a non-nil error. Its caller sees err != nil, so it is a failure.
+var errNilPointer = New(InvalidArgument, "a function returned a nil *fencetx.Error as a non-nil error; return nil for success")
+
 // New returns an Error with a formatted message.
 func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
 // Error returns the message.
-func (e *Error) Error() string { return e.Message }
+func (e *Error) Error() string {
+	if e == nil {
+		return "<nil>"
+	}
+	return e.Message
+}
 
-// Is matches a target Error that has the same Code and either no Reason or the same Reason.
+// Is matches a target Error that has the same Code and either no Reason or the same Reason. It also matches
+// context.DeadlineExceeded after a timeout, and context.Canceled after any other cancellation.
 func (e *Error) Is(target error) bool {
+	e = cmp.Or(e, errNilPointer)
+	switch target {
+	case context.DeadlineExceeded:
+		return e.Reason == ReasonDeadlineExceeded
+	case context.Canceled:
+		return e.Code == Canceled && e.Reason != ReasonDeadlineExceeded
+	}
 	other, ok := target.(*Error)
-	return ok && other.Code == e.Code && (other.Reason == "" || other.Reason == e.Reason)
+	return ok && other != nil && other.Code == e.Code && (other.Reason == "" || other.Reason == e.Reason)
 }
 
 // GetRetryClass returns the retry class of e.Code.
 func (e *Error) GetRetryClass() RetryClass {
-	switch e.Code {
+	switch cmp.Or(e, errNilPointer).Code {
 	case Overloaded:
 		return RetryRequest
 	case Conflict, Expired, Aborted, Unavailable:
@@ -122,6 +139,9 @@ func Convert(err error) *Error {
 		return nil
 	}
 	if inner, ok := errors.AsType[*Error](err); ok {
+		if inner == nil {
+			return errNilPointer
+		}
 		if error(inner) == err {
 			return inner
 		}
@@ -129,7 +149,10 @@ func Convert(err error) *Error {
 		outer.Message = err.Error()
 		return &outer
 	}
-	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return NewTimeout(Canceled, "%v", err)
+	}
+	if errors.Is(err, context.Canceled) {
 		return &Error{Code: Canceled, Message: err.Error()}
 	}
 	return &Error{Code: Application, Message: err.Error()}

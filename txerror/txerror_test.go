@@ -31,7 +31,7 @@ func TestIsMatchesCodeAndOptionalReason(t *testing.T) {
 
 func TestConvert(t *testing.T) {
 	inner := &Error{Code: Overloaded, Reason: "queue", Message: "full", RetryAfter: time.Second}
-	if Convert(nil) != nil || Convert((*Error)(nil)) != nil || Convert(inner) != inner {
+	if Convert(nil) != nil || Convert(inner) != inner {
 		t.Error("Convert must return nil and an Error unchanged")
 	}
 	for _, test := range []struct {
@@ -40,7 +40,9 @@ func TestConvert(t *testing.T) {
 	}{
 		{fmt.Errorf("book: %w", inner), Error{Code: Overloaded, Reason: "queue", Message: "book: full", RetryAfter: time.Second}},
 		{fmt.Errorf("book: %w", context.Canceled), Error{Code: Canceled, Message: "book: context canceled"}},
-		{context.DeadlineExceeded, Error{Code: Canceled, Message: "context deadline exceeded"}},
+		{context.DeadlineExceeded, Error{Code: Canceled, Reason: ReasonDeadlineExceeded, Message: "context deadline exceeded"}},
+		{(*Error)(nil), *errNilPointer},
+		{fmt.Errorf("book: %w", (*Error)(nil)), *errNilPointer},
 		{errors.New("no berth"), *New(Application, "no %s", "berth")},
 	} {
 		if actual := *Convert(test.err); actual != test.expected {

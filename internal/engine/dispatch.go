@@ -14,7 +14,7 @@ import (
 type messages [protocol.MessageLastCommit + 1]protocol.Message
 
 func newMessages() (all messages) {
-	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.AncestorQuery{},
+	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
 		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
@@ -100,10 +100,14 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.runtime.HandleReply(from, m)
 	case *protocol.Quiesce:
 		e.runtime.HandleQuiesce(from, m)
+	case *protocol.RaiseQuiesce:
+		e.runtime.HandleRaiseQuiesce(m)
 	case *protocol.AncestorQuery:
 		e.runtime.HandleAncestorQuery(from, m)
 	case *protocol.Facts:
-		if leader := e.findShardLeader(m.Shard); leader != nil {
+		if m.Shard == 0 {
+			e.runtime.HandleFailures(m)
+		} else if leader := e.findShardLeader(m.Shard); leader != nil {
 			leader.HandleFacts(m)
 		}
 	case *protocol.Outcomes:

@@ -116,6 +116,8 @@ func (e *Executor) Receive(budget int) {
 }
 
 func (e *Executor) handleInput(budget int) {
+	// The engine may have ended a leadership since the last step.
+	e.runtime.FinishStep()
 	e.budget = budget
 	for hasRemainder := true; hasRemainder && e.budget > 0; {
 		hasRemainder = len(e.events) > 0
@@ -163,6 +165,7 @@ func (e *Executor) handleEvent(input *event) {
 	case eventCancel:
 		input.submission.cancelRequest()
 	}
+	e.runtime.FinishStep()
 }
 
 // Advance runs timers and leaders, and publishes the messages and entries so far. With hasOutput, Engine.Flush is due.
@@ -174,6 +177,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 		return false, false
 	}
 	if env := &e.env; e.err == nil {
+		e.runtime.FinishStep()
 		hasMore = env.Timers.Advance(env.Clock.GetNow(), timerBudget)
 		if e.expiryTicker.Fire(env.Clock.GetElapsed(), maintenanceInterval) {
 			env.Revocations.RemoveExpired()
@@ -181,6 +185,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 		env.Routes.Advance()
 		e.gateway.Advance()
 		env.Gate.Advance(env.Clock.GetElapsed(), env.Clock.GetNow())
+		e.runtime.FinishStep()
 		hasMore = e.advanceLeaders() || hasMore || e.budget <= 0
 		e.proposeBatches()
 	}
@@ -194,7 +199,10 @@ func (e *Executor) advanceLeaders() (hasMore bool) {
 	for _, replica := range e.shards {
 		hasMore = replica.RestoreLocks() || hasMore
 		if leader := replica.GetLeader(); leader != nil {
-			hasMore, e.batchers = leader.Advance() || hasMore, append(e.batchers, leader.GetBatcher())
+			hasMore = leader.Advance() || hasMore
+			e.runtime.FinishStep()
+			hasMore = hasMore || leader.HasLockWork()
+			e.batchers = append(e.batchers, leader.GetBatcher())
 		}
 	}
 	for _, replica := range e.coordinators {

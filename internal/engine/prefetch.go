@@ -45,6 +45,7 @@ func (e *Executor) handleRun(from ident.NodeID) {
 	}
 	for _, message := range run.messages {
 		e.handleMessage(from, message)
+		e.runtime.FinishStep()
 	}
 	run.callCount, run.replyCount, run.messages = 0, 0, run.messages[:0]
 }

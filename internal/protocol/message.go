@@ -20,6 +20,7 @@ const (
 	MessageOutcomeAck
 	MessageInquiry
 	MessageExtend
+	MessageRaiseQuiesce
 	MessageExtendAck
 	MessageReleaseQuery
 	MessageReleaseAck

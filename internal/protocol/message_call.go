@@ -51,6 +51,8 @@ const (
 	CallSampled
 	// CallFresh marks a call of a snapshot transaction that follows rule N1.
 	CallFresh
+	// CallSerial marks a call of a transaction whose siblings access records one at a time.
+	CallSerial
 )
 
 // Call starts a child activity at a shard's leader.
@@ -59,6 +61,8 @@ type Call struct {
 	Shard                 ident.GroupID
 	Flags                 CallFlags
 	Age, Quiesce, Release clock.Timestamp
+	// TimeoutAt is the highest value to which the caller may raise Quiesce.
+	TimeoutAt clock.Timestamp
 	// Ancestors has the node of each ancestor, by depth, except the last ones, which are at the sender.
 	Ancestors []ident.NodeID
 	Facts     []nesting.Fact
@@ -79,6 +83,7 @@ func (m *Call) Encode(w *wire.Writer) {
 	PutTimestamp(w, m.Age)
 	PutTimestamp(w, m.Quiesce)
 	w.PutInt(int64(m.Release - m.Quiesce))
+	w.PutInt(int64(m.TimeoutAt - m.Release))
 	wire.PutList(w, m.Ancestors, putNode)
 	wire.PutList(w, m.Facts, nesting.PutFact)
 	w.PutString(m.Procedure)
@@ -89,6 +94,7 @@ func (m *Call) Encode(w *wire.Writer) {
 func (m *Call) Decode(r *wire.Reader) {
 	m.Activity, m.Shard, m.Flags, m.Age, m.Quiesce = getActivityID(r), GetGroup(r), CallFlags(r.GetUint32()), GetTimestamp(r), GetTimestamp(r)
 	m.Release = m.Quiesce + clock.Timestamp(r.GetInt())
+	m.TimeoutAt = m.Release + clock.Timestamp(r.GetInt())
 	m.Ancestors, m.Facts = wire.GetList(r, getNode), wire.GetList(r, nesting.GetFact)
 	m.Procedure, m.ProcedureBytes, m.Arguments = "", r.GetBytes(), r.GetBytes()
 	if m.Activity.Path == "" {
@@ -237,7 +243,7 @@ func (m *AncestorQuery) Decode(r *wire.Reader) {
 	*m = AncestorQuery{Ancestor: getActivityID(r), Shard: GetGroup(r), Owner: GetPath(r), Waiter: GetPath(r)}
 }
 
-// Facts tells a shard the outcomes of activities.
+// Facts tells a shard the outcomes of activities. With Shard 0, it tells the transaction's root.
 type Facts struct {
 	Transaction ident.TransactionID
 	Shard       ident.GroupID

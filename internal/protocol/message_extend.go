@@ -13,10 +13,24 @@ type MemberFailures struct {
 	Failures []nesting.Fact
 }
 
-// Raise is phase 2 of an extension: the long-running activities of Sequences have earned Quiesce.
-type Raise struct {
-	Quiesce   clock.Timestamp
-	Sequences []uint64
+// RaiseQuiesce is phase 2 of an extension, which a caller sends to the process that runs its call.
+type RaiseQuiesce struct {
+	Activity ActivityID
+	Quiesce  clock.Timestamp
+}
+
+// GetKind implements Message.
+func (*RaiseQuiesce) GetKind() MessageKind { return MessageRaiseQuiesce }
+
+// Encode implements Message.
+func (m *RaiseQuiesce) Encode(w *wire.Writer) {
+	putActivityID(w, m.Activity)
+	PutTimestamp(w, m.Quiesce)
+}
+
+// Decode implements Message.
+func (m *RaiseQuiesce) Decode(r *wire.Reader) {
+	*m = RaiseQuiesce{Activity: getActivityID(r), Quiesce: GetTimestamp(r)}
 }
 
 // Extend is one numbered round of a cohort (rule F8). It raises the release time of every member.
@@ -29,7 +43,6 @@ type Extend struct {
 	IsFull        bool
 	Joins, Leaves []uint64
 	Failures      []MemberFailures
-	Raises        []Raise
 }
 
 // GetKind implements Message.
@@ -48,10 +61,6 @@ func (m *Extend) Encode(w *wire.Writer) {
 		w.PutUint(member.Sequence)
 		wire.PutList(w, member.Failures, nesting.PutFact)
 	})
-	wire.PutList(w, m.Raises, func(w *wire.Writer, raise Raise) {
-		PutTimestamp(w, raise.Quiesce)
-		putSequences(w, raise.Sequences)
-	})
 }
 
 // Decode implements Message.
@@ -61,7 +70,6 @@ func (m *Extend) Decode(r *wire.Reader) {
 	m.Failures = wire.GetList(r, func(r *wire.Reader) MemberFailures {
 		return MemberFailures{Sequence: r.GetUint(), Failures: wire.GetList(r, nesting.GetFact)}
 	})
-	m.Raises = wire.GetList(r, func(r *wire.Reader) Raise { return Raise{Quiesce: GetTimestamp(r), Sequences: getSequences(r)} })
 }
 
 // MemberCallees has every shard that one member's tracked activities have called from the acknowledging shard.

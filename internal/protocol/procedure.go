@@ -11,3 +11,6 @@ func NewUnknownProcedureError(name, node string) *txerror.Error {
 	failure.Reason = ReasonUnknownProcedure
 	return failure
 }
+
+// ReasonSiblingDeadlock marks the conflict of activities that wait for each other within one transaction.
+const ReasonSiblingDeadlock = "sibling_deadlock"

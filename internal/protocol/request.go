@@ -36,6 +36,8 @@ const (
 	// RequestAwaitRelease is RequestGetOutcome, but reports an abort only once every shard has logged the
 	// release of the transaction's locks, or their release time has passed (rule N2).
 	RequestAwaitRelease
+	// RequestCancelChild undoes the child with ChildID. The Outcome is OutcomeCommitted if it has been accepted.
+	RequestCancelChild
 )
 
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and
@@ -64,8 +66,12 @@ type Request struct {
 	Handles      []Handle
 	Shard        ident.GroupID
 	Operation    Operation
-	// IsLongRunning lets a call outlast one deadline. If such a call is lost, the transaction aborts.
+	// IsLongRunning lets a call outlast one deadline.
 	IsLongRunning bool
+	// ChildID, unless 0, is a client's random name for a call or subtransaction that stays tentative after it
+	// has succeeded. ReceivedIDs names those whose results the client's code has received since its last request.
+	ChildID     uint64
+	ReceivedIDs []uint64
 	// Principal identifies the client. Only the principal that began a transaction may use its handles.
 	Principal string
 	// Reads, unless nil, makes a snapshot follow rule N1 and receives what it read. Only the node sets it.

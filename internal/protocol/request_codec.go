@@ -26,6 +26,8 @@ func AppendRequest(w *wire.Writer, request *Request) {
 		PutGroup(w, request.Shard)
 		PutOperation(w, &request.Operation)
 		w.PutBool(request.IsLongRunning)
+		w.PutUint(request.ChildID)
+		wire.PutList(w, request.ReceivedIDs, (*wire.Writer).PutFixed)
 	}
 }
 
@@ -45,6 +47,7 @@ func ReadRequest(r *wire.Reader) *Request {
 		request.Handles = wire.GetList(r, getHandle)
 	default:
 		request.Handle, request.Shard, request.Operation, request.IsLongRunning = getHandle(r), GetGroup(r), GetOperation(r), r.GetBool()
+		request.ChildID, request.ReceivedIDs = r.GetUint(), wire.GetList(r, (*wire.Reader).GetFixed)
 	}
 	return request
 }

@@ -82,7 +82,7 @@ func TestExtensionOvertakesCall(t *testing.T) {
 func TestExtensionRaisesCallTimeout(t *testing.T) {
 	s := newScenario(t)
 	root := s.beginRoot(nodeA)
-	// A long-running sibling makes the rounds to X carry phase 2.
+	// A long-running sibling keeps the transaction's locks at X extended.
 	root.callLongRunning(shardX)
 	reader := root.callWithTimeout(shardX, 3*cohortPeriod)
 	first := reader.readRecord(x)
@@ -118,9 +118,21 @@ func TestCohortNewMemberGetsQuiesce(t *testing.T) {
 	s.requireConsistentView(first, reader.tryRead(y))
 }
 
-// The parent expires for want of phase 2, which its long-running child at Y still receives. The parent
-// must not treat the child between them as aborted, because the read of x is in the view at Y.
-func TestExpiredParentDropsLocksOfUnconfirmedCall(t *testing.T) {
+// A caller may treat its call as aborted only from the highest quiesce time that it has granted.
+func TestCallerForgetsRaisedQuiesce(t *testing.T) {
+	t.Run("running parent", func(t *testing.T) {
+		s := newScenario(t)
+		child := s.beginRoot(nodeA).callLongRunning(shardX)
+		first := child.readRecord(x)
+		s.tryWriter(2*deadline, 1, x, x2)
+		s.requireConsistentView(first, child.tryRead(x2))
+	})
+	t.Run("expired parent", testExpiredParentOfLongCall)
+	t.Run("failed parent", testFailedParentOfLongCall)
+}
+
+// The parent expires while it is cut off. The read of x by the child between them is in the view at Y.
+func testExpiredParentOfLongCall(t *testing.T) {
 	s := newScenario(t)
 	middle := s.beginRoot(nodeA).callLongRunning(shardX).callLongRunning(shardX)
 	first := middle.readRecord(x)
@@ -133,9 +145,9 @@ func TestExpiredParentDropsLocksOfUnconfirmedCall(t *testing.T) {
 	s.requireConsistentView(first, child.tryRead(y))
 }
 
-// The parent has returned an error, and gives up its unconfirmed call just before its own timer would fence it.
+// The parent has returned an error, and gives up its unreachable call just before its own timer would fence it.
 // Its write of x is prior work of that call, and must stay.
-func TestFailedParentUndoesWriteOfUnconfirmedCall(t *testing.T) {
+func testFailedParentOfLongCall(t *testing.T) {
 	s := newScenario(t)
 	parent := s.beginRoot(nodeA).callLongRunning(shardX)
 	parent.writeRecords(1, x)

@@ -13,7 +13,7 @@ var (
 
 // listMutants returns one mutant for each hazard, in the order of docs/hazards.md.
 func listMutants() []mutant {
-	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(),
+	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listFreshnessMutants(), listCleanupMutants(), listProcessMutants())
@@ -31,7 +31,7 @@ func listDeadlineMutants() []mutant {
 		newMutant("snapshot-before-recovery", replaceText("engine/engine.go", " && e.host.HasJoinedAll()", " || false")).withTestDirectory("internal/simulation"),
 		newMutant("release-time-unbounded", replaceText("engine/coordinator/cohort.go", "Add(l.env.Policy.Deadline)", "Add(10 * time.Second)")),
 		newMutant("check-before-lock-wait", removeQuiesceTimer,
-			insertAfter("engine/activity/access.go", "r.parkCaller(ctx, parker, wait.cancelWait)", "; return wait.Value, toError(wait.Err)")),
+			insertAfter("engine/activity/access.go", "r.parkCaller(caller.ctx, parker, wait.cancelWait)", "; a.blockedCount--; return wait.Value, toError(wait.Err)")),
 		newMutant("commit-ack-fenced", insertAfter("engine/activity/root.go", "t.releaseParticipants(protocol.ParticipantHasWrites)", `
 			if now := t.runtime.env.Clock.GetNow(); now >= t.quiesce {
 				t.sendResponse(protocol.Response{Err: t.describeExpiry(now), Outcome: protocol.OutcomeAborted})
@@ -52,16 +52,16 @@ func listLeaseMutants() []mutant {
 
 func listRevokeMutants() []mutant {
 	return []mutant{
-		newMutant("one-phase-revoke", replaceText("engine/activity/call.go", "if c.parent.IsSnapshot() {",
+		newMutant("one-phase-revoke", replaceText("engine/activity/quiesce.go", "if c.parent.IsSnapshot() {",
 			"if t := c.parent.tree; t.root != nil && t.top.err != nil { c.abandonCall(cause) } else if c.parent.IsSnapshot() {")),
 		newMutant("quiesce-skips-nested-calls",
-			replaceText("engine/activity/call.go", "if c.parent.IsSnapshot() {", "if c.parent.IsSnapshot() || c.parent.tree.root == nil {")),
+			replaceText("engine/activity/quiesce.go", "if c.parent.IsSnapshot() {", "if c.parent.IsSnapshot() || c.parent.tree.root == nil {")),
 		newMutant("late-call-not-refused", removeSequenceCheck),
-		newMutant("successor-acknowledges-quiesce", insertAfter("engine/activity/call.go", "func (c *Child) isReachable() bool {", " return true;")),
+		newMutant("successor-acknowledges-quiesce", insertAfter("engine/activity/quiesce.go", "func (c *Child) isReachable() bool {", " return true;")),
 		newMutant("duplicate-call-after-release", removeSequenceCheck),
 		newMutant("call-retried-after-failover", insertAfter("engine/activity/call.go", "func (e *callEvents) HandleLoss() {", `
 			if (*Child)(e).getExtra().cause == nil {
-				e.state = childUnsent
+				e.isSent = false
 				e.parent.tree.runtime.env.Routes.Redispatch(&e.delivery)
 				return
 			};`)),
@@ -87,9 +87,10 @@ func listRevokeMutants() []mutant {
 					r.snapshotSequence++
 					t.id, t.hasSlot, t.top.children = request.Handle.Transaction, false, make([]*Child, 1000+r.snapshotSequence%1000)
 					t.top.registerInTree(&t.tree, "")
-					c := t.top.startAccess(request.Shard, &request.Operation)
+					c := &Child{}
+					t.top.startAccess(c, &Call{Shard: request.Shard}, &request.Operation, &callerContext{})
 					return c.awaitResult(func() {
-						value, err := c.getValue()
+						value, err := c.reportValue()
 						done(protocol.Response{Value: value, Err: err})
 					})
 				}
@@ -134,14 +135,14 @@ func listRevocationMutants() []mutant {
 func listNestingMutants() []mutant {
 	return []mutant{
 		newMutant("parent-resumes-before-child-quiesced",
-			insertAfter("engine/activity/child.go", "c.cancelChild(errCanceled)", "; if c.state == childRunning && c.local == nil { c.abandonCall(errCanceled) }")),
+			insertAfter("engine/activity/outcome.go", "c.cancelChild(errCanceled)", "; if c.isRunning() && c.local == nil { c.abandonCall(errCanceled) }")),
 		// A called activity that returns forgets its running calls.
 		newMutant("reply-with-outstanding-call",
 			insertBefore("engine/activity/activity.go", "a.phase, a.payload = phaseEnding, result", "if err == nil && a.tree.root == nil { a.visitCalls((*Child).forget) }; "),
-			insertBefore("engine/activity/child.go", "func (c *Child) markObserved() {", "func (c *Child) forget() { c.settleChild(nesting.Settled, nil, nil) }\n")),
+			insertBefore("engine/activity/child.go", "func (c *Child) getPath()", "func (c *Child) forget() { c.completeChild(nil) }\n")),
 		newMutant("failed-child-read-locks-dropped", replaceText("engine/activity/callee.go", "NewFact(nesting.Undone, a.path)", "NewFact(nesting.Aborted, a.path)")),
 		newMutant("local-child-drops-read-locks",
-			insertBefore("engine/activity/child.go", "c.settleChild(status, local.payload, local.err)", "if local.err != nil { status = nesting.Aborted }; ")),
+			replaceText("engine/activity/local.go", "c.getDataFailureStatus(), local.err", "nesting.Aborted, local.err")),
 		// A call carries the activities that have ended, and not which of them failed.
 		newMutant("finished-taken-as-accepted",
 			replaceText("engine/activity/tree.go", "slices.Clone(t.knowledge)", "slices.Clone(t.knowledge[len(t.knowledge.GetFailures()):])")),
@@ -160,13 +161,14 @@ func listExtensionMutants() []mutant {
 		newMutant("extension-callees-lost-in-failover", replaceText("engine/shard/transaction.go", "PutList(header, t.getCallees(),", "PutList(header, t.getCallees()[:0],")),
 		newMutant("extension-overtakes-call",
 			insertBefore("engine/shard/cohort.go", "t := l.getTransaction(id, release)", "if l.transactions.Get(id) == nil { return }; ")),
-		newMutant("extension-raises-call-timeout", replaceText("engine/activity/callee.go", "t.flags&protocol.CallLongRunning != 0 && t.top.err == nil", "t.top.err == nil")),
+		newMutant("extension-raises-call-timeout", insertBefore("engine/activity/raise.go", "quiesce := min(t.quiesce, c.timeoutAt)",
+			"c.sendToCallee(&protocol.RaiseQuiesce{Activity: c.getID(), Quiesce: t.quiesce}); "),
+			replaceText("engine/activity/callee.go", "call.TimeoutAt", "1 << 62")),
 		newMutant("cohort-delta-lost", disableCondition("engine/shard/cohort.go", "message.Round != c.round+1")),
 		// A quiesce time that any member has earned applies to all.
-		newMutant("cohort-new-member-gets-quiesce", replaceText("engine/shard/cohort.go", "for _, sequence := range raise.Sequences {",
-			"for member := range o.iterateTransactions() { sequence := member.ID.Sequence")),
-		newMutant("expired-parent-drops-locks-of-unconfirmed-call", replaceText("engine/activity/tree.go", " || t.isUnconfirmed", "")),
-		newMutant("failed-parent-undoes-write-of-unconfirmed-call", replaceText("engine/activity/callee.go", " || t.isUnconfirmed", "")),
+		newMutant("cohort-new-member-gets-quiesce", replaceText("engine/activity/raise.go", "if a := r.activities.findActivity(message.Activity); a != nil {",
+			"for _, a := range r.activities.listAll() {")),
+		newMutant("caller-forgets-raised-quiesce", replaceText("engine/activity/raise.go", "c.quiesce = quiesce", "")),
 		newMutant("delayed-extension-ends-doubt", replaceText("engine/shard/transaction.go", " && release > l.env.Clock.GetNow()", "")).withTestDirectory("internal/engine/shard"),
 	}
 }
@@ -177,8 +179,8 @@ func listCommitMutants() []mutant {
 		newMutant("commit-timestamp-not-below-quiesce", insertAfter("engine/activity/root.go", tick, "; return true")),
 		// The timestamp follows the last vote, and ignores later replies.
 		newMutant("commit-timestamp-below-read",
-			insertBefore("engine/activity/call.go", "p.limitRelease(c.release)",
-				"if t.root != nil && t.top.err == nil && reported.Flags&protocol.ParticipantPrepared != 0 { t.root.timestamp = t.runtime.env.Clock.Tick() }; "),
+			insertBefore("engine/activity/reply.go", "p.limitRelease(c.release)",
+				"if t := c.parent.tree; t.root != nil && t.top.err == nil && reported.Flags&protocol.ParticipantPrepared != 0 { t.root.timestamp = t.runtime.env.Clock.Tick() }; "),
 			replaceText("engine/activity/root.go", tick, "if t.timestamp == 0 { "+tick+" }")),
 		newMutant("commit-timestamp-ahead-of-clock", replaceText("engine/activity/root.go", tick, "t.timestamp = t.quiesce - 1")),
 		// A follower claims that its prefix of the log is complete.
@@ -221,7 +223,7 @@ func listLockMutants() []mutant {
 		// Transactions of equal age are unordered.
 		newMutant("escrow-or-sibling-deadlock", replaceText("engine/lock/transaction.go", "t.ID.Compare(other.ID)", "0")).withTestDirectory(directory),
 		newMutant("sibling-deadlock",
-			disableCondition("engine/activity/sibling.go", "isUnsettled(younger.extra.questions.olderWaiter)"), disableCondition("engine/lock/wait.go", "now >= request.deadline")),
+			disableCondition("engine/activity/sibling.go", "younger.extra.questions.olderWaiter.isRunning()"), disableCondition("engine/lock/wait.go", "now >= request.deadline")),
 	}
 }
 

@@ -6,7 +6,7 @@ func listFreshnessMutants() []mutant {
 		newMutant("snapshot-ignores-later-version", replaceText(shardFile, "l.versions.addCoordinatorsAbove(writers, record, timestamp)", "")),
 		newMutant("snapshot-ignores-later-vote", replaceText(shardFile, "record.AddPreparedCoordinators(writers)", "")),
 		newMutant("nested-read-omits-writers",
-			insertBefore("engine/activity/call.go", "t.getWriters().AddAll(reply.Writers)", "if t.root == nil { reply.Writers = nil }; ")),
+			insertBefore("engine/activity/reply.go", "t.getWriters().AddAll(reply.Writers)", "if t.root == nil { reply.Writers = nil }; ")),
 		newMutant("stale-snapshot-error", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if response.Err != nil {")),
 		newMutant("scan-omits-writers", replaceText("engine/shard/pin.go", "l.addWriters(p.writers, record, timestamp)", "")),
 		newMutant("repeat-skips-validation", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if isRefusal(response.Err) || s.runCount > 1 {")),

@@ -24,21 +24,33 @@ func validateOperation(operation *protocol.Operation, isSnapshot bool) *txerror.
 // keeps operation.Value.Bytes, and the caller must not change the bytes of the result.
 func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
 	t := a.tree
-	r := t.runtime
+	r, caller := t.runtime, a.inspectContext(ctx)
 	r.mutex.Lock()
 	defer r.unlockEngine()
-	if group != t.shard || t.root != nil {
-		child := a.startAccess(group, &operation)
-		a.waitChildren(ctx, child.getRange())
-		value, err := child.getValue()
+	isInPlace := group == t.shard && t.root == nil && caller.err == nil
+	if isInPlace && t.isSerial() && a.phase == phaseRunning {
+		// Only a call can wait for the serial lock.
+		isInPlace = a.tryLockSerial(a.path)
+	}
+	if !isInPlace {
+		child := &Child{}
+		a.startAccess(child, &Call{Shard: group}, &operation, &caller)
+		a.blockedCount++
+		a.parkForChildren(&caller, child.getRange())
+		a.blockedCount--
+		value, err := child.reportValue()
 		return value, toError(err)
 	}
 	access := &r.access
-	if *access = (lock.Access{Operation: operation}); !a.tryAccess(access) {
+	*access = lock.Access{Operation: operation}
+	isFinished := a.tryAccess(access)
+	if !isFinished {
 		parker := r.scheduler.NewParker()
 		wait := a.waitAccess(access, parker)
 		access = &wait.Access
-		r.parkCaller(ctx, parker, wait.cancelWait)
+		a.blockedCount++
+		r.parkCaller(caller.ctx, parker, wait.cancelWait)
+		a.blockedCount--
 		if err := a.checkFence(); err != nil {
 			return protocol.Value{}, err
 		}
@@ -70,6 +82,9 @@ func (a *Activity) recordResult(access *lock.Access) {
 	if access.HasWritten {
 		a.hasWrites, a.tree.hasWritten = true, true
 	}
+	if access.Operation.Kind == protocol.OperationGetForUpdate {
+		a.hasWrites = true
+	}
 	// A skip takes no lock, so no other log entry would expose a deposed leader (rule N2).
 	if access.Err != nil && access.Err.Reason == protocol.ReasonSkipped {
 		a.tree.residency.RequireReadIndex()
@@ -89,7 +104,7 @@ type accessWait struct {
 func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
 	wait := a.tree.runtime.waitPool.Get()
 	if wait.OnFinish == nil {
-		wait.OnFinish = wait.finishWait
+		wait.OnFinish = func() { wait.activity.tree.runtime.queueEffect(wait) }
 	}
 	if wait.activity, wait.parker, wait.Access = a, parker, *access; parker == nil {
 		a.waits = wait.ownWaits.initializeSlices()
@@ -99,16 +114,8 @@ func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
 	return wait
 }
 
-// resumeActivity hands the result to the activity, which repeats the fence check.
-func (w *accessWait) resumeActivity() {
-	if w.parker != nil {
-		w.parker.Unpark()
-	} else {
-		w.activity.tree.finishOperation(&w.Access)
-	}
-}
-
-func (w *accessWait) finishWait() {
+// applyEffect hands the result to the activity, which repeats the fence check.
+func (w *accessWait) applyEffect() {
 	a := w.activity
 	prefetch.Value(a)
 	prefetch.Value(a.tree)
@@ -122,19 +129,14 @@ func (w *accessWait) finishWait() {
 	if w.Err != nil && w.Err.Code == txerror.Conflict {
 		r.env.Counters.Conflicts++
 	}
-	if w.parker == nil {
-		// Only the shard finishes the wait of an operation's call, and it has no reference left then.
-		a.waits = nil
-		defer r.recycleWait(w)
+	if w.parker != nil {
+		w.parker.Unpark()
+		return
 	}
-	w.resumeActivity()
-}
-
-func (r *Runtime) recycleWait(w *accessWait) {
-	onFinish := w.OnFinish
-	*w = accessWait{}
-	w.OnFinish = onFinish
-	r.waitPool.Put(w)
+	a.waits = nil
+	a.tree.finishOperation(&w.Access)
+	// Only the shard finishes the wait of an operation's call, and it has no reference left then.
+	r.freedWaits = append(r.freedWaits, w)
 }
 
 // withdrawRequest fails the wait with cause, unless the operation has already been executed.
@@ -148,22 +150,21 @@ func (w *accessWait) withdrawRequest(cause *txerror.Error) {
 func (w *accessWait) cancelWait(cause *txerror.Error) {
 	if slices.Contains(w.activity.waits.accesses, w) {
 		w.withdrawRequest(cause)
-		w.finishWait()
+		w.applyEffect()
 	}
 }
 
-// startAccess sends operation to group as a call.
-func (a *Activity) startAccess(group ident.GroupID, operation *protocol.Operation) *Child {
+// startAccess completes call with operation, and starts it as the new child c.
+func (a *Activity) startAccess(c *Child, call *Call, operation *protocol.Operation, caller *callerContext) {
 	var w wire.Writer
 	protocol.PutOperation(&w, operation)
-	child := &Child{}
-	a.startCall(child, &Call{Shard: group, IsOperation: true, Arguments: w.Data}, validateOperation(operation, a.IsSnapshot()))
-	return child
+	call.IsOperation, call.Arguments = true, w.Data
+	a.startCall(c, call, caller, validateOperation(operation, a.IsSnapshot()))
 }
 
-// getValue hands the result of startAccess to the parent.
-func (c *Child) getValue() (protocol.Value, *txerror.Error) {
-	result, err := c.getResult()
+// reportValue hands the result of startAccess to the parent.
+func (c *Child) reportValue() (protocol.Value, *txerror.Error) {
+	result, err := c.reportResult()
 	if err != nil {
 		return protocol.Value{}, err
 	}

@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -36,23 +38,27 @@ type Activity struct {
 	// payload has the arguments, and once the activity is ending its result.
 	payload []byte
 	// err is the returned error, or the cause if isFenced.
-	err       *txerror.Error
-	waits     *waits
-	indexLink container.Link[*Activity]
-	context   atomic.Pointer[cancelContext]
+	err   *txerror.Error
+	waits *waits
+	// blockedCount counts the goroutines in an operation, a RunChild or a RunCalls of the activity.
+	blockedCount int32
+	indexLink    container.Link[*Activity]
+	context      atomic.Pointer[cancelContext]
 }
 
 // parentState has the fields of an Activity that each reply to it uses, so that one prefetch covers them.
 type parentState struct {
 	tree *tree
 	path ident.Path
-	// children is indexed like paths. A settled child is nil, unless it failed and nobody has waited for it.
+	// children is indexed like paths. A child is nil once the activity's code knows its final outcome.
 	children []*Child
-	// runningCount counts the unsettled children, and awaitedCount those of them for which there is a wait.
+	// runningCount counts the running children, and awaitedCount those of them for which there is a wait.
 	runningCount, awaitedCount int32
 	phase                      phase
 	isFenced                   bool
-	// hasWrites reports writes of the activity or of its successful descendants.
+	// isFinishQueued reports that a finishEffect is queued.
+	isFinishQueued bool
+	// hasWrites reports writes or exclusive locks of the activity or of its accepted descendants.
 	hasWrites bool
 	// hasConcurrentWaits reports that a wait for children may end before awaitedCount is 0.
 	hasConcurrentWaits bool
@@ -143,6 +149,9 @@ func (a *Activity) runBody() {
 }
 
 func (a *Activity) describePanic(value any) *txerror.Error {
+	if violation, isViolation := value.(invariant.Violation); isViolation {
+		panic(violation)
+	}
 	if value == nil {
 		value = "runtime.Goexit"
 	}
@@ -155,12 +164,17 @@ func (a *Activity) handleReturn(result []byte, err *txerror.Error) {
 	if a.checkFence() != nil {
 		return
 	}
+	if err == nil && a.hasPendingOperation() {
+		err = nesting.ErrPendingOperation
+	}
 	a.phase, a.payload = phaseEnding, result
 	a.interruptWaits()
 	if err != nil {
 		a.failActivity(err, errParentFailed)
+	} else {
+		a.acceptTentativeChildren()
 	}
-	a.finishIfQuiesced()
+	a.scheduleFinish()
 }
 
 // fenceActivity ends a at once. Its body may run on, but receives nothing more.
@@ -172,7 +186,7 @@ func (a *Activity) fenceActivity(cause *txerror.Error) {
 	a.cancelContext()
 	a.interruptWaits()
 	a.failActivity(cause, cause)
-	a.finishIfQuiesced()
+	a.scheduleFinish()
 }
 
 func (a *Activity) failActivity(err, childCause *txerror.Error) {
@@ -180,39 +194,46 @@ func (a *Activity) failActivity(err, childCause *txerror.Error) {
 	if a.self == nil && a.tree.root != nil {
 		a.tree.root.beginAbort()
 	}
-	// The count keeps a from finishing in the middle of the loop.
-	a.runningCount++
 	for _, child := range a.children {
 		if child != nil {
-			child.cancelChild(childCause)
+			child.discardChild(childCause)
 		}
 	}
-	a.runningCount--
 }
 
-func (a *Activity) finishIfQuiesced() {
-	if a.phase != phaseEnding || a.runningCount > 0 {
-		return
+// scheduleFinish queues the end of a, if its body has ended and all its children have.
+func (a *Activity) scheduleFinish() {
+	if a.phase == phaseEnding && a.runningCount == 0 && !a.isFinishQueued {
+		a.isFinishQueued = true
+		a.tree.runtime.queueEffect((*finishEffect)(a))
 	}
+}
+
+type finishEffect Activity
+
+func (e *finishEffect) applyEffect() { (*Activity)(e).finishActivity() }
+
+func (a *Activity) finishActivity() {
+	invariant.Check(a.phase == phaseEnding && a.runningCount == 0, "an activity finishes once, after all its children (rule F7)")
+	a.isFinishQueued = false
 	if a.err == nil {
-		for _, child := range a.children {
-			if child != nil {
-				// The body succeeded without learning that this child failed.
-				a.failActivity(child.err, errParentFailed)
-				break
-			}
+		if err := a.findUnknownOutcome(); err != nil {
+			a.failActivity(err, errParentFailed)
 		}
 	}
 	root := a.tree.root
-	if a.self == nil && root != nil && !root.finishPreparing() {
-		return
+	if a.self == nil && root != nil {
+		isPrepared := root.finishPreparing()
+		if !isPrepared {
+			return
+		}
 	}
 	a.phase, a.children = phaseFinished, nil
 	a.cancelContext()
 	switch {
 	case a.self != nil:
 		a.tree.runtime.activities.removeActivity(a)
-		a.self.settleLocal()
+		a.self.finishLocal()
 	case root != nil:
 		root.finishTransaction()
 	default:

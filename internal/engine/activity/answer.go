@@ -56,7 +56,7 @@ func (a *Activity) SetFinalAnswer(final FinalAnswer) error {
 func (a *Activity) discardChildren() {
 	for _, c := range a.children {
 		if c != nil {
-			c.markObserved()
+			c.outcome.MarkReported()
 			c.cancelChild(errWritesDiscarded)
 		}
 	}

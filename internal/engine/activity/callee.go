@@ -3,14 +3,10 @@ package activity
 import (
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
-
-// errQuiesced is the cause of an activity whose caller cancelled it.
-var errQuiesced = txerror.New(txerror.Aborted, "the caller aborted the activity")
 
 // HandleCall hosts a call at leader.
 func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *protocol.Call) {
@@ -35,7 +31,7 @@ func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *prot
 func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Call) {
 	t.runtime, t.id, t.caller, t.shard, t.flags = r, call.Activity.Transaction, from, call.Shard, call.Flags
 	t.age, t.quiesce, t.release, t.busyTime = call.Age, call.Quiesce, call.Release, -r.env.Clock.GetElapsed()
-	t.knowledge, t.ancestors = call.Facts, call.Ancestors
+	t.knowledge, t.ancestors, t.timeoutAt = call.Facts, call.Ancestors, call.TimeoutAt
 	t.top.tree, t.top.path, t.top.payload = t, call.Activity.Path, call.Arguments
 	if t.isTraced() {
 		r.tracer.BeginSpan(call.Activity, getCallName(call.Flags, string(call.ProcedureBytes)), call.Shard)
@@ -43,13 +39,20 @@ func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Ca
 }
 
 // Start implements shard.Resident.
-func (t *tree) Start() {
+func (t *tree) Start() { t.runtime.queueEffect((*startEffect)(t)) }
+
+type startEffect tree
+
+func (e *startEffect) applyEffect() {
+	t := (*tree)(e)
 	a := &t.top
 	if t.top.procedure != nil {
 		t.busyTime += t.runtime.env.Clock.GetElapsed()
 	}
+	if a.checkFence() != nil {
+		return
+	}
 	switch {
-	case a.checkFence() != nil:
 	case t.flags&protocol.CallOperation != 0:
 		t.runOperation()
 	case t.flags&protocol.CallPrepareOnly == 0:
@@ -64,13 +67,6 @@ func (t *tree) Start() {
 
 // Evict implements shard.Resident.
 func (t *tree) Evict(cause *txerror.Error) { t.fenceTree(cause) }
-
-// RaiseQuiesce implements shard.Resident. A quiesced activity never resumes (rule F8).
-func (t *tree) RaiseQuiesce(quiesce clock.Timestamp) {
-	if t.flags&protocol.CallLongRunning != 0 && t.top.err == nil && t.runtime.env.Clock.GetNow() < t.quiesce {
-		t.quiesce = max(t.quiesce, quiesce)
-	}
-}
 
 func (t *tree) getNodeAtDepth(depth int) ident.NodeID {
 	if depth < len(t.ancestors) {
@@ -99,8 +95,7 @@ func (t *tree) prepareReply() {
 		t.busyTime += t.runtime.env.Clock.GetElapsed()
 	}
 	switch {
-	case a.isFenced || t.isUnconfirmed:
-		// An unconfirmed call may still read the activity's writes, so they are not undone.
+	case a.isFenced:
 		t.sendReply()
 		return
 	case a.err != nil && a.hasWrites:
@@ -116,12 +111,21 @@ func (t *tree) isVoting() bool {
 }
 
 // HandleDurable implements shard.DurableWaiter.
-func (t *tree) HandleDurable() {
+func (t *tree) HandleDurable() { t.runtime.queueEffect((*durableEffect)(t)) }
+
+type durableEffect tree
+
+func (e *durableEffect) applyEffect() {
+	t := (*tree)(e)
+	t.sendPendingReply()
+	if t.isRecyclable {
+		t.runtime.freedTrees = append(t.runtime.freedTrees, t)
+	}
+}
+
+func (t *tree) sendPendingReply() {
 	if t.isReplyPending {
 		t.sendReply()
-	}
-	if t.isRecyclable {
-		t.runtime.recycleTree(t)
 	}
 }
 
@@ -150,13 +154,12 @@ func (t *tree) sendReply() {
 	}
 	mask := ^protocol.ParticipantFlags(0)
 	switch {
-	case t.isUnconfirmed:
-		reply.Status, mask = protocol.ReplyLost, 0
-		reply.Err = txerror.New(txerror.Expired, "activity %s reached its quiesce time before its long-running calls had stopped", a.getID())
 	case a.isFenced:
 		// Nothing has left the quiesced subtree, so its locks protect no view.
 		reply.Status, mask = protocol.ReplyAborted, 0
-		t.residency.Learn(nesting.NewFact(nesting.Aborted, a.path))
+		aborted := nesting.NewFact(nesting.Aborted, a.path)
+		t.residency.Learn(aborted)
+		t.sendFacts([]nesting.Fact{aborted})
 	case a.err != nil:
 		reply.Status, mask = protocol.ReplyFailed, protocol.ParticipantInView
 	}
@@ -166,26 +169,9 @@ func (t *tree) sendReply() {
 	for _, p := range t.participants {
 		reply.Participants = append(reply.Participants, protocol.Participant{Shard: p.Shard, Flags: p.Flags & mask})
 	}
-	for _, failure := range t.knowledge.GetFailures() {
-		if a.path.Contains(failure.Parent) {
-			reply.Failures = append(reply.Failures, failure)
-		}
+	if len(t.knowledge) > 0 && !a.isFenced {
+		reply.Failures = t.listOwnFailures()
 	}
 	r.env.Links.Send(t.caller, reply)
 	t.residency.Leave()
-}
-
-// HandleQuiesce fences a called activity. Its reply is the acknowledgement.
-func (r *Runtime) HandleQuiesce(from ident.NodeID, message *protocol.Quiesce) {
-	if a := r.activities.findActivity(message.Activity); a != nil {
-		a.tree.fenceTree(errQuiesced)
-		return
-	}
-	// The call has been answered, or is a finished operation, or was lost and the link will never deliver it.
-	// A long-running activity may also have been forgotten while its own calls were unconfirmed.
-	reply := &protocol.Reply{Activity: message.Activity, Status: protocol.ReplyAborted, Err: errQuiesced}
-	if message.IsLongRunning {
-		reply.Status, reply.Err = protocol.ReplyLost, nil
-	}
-	r.env.Links.Send(from, reply)
 }

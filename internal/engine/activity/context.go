@@ -2,7 +2,11 @@ package activity
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // activityContext is an activity's context. Most procedures never wait on theirs, so the standard
@@ -39,17 +43,88 @@ func (a *Activity) cancelContext() {
 	}
 }
 
-// Deadline reports none: a quiesce time is not a wall-clock time, and it may be extended.
-func (c *activityContext) Deadline() (time.Time, bool) { return time.Time{}, false }
+// Deadline returns the timeout of the activity's call or transaction as a local time.
+func (c *activityContext) Deadline() (time.Time, bool) {
+	t := c.tree
+	t.runtime.mutex.Lock()
+	defer t.runtime.mutex.Unlock()
+	if t.timeoutAt == clock.Never {
+		return time.Time{}, false
+	}
+	if t.localDeadline == nil {
+		t.localDeadline = new(time.Now().Add(t.timeoutAt.Sub(t.runtime.env.Clock.GetNow())))
+	}
+	return *t.localDeadline, true
+}
 
 func (c *activityContext) Done() <-chan struct{} { return c.getCancelContext().Done() }
 
-func (c *activityContext) Err() error { return c.getCancelContext().Err() }
+func (c *activityContext) Err() error {
+	inner := c.getCancelContext()
+	err := inner.Err()
+	if err != nil && errors.Is(context.Cause(inner), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return err
+}
 
 func (c *activityContext) Value(key any) any { return c.getCancelContext().Value(key) }
 
-// isForeign reports whether ctx may end for a reason that the runtime does not know.
-func isForeign(ctx context.Context) bool {
-	_, isActivity := ctx.(*activityContext)
-	return !isActivity && ctx.Done() != nil
+// callerContext is what an operation needs of the context that user code has passed to it. A context's
+// methods may be user code or take the mutex, so they are called before it is taken.
+type callerContext struct {
+	// ctx is nil unless it may end while the activity runs.
+	ctx context.Context
+	// err is not nil if ctx has ended.
+	err *txerror.Error
+	// deadline is zero if there is none.
+	deadline time.Time
+}
+
+func (a *Activity) inspectContext(ctx context.Context) callerContext {
+	if owner, isActivity := ctx.(*activityContext); isActivity && owner.tree == a.tree && owner.path.Contains(a.path) {
+		return callerContext{}
+	}
+	if ctx.Done() == nil {
+		return callerContext{}
+	}
+	deadline, _ := ctx.Deadline()
+	return callerContext{ctx: ctx, err: txerror.ConvertContext(ctx), deadline: deadline}
+}
+
+// getTimeout returns the time until the deadline, or 0 if the context only has that of t itself.
+func (c *callerContext) getTimeout(t *tree) time.Duration {
+	if c.deadline.IsZero() || (t.localDeadline != nil && !c.deadline.Before(*t.localDeadline)) {
+		return 0
+	}
+	return max(time.Until(c.deadline), 1)
+}
+
+// watchContext runs onCancel under the mutex when ctx ends. The caller does not hold the mutex.
+func (r *Runtime) watchContext(ctx context.Context, onCancel func(cause *txerror.Error)) (stop func() bool) {
+	return context.AfterFunc(ctx, func() {
+		cause := txerror.ConvertContext(ctx)
+		r.mutex.Lock()
+		defer r.unlockEngine()
+		onCancel(cause)
+	})
+}
+
+// startFuture calls start under the mutex with a new child, which the end of ctx then interrupts.
+func (a *Activity) startFuture(ctx context.Context, start func(c *Child, caller callerContext)) *Child {
+	r, caller, c := a.tree.runtime, a.inspectContext(ctx), &Child{defersAcceptance: true}
+	r.mutex.Lock()
+	defer r.unlockEngine()
+	start(c, caller)
+	if caller.ctx == nil || !c.isRunning() {
+		return c
+	}
+	var unbind func() bool
+	r.runUnlocked(func() { unbind = r.watchContext(ctx, c.interruptChild) })
+	if c.isRunning() {
+		c.ensureExtra().unbindContext = unbind
+	} else {
+		unbind()
+	}
+	return c
 }

@@ -39,7 +39,7 @@ func (p *rootPeriod) HandleTimer() {
 }
 
 // extendDeadline enrols the transaction at its shards, raises its quiesce time to what they have
-// acknowledged, and passes that on to its long-running calls (rule F8). It reports whether time is short.
+// acknowledged, and passes that on to its calls (rule F8). It reports whether time is short.
 func (t *root) extendDeadline() (isUrgent bool) {
 	env := t.runtime.env
 	now := env.Clock.GetNow()
@@ -49,67 +49,122 @@ func (t *root) extendDeadline() (isUrgent bool) {
 	// Rounding lets many members share one value in a round.
 	safeQuiesce := now.Add(env.Policy.Deadline)
 	safeQuiesce = min(safeQuiesce-safeQuiesce%clock.Timestamp(env.Settings.CohortPeriod/urgentDivisor), t.timeoutAt)
-	hasLongCalls, hasShortCalls := false, false
+	safeQuiesce = min(safeQuiesce, t.inspectCalls())
+	for index := range t.participants {
+		p := &t.participants[index]
+		if !p.needsExtension() || !env.Policy.ExpiresLocks {
+			continue
+		}
+		if p.membership == nil {
+			p.membership = t.leader.Enrol(&t.entry, p.Shard)
+		}
+		safeQuiesce = min(safeQuiesce, max(p.release, p.membership.GetRelease()))
+	}
+	t.quiesce = max(t.quiesce, safeQuiesce)
+	t.raiseCalls()
+	isUrgent = t.quiesce < t.timeoutAt && t.quiesce.Sub(now) < env.Policy.Deadline/2
+	for _, p := range t.participants {
+		if p.membership != nil && isUrgent {
+			p.membership.Expedite()
+		}
+	}
+	return isUrgent
+}
+
+func (p *participant) needsExtension() bool {
+	return p.isCallee || p.Flags&protocol.ParticipantInView != 0
+}
+
+// inspectCalls returns the lowest release time of the locks that the reply of a running call may bring
+// into the root's view, and that no round extends before then.
+func (t *root) inspectCalls() (lowestRelease clock.Timestamp) {
+	env := t.runtime.env
+	// A call that may fail alone is given up just before it would make its root expire.
+	horizon := env.Clock.GetNow().Add(env.Settings.CohortPeriod * 3 / (2 * urgentDivisor))
+	lowestRelease, hasShortCalls := clock.Never, false
 	t.top.visitCalls(func(c *Child) {
 		if c.isLongRunning() {
-			hasLongCalls = true
+			if c.mayFail && t.quiesce < min(horizon, t.timeoutAt) && !t.hasAcknowledged(c.shard, horizon) {
+				c.cancelCall(c.newLossError())
+			}
 			return
 		}
-		if c.getExtra().cause == nil {
-			c.setTimer()
-		}
-		if hasShortCalls = true; env.Policy.ExpiresLocks {
-			safeQuiesce = min(safeQuiesce, c.release)
+		hasShortCalls = true
+		switch {
+		case c.isQuiescing() || !env.Policy.ExpiresLocks:
+		case c.mayFail && c.release < horizon:
+			c.cancelCall(c.newTimeoutError())
+		default:
+			lowestRelease = min(lowestRelease, c.release)
 		}
 	})
 	if !hasShortCalls {
 		// The transaction is long by its own choice, and not because the cluster is slow.
 		t.releaseSlot()
 	}
+	return lowestRelease
+}
+
+// hasAcknowledged reports whether shard has logged a release time of at least release for the transaction.
+func (t *root) hasAcknowledged(shard ident.GroupID, release clock.Timestamp) bool {
+	membership := t.addParticipant(shard, 0).membership
+	return membership != nil && membership.GetRelease() >= release
+}
+
+// startExtension makes the rounds of a root cover the shards of its call c, if that is long-running.
+func (c *Child) startExtension() {
+	if c.isLongRunning() {
+		t := c.parent.tree.root
+		c.isExtended = true
+		t.longCallCount++
+		t.HandleCallee(c.shard)
+	}
+}
+
+// stopExtension follows the end or the cancellation of c. After the last long-running call, a shard that has
+// nothing in the root's view no longer holds its quiesce time back.
+func (c *Child) stopExtension() {
+	if !c.isExtended {
+		return
+	}
+	t := c.parent.tree.root
+	c.isExtended = false
+	t.longCallCount--
+	if t.longCallCount > 0 {
+		return
+	}
 	for index := range t.participants {
 		p := &t.participants[index]
-		if p.Flags&protocol.ParticipantInView == 0 || (!env.Policy.ExpiresLocks && !hasLongCalls) {
-			continue
-		}
-		if p.membership == nil {
-			p.membership = t.leader.Enrol(&t.entry, p.Shard)
-		}
-		if env.Policy.ExpiresLocks {
-			safeQuiesce = min(safeQuiesce, max(p.release, p.membership.GetRelease()))
+		p.isCallee = false
+		if !p.needsExtension() {
+			p.leaveCohort()
+			p.release = 0
 		}
 	}
-	// The callees keep the previous quiesce time until a round brings the new one.
-	areCalleesUrgent := hasLongCalls && safeQuiesce > t.quiesce && t.quiesce.Sub(now) < env.Policy.Deadline/2
-	t.quiesce = max(t.quiesce, safeQuiesce)
-	isUrgent = t.quiesce < t.timeoutAt && t.quiesce.Sub(now) < env.Policy.Deadline/2
-	if hasLongCalls || isUrgent {
-		// The callees' quiesce times lag by up to a period more, so their rounds become urgent earlier.
-		isLagging := isUrgent || areCalleesUrgent || (t.quiesce < t.timeoutAt && t.quiesce.Sub(now) < env.Policy.Deadline*3/5)
-		for _, p := range t.participants {
-			if p.membership != nil && hasLongCalls {
-				p.membership.Raise(t.quiesce)
-			}
-			if p.membership != nil && isLagging {
-				p.membership.Expedite()
-			}
-		}
-	}
-	return isUrgent
 }
 
 // HandleCallee implements coordinator.Root. The transaction earns nothing more until the shard has acknowledged it.
 func (t *root) HandleCallee(group ident.GroupID) {
-	if (t.state != rootRunning && t.state != rootPreparing) || !t.runtime.env.HasRole(group, topology.RoleShard) {
+	env := t.runtime.env
+	if (t.state != rootRunning && t.state != rootPreparing) || !env.HasRole(group, topology.RoleShard) {
 		return
 	}
 	p := t.addParticipant(group, 0)
-	p.limitRelease(t.quiesce)
-	if p.Flags&protocol.ParticipantInView != 0 {
+	if t.longCallCount == 0 {
 		return
 	}
-	p.Flags |= protocol.ParticipantInView
+	p.limitRelease(t.quiesce)
+	wasExtended := p.needsExtension()
+	p.isCallee = true
 	// A root that is already being extended has no period to spare for each level of calls.
-	if t.runtime.env.Clock.GetNow().Sub(t.age) > t.runtime.env.Settings.CohortPeriod && !t.isExtensionSuspended {
+	if !wasExtended && env.Policy.ExpiresLocks && env.Clock.GetNow().Sub(t.age) > env.Settings.CohortPeriod {
+		t.runtime.queueFunction(func() { t.enrolCallee(group) })
+	}
+}
+
+func (t *root) enrolCallee(group ident.GroupID) {
+	p := t.addParticipant(group, 0)
+	if p.isCallee && p.membership == nil && t.state == rootRunning && !t.isExtensionSuspended {
 		p.membership = t.leader.Enrol(&t.entry, group)
 		p.membership.Expedite()
 	}
@@ -117,24 +172,13 @@ func (t *root) HandleCallee(group ident.GroupID) {
 
 func (t *root) leaveCohorts() {
 	for index := range t.participants {
-		if p := &t.participants[index]; p.membership != nil {
-			p.membership.Leave()
-			p.membership = nil
-		}
+		t.participants[index].leaveCohort()
 	}
 }
 
-// reportFailures frees the locks of failed children in a transaction that may stay open for long.
-func (t *root) reportFailures() {
-	if t.state != rootRunning {
-		return
-	}
-	for _, p := range t.participants {
-		if p.membership != nil {
-			p.membership.ReportFailures()
-		}
-		if t.session != nil {
-			t.runtime.env.SendToLeader(p.Shard, &protocol.Facts{Transaction: t.id, Shard: p.Shard, Facts: t.GetFailures()})
-		}
+func (p *participant) leaveCohort() {
+	if p.membership != nil {
+		p.membership.Leave()
+		p.membership = nil
 	}
 }

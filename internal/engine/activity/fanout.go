@@ -25,47 +25,80 @@ func (a *Activity) StartCalls(calls []Call) []*Child {
 	defer r.unlockEngine()
 	a.prepareFanOut(calls)
 	for index := range calls {
-		children[index] = a.startProcedure(&Child{}, &calls[index])
+		children[index] = &Child{defersAcceptance: true}
+		a.startProcedure(children[index], &calls[index], &callerContext{})
 	}
 	return children
 }
 
-// RunCalls runs calls in parallel and returns once they have settled or a is fenced. The end of ctx cancels
+// RunCalls runs calls in parallel and returns once they have finished or a is fenced. The end of ctx interrupts
 // them. results must have a zero element for each call.
 //
 // No Child reaches the caller, so a reply stores its result and frees its Child while that is in the cache.
 func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result) {
-	r := a.tree.runtime
+	r, caller := a.tree.runtime, a.inspectContext(ctx)
 	r.mutex.Lock()
 	defer r.unlockEngine()
 	a.prepareFanOut(calls)
-	first := len(a.children)
+	first, hasDecoder := len(a.children), false
 	for index := range calls {
 		c := r.childPool.Get()
-		c.result = &results[index]
-		a.startProcedure(c, &calls[index])
+		c.result, c.defersAcceptance = &results[index], calls[index].Decoder != nil
+		hasDecoder = hasDecoder || c.defersAcceptance
+		a.startProcedure(c, &calls[index], &caller)
 	}
-	a.waitChildren(ctx, childRange{first: uint32(first), end: uint32(first + len(calls))})
+	started := childRange{first: uint32(first), end: uint32(first + len(calls))}
+	a.blockedCount++
+	a.parkForChildren(&caller, started)
 	a.prefetchResume(results)
+	if hasDecoder && a.checkFence() == nil {
+		a.decodeOutputs(a.getChildren(started), calls, results)
+	}
+	a.blockedCount--
+	for index, c := range a.getChildren(started) {
+		if c != nil {
+			results[index].Err = c.reportBatchResult(results[index].Err)
+		}
+	}
 	if err := a.checkFence(); err != nil {
 		for index := range calls {
 			results[index] = Result{Err: err}
 		}
-		return
-	}
-	for index, failed := range a.children[first : first+len(calls)] {
-		if failed != nil {
-			failed.markObserved()
-			results[index].Err = failed.err
-		}
 	}
 }
 
-// recycleChild frees a successful call of RunCalls. Only one with an extra can have other references.
-func (r *Runtime) recycleChild(c *Child) {
-	if c.result != nil && c.state == childSettled && c.err == nil && c.extra == nil {
-		*c = Child{}
-		r.childPool.Put(c)
+// decodeOutputs runs the decoders of the successful calls without the mutex, and stores every error in results.
+func (a *Activity) decodeOutputs(children []*Child, calls []Call, results []Result) {
+	for index, c := range children {
+		if c != nil {
+			c.isDecoding, results[index].Err = true, toError(c.err)
+		}
+	}
+	a.tree.runtime.runUnlocked(func() {
+		for index := range calls {
+			if decoder := calls[index].Decoder; decoder != nil && results[index].Err == nil {
+				results[index].Err = decoder.DecodeOutput(results[index].Output)
+			}
+		}
+	})
+}
+
+// reportBatchResult reports the outcome of a call of RunCalls that has failed or has a decoder, and returns its error.
+func (c *Child) reportBatchResult(decodeErr error) error {
+	if decodeErr != nil && c.err == nil {
+		c.rejectOutput(txerror.Convert(decodeErr))
+	}
+	_, err := c.reportResult()
+	c.freeIfUnused()
+	return toError(err)
+}
+
+// freeIfUnused recycles a call of RunCalls that has been accepted. Only one with an extra or a local activity
+// can have other references.
+func (c *Child) freeIfUnused() {
+	if c.result != nil && c.outcome.IsAccepted() && c.outcome.IsKnown() && c.extra == nil && c.local == nil {
+		r := c.parent.tree.runtime
+		r.freedChildren = append(r.freedChildren, c)
 	}
 }
 

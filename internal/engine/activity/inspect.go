@@ -79,7 +79,7 @@ func (a *Activity) describeSubtree(procedure string, result *inspection.Transact
 	}
 	runningCount := a.runningCount
 	for _, c := range a.children[max(len(a.children)-maxInspectedChildren, 0):] {
-		if c == nil || c.state == childSettled {
+		if !c.isRunning() {
 			continue
 		}
 		runningCount--
@@ -106,10 +106,10 @@ func (a *Activity) getStateName() string {
 
 func (c *Child) describeCall(now clock.Timestamp) inspection.Activity {
 	description := inspection.Activity{Path: c.getPath(), Procedure: getCallName(c.flags, c.procedure), State: "sent", Node: c.delivery.Node, Shard: c.shard,
-		QuiesceIn: c.quiesce.Sub(now), IsLongRunning: c.isLongRunning(), Cause: c.getExtra().cause}
-	if c.state == childUnsent {
+		QuiesceIn: min(c.quiesce, c.parent.tree.quiesce).Sub(now), IsLongRunning: c.isLongRunning(), Cause: c.getExtra().cause}
+	if !c.isSent {
 		description.State, description.Node = "unsent", 0
-	} else if c.getExtra().cause != nil {
+	} else if c.isQuiescing() {
 		description.State = "quiescing"
 	}
 	return description

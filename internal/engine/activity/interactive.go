@@ -1,13 +1,13 @@
 package activity
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -30,28 +30,16 @@ type session struct {
 	token  [16]byte
 	// children keeps finished subtransactions too, so that a commit or an abort can be repeated.
 	children map[[16]byte]*Activity
+	// cancelable has the children by their Request.ChildID, until the client has received their results.
+	// The child is nil if its cancellation came first.
+	cancelable map[uint64]*Child
 }
 
+// abortCause is why a recent interactive transaction aborted.
 type abortCause struct {
 	err *txerror.Error
 	// secret is the result of bindSecret.
 	secret uint64
-}
-
-// abortCauses remembers why recent interactive transactions aborted.
-type abortCauses struct {
-	causes map[ident.TransactionID]abortCause
-	order  container.Queue[ident.TransactionID]
-}
-
-func (c *abortCauses) addCause(id ident.TransactionID, cause abortCause) {
-	if c.causes == nil {
-		c.causes = map[ident.TransactionID]abortCause{}
-	}
-	c.causes[id] = cause
-	if c.order.Push(id); c.order.GetLength() > maxAbortCauses {
-		delete(c.causes, c.order.Pop())
-	}
 }
 
 func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol.Request) protocol.Response {
@@ -76,8 +64,8 @@ func newUnknownHandle(handle protocol.Handle) *txerror.Error {
 
 // resolveHandle returns the activity of handle, if its transaction is undecided. Otherwise it returns the
 // transaction's outcome, with an error unless it committed.
-func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Handle, principal string) (*Activity, protocol.Response) {
-	id := handle.Transaction
+func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Handle, request *protocol.Request) (*Activity, protocol.Response) {
+	id, principal, kind := handle.Transaction, request.Principal, request.Kind
 	if t, exists := leader.FindRoot(id).(*root); exists {
 		s := t.session
 		if s == nil || s.principal != principal || (handle.Token != s.token && s.children[handle.Token] == nil) {
@@ -94,9 +82,13 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 	outcome, retained := leader.FindOutcome(id)
 	response := protocol.Response{Outcome: outcome, Timestamp: retained.Timestamp}
 	secret := bindSecret(getSecret(handle.Token), principal)
-	switch cause := r.abortCauses.causes[id]; {
+	switch cause := r.abortCauses.Get(id); {
 	case outcome == protocol.OutcomeCommitted && retained.Secret != secret, cause.err != nil && cause.secret != secret:
 		return nil, protocol.Response{Err: newUnknownHandle(handle)}
+	case outcome == protocol.OutcomeCommitted && kind != protocol.RequestGetOutcome && kind != protocol.RequestAwaitRelease &&
+		retained.IsAborted(getNonce(handle.Token)):
+		return nil, protocol.Response{Outcome: protocol.OutcomeAborted,
+			Err: txerror.New(txerror.Aborted, "transaction %s has committed without this subtransaction, which was aborted", id)}
 	case outcome == protocol.OutcomeCommitted:
 	case cause.err != nil:
 		response.Outcome, response.Err = protocol.OutcomeAborted, cause.err
@@ -113,11 +105,11 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 func (r *Runtime) renewHandles(leader *coordinator.Leader, request *protocol.Request) protocol.Response {
 	response := protocol.Response{Deadline: r.env.Settings.Deadline}
 	for index, handle := range request.Handles {
-		switch a, ended := r.resolveHandle(leader, handle, request.Principal); {
+		switch a, ended := r.resolveHandle(leader, handle, request); {
 		case a == nil:
 			response.Ended = append(response.Ended, protocol.Ended{Index: index, Outcome: ended.Outcome, Cause: ended.Err})
-		case a.err != nil:
-			response.Ended = append(response.Ended, protocol.Ended{Index: index, Outcome: protocol.OutcomeAborted, Cause: a.err})
+		case a.findAbortCause() != nil:
+			response.Ended = append(response.Ended, protocol.Ended{Index: index, Outcome: protocol.OutcomeAborted, Cause: a.findAbortCause()})
 		default:
 			a.tree.root.renewDeadline()
 		}
@@ -126,7 +118,7 @@ func (r *Runtime) renewHandles(leader *coordinator.Leader, request *protocol.Req
 }
 
 func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
-	a, ended := r.resolveHandle(leader, request.Handle, request.Principal)
+	a, ended := r.resolveHandle(leader, request.Handle, request)
 	if a == nil {
 		done(adaptOutcome(request, ended))
 		return nil
@@ -141,22 +133,36 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		}
 		done(response)
 	}
+	t.session.acceptReceived(request.ReceivedIDs)
 	switch request.Kind {
 	case protocol.RequestBeginChild:
 		respond(a.beginChild(request))
 	case protocol.RequestAccess:
-		c := a.startAccess(request.Shard, &request.Operation)
+		c, err := t.session.newChild(request)
+		a.startAccess(c, &Call{Shard: request.Shard, Timeout: request.Timeout}, &request.Operation, &callerContext{err: err})
 		return c.awaitResult(func() {
-			value, err := c.getValue()
+			value, err := protocol.Value{}, cmp.Or(a.checkFence(), c.err)
+			if err == nil {
+				value = protocol.DecodeOperationResult(c.payload)
+			}
 			respond(protocol.Response{Value: value, Err: err})
 		})
 	case protocol.RequestCall:
-		c := a.startProcedure(&Child{}, &Call{Shard: request.Shard, Procedure: request.Procedure, Arguments: request.Arguments,
-			Timeout: request.Timeout, IsLongRunning: request.IsLongRunning})
+		c, err := t.session.newChild(request)
+		a.startProcedure(c, &Call{Shard: request.Shard, Procedure: request.Procedure, Arguments: request.Arguments,
+			Timeout: request.Timeout, IsLongRunning: request.IsLongRunning}, &callerContext{err: err})
 		return c.awaitResult(func() {
-			result, err := c.getResult()
-			respond(protocol.Response{Result: result, Err: err})
+			if err := cmp.Or(a.checkFence(), c.err); err != nil {
+				respond(protocol.Response{Err: err})
+				return
+			}
+			// The client may decode the output before it accepts or cancels the call.
+			c.isDecoding = true
+			respond(protocol.Response{Result: c.payload})
+			c.payload = nil
 		})
+	case protocol.RequestCancelChild:
+		done(t.session.cancelChild(request.ChildID))
 	case protocol.RequestGetOutcome:
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
@@ -184,7 +190,7 @@ func adaptOutcome(request *protocol.Request, ended protocol.Response) protocol.R
 // childTicket cancels a client's operation.
 type childTicket Child
 
-func (c *childTicket) Cancel() { (*Child)(c).cancelChild(errRequestCanceled) }
+func (c *childTicket) Cancel() { (*Child)(c).interruptChild(errRequestCanceled) }
 
 // awaitResult calls onDone once a client's operation has a result.
 func (c *Child) awaitResult(onDone func()) Ticket {
@@ -208,12 +214,12 @@ func (c *childTimeout) HandleTimer() {
 
 func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	t := a.tree.root
-	var invalid *txerror.Error
+	c, invalid := t.session.newChild(request)
 	if len(t.session.children) >= maxHandles {
 		invalid = txerror.New(txerror.InvalidArgument, "subtransaction count %d is above the limit %d", len(t.session.children)+1, maxHandles)
 	}
-	c := a.openLocal(&Child{}, invalid)
-	if c.markObserved(); c.local == nil {
+	a.openLocal(c, invalid)
+	if c.local == nil {
 		return protocol.Response{Err: c.err}
 	}
 	if env := t.runtime.env; request.Timeout > 0 {
@@ -245,11 +251,31 @@ func (a *Activity) commitOrAbort(request *protocol.Request, respond func(protoco
 	}
 	if a.self != nil {
 		a.self.parent.notifyAfter(a.self.getRange(), func() {
-			if a.err != nil {
-				respond(adaptOutcome(request, protocol.Response{Err: a.err, Outcome: protocol.OutcomeAborted}))
+			if err := a.findAbortCause(); err != nil {
+				respond(adaptOutcome(request, protocol.Response{Err: err, Outcome: protocol.OutcomeAborted}))
 			} else {
 				respond(protocol.Response{Outcome: protocol.OutcomeCommitted})
 			}
 		})
 	}
+}
+
+// findAbortCause returns the error that has undone a or one of its local ancestors, or nil.
+func (a *Activity) findAbortCause() *txerror.Error {
+	if a.err != nil || a.self == nil {
+		return a.err
+	}
+	return cmp.Or(a.self.err, a.self.parent.findAbortCause())
+}
+
+// describeCommit returns what the coordinator retains of the commit of the session's transaction.
+func (s *session) describeCommit() *coordinator.Retained {
+	retained := &coordinator.Retained{Secret: bindSecret(s.secret, s.principal)}
+	for token, a := range s.children {
+		if a.findAbortCause() != nil {
+			retained.AbortedNonces = append(retained.AbortedNonces, getNonce(token))
+		}
+	}
+	slices.Sort(retained.AbortedNonces)
+	return retained
 }

@@ -15,21 +15,14 @@ import (
 func (r *Runtime) hostOperation(from ident.NodeID, leader *shard.Leader, call *protocol.Call) {
 	t := r.treePool.Get()
 	r.initializeCallee(t, from, call)
-	leader.Admit(&t.residency, t, call)
 	t.isRecyclable = true
-	switch {
-	case t.top.phase == phaseRunning:
+	leader.Admit(&t.residency, t, call)
+	r.applyEffects()
+	if t.top.phase == phaseRunning {
 		r.activities.addActivity(&t.top)
 		t.setTimer()
-	case !t.isReplyPending:
-		r.recycleTree(t)
 	}
-}
-
-// recycleTree frees the tree of an operation that has replied, and for which the shard has no callback left.
-func (r *Runtime) recycleTree(t *tree) {
-	*t = tree{}
-	r.treePool.Put(t)
+	r.recycleFreed()
 }
 
 // runOperation is the body of a call of one operation.

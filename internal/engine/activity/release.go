@@ -82,7 +82,7 @@ func (t *root) listReleasedShards() {
 
 // awaitRelease executes a RequestAwaitRelease.
 func (r *Runtime) awaitRelease(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
-	a, response := r.resolveHandle(leader, request.Handle, request.Principal)
+	a, response := r.resolveHandle(leader, request.Handle, request)
 	if a != nil {
 		response.Outcome = protocol.OutcomeOpen
 	}

@@ -47,7 +47,8 @@ type queuedRequest struct {
 
 func (r *Runtime) enqueueRequest(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
 	queued := &queuedRequest{done: done}
-	queued.Admit = func() { queued.ticket = r.startTransaction(leader, request, done) }
+	start := func() { queued.ticket = r.startTransaction(leader, request, done) }
+	queued.Admit = func() { r.queueFunction(start) }
 	queued.Refuse = func(retryAfter time.Duration) {
 		limit, delay := r.env.Gate.GetState()
 		done(protocol.Response{Age: request.Age, Err: r.refuseRequest(retryAfter, "admits %d active transactions while they queue for %s", limit, delay.Round(time.Millisecond))})

@@ -56,7 +56,9 @@ type root struct {
 	timestamp clock.Timestamp
 	timeout   time.Duration
 	// renewedUntil is when the client must next renew an interactive transaction.
-	timeoutAt, renewedUntil clock.Timestamp
+	renewedUntil clock.Timestamp
+	// longCallCount counts the long-running calls that have neither finished nor been cancelled.
+	longCallCount int
 	// periodTimer drives the extension, and while aborting the release of finished children.
 	periodTimer timer.Timer
 	// listeners receive the outcome.
@@ -76,7 +78,8 @@ type root struct {
 // newRoot returns a root whose timeout is set, and that is otherwise ready for start.
 func (r *Runtime) newRoot(age clock.Timestamp, timeout time.Duration, flags protocol.CallFlags) *root {
 	now := r.env.Clock.GetNow()
-	t := &root{hasSlot: true, delay: r.env.Gate.StartSample(), timeout: timeout, timeoutAt: clock.Never, renewedUntil: clock.Never}
+	t := &root{hasSlot: true, delay: r.env.Gate.StartSample(), timeout: timeout, renewedUntil: clock.Never}
+	t.timeoutAt = clock.Never
 	if timeout > 0 {
 		t.timeoutAt = addTimeout(now, timeout)
 	}
@@ -91,6 +94,9 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 	age := now
 	if request.Age > 0 {
 		age = min(request.Age, now)
+		if r.deadlockedAges.Get(age) {
+			flags |= protocol.CallSerial
+		}
 	}
 	t := r.newRoot(age, timeout, flags)
 	t.leader = leader
@@ -130,7 +136,7 @@ func (t *root) beginAbort() {
 	t.leaveCohorts()
 	env.Timers.Set(&t.periodTimer, t.timestamp.Add(stallDelay), (*rootPeriod)(t))
 	if t.session != nil {
-		t.runtime.abortCauses.addCause(t.id, abortCause{err: t.top.err, secret: bindSecret(t.session.secret, t.session.principal)})
+		t.runtime.abortCauses.Put(t.id, abortCause{err: t.top.err, secret: bindSecret(t.session.secret, t.session.principal)}, maxAbortCauses)
 		t.runtime.trackRelease(t.id, t.timestamp)
 	}
 	t.sendResponse(protocol.Response{Err: t.top.err, Outcome: protocol.OutcomeAborted})
@@ -189,12 +195,12 @@ func (t *root) finishTransaction() {
 	}
 	switch {
 	case t.session != nil:
-		t.leader.Commit(&t.entry, t.timestamp, r.writers, bindSecret(t.session.secret, t.session.principal), nil)
+		t.leader.Commit(&t.entry, t.timestamp, r.writers, t.session.describeCommit(), nil)
 	case len(r.writers) > 0:
-		t.leader.Commit(&t.entry, t.timestamp, r.writers, 0, t.getReplacement())
+		t.leader.Commit(&t.entry, t.timestamp, r.writers, nil, t.getReplacement())
 	case t.isSnapshot():
 		t.timestamp = t.age
-		t.HandleCommit()
+		t.finishCommit()
 	default:
 		// A later term may have revoked the read locks, so that a writer precedes the timestamp.
 		t.state = rootConfirming
@@ -203,7 +209,13 @@ func (t *root) finishTransaction() {
 }
 
 // HandleCommit implements coordinator.Root.
-func (t *root) HandleCommit() {
+func (t *root) HandleCommit() { t.runtime.queueEffect((*commitEffect)(t)) }
+
+type commitEffect root
+
+func (e *commitEffect) applyEffect() { (*root)(e).finishCommit() }
+
+func (t *root) finishCommit() {
 	t.runtime.env.Counters.Commits++
 	t.releaseParticipants(protocol.ParticipantHasWrites)
 	t.sendResponse(t.newCommitResponse())
@@ -233,7 +245,13 @@ func (t *root) releaseParticipants(except protocol.ParticipantFlags) {
 // HandleStepDown implements coordinator.Root. A leader that has stepped down sends no release, so
 // nothing here needs to wait: the next leader revokes the term.
 func (t *root) HandleStepDown(cause *txerror.Error) {
+	t.fenceTree(cause)
+	t.runtime.queueFunction(func() { t.finishStepDown(cause) })
+}
+
+func (t *root) finishStepDown(cause *txerror.Error) {
 	switch t.state {
+	case rootEnded:
 	case rootCommitting:
 		t.releaseParticipants(0)
 		t.sendResponse(protocol.Response{Err: txerror.New(txerror.OutcomeUnknown, "the outcome of transaction %s is unknown: %v", t.id, cause)})
@@ -242,7 +260,6 @@ func (t *root) HandleStepDown(cause *txerror.Error) {
 		t.releaseParticipants(0)
 		t.sendResponse(protocol.Response{Err: cause, Outcome: protocol.OutcomeAborted})
 	default:
-		t.fenceTree(cause)
 		t.abandonCalls()
 	}
 }
@@ -253,6 +270,10 @@ func (t *root) abandonCalls() {
 
 // HandleQuestion implements coordinator.Root.
 func (t *root) HandleQuestion(urgency protocol.Urgency) {
+	t.runtime.queueFunction(func() { t.answerQuestion(urgency) })
+}
+
+func (t *root) answerQuestion(urgency protocol.Urgency) {
 	env := t.runtime.env
 	switch {
 	case t.state == rootRunning && urgency == protocol.UrgencyPreempt:

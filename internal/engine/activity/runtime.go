@@ -6,7 +6,7 @@
 // after all its children have, so a settled subtree is quiesced (rules F5 and F7).
 //
 // User code calls the exported methods of Activity and Child, which take an executor's mutex. The
-// engine calls those of Runtime, and holds it.
+// engine calls those of Runtime, holds it, and ends each step with FinishStep.
 package activity
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -46,13 +47,16 @@ type Runtime struct {
 	procedures map[string]Procedure
 	tracer     Tracer
 
+	effectQueue
 	activities activityIndex
 	// bodyCounts is indexed by coordinator. It counts the running bodies of each term that has had any.
 	bodyCounts       [][]termCount
 	oneShotCount     int
 	snapshotSequence uint64
-	abortCauses      abortCauses
-	pendingReleases  map[ident.TransactionID]*pendingRelease
+	abortCauses      container.RecentMap[ident.TransactionID, abortCause]
+	// deadlockedAges has the ages of the transactions whose retries are serial.
+	deadlockedAges  container.RecentMap[clock.Timestamp, bool]
+	pendingReleases map[ident.TransactionID]*pendingRelease
 
 	// These messages and lists are reused, because each is encoded as soon as it is filled.
 	call    protocol.Call
@@ -75,8 +79,9 @@ func NewRuntime(config Config) *Runtime {
 	return r
 }
 
-// unlockEngine releases the mutex after user code has changed the state.
+// unlockEngine ends a step of user code.
 func (r *Runtime) unlockEngine() {
+	r.FinishStep()
 	r.wake()
 	r.mutex.Unlock()
 }
@@ -123,11 +128,13 @@ func (r *Runtime) VisitBodyCounts(visit func(coordinator ident.GroupID, term uin
 // Reset fences and forgets every activity, as a restart would. The node must lead no group, and
 // must acknowledge no earlier call afterwards.
 func (r *Runtime) Reset(cause *txerror.Error) {
+	r.FinishStep()
 	r.env.Gate.RefuseAll()
 	for _, a := range r.activities.listAll() {
 		a.tree.fenceTree(cause)
 		a.tree.top.visitCalls(func(c *Child) { c.abandonCall(cause) })
 	}
+	r.FinishStep()
 	r.failReleaseWaiters(cause)
 }
 
@@ -138,6 +145,9 @@ func (r *Runtime) newToken(secret uint64) (token [16]byte) {
 }
 
 func getSecret(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[:]) }
+
+// getNonce returns the half of a token that tells the handles of one transaction apart.
+func getNonce(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[8:]) }
 
 // toError converts err without making a non-nil interface of a nil pointer.
 func toError(err *txerror.Error) error {

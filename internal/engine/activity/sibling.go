@@ -54,14 +54,16 @@ func (c *Child) answerQuestions() {
 	}
 }
 
-func isUnsettled(c *Child) bool { return c != nil && c.state != childSettled }
+// blocksRelative reports whether a shard waits for c to settle.
+func (c *Child) blocksRelative() bool {
+	questions := c.getExtra().questions
+	return questions != nil && len(questions.requesters) > 0
+}
 
-// findUnsettled returns the child of a that contains path, if it has not settled.
-func (a *Activity) findUnsettled(path ident.Path) *Child {
+// findChild returns the child of a that contains path, or nil if a has forgotten it.
+func (a *Activity) findChild(path ident.Path) *Child {
 	if index, isDescendant := path.GetBranch(a.path); isDescendant && int(index) < len(a.children) {
-		if c := a.children[index]; isUnsettled(c) {
-			return c
-		}
+		return a.children[index]
 	}
 	return nil
 }
@@ -73,8 +75,15 @@ func (r *Runtime) HandleAncestorQuery(from ident.NodeID, query *protocol.Ancesto
 		return
 	}
 	to := requester{node: from, shard: query.Shard}
-	owner, waiter := a.findUnsettled(query.Owner), a.findUnsettled(query.Waiter)
-	if owner == nil {
+	owner, waiter := a.findChild(query.Owner), a.findChild(query.Waiter)
+	if query.Waiter != a.path && (!waiter.isRunning() || waiter.isQuiescing()) {
+		// The wait is over, and must not cause an acceptance.
+		return
+	}
+	if owner != nil && owner.outcome.IsTentative() {
+		owner.acceptChild()
+	}
+	if !owner.isRunning() {
 		a.tree.sendAnswer(to)
 		return
 	}
@@ -93,8 +102,11 @@ func (r *Runtime) HandleAncestorQuery(from ident.NodeID, query *protocol.Ancesto
 	} else {
 		younger.getQuestions().olderOwner = owner
 	}
-	if isUnsettled(younger.extra.questions.olderWaiter) && isUnsettled(younger.extra.questions.olderOwner) {
+	if younger.extra.questions.olderWaiter.isRunning() && younger.extra.questions.olderOwner.isRunning() {
 		// Undoing the child would keep its read locks, and so the deadlock.
-		a.tree.fenceTree(txerror.New(txerror.Conflict, "activity %s is in a deadlock with its siblings", younger.getID()))
+		cause := txerror.New(txerror.Conflict, "activity %s is in a deadlock with its siblings", younger.getID())
+		cause.Reason = protocol.ReasonSiblingDeadlock
+		a.tree.recordDeadlock(cause)
+		a.tree.fenceTree(cause)
 	}
 }

@@ -19,6 +19,8 @@ import (
 // participant is a shard at which a tree's calls may hold locks.
 type participant struct {
 	protocol.Participant
+	// isCallee reports that a running long-running call may have locks at the shard.
+	isCallee bool
 	// release and membership are used by a root. release is a lower bound of the shard's release time.
 	release    clock.Timestamp
 	membership *coordinator.Membership
@@ -40,9 +42,16 @@ type tree struct {
 	id  ident.TransactionID
 	// age is the timestamp of a snapshot transaction.
 	age, quiesce clock.Timestamp
-	timer        timer.Timer
+	// timeoutAt bounds the extension of quiesce. localDeadline is nil until a context reports it.
+	timeoutAt     clock.Timestamp
+	localDeadline *time.Time
+	timer         timer.Timer
 	// knowledge lacks the facts in settledMask, until flushSettled.
 	knowledge nesting.Knowledge
+	// newFailures is nil unless reportFailures is queued.
+	newFailures *nesting.Knowledge
+	// serial is nil until a serial transaction accesses a record.
+	serial *serialLock
 
 	// The remaining fields are for a called activity.
 	residency shard.Residency
@@ -56,7 +65,7 @@ type tree struct {
 	// hasAccessed and hasWritten describe the operations at the hosting shard.
 	hasAccessed, hasWritten bool
 	isReplyPending          bool
-	// isRecyclable marks the call of an operation, once HandleCall no longer uses its tree.
+	// isRecyclable marks the call of an operation.
 	isRecyclable bool
 	// resultBuffer fits the result of an operation that reads a counter.
 	resultBuffer [1 + binary.MaxVarintLen64]byte
@@ -74,8 +83,6 @@ type replyState struct {
 	settledMask uint64
 	// flags are those of the call. A root has the ones that its calls inherit.
 	flags protocol.CallFlags
-	// isUnconfirmed reports a long-running call that may still run, so that no reply may claim otherwise.
-	isUnconfirmed bool
 }
 
 func (t *tree) isSnapshot() bool { return t.flags&protocol.CallSnapshot != 0 }
@@ -122,8 +129,10 @@ func (t *tree) describeExpiry(now clock.Timestamp) *txerror.Error {
 	switch {
 	case t.root != nil && now >= t.root.renewedUntil:
 		return txerror.New(txerror.Expired, "transaction %s was not renewed within the deadline %s", t.id, t.runtime.env.Settings.Deadline)
-	case t.root != nil && now >= t.root.timeoutAt:
-		return txerror.New(txerror.Expired, "transaction %s reached its timeout %s", t.id, t.root.timeout)
+	case t.root != nil && now >= t.timeoutAt:
+		return txerror.NewTimeout(txerror.Expired, "transaction %s reached its timeout %s", t.id, t.root.timeout)
+	case now >= t.timeoutAt:
+		return txerror.NewTimeout(txerror.Expired, "activity %s reached its timeout", t.top.getID())
 	default:
 		return txerror.New(txerror.Expired, "activity %s expired: now=%d >= quiesce=%d", t.top.getID(), now, t.quiesce)
 	}
@@ -133,7 +142,7 @@ func (t *tree) describeExpiry(now clock.Timestamp) *txerror.Error {
 func (t *tree) fenceTree(cause *txerror.Error) {
 	if t.isReplyPending {
 		t.top.isFenced, t.top.payload, t.top.err = true, nil, cause
-		t.sendReply()
+		t.runtime.queueFunction(t.sendPendingReply)
 	} else {
 		t.top.fenceActivity(cause)
 	}
@@ -155,22 +164,21 @@ func (t *tree) addParticipant(group ident.GroupID, flags protocol.ParticipantFla
 
 // addFacts adds facts, which list failures first, to the knowledge of the tree and of its shard.
 func (t *tree) addFacts(facts ...nesting.Fact) {
-	// An unconfirmed call may still run, so neither it nor any of its ancestors is known to have settled.
-	if t.isSnapshot() || t.isUnconfirmed {
+	if t.isSnapshot() {
 		return
 	}
-	hasNewFailure := false
 	for _, fact := range facts {
 		if fact.Status == nesting.Settled && fact.First == fact.Last && fact.First < 64 && fact.Parent == t.top.path {
 			t.settledMask |= 1 << fact.First
-		} else if t.knowledge.Add(fact) && fact.Status != nesting.Settled {
-			hasNewFailure = true
+			continue
+		}
+		isNew := t.knowledge.Add(fact)
+		if isNew && fact.Status != nesting.Settled {
+			t.recordFailure(fact)
 		}
 	}
 	if t.root == nil {
 		t.residency.Learn(facts...)
-	} else if hasNewFailure {
-		t.root.reportFailures()
 	}
 }
 
@@ -202,11 +210,11 @@ func (t *tree) waitDurable(waiter shard.DurableWaiter) {
 	}
 }
 
-// visitCalls calls visit for each unsettled remote call of a and of its local descendants.
+// visitCalls calls visit for each running remote call of a and of its local descendants.
 func (a *Activity) visitCalls(visit func(*Child)) {
 	for _, child := range a.children {
 		switch {
-		case child == nil || child.state == childSettled:
+		case !child.isRunning():
 		case child.local != nil:
 			child.local.visitCalls(visit)
 		default:

@@ -41,27 +41,27 @@ func (a *Activity) getChildren(indexes childRange) []*Child {
 	return a.children[indexes.first:indexes.end]
 }
 
-// childWait waits until children have settled or their parent has stopped running.
+// childWait waits until children have finished or their parent has stopped running.
 type childWait struct {
 	childRange
 	onDone func()
 }
 
-// isDone also drops the settled children from the start of remaining.
+// isDone also drops the finished children from the start of remaining.
 func (a *Activity) isDone(remaining *childRange) bool {
-	index := slices.IndexFunc(a.getChildren(*remaining), isUnsettled)
+	index := slices.IndexFunc(a.getChildren(*remaining), (*Child).isRunning)
 	remaining.first += uint32(max(index, 0))
 	return index < 0
 }
 
-// notifyAfter calls onDone, possibly at once, when children have settled or a has stopped running.
+// notifyAfter queues onDone once children have finished or a has stopped running.
 func (a *Activity) notifyAfter(children childRange, onDone func()) {
 	if a.isDone(&children) {
-		onDone()
+		a.tree.runtime.queueFunction(onDone)
 		return
 	}
 	for _, c := range a.getChildren(children) {
-		if isUnsettled(c) && !c.isAwaited {
+		if c.isRunning() && !c.isAwaited {
 			c.isAwaited = true
 			a.awaitedCount++
 		}
@@ -75,14 +75,16 @@ func (a *Activity) wakeWaiters() {
 	if a.waits == nil {
 		return
 	}
-	// A callback may end other waits, so the search restarts after each.
-	for index := 0; index < len(a.waits.children); index++ {
-		if wait := &a.waits.children[index]; a.isDone(&wait.childRange) {
-			onDone := wait.onDone
-			a.waits.children, index = slices.Delete(a.waits.children, index, index+1), -1
-			onDone()
+	remaining := a.waits.children[:0]
+	for _, wait := range a.waits.children {
+		if a.isDone(&wait.childRange) {
+			a.tree.runtime.queueFunction(wait.onDone)
+		} else {
+			remaining = append(remaining, wait)
 		}
 	}
+	clear(a.waits.children[len(remaining):])
+	a.waits.children = remaining
 }
 
 // interruptWaits ends the waits of an activity that has stopped running.
@@ -90,47 +92,49 @@ func (a *Activity) interruptWaits() {
 	if a.waits == nil {
 		return
 	}
-	// All are withdrawn first, because a callback may release the locks that they refer to.
-	accesses := a.waits.accesses
-	a.waits.accesses = nil
-	for _, wait := range accesses {
+	for _, wait := range a.waits.accesses {
 		wait.withdrawRequest(errEnded)
+		if wait.parker != nil {
+			wait.parker.Unpark()
+		}
 	}
-	for _, wait := range accesses {
-		wait.resumeActivity()
-	}
+	a.waits.accesses = nil
 	a.wakeWaiters()
 }
 
-// parkCaller releases the mutex until parker is unparked. If ctx ends first, onCancel runs under the mutex.
-func (r *Runtime) parkCaller(ctx context.Context, parker Parker, onCancel func(cause *txerror.Error)) {
+// runUnlocked ends the step, and runs function without the mutex.
+func (r *Runtime) runUnlocked(function func()) {
 	r.unlockEngine()
 	defer r.mutex.Lock()
-	if isForeign(ctx) {
-		stop := context.AfterFunc(ctx, func() {
-			cause := txerror.New(txerror.Canceled, "%v", context.Cause(ctx))
-			r.mutex.Lock()
-			defer r.unlockEngine()
-			onCancel(cause)
-		})
-		defer stop()
-	}
-	parker.Park()
+	function()
 }
 
-func (a *Activity) waitChildren(ctx context.Context, children childRange) {
+// parkCaller releases the mutex until parker is unparked. If ctx, which may be nil, ends first, onCancel runs under the mutex.
+func (r *Runtime) parkCaller(ctx context.Context, parker Parker, onCancel func(cause *txerror.Error)) {
+	r.runUnlocked(func() {
+		if ctx != nil {
+			stop := r.watchContext(ctx, onCancel)
+			defer stop()
+		}
+		parker.Park()
+	})
+}
+
+// parkForChildren returns once children have finished or a has stopped running. The end of the caller's context interrupts them.
+func (a *Activity) parkForChildren(caller *callerContext, children childRange) {
 	if a.isDone(&children) {
 		return
 	}
 	r := a.tree.runtime
 	parker := r.scheduler.NewParker()
 	a.notifyAfter(children, parker.Unpark)
-	awaited := children
-	r.parkCaller(ctx, parker, func(cause *txerror.Error) {
-		for _, child := range a.getChildren(awaited) {
-			if child != nil {
-				child.cancelChild(cause)
+	var onCancel func(cause *txerror.Error)
+	if awaited := children; caller.ctx != nil {
+		onCancel = func(cause *txerror.Error) {
+			for _, child := range a.getChildren(awaited) {
+				child.interruptChild(cause)
 			}
 		}
-	})
+	}
+	r.parkCaller(caller.ctx, parker, onCancel)
 }

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -21,7 +20,6 @@ type cohort struct {
 	// failing has the members whose failures the next round carries.
 	failing container.List[*Membership]
 	leaves  []uint64
-	raises  []protocol.Raise
 
 	round, ackedRound uint64
 	ackedRelease      clock.Timestamp
@@ -75,22 +73,11 @@ func (m *Membership) ReportFailures() {
 	}
 }
 
-// Raise puts a quiesce time that the member has earned in the next round.
-func (m *Membership) Raise(quiesce clock.Timestamp) {
-	c := m.cohort
-	index := slices.IndexFunc(c.raises, func(raise protocol.Raise) bool { return raise.Quiesce == quiesce })
-	if index < 0 {
-		index, c.raises = len(c.raises), append(c.raises, protocol.Raise{Quiesce: quiesce})
-	}
-	c.raises[index].Sequences = append(c.raises[index].Sequences, m.entry.ID.Sequence)
-}
-
 // Expedite sends the next round early.
 func (m *Membership) Expedite() { m.cohort.isUrgent = true }
 
 func (c *cohort) sendDueRound(now time.Duration, isRoundDue bool) {
 	if c.joining.GetLength()+c.members.GetLength()+len(c.leaves) == 0 {
-		c.raises = nil
 		return
 	}
 	routes, shard := c.stream.leader.env.Routes, c.stream.shard
@@ -112,7 +99,7 @@ func (c *cohort) sendRound() {
 	l := c.stream.leader
 	c.round++
 	message := &protocol.Extend{Pair: protocol.Pair{Coordinator: l.replica.group, Shard: c.stream.shard}, Term: l.term, Round: c.round,
-		Release: l.env.Clock.GetNow().Add(l.env.Policy.Deadline), IsFull: c.needsFull, Leaves: c.leaves, Raises: c.raises}
+		Release: l.env.Clock.GetNow().Add(l.env.Policy.Deadline), IsFull: c.needsFull, Leaves: c.leaves}
 	if c.needsFull {
 		c.fullRound = c.round
 		for m := range c.members.Iterate() {
@@ -129,7 +116,7 @@ func (c *cohort) sendRound() {
 		entry := c.failing.PopFront().entry
 		message.Failures = append(message.Failures, protocol.MemberFailures{Sequence: entry.ID.Sequence, Failures: entry.root.GetFailures()})
 	}
-	c.leaves, c.raises, c.needsFull, c.isUrgent = nil, nil, false, false
+	c.leaves, c.needsFull, c.isUrgent = nil, false, false
 	l.env.Links.Send(c.node, message)
 }
 

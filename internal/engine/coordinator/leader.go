@@ -20,7 +20,7 @@ import (
 // handoverTimeout is how long running one-shot transactions may delay a handover.
 const handoverTimeout = 500 * time.Millisecond
 
-// Root is the root activity of a transaction that the leader coordinates.
+// Root is the root activity of a transaction that the leader coordinates. It calls the leader only in later steps.
 type Root interface {
 	// HandleCommit reports that the decision is committed.
 	HandleCommit()
@@ -162,16 +162,16 @@ func (l *Leader) FindRoot(id ident.TransactionID) Root {
 }
 
 // Commit proposes a decision, whose timestamp the caller has just taken from Clock.Tick. writers are
-// the prepared shards. secret is that of an interactive transaction. replacement may be nil.
-func (l *Leader) Commit(entry *Entry, timestamp clock.Timestamp, writers []ident.GroupID, secret uint64, replacement *protocol.Replacement) {
+// the prepared shards. retained is nil except in an interactive transaction. replacement may be nil.
+func (l *Leader) Commit(entry *Entry, timestamp clock.Timestamp, writers []ident.GroupID, retained *Retained, replacement *protocol.Replacement) {
 	invariant.Check(replacement == nil || slices.Contains(writers, replacement.Shard), "the shard of a replacement has voted")
 	commit := protocol.Commit{Term: l.term, Sequence: entry.ID.Sequence, Timestamp: timestamp, Failures: entry.root.GetFailures()}
 	commit.Replacement = replacement
 	w := l.batcher.BeginRecord(getDecisionKind(&commit))
 	putDecision(w, &commit, writers)
-	if entry.isInteractive {
-		w.PutByte(recordRetained)
-		putRetained(w, Retained{ID: entry.ID, Timestamp: timestamp, Secret: secret})
+	if retained != nil {
+		retained.ID, retained.Timestamp = entry.ID, timestamp
+		putRetained(w, *retained)
 	}
 	l.proposals.Push(proposal{batch: l.batcher.GetOpenBatch(), entry: entry})
 }
@@ -216,8 +216,8 @@ func (l *Leader) endTerm() {
 	l.batcher.Close()
 	l.handover.phase = handoverOneShot
 	cause := txerror.New(txerror.Unavailable, "the leader of coordinator %s stepped down in term %d", l.env.Topology.GetGroup(l.replica.group).Name, l.term)
-	for l.order.GetLength() > 0 {
-		l.order.GetFront().root.HandleStepDown(cause)
+	for entry := range l.order.Iterate() {
+		entry.root.HandleStepDown(cause)
 	}
 }
 

@@ -36,6 +36,8 @@ const (
 	recordPosition
 	// recordExtendedDecision is a list of tagged sections, followed by the fields of a recordDecision.
 	recordExtendedDecision
+	// recordRetainedWithAborts is a recordRetained that also lists the aborted subtransactions.
+	recordRetainedWithAborts
 )
 
 // An Outcomes message ends once it has maxMessageCommits commits, or replacements of maxMessageBytes.
@@ -161,8 +163,8 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 			return
 		}
 		c.undelivered.removeAcked(shard, closed)
-	case recordRetained:
-		c.retained.addCommit(getRetained(r))
+	case recordRetained, recordRetainedWithAborts:
+		c.retained.addCommit(readRetained(kind, r))
 	case recordPosition:
 		c.closed, c.term, c.retained.forgotten = protocol.GetTimestamp(r), r.GetUint32(), protocol.GetTransactionID(r)
 	default:
@@ -185,7 +187,6 @@ func (c *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Writ
 		}
 	}
 	for index := range c.retained.order.GetLength() {
-		w.PutByte(recordRetained)
 		putRetained(w, c.retained.byID[*c.retained.order.Get(index)])
 	}
 	return w.Data, nil

@@ -40,7 +40,7 @@ func newTestReplica(t testing.TB, checkpoint []byte) (*Replica, *environmenttest
 func proposeCommit(leader *Leader, failureCount int, isInteractive bool) {
 	entry := &Entry{}
 	leader.Begin(entry, &testRoot{failures: make([]nesting.Fact, failureCount)}, isInteractive)
-	leader.Commit(entry, leader.env.Clock.Tick(), []ident.GroupID{environmenttest.Shard}, 7, nil)
+	leader.Commit(entry, leader.env.Clock.Tick(), []ident.GroupID{environmenttest.Shard}, &Retained{Secret: 7}, nil)
 }
 
 func TestStreamHasEveryCommitWhenBatchSpansEntries(t *testing.T) {
@@ -76,7 +76,7 @@ func TestFollowerKeepsSameCommitsAsLeader(t *testing.T) {
 		node.AdvanceClock(10 * time.Millisecond)
 		entry, lag := &Entry{}, time.Duration(random.Int64N(int64(4*replication.DeferralPeriod)))
 		replica.leader.Begin(entry, &testRoot{}, false)
-		replica.leader.Commit(entry, node.Clock.Tick(), shards[random.IntN(3):], 0, nil)
+		replica.leader.Commit(entry, node.Clock.Tick(), shards[random.IntN(3):], nil, nil)
 		replica.leader.HandleAck(&protocol.OutcomeAck{Pair: protocol.Pair{Shard: shards[random.IntN(3)]}, Closed: replica.closed.Add(-lag)})
 		replica.leader.batcher.Flush()
 		if err := errors.Join(replica.Apply(1, node.Proposals[step]), follower.Apply(1, node.Proposals[step])); err != nil {
@@ -101,7 +101,7 @@ func TestRestoredFollowerDropsAcknowledgedCommit(t *testing.T) {
 	for _, shard := range []ident.GroupID{3, 1} {
 		entry := &Entry{}
 		replica.leader.Begin(entry, &testRoot{}, false)
-		replica.leader.Commit(entry, node.Clock.Tick(), []ident.GroupID{shard}, 0, nil)
+		replica.leader.Commit(entry, node.Clock.Tick(), []ident.GroupID{shard}, nil, nil)
 	}
 	replica.leader.batcher.Flush()
 	if err := replica.Apply(1, node.Proposals[0]); err != nil {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -10,10 +11,11 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// An interactive transaction's commit can be looked up until either limit is reached.
+// An interactive transaction's commit can be looked up until any limit is reached.
 const (
-	retentionPeriod  = time.Hour
-	maxRetainedCount = 200_000
+	retentionPeriod       = time.Hour
+	maxRetainedCount      = 200_000
+	maxRetainedNonceCount = 1 << 20
 )
 
 // Retained is the commit of an interactive transaction.
@@ -22,23 +24,45 @@ type Retained struct {
 	Timestamp clock.Timestamp
 	// Secret is the part of the token that all the transaction's handles share.
 	Secret uint64
+	// AbortedNonces is sorted, and identifies the handles of the subtransactions that did not commit.
+	AbortedNonces []uint64
 }
 
+// IsAborted reports whether the transaction committed without the subtransaction whose handle has nonce.
+func (r *Retained) IsAborted(nonce uint64) bool {
+	_, isAborted := slices.BinarySearch(r.AbortedNonces, nonce)
+	return isAborted
+}
+
+// putRetained writes a whole record.
 func putRetained(w *wire.Writer, retained Retained) {
+	kind := recordRetained
+	if len(retained.AbortedNonces) > 0 {
+		kind = recordRetainedWithAborts
+	}
+	w.PutByte(kind)
 	protocol.PutTransactionID(w, retained.ID)
 	protocol.PutTimestamp(w, retained.Timestamp)
 	w.PutFixed(retained.Secret)
+	if kind == recordRetainedWithAborts {
+		wire.PutList(w, retained.AbortedNonces, (*wire.Writer).PutFixed)
+	}
 }
 
-func getRetained(r *wire.Reader) Retained {
-	return Retained{ID: protocol.GetTransactionID(r), Timestamp: protocol.GetTimestamp(r), Secret: r.GetFixed()}
+func readRetained(kind byte, r *wire.Reader) Retained {
+	retained := Retained{ID: protocol.GetTransactionID(r), Timestamp: protocol.GetTimestamp(r), Secret: r.GetFixed()}
+	if kind == recordRetainedWithAborts {
+		retained.AbortedNonces = wire.GetList(r, (*wire.Reader).GetFixed)
+	}
+	return retained
 }
 
 type retainedCommits struct {
 	byID  map[ident.TransactionID]Retained
 	order container.Queue[ident.TransactionID]
 	// forgotten is the highest ID that has been dropped. Above it, an absent ID did not commit.
-	forgotten ident.TransactionID
+	forgotten  ident.TransactionID
+	nonceCount int
 }
 
 func (c *retainedCommits) addCommit(retained Retained) {
@@ -47,12 +71,15 @@ func (c *retainedCommits) addCommit(retained Retained) {
 	}
 	c.byID[retained.ID] = retained
 	c.order.Push(retained.ID)
+	c.nonceCount += len(retained.AbortedNonces)
 }
 
 // trimCommits depends only on the log, so all replicas retain the same commits.
 func (c *retainedCommits) trimCommits(reading clock.Timestamp) {
-	for c.order.GetLength() > maxRetainedCount || (c.order.GetLength() > 0 && reading.Sub(c.byID[*c.order.Get(0)].Timestamp) > retentionPeriod) {
+	for c.order.GetLength() > maxRetainedCount || c.nonceCount > maxRetainedNonceCount ||
+		(c.order.GetLength() > 0 && reading.Sub(c.byID[*c.order.Get(0)].Timestamp) > retentionPeriod) {
 		id := c.order.Pop()
+		c.nonceCount -= len(c.byID[id].AbortedNonces)
 		delete(c.byID, id)
 		if id.Compare(c.forgotten) > 0 {
 			c.forgotten = id

@@ -63,7 +63,7 @@ func (g *Gateway) SetCoordinators(coordinators []*coordinator.Replica) { g.coord
 
 func (g *Gateway) validateRequest(request *protocol.Request) *txerror.Error {
 	switch {
-	case request.Kind < protocol.RequestRun || request.Kind > protocol.RequestAwaitRelease:
+	case request.Kind < protocol.RequestRun || request.Kind > protocol.RequestCancelChild:
 		return txerror.New(txerror.InvalidArgument, "request kind %d is unknown", request.Kind)
 	case len(request.Procedure) > protocol.MaxKeyBytes:
 		return txerror.New(txerror.InvalidArgument, "procedure name has %d bytes, above the limit %d", len(request.Procedure), protocol.MaxKeyBytes)

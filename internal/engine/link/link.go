@@ -199,7 +199,7 @@ func (s *Set) countMessage(message []byte) {
 	size, counters := uint64(len(message)), s.config.Counters
 	counters.Sent.Messages++
 	counters.Sent.Bytes += size
-	if kind := getKind(message[0]); kind == protocol.MessageExtend || kind == protocol.MessageExtendAck {
+	if kind := getKind(message[0]); kind == protocol.MessageExtend || kind == protocol.MessageExtendAck || kind == protocol.MessageRaiseQuiesce {
 		counters.Extension.Messages++
 		counters.Extension.Bytes += size
 	}

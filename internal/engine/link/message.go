@@ -23,7 +23,12 @@ func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers
 	switch kind {
 	case protocol.MessageRaft:
 		return 0
-	case protocol.MessageCall, protocol.MessageQuiesce, protocol.MessageFacts, protocol.MessageOutcomes, protocol.MessageExtend,
+	case protocol.MessageFacts:
+		if message.(*protocol.Facts).Shard == 0 {
+			return ReceiverCoordinators
+		}
+		return ReceiverShards
+	case protocol.MessageCall, protocol.MessageQuiesce, protocol.MessageRaiseQuiesce, protocol.MessageOutcomes, protocol.MessageExtend,
 		protocol.MessageReleaseQuery:
 		return ReceiverShards
 	case protocol.MessageOutcomeAck, protocol.MessageExtendAck, protocol.MessageInquiry, protocol.MessageForward, protocol.MessageForwardResult,

@@ -68,3 +68,6 @@ func (i *inquirer) AskAncestor(request *lock.Request, owner ident.Path) {
 		}
 	}
 }
+
+// HasLockWork reports whether a change of the locks since the last Advance may let a waiter proceed.
+func (l *Leader) HasLockWork() bool { return l.table.HasWork() }

@@ -82,16 +82,6 @@ func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
 		ack.message.Callees = append(ack.message.Callees, protocol.MemberCallees{Sequence: t.ID.Sequence, Shards: t.getCallees()})
 	}
 	l.waitDurable(durableWait{batch: l.batcher.GetOpenBatch(), waiter: ack})
-
-	for _, raise := range message.Raises {
-		for _, sequence := range raise.Sequences {
-			if t := l.transactions.Get(getID(sequence)); t != nil {
-				for r := range t.residents.Iterate() {
-					r.resident.RaiseQuiesce(raise.Quiesce)
-				}
-			}
-		}
-	}
 }
 
 // addMember records the release time even if the transaction has no lock, because its call may be in flight.

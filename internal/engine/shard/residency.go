@@ -17,8 +17,6 @@ type Resident interface {
 	Start()
 	// Evict reports that the activity has lost its locks or its leader. It must cancel its waits.
 	Evict(cause *txerror.Error)
-	// RaiseQuiesce offers a quiesce time that the transaction has earned.
-	RaiseQuiesce(quiesce clock.Timestamp)
 	// GetAncestorNode returns the node of the ancestor or local child at path, or 0 for any other activity.
 	GetAncestorNode(path ident.Path) ident.NodeID
 }

@@ -1,0 +1,83 @@
+package activity
+
+import (
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// recordFailure schedules the report of a new failure, so that the locks which it covers go while the tree runs on.
+func (t *tree) recordFailure(failure nesting.Fact) {
+	if t.top.err != nil {
+		return
+	}
+	if t.newFailures == nil {
+		t.newFailures = &nesting.Knowledge{}
+		t.runtime.queueFunction(t.reportFailures)
+	}
+	t.newFailures.Add(failure)
+}
+
+// reportFailures tells the tree's participants. If that message is lost, a shard that extends the transaction
+// hears of the failures from the root's rounds, and at any other the locks expire.
+func (t *tree) reportFailures() {
+	failures := *t.newFailures
+	t.newFailures = nil
+	if t.top.phase == phaseFinished {
+		return
+	}
+	for _, p := range t.participants {
+		if p.membership != nil {
+			p.membership.ReportFailures()
+		}
+	}
+	t.sendFacts(failures)
+}
+
+func (t *tree) sendFacts(facts []nesting.Fact) {
+	for _, p := range t.participants {
+		t.runtime.env.SendToLeader(p.Shard, &protocol.Facts{Transaction: t.id, Shard: p.Shard, Facts: facts})
+	}
+}
+
+// listOwnFailures returns the failures among the descendants of the tree's top activity.
+func (t *tree) listOwnFailures() (failures []nesting.Fact) {
+	for _, failure := range t.knowledge.GetFailures() {
+		if t.top.path.Contains(failure.Parent) {
+			failures = append(failures, failure)
+		}
+	}
+	return failures
+}
+
+// forwardFailures tells the root what a called activity would otherwise report only with its reply, so that no
+// extension prolongs the locks of a failed descendant.
+func (t *tree) forwardFailures() {
+	if failures := t.listOwnFailures(); len(failures) > 0 {
+		t.runtime.env.Links.Send(t.getNodeAtDepth(0), &protocol.Facts{Transaction: t.id, Facts: failures})
+	}
+}
+
+// HandleFailures receives the message of forwardFailures.
+func (r *Runtime) HandleFailures(message *protocol.Facts) {
+	if t := r.findRoot(message.Transaction); t != nil && t.state == rootRunning {
+		t.addFacts(message.Facts...)
+		t.enforceFailureLimit()
+	}
+}
+
+func (t *tree) checkFailureCount(limit int) *txerror.Error {
+	if len(t.knowledge) <= limit || len(t.knowledge.GetFailures()) <= limit {
+		return nil
+	}
+	return txerror.New(txerror.InvalidArgument, "failed subtransaction count %d is above the limit %d",
+		len(t.knowledge.GetFailures()), protocol.MaxFailedChildren)
+}
+
+// enforceFailureLimit bounds the failures that other nodes report. The children that were running when the
+// tree reached the limit may still fail.
+func (t *tree) enforceFailureLimit() {
+	if err := t.checkFailureCount(protocol.MaxFailedChildren + protocol.MaxRunningChildren); err != nil {
+		t.fenceTree(err)
+	}
+}

@@ -1,0 +1,106 @@
+package activity
+
+import (
+	"github.com/galloway-freight/fencetx/internal/engine/admission"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// HandleReply finishes a call.
+func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
+	parentPath, index := reply.Activity.Path.GetParent()
+	parent := r.activities.findCaller(protocol.ActivityID{Transaction: reply.Activity.Transaction, Path: parentPath})
+	if parent == nil || int(index) >= len(parent.children) {
+		return
+	}
+	c := parent.children[index]
+	if !c.isRunning() || !c.isSent || c.delivery.Node != from || !c.isReachable() {
+		return
+	}
+	switch reply.Status {
+	case protocol.ReplyLost:
+		c.handleLoss(reply.Err)
+	case protocol.ReplyRefused:
+		c.isSent = false
+		if c.isQuiescing() {
+			c.abandonCall(c.extra.cause)
+		} else {
+			r.env.Routes.Redispatch(&c.delivery)
+		}
+	default:
+		c.observeDelay(reply)
+		c.applyReply(reply)
+		c.freeIfUnused()
+	}
+}
+
+// observeDelay tells admission control how long a root's call queued.
+func (c *Child) observeDelay(reply *protocol.Reply) {
+	t := c.parent.tree
+	switch env := t.runtime.env; {
+	case t.root == nil || reply.Status == protocol.ReplyAborted || c.isLongRunning():
+	case env.Clock.HasJumpedSince(c.delivery.ChangedAt):
+		t.root.delay.ObserveStalledCall()
+	default:
+		now, path := env.Clock.GetElapsed(), admission.Path{Shard: c.shard, IsReplicated: len(reply.Participants) > 0}
+		env.Gate.ObserveCall(&t.root.delay, now, path, c.delivery.Node, max(now-c.delivery.ChangedAt-reply.BusyTime, 0))
+	}
+}
+
+func (c *Child) applyReply(reply *protocol.Reply) {
+	t := c.parent.tree
+	for _, reported := range reply.Participants {
+		c.addReportedParticipant(reported)
+	}
+	if t.isFresh() {
+		t.getWriters().AddAll(reply.Writers)
+	}
+	t.addFacts(reply.Failures...)
+	switch {
+	case c.isQuiescing():
+		// Its locks have not been extended since it was cancelled, so its data must not be used.
+		c.abandonCall(c.extra.cause)
+	case reply.Status == protocol.ReplySucceeded:
+		c.hasWrites = reply.HasWrites
+		c.completeChild(reply.Result)
+	case reply.Status == protocol.ReplyFailed:
+		c.hasWrites = reply.HasWrites
+		c.failChild(c.getDataFailureStatus(), reply.Err)
+	case t.runtime.env.Clock.GetNow() >= c.timeoutAt:
+		c.abandonCall(c.newTimeoutError())
+	default:
+		c.abandonCall(reply.Err)
+	}
+	if len(reply.Failures) > 0 {
+		t.enforceFailureLimit()
+	}
+}
+
+// addReportedParticipant adds a shard of the call's subtree to the tree. Its writes and its vote count only once
+// the call is accepted, because the shard forgets them if the call is aborted.
+func (c *Child) addReportedParticipant(reported protocol.Participant) {
+	p := c.parent.tree.addParticipant(reported.Shard, 0)
+	if reported.Flags&protocol.ParticipantInView == 0 || c.isQuiescing() {
+		return
+	}
+	p.limitRelease(c.release)
+	p.Flags |= protocol.ParticipantInView
+	switch {
+	case !c.defersAcceptance:
+		p.Flags |= reported.Flags
+	case reported.Shard == c.shard:
+		c.shardFlags |= reported.Flags
+	default:
+		c.ensureExtra().participants = append(c.getExtra().participants, reported)
+	}
+}
+
+func (c *Child) inheritParticipants() {
+	t := c.parent.tree
+	if c.shardFlags&^protocol.ParticipantInView != 0 {
+		t.addParticipant(c.shard, c.shardFlags)
+	}
+	for _, p := range c.getExtra().participants {
+		t.addParticipant(p.Shard, p.Flags)
+	}
+}
