@@ -93,4 +93,9 @@ func (w *worker) executeEvent(ctx context.Context, event workload.Event) {
 		}
 	}
 	w.recordSample(sample, result, err)
+	if event.IsReadBack && err == nil && result.Status == freight.StatusCommitted {
+		reader := (event.Home + 1 + event.Index%(len(w.homes)-1)) % len(w.homes)
+		// Only the history records this quote, with its error.
+		_ = w.sendQuote(ctx, w.selectHome(reader, event.Index), w.builder.BuildQuery(event.Index))
+	}
 }

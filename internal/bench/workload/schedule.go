@@ -59,7 +59,8 @@ func (s *schedule) drawEvent(recentCount int) (Event, bool) {
 			return Event{}, false
 		}
 		s.bookingCount++
-		return Event{Operation: OperationBook, Index: s.bookingCount - 1, Home: s.workload.GetHome(s.bookingCount - 1)}, true
+		return Event{Operation: OperationBook, Index: s.bookingCount - 1, Home: s.workload.GetHome(s.bookingCount - 1),
+			IsReadBack: s.workload.spec.QuotesRecentBookings}, true
 	case draw < 1+s.workload.getQuotesPerBooking():
 		index := s.quoteCount
 		if s.quoteCount++; s.workload.spec.QuotesRecentBookings {

@@ -50,7 +50,7 @@ type Spec struct {
 	Holders HolderSpec
 	// HasRandomIDs spreads consecutive bookings over the key space, as UUIDs would. Otherwise IDs count up.
 	HasRandomIDs bool
-	// QuotesRecentBookings makes each quote read all records of a booking that may be in flight.
+	// QuotesRecentBookings makes each quote read all records of a booking that may be in flight, and sets Event.IsReadBack.
 	QuotesRecentBookings bool
 }
 

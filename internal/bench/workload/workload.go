@@ -102,6 +102,8 @@ type Event struct {
 	Outcome   HoldOutcome
 	// SkipLocked is the booking option. It is not part of the content that a repeat must match.
 	SkipLocked bool
+	// IsReadBack follows a booking's commit at once with the quote of the same index, through another site.
+	IsReadBack bool
 }
 
 // Workload is a set of records and the traffic that uses them.
