@@ -20,6 +20,14 @@ const (
 	MaxShardBytes = 16 << 20
 )
 
+// Limits on all transactions at one shard. An operation past a limit fails with txerror.Overloaded.
+const (
+	// MaxShardTotalBytes bounds the locks and writes, which each checkpoint copies.
+	MaxShardTotalBytes = 8 * MaxShardBytes
+	// MaxShardTotalLocks bounds the memory of the lock table, and the time in which a new leader restores it.
+	MaxShardTotalLocks = 2_000_000
+)
+
 // Elimination selects how orphans are eliminated.
 type Elimination uint8
 
@@ -64,6 +72,8 @@ type Settings struct {
 	CheckpointBytes    int
 	// CacheBytes bounds the unlocked records that one shard leader keeps in memory.
 	CacheBytes int
+	// StepBudget is the number of locks that a shard leader restores, commits or releases in one step of its executor.
+	StepBudget int
 	// MaxRunningTransactions bounds the one-shot transactions that one node hosts.
 	MaxRunningTransactions int
 	// MaxOpenTransactions bounds the interactive transactions of one coordinator.
@@ -96,6 +106,7 @@ func NewSettings() Settings {
 		CheckpointInterval:     20 * time.Second,
 		CheckpointBytes:        32 << 20,
 		CacheBytes:             64 << 20,
+		StepBudget:             8192,
 		MaxRunningTransactions: 100_000,
 		MaxOpenTransactions:    500_000,
 	}

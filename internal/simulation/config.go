@@ -115,6 +115,8 @@ func drawConfig(seed uint64) config {
 		// A voter is then replaced as soon as it is suspected.
 		c.Settings.ReplacementDelay = shortReplacementDelay
 	}
+	// A small budget makes ordinary transactions take the steps of large ones.
+	c.Settings.StepBudget = drawElement(g, 1, 2, 5, c.Settings.StepBudget, c.Settings.StepBudget)
 	return c
 }
 

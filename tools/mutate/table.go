@@ -23,7 +23,7 @@ func listDeadlineMutants() []mutant {
 	return []mutant{
 		newMutant("no-clock-merge", removeClockMerge),
 		newMutant("restart-resumes-above-deadlines",
-			insertBefore("engine/shard/transaction.go", "if flags&headerPrepared != 0 {", "l.env.Clock.Merge(release); ")),
+			insertBefore("engine/shard/restore.go", "if h.flags&headerPrepared != 0 {", "l.env.Clock.Merge(h.release); ")),
 		newMutant("clock-doubt-stops-clock", insertAfter("protocol/clock/monitor.go", "case m.isRateDoubt():", " return 0;")),
 		newMutant("client-timestamp-advances-clock",
 			insertBefore("engine/gateway/gateway.go", "if g.isClockReady(request) {", "g.env.Clock.Merge(request.MinTimestamp); ")),
@@ -158,7 +158,7 @@ func listExtensionMutants() []mutant {
 		newMutant("extension-skips-nested-shards", insertAfter("engine/activity/callee.go", "Flags: p.Flags & mask", " &^ protocol.ParticipantInView")),
 		newMutant("extension-names-running-only",
 			insertBefore("engine/shard/residency.go", "r.leader.endIfUnused(t)", "if t.residents.GetLength() == 0 { t.getLongState().callees = nil }; ")),
-		newMutant("extension-callees-lost-in-failover", replaceText("engine/shard/transaction.go", "PutList(header, t.getCallees(),", "PutList(header, t.getCallees()[:0],")),
+		newMutant("extension-callees-lost-in-failover", replaceText("engine/shard/log.go", "PutList(w, t.getCallees(),", "PutList(w, t.getCallees()[:0],")),
 		newMutant("extension-overtakes-call",
 			insertBefore("engine/shard/cohort.go", "t := l.getTransaction(id, release)", "if l.transactions.Get(id) == nil { return }; ")),
 		newMutant("extension-raises-call-timeout", insertBefore("engine/activity/raise.go", "quiesce := min(t.quiesce, c.timeoutAt)",

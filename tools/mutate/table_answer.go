@@ -3,7 +3,7 @@ package main
 func listFinalAnswerMutants() []mutant {
 	return []mutant{
 		newMutant("rejection-not-recorded", insertBefore("engine/activity/answer.go", "a.tree.root.final = &final", "final.Replacement = nil; ")),
-		newMutant("rejection-keeps-writes-at-id-shard", disableCondition("engine/lock/replace.go", "replacement.IsOnlyWrite")),
+		newMutant("rejection-keeps-writes-at-id-shard", disableCondition("engine/lock/commit.go", "replacement.IsOnlyWrite")),
 		newMutant("rejection-keeps-writes-elsewhere", replaceText("engine/activity/answer.go", "p.Flags &^= protocol.ParticipantHasWrites", "")),
 		newMutant("rejection-answered-before-decision",
 			insertAfter("engine/activity/answer.go", "func (t *root) releaseReaders() {", " t.sendResponse(t.newCommitResponse());")),

@@ -37,11 +37,6 @@ var unlockedRecord recordLocks
 // Try executes access if it needs no wait, and reports whether it has a result. Otherwise the caller
 // passes it to Wait.
 func (table *Table) Try(access *Access) (isFinished bool) {
-	if access.Transaction.changedBytes > protocol.MaxShardBytes {
-		access.Err = txerror.New(txerror.InvalidArgument, "transaction has %d bytes of locks and writes at one shard, above the limit %d",
-			access.Transaction.changedBytes, protocol.MaxShardBytes)
-		return true
-	}
 	var older olderWaiters
 	if locks := access.Record.locks; locks != nil && locks.waitQueue != nil {
 		older = locks.summarizeOlderWaiters(access.Transaction)
@@ -52,6 +47,14 @@ func (table *Table) Try(access *Access) (isFinished bool) {
 // evaluateAccess executes or refuses access, or says what it waits for. older has the waiters that precede it.
 func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 	t, record, kind := access.Transaction, access.Record, access.Operation.Kind
+	record.CheckLoaded()
+	if err := table.checkLimits(t); err != nil {
+		access.Err = err
+		return verdictFinished
+	}
+	if table.HasSweeps() {
+		table.reconcileAccess(t, record)
+	}
 	e := evaluation{access: access, locks: record.locks, own: &emptySummary, older: older, value: record.Value}
 	if e.locks == nil {
 		e.locks = &unlockedRecord

@@ -114,7 +114,7 @@ func (f *fixture) endChild(t *Transaction, path ident.Path, status nesting.Statu
 }
 
 func (f *fixture) commitTransaction(t *Transaction) {
-	f.table.Commit(t, nil, func(*Record, protocol.Value, bool) {})
+	f.table.Commit(t, Decision{}, func(*Record, protocol.Value, bool) {})
 	f.table.Release(t)
 }
 

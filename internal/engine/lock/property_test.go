@@ -8,11 +8,12 @@ import (
 	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
-	"pgregory.net/rapid"
 )
 
 const (
@@ -288,7 +289,7 @@ func (m *machine) advanceTransaction(t *testTransaction) {
 	default:
 		m.Logf("transaction %s is released, committed=%t", t.locks.ID, t.isDecided)
 		if t.isDecided {
-			m.table.Commit(t.locks, t.failures, func(record *Record, previous protocol.Value, isDelta bool) {
+			m.table.Commit(t.locks, NewDecision(&protocol.Commit{Failures: t.failures}), func(record *Record, previous protocol.Value, isDelta bool) {
 				if isDelta && (previous.Kind != protocol.ValueCounter || record.Value.Kind != protocol.ValueCounter) {
 					m.Fatalf("the change from %v to %v is reported as a delta", previous, record.Value)
 				}
@@ -330,7 +331,7 @@ func (m *machine) failOver() {
 		if previous.IsPrepared() {
 			m.table.Prepare(t.locks, 0)
 		}
-		if err := m.table.Restore(t.locks, t.log, func(key protocol.Key) *Record { return m.records[key.Name] }); err != nil {
+		if _, err := m.table.Restore(t.locks, t.log, func(key protocol.Key) *Record { return m.records[key.Name] }); err != nil {
 			m.Fatalf("Restore of transaction %s: %v", t.locks.ID, err)
 		}
 		if previous.IsInDoubt() {

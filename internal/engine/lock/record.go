@@ -6,7 +6,8 @@
 //
 // The table never takes a lock away and never calls its user while it is changing. A grant to a
 // waiter is reported from Advance. The cost of an operation that does not wait is independent of the
-// number of other holders, apart from one insertion into the heap of their distinct bounds.
+// number of other holders, apart from one insertion into the heap of their distinct bounds. Work on all
+// locks of a transaction is limited by a Budget, and continues in a sweep.
 package lock
 
 import (
@@ -27,6 +28,13 @@ type Record struct {
 	VersionRunLength, SpareVersionCount uint8
 	// isClaimed reports that Table.claims has the record.
 	isClaimed bool
+	// IsUnloaded reports that Value has no meaning: the record has only restored locks so far, or was evicted.
+	IsUnloaded bool
+}
+
+// CheckLoaded precedes a use of Value.
+func (r *Record) CheckLoaded() {
+	invariant.Check(!r.IsUnloaded, "a record's value is used only between its load and its eviction")
 }
 
 // IsLocked reports whether the record has a holder, a waiter or a claim.

@@ -8,6 +8,13 @@ import (
 
 // Table tracks the locked records of one shard. The zero value is empty.
 type Table struct {
+	// Budget is shared with the table's owner, who renews it.
+	Budget Budget
+	// sweeps has the transactions for which IsSweeping is true.
+	sweeps container.List[*Transaction]
+	// holderCount and changedBytes are sums over all transactions.
+	holderCount, changedBytes int
+
 	holderPool  container.Pool[holder]
 	locksPool   container.Pool[recordLocks]
 	groupPool   groupPool
@@ -35,15 +42,13 @@ func (table *Table) grantLock(t *Transaction, h *holder, record *Record, granted
 		}
 		h.transaction, h.record, h.locks, h.summary, h.entries = t, record, table.getLocks(record), emptySummary, h.firstEntry[:0]
 		t.addHolder(h)
+		table.holderCount++
 	}
 	if granted.mode == modeExclusive {
 		// Only a read takes an exclusive lock without a value.
 		granted.mode |= modeShared
 	}
 	h.appendEntry(granted)
-	if t.subtrees != nil {
-		t.subtrees.addGrant(granted.owner, record)
-	}
 	table.refreshHolder(h)
 	table.logGrant(t, record.Key, granted)
 }
@@ -67,6 +72,7 @@ func (table *Table) removeHolder(h *holder) {
 	locks := h.locks
 	locks.updateTotals(&h.summary, -1)
 	h.unlinkHolder()
+	table.holderCount--
 	isInline := h == &h.transaction.inlineHolder
 	if *h = (holder{}); !isInline {
 		table.holderPool.Put(h)

@@ -2,8 +2,8 @@ package lock
 
 import (
 	"cmp"
-	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -13,6 +13,10 @@ import (
 
 // maxUnindexedHolders is the number of holders up to which a transaction searches them linearly.
 const maxUnindexedHolders = 16
+
+// maxBytesWithFacts is the size of a transaction's changes above which it learns no fact. All its accesses are
+// refused by then, and its commit carries every failure.
+const maxBytesWithFacts = protocol.MaxShardBytes + 4<<20
 
 // Transaction is the locks of one top-level transaction and all its activities at one shard. It must
 // not be copied while it has locks.
@@ -25,10 +29,9 @@ type Transaction struct {
 	isCountedAsHolder, isCountedInDoubt bool
 	// urgency is that with which a waiter last asked about the transaction, at questionedAt.
 	urgency protocol.Urgency
-	// failureCount stops at maxUnindexedFailures.
-	failureCount uint8
 	// hasUndoneWrites reports that an undone blind write has left no lock.
 	hasUndoneWrites bool
+	isReleased      bool
 	// inlineHolder is in use if its transaction is set. Most transactions need no other at a shard.
 	inlineHolder holder
 
@@ -41,12 +44,15 @@ type Transaction struct {
 	holders      []*holder
 	firstHolders [2]*holder
 	index        map[*Record]*holder
-	// subtrees is nil until the failures exceed maxUnindexedFailures.
-	subtrees subtreeIndex
+	// sweep is nil while every holder reflects the transaction's state.
+	sweep *sweep
 }
 
 // IsPrepared reports whether the transaction has voted.
 func (t *Transaction) IsPrepared() bool { return t.isPrepared }
+
+// GetVoteTimestamp returns the argument of Prepare.
+func (t *Transaction) GetVoteTimestamp() clock.Timestamp { return t.preparedAt }
 
 // IsInDoubt reports whether the transaction's locks are in-doubt intents.
 func (t *Transaction) IsInDoubt() bool { return t.isInDoubt }
@@ -89,10 +95,13 @@ func (t *Transaction) addHolder(h *holder) {
 	}
 }
 
-// Learn applies facts about the activities of t, and reports whether it lost locks or writes.
+// Learn applies facts about the activities of t, and reports whether it may have lost locks or writes.
 func (table *Table) Learn(t *Transaction, facts []nesting.Fact) (hasLostLocks bool) {
-	isChanged := false
+	isChanged, hasFailure := false, false
 	for index, fact := range facts {
+		if t.changedBytes > maxBytesWithFacts {
+			break
+		}
 		// Each call repeats its caller's sorted knowledge, so most facts are known at the same index.
 		if index < len(t.knowledge) && t.knowledge[index] == fact {
 			continue
@@ -101,28 +110,16 @@ func (table *Table) Learn(t *Transaction, facts []nesting.Fact) (hasLostLocks bo
 		if (!t.HasLocks() && fact.Status != nesting.Settled) || !t.knowledge.Add(fact) {
 			continue
 		}
-		isChanged = true
-		w := table.getChangeWriter(t)
-		w.PutByte(changeFact)
-		nesting.PutFact(w, fact)
-		if fact.Status != nesting.Settled && table.applyFailure(t, fact) {
-			hasLostLocks = true
-		}
+		isChanged, hasFailure = true, hasFailure || fact.Status != nesting.Settled
+		table.logFact(t, fact)
+	}
+	if hasFailure {
+		hasLostLocks = table.reconcileHolders(t)
 	}
 	if isChanged {
 		table.markWaitsDirty(t)
 	}
 	return hasLostLocks
-}
-
-// changeHolders applies change to each holder of t, and updates the records of those that it changed.
-func (table *Table) changeHolders(t *Transaction, change func(*holder) (isChanged bool)) {
-	for _, h := range slices.Backward(t.holders) {
-		if change(h) {
-			table.updateHolder(h)
-		}
-	}
-	t.updateCounts()
 }
 
 // updateHolder follows a change of h.entries. If none remains, the transaction's last holder takes the index of h.
@@ -137,60 +134,56 @@ func (table *Table) updateHolder(h *holder) {
 	t.holders[h.index], last.index = last, h.index
 	t.holders[lastIndex], t.holders = nil, t.holders[:lastIndex]
 	delete(t.index, h.record)
+	t.updateCounts()
 	table.removeHolder(h)
 }
 
-// Prepare records the vote of t at now, which is below its commit timestamp.
+// Prepare records the vote of t at now, which is below its commit timestamp. It may start a sweep.
 func (table *Table) Prepare(t *Transaction, now clock.Timestamp) {
 	t.isPrepared, t.preparedAt = true, now
+	if t.IsInteractive || !table.Budget.CanAfford(len(t.holders)) {
+		table.reconcileHolders(t)
+		return
+	}
+	// No summary changes.
+	table.Budget.Spend(len(t.holders))
 	for _, h := range t.holders {
-		if t.IsInteractive {
-			table.refreshHolder(h)
-		} else {
-			table.linkHolder(h)
-		}
+		table.linkHolder(h)
 	}
 }
 
 // SetInDoubt turns the locks of t into in-doubt intents, which nobody waits for and which protect no
-// observation, or turns the intents back into locks.
+// observation, or turns the intents back into locks. It may start a sweep.
 func (table *Table) SetInDoubt(t *Transaction, isInDoubt bool) {
 	t.isInDoubt = isInDoubt
-	table.changeHolders(t, func(h *holder) bool {
-		h.dropObservations()
-		return true
-	})
+	t.updateCounts()
+	table.reconcileHolders(t)
 }
 
-// Commit installs the writes of t, except those that failures cover. It calls onWrite after each
-// change of a record. isDelta reports that the change commutes with other deltas. Release must follow.
-func (table *Table) Commit(t *Transaction, failures []nesting.Fact, onWrite func(record *Record, previous protocol.Value, isDelta bool)) {
-	var failed nesting.Knowledge
-	for _, failure := range failures {
-		failed.Add(failure)
+// Release removes every lock of t, which must have no waiting request, and resets t. If that exceeds the budget it
+// starts a sweep instead, and t must never be reused.
+func (table *Table) Release(t *Transaction) (isReusable bool) {
+	invariant.Check(!t.isReleased, "a transaction is released once")
+	if !table.Budget.CanAfford(len(t.holders)) && t.HasLocks() {
+		t.isReleased = true
+		table.startSweep(t)
+		return false
 	}
-	for _, h := range t.holders {
-		for index := range h.entries {
-			if failed.HasEnded(h.entries[index].owner) {
-				h.entries[index].undoWrites()
-			}
-		}
-		hasValue := slices.ContainsFunc(h.entries, func(e entry) bool { return e.mode&modeValue != 0 })
-		previous, value := h.record.Value, h.getValue()
-		if hasValue || value.Counter != previous.Counter {
-			h.record.Value = value
-			onWrite(h.record, previous, !hasValue)
-		}
-	}
-}
-
-// Release removes every lock of t, which must have no waiting request, and resets t for reuse.
-func (table *Table) Release(t *Transaction) {
+	table.Budget.Spend(len(t.holders))
 	for _, h := range t.holders {
 		table.removeHolder(h)
 	}
 	t.holders = nil
 	t.updateCounts()
+	table.resetTransaction(t)
+	return true
+}
+
+func (table *Table) resetTransaction(t *Transaction) {
+	if t.sweep != nil {
+		t.sweep.link.Remove()
+	}
+	table.changedBytes -= t.changedBytes
 	table.ClearChanges(t)
 	*t = Transaction{}
 }

@@ -126,7 +126,7 @@ func FuzzRestore(f *testing.F) {
 	f.Add(transaction.GetChanges())
 	f.Fuzz(func(t *testing.T, changes []byte) {
 		target, restored := newFixture(t, 5), newTransaction(1)
-		if target.table.Restore(restored, changes, func(protocol.Key) *Record { return &target.record }) != nil {
+		if _, err := target.table.Restore(restored, changes, func(protocol.Key) *Record { return &target.record }); err != nil {
 			return
 		}
 		if target.commitTransaction(restored); target.record.IsLocked() {

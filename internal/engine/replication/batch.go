@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -22,10 +23,15 @@ const (
 	FormatVersion = 1
 	// DeferralPeriod is how long a replica defers a record that a later one is likely to cancel.
 	DeferralPeriod = 500 * time.Millisecond
+	// MaxRecordBytes bounds the records of one entry. A caller writes at most 3 MiB after one BeginRecords.
+	MaxRecordBytes = maxBatchBytes + 3<<20
 	// maxBatchBytes is the size above which the next record starts a new entry.
-	maxBatchBytes  = 1 << 20
-	readAheadBytes = 1024
-	headerBytes    = 16
+	maxBatchBytes = 1 << 20
+	// maxUnappliedBytes is the size of the entries in flight above which a leader postpones what work it can. A lease
+	// renewal waits behind them.
+	maxUnappliedBytes = 4 * maxBatchBytes
+	readAheadBytes    = 1024
+	headerBytes       = 16
 )
 
 func putHeader(w *wire.Writer, env *environment.Environment, reading clock.Timestamp, revocationVersion uint64) {
@@ -78,6 +84,9 @@ type Batcher struct {
 	isClosed          bool
 	// recordedAt is the clock reading at the last record.
 	recordedAt clock.Timestamp
+	// unappliedSizes has the size of each entry that is sealed and not applied, and unappliedBytes their sum.
+	unappliedSizes container.Queue[int]
+	unappliedBytes int
 }
 
 // NewBatcher returns the batcher of a new leader of group.
@@ -87,12 +96,18 @@ func NewBatcher(env *environment.Environment, group ident.GroupID) *Batcher {
 
 // BeginRecord starts a record and returns the writer for its fields.
 func (b *Batcher) BeginRecord(kind byte) *wire.Writer {
+	w := b.BeginRecords()
+	w.PutByte(kind)
+	return w
+}
+
+// BeginRecords returns the writer for a sequence of whole records, which share one entry.
+func (b *Batcher) BeginRecords() *wire.Writer {
 	if len(b.records.Data) > maxBatchBytes {
 		// The current reading may be the new record's commit timestamp, which the full entry must not close.
 		b.sealBatch(b.recordedAt)
 	}
 	b.recordedAt = b.env.Clock.GetNow()
-	b.records.PutByte(kind)
 	return &b.records
 }
 
@@ -118,16 +133,28 @@ func (b *Batcher) IsReplicating() bool { return b.appliedCount < b.sealedCount }
 func (b *Batcher) IsIdle() bool { return !b.HasRecords() && b.appliedCount == b.sealedCount }
 
 // CountApplied records that the next entry has been applied.
-func (b *Batcher) CountApplied() { b.appliedCount++ }
+func (b *Batcher) CountApplied() {
+	invariant.Check(b.IsReplicating(), "a leader applies only entries that it has proposed")
+	b.appliedCount++
+	b.unappliedBytes -= b.unappliedSizes.Pop()
+}
+
+// IsCongested reports whether the records that are not applied yet exceed maxUnappliedBytes.
+func (b *Batcher) IsCongested() bool { return b.unappliedBytes+len(b.records.Data) > maxUnappliedBytes }
 
 func (b *Batcher) sealBatch(reading clock.Timestamp) {
+	invariant.Check(len(b.records.Data) <= MaxRecordBytes, "an entry has at most MaxRecordBytes of records")
+	invariant.Check(reading >= b.recordedAt, "an entry's clock reading is at least that of its last record")
 	w := wire.Writer{Data: make([]byte, 0, headerBytes+len(b.records.Data))}
 	b.env.Clock.MergeDurable(reading)
 	putHeader(&w, b.env, reading, b.revocationVersion)
 	b.revocationVersion = b.env.Revocations.GetVersion()
 	b.sealed.Push(append(w.Data, b.records.Data...))
 	b.sealedCount++
-	if b.records.Data = b.records.Data[:0]; cap(b.records.Data) > 4*maxBatchBytes {
+	b.unappliedSizes.Push(len(b.records.Data))
+	b.unappliedBytes += len(b.records.Data)
+	b.records.Reset()
+	if cap(b.records.Data) > 4*maxBatchBytes {
 		b.records.Data = nil
 	}
 }

@@ -27,6 +27,9 @@ func (r *Residency) Try(access *lock.Access, timestamp clock.Timestamp) (isFinis
 	access.Transaction = &r.transaction.Transaction
 	isFinished = l.table.Try(access)
 	l.observeAccess(access, isFinished)
+	if len(r.transaction.GetChanges()) > maxUnloggedBytes {
+		l.logTransaction(r.transaction)
+	}
 	return isFinished
 }
 

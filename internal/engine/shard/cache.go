@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"unsafe"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/hashindex"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
@@ -22,6 +24,9 @@ const (
 	maxHitCount    = 7
 	recordsPerSlab = 256
 )
+
+// poisonedValue has a kind that no decoder accepts.
+var poisonedValue = protocol.Value{Kind: math.MaxUint8, Counter: math.MinInt64 / 3, Bytes: []byte("<memory of evicted record>")}
 
 // cachedRecord fills two cache lines. A short name is stored in it, so that a lookup touches no others.
 // Record.Key.Name is therefore valid only until the record is evicted.
@@ -56,6 +61,8 @@ type cache struct {
 	byteCount  int
 	keyBuffer  []byte
 	probations container.Queue[probation]
+	// quarantined is empty unless invariant.IsExhaustive.
+	quarantined container.Queue[uint32]
 }
 
 func (c *cache) getRecord(reference uint32) *cachedRecord {
@@ -74,29 +81,53 @@ func (c *cache) findRecord(key protocol.Key, hash uint32) *cachedRecord {
 	return c.getRecord(reference)
 }
 
-func (c *cache) addRecord(key protocol.Key, hash uint32, value protocol.Value, now clock.Timestamp) *lock.Record {
+// addRecord adds an unloaded record.
+func (c *cache) addRecord(key protocol.Key, hash uint32) (reference uint32) {
 	if len(c.free) == 0 {
 		c.slabs = append(c.slabs, make([]cachedRecord, recordsPerSlab))
 		for offset := range recordsPerSlab {
 			c.free = append(c.free, uint32(len(c.slabs)*recordsPerSlab-offset))
 		}
 	}
-	reference := c.free[len(c.free)-1]
+	reference = c.free[len(c.free)-1]
 	c.free = c.free[:len(c.free)-1]
 	record := c.getRecord(reference)
+	invariant.Check(!record.isUsed, "a free slot of the cache has no record")
 	if len(key.Name) <= len(record.nameBytes) {
 		key.Name = unsafe.String(&record.nameBytes[0], copy(record.nameBytes[:], key.Name))
 	} else {
 		// The name may be a substring of a large request.
 		key.Name = strings.Clone(key.Name)
 	}
-	record.Key, record.Value, record.hash, record.isUsed = key, value, hash, true
+	record.Key, record.Value, record.IsUnloaded, record.hash, record.isUsed = key, protocol.Value{}, true, hash, true
 	c.index.Insert(hash, reference)
 	c.byteCount += record.getBytes()
-	if value.Kind == protocol.ValueAbsent {
-		c.beginProbation(reference, now)
+	return reference
+}
+
+// removeRecord frees a slot. A stale reference to it fails lock.Record.CheckLoaded until the slot is reused.
+func (c *cache) removeRecord(reference uint32) {
+	record := c.getRecord(reference)
+	c.index.Delete(record.hash, reference)
+	c.byteCount -= record.getBytes()
+	invariant.Check(c.byteCount >= 0, "the cache's size is the sum of its records' sizes")
+	*record = cachedRecord{Record: lock.Record{IsUnloaded: true}}
+	if invariant.IsExhaustive {
+		c.quarantineSlot(reference)
+		return
 	}
-	return &record.Record
+	c.free = append(c.free, reference)
+}
+
+// quarantineSlot poisons a free slot, also for an alias of its name, and delays its reuse.
+func (c *cache) quarantineSlot(reference uint32) {
+	record := c.getRecord(reference)
+	record.Value = poisonedValue
+	copy(record.nameBytes[:], poisonedValue.Bytes)
+	c.quarantined.Push(reference)
+	if c.quarantined.GetLength() > recordsPerSlab/2 {
+		c.free = append(c.free, c.quarantined.Pop())
+	}
 }
 
 func (c *cache) beginProbation(reference uint32, now clock.Timestamp) {
@@ -112,11 +143,13 @@ func (c *cache) handleWrite(record *lock.Record, previous protocol.Value, now cl
 	}
 }
 
-// loadRecord returns the record of key, which may be absent. A read error stops the node, and ends
-// the lease so that the record is not served.
+// loadRecord returns the record of key, which may be absent.
 func (l *Leader) loadRecord(key protocol.Key) *lock.Record {
 	c, hash := &l.cache, hashKey(key)
 	if record := c.findRecord(key, hash); record != nil {
+		if record.IsUnloaded {
+			l.loadValue(&record.Record)
+		}
 		// An insertion reads the absent record and then writes it, which predicts no later use.
 		if record.Value.Kind != protocol.ValueAbsent {
 			record.hitCount = min(record.hitCount+1, maxHitCount)
@@ -126,12 +159,36 @@ func (l *Leader) loadRecord(key protocol.Key) *lock.Record {
 	if l.replica.store.prefetchKey(hash); len(c.free) > 0 {
 		prefetch.Value(c.getRecord(c.free[len(c.free)-1]))
 	}
-	c.keyBuffer = appendStoredKey(c.keyBuffer[:0], key)
+	reference := c.addRecord(key, hash)
+	record := &c.getRecord(reference).Record
+	l.loadValue(record)
+	if record.Value.Kind == protocol.ValueAbsent {
+		c.beginProbation(reference, l.env.Clock.GetNow())
+	}
+	return record
+}
+
+// loadValue reads an unloaded record from the store. An error stops the node, and ends the lease so that the
+// record is not served.
+func (l *Leader) loadValue(record *lock.Record) {
+	c := &l.cache
+	c.keyBuffer = appendStoredKey(c.keyBuffer[:0], record.Key)
 	value, err := l.replica.store.getValue(c.keyBuffer)
 	if err != nil {
-		l.reportFailure(fmt.Errorf("read record %q: %w", key.Name, err))
+		l.reportFailure(fmt.Errorf("read record %q: %w", record.Key.Name, err))
 	}
-	return c.addRecord(key, hash, value, l.env.Clock.GetNow())
+	record.Value, record.IsUnloaded = value, false
+	c.byteCount += len(value.Bytes)
+}
+
+// findOrAddUnloaded returns the record of key without a read from the store.
+func (l *Leader) findOrAddUnloaded(key protocol.Key) *lock.Record {
+	c, hash := &l.cache, hashKey(key)
+	reference := c.findReference(key, hash)
+	if reference == 0 {
+		reference = c.addRecord(key, hash)
+	}
+	return &c.getRecord(reference).Record
 }
 
 // evictIfIdle evicts the record in a slot unless it has hits, or state that the store lacks.
@@ -141,9 +198,7 @@ func (l *Leader) evictIfIdle(reference uint32) {
 	if !record.isUsed || record.hitCount > 0 || record.IsLocked() || l.versions.isRetained(record.LastVersion) || !l.batcher.IsApplied(record.LastBatch) {
 		return
 	}
-	c.index.Delete(record.hash, reference)
-	c.byteCount -= record.getBytes()
-	*record, c.free = cachedRecord{}, append(c.free, reference)
+	c.removeRecord(reference)
 }
 
 // evictRecords enforces CacheBytes, which the store's flushed write sets share.

@@ -72,7 +72,7 @@ func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
 		}
 	}
 	for _, member := range message.Failures {
-		if t := l.transactions.Get(getID(member.Sequence)); t != nil {
+		if t := l.findUndecided(getID(member.Sequence)); t != nil {
 			l.applyFacts(t, member.Failures)
 		}
 	}
@@ -86,7 +86,7 @@ func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
 
 // addMember records the release time even if the transaction has no lock, because its call may be in flight.
 func (l *Leader) addMember(id ident.TransactionID, release clock.Timestamp) {
-	if t := l.transactions.Get(id); t != nil && t.isMember() && !t.IsInDoubt() {
+	if t := l.transactions.Get(id); t != nil && (t.isCommitting || t.isMember() && !t.IsInDoubt()) {
 		return
 	}
 	t := l.getTransaction(id, release)

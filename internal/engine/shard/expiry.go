@@ -25,6 +25,11 @@ type termTransactions struct {
 	timer timer.Timer
 }
 
+// isEmpty is false while a sweep still releases locks of the term, so that status counts them.
+func (s *termTransactions) isEmpty() bool {
+	return s.untimed.GetLength()+s.timed.GetLength()+s.counts.Holders == 0
+}
+
 // getTerm returns the list for a new transaction of term.
 func (o *origin) getTerm(term uint32) *termTransactions {
 	if o.lastTerm != nil && o.lastTerm.term == term {
@@ -32,7 +37,7 @@ func (o *origin) getTerm(term uint32) *termTransactions {
 	}
 	index := slices.IndexFunc(o.terms, func(other *termTransactions) bool { return other.term == term })
 	if index < 0 {
-		o.terms = slices.DeleteFunc(o.terms, func(other *termTransactions) bool { return other.untimed.GetLength()+other.timed.GetLength() == 0 })
+		o.terms = slices.DeleteFunc(o.terms, (*termTransactions).isEmpty)
 		index, o.terms = len(o.terms), append(o.terms, &termTransactions{term: term, due: clock.Never})
 	}
 	o.lastTerm = o.terms[index]
@@ -104,15 +109,21 @@ func (t *transaction) setTimer() {
 	env.Timers.Set(&t.getLongState().timer, due, t)
 }
 
+func (t *transaction) hasExpired() bool {
+	env := t.origin.leader.env
+	return env.Policy.ExpiresLocks && env.Clock.GetNow() >= t.getRelease().Add(env.Policy.ReleaseDelay)
+}
+
 // HandleTimer handles the release time (rule F2). An extension does not move the timer, so it may be early.
 func (t *transaction) HandleTimer() {
 	o := t.origin
 	l := o.leader
-	switch policy := l.env.Policy; {
-	case !policy.ExpiresLocks:
+	switch {
+	case t.isCommitting:
+	case !l.env.Policy.ExpiresLocks:
 		o.queueQuestion(t.ID, protocol.UrgencyIdle)
 		t.setTimer()
-	case l.env.Clock.GetNow() < t.getRelease().Add(policy.ReleaseDelay):
+	case !t.hasExpired():
 		t.setTimer()
 	case !t.IsPrepared() || o.hasMissedCommit(t):
 		l.env.Counters.ExpiredLockHolders++

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -23,9 +22,6 @@ const (
 	inspectionInterval = 25 * time.Millisecond
 	// handoverTimeout is how long running activities may delay a handover.
 	handoverTimeout = 200 * time.Millisecond
-	// restoreBudget bounds the transactions that a new leader restores at a time, about 20 ms of work, so
-	// that the node's other groups keep their leaders (journal/orphans-at-scale.md).
-	restoreBudget = 2048
 	// probationMargin lets an insertion commit, so that its version is dropped before its probation ends.
 	probationMargin = time.Second
 	// MaxStaleness is how far a snapshot's timestamp may be below the clock when it is chosen.
@@ -56,6 +52,9 @@ type Leader struct {
 	env     *environment.Environment
 	term    uint64
 	batcher *replication.Batcher
+	// base is the recordBase of the entry baseBatch.
+	base      coarseTime
+	baseBatch uint64
 
 	// inheritedLease is the last lease of an earlier term, and proposedLease this leader's last proposal.
 	inheritedLease, proposedLease clock.Timestamp
@@ -74,8 +73,10 @@ type Leader struct {
 	longPool     container.Pool[longState]
 	// origins is indexed by coordinator, and originList has its non-nil elements.
 	origins, originList []*origin
-	// unrestored has the logged transactions that are not in the table yet. Until it is empty, the leader gets no message.
-	unrestored container.Queue[ident.TransactionID]
+	// restoration is nil once the table has the locks of the log.
+	restoration *restoration
+	// commits has the pending commits of all coordinators.
+	commits container.List[*pendingCommit]
 	// revoked has the transactions that a revocation covers and that Advance has yet to handle.
 	revoked container.Queue[ident.TransactionID]
 
@@ -101,23 +102,9 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group), inheritedLease: replica.lease,
 		origins: make([]*origin, len(env.Topology.Groups)+1)}
 	l.versions.oldest = env.Clock.GetNow()
-	replica.transactions.getAll().Visit(func(id ident.TransactionID, _ *loggedTransaction) { l.unrestored.Push(id) })
-	l.restoreLocks()
+	l.table.Budget.Limit = env.Settings.StepBudget
+	l.beginRestoration()
 	return l
-}
-
-// restoreLocks rebuilds the locks of up to restoreBudget logged transactions. One that names a group
-// which the node does not know yet waits for the topology.
-func (l *Leader) restoreLocks() {
-	for budget := restoreBudget; budget > 0 && l.unrestored.GetLength() > 0; budget-- {
-		id := l.unrestored.Pop()
-		if err := l.restoreTransaction(id, l.replica.transactions.getAll().Find(id)); errors.Is(err, errUnknownGroup) {
-			l.unrestored.Push(id)
-			return
-		} else if err != nil {
-			l.reportFailure(fmt.Errorf("restore the locks of transaction %s: %w", id, err))
-		}
-	}
 }
 
 func (l *Leader) reportFailure(err error) {
@@ -141,10 +128,11 @@ func (l *Leader) IsServing() bool {
 }
 
 // canStartCalls is false while the writes that wait for the end of a checkpoint would fill two more.
-// Without that, a load that is faster than the store would grow them without bound.
+// Without that, a load that is faster than the store would grow them without bound. The same holds for the log.
 func (l *Leader) canStartCalls() bool {
 	store := &l.replica.store
-	return l.IsServing() && (store.flushing.byteCount == 0 || store.dirty.byteCount <= 2*l.env.Settings.CheckpointBytes)
+	isStoreCongested := store.flushing.byteCount > 0 && store.dirty.byteCount > 2*l.env.Settings.CheckpointBytes
+	return l.IsServing() && !isStoreCongested && !l.batcher.IsCongested()
 }
 
 func (l *Leader) proposeLease(lease clock.Timestamp) {
@@ -164,7 +152,7 @@ func (l *Leader) renewLease() {
 // prepareHandover lets the running activities finish, and then ends the lease, so that the successor need not wait.
 func (l *Leader) prepareHandover() (isReady bool) {
 	now := l.env.Clock.GetElapsed()
-	if now < l.earliestHandover {
+	if l.restoration != nil || now < l.earliestHandover {
 		return false
 	}
 	if !l.handover.isStarted {
@@ -209,8 +197,15 @@ func (l *Leader) waitDurable(wait durableWait) {
 }
 
 // Advance does the work that applied entries, released locks and the clock have enabled. It reports
-// whether work remains.
+// whether work remains. Sweeps, pending commits and the messages until the next call each have a budget.
 func (l *Leader) Advance() (hasMore bool) {
+	l.table.Budget.Renew()
+	l.advanceSweeps()
+	if l.canAdvanceCommits() {
+		l.table.Budget.Renew()
+		l.advanceCommits()
+	}
+	l.table.Budget.Renew()
 	for l.durableWaits.GetLength() > 0 && l.batcher.IsApplied(l.durableWaits.Get(0).batch) {
 		l.prefetchDurableWaiters()
 		l.durableWaits.Pop().waiter.HandleDurable()
@@ -233,7 +228,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.table.Advance()
 	l.evictRecords()
 	l.renewLease()
-	return l.revoked.GetLength() > 0
+	return l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits()
 }
 
 // GetBatcher returns the batcher whose records the caller must propose.

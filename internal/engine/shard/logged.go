@@ -11,18 +11,23 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// typicalLocksOverhead estimates the size of a recordLocks without its header and changes.
-const typicalLocksOverhead = 12
+// typicalLocksOverhead estimates the size of a recordLocks without its header and changes, and of its recordBase.
+const typicalLocksOverhead = 20
 
 // loggedTransaction is a transaction's locks as a follower keeps them. They alias a log entry or the
 // last checkpoint.
-type loggedTransaction struct{ header, changes []byte }
+type loggedTransaction struct {
+	header, changes []byte
+	// base is the recordBase of header.
+	base coarseTime
+}
 
 // lockRun is count consecutive recordLocks of one block. records starts at the fields of the first.
 type lockRun struct {
 	block   ident.TransactionID
 	mask    uint64
 	reading clock.Timestamp
+	base    coarseTime
 	records []byte
 	count   int
 }
@@ -48,6 +53,8 @@ type loggedTransactions struct {
 	blocks   txmap.Map[lockBlock]
 	// isRunOpen reports that the previous record of the entry was a recordLocks. The caller clears it.
 	isRunOpen bool
+	// base is the last recordBase. The caller sets it.
+	base coarseTime
 }
 
 // deferLocks adds a valid recordLocks of id, which starts at fields, in an entry with the given clock reading.
@@ -60,7 +67,7 @@ func (l *loggedTransactions) deferLocks(id ident.TransactionID, fields []byte, r
 		block, l.isRunOpen = l.blocks.Insert(blockID), false
 	}
 	if !l.isRunOpen || l.deferred.Get(l.deferred.GetLength()-1).block != blockID {
-		l.deferred.Push(lockRun{block: blockID, reading: reading, records: fields})
+		l.deferred.Push(lockRun{block: blockID, reading: reading, base: l.base, records: fields})
 		block.runCount++
 	}
 	run := l.deferred.Get(l.deferred.GetLength() - 1)
@@ -103,7 +110,7 @@ func (l *loggedTransactions) applyRun(run *lockRun, ended uint64) {
 		if logged.header != nil {
 			record.changes = append(logged.changes, record.changes...)
 		}
-		*logged = record
+		logged.header, logged.changes, logged.base = record.header, record.changes, run.base
 	}
 }
 
@@ -122,11 +129,13 @@ func (l *loggedTransactions) putCheckpoint(w *wire.Writer) {
 	})
 	w.Data = slices.Grow(w.Data, byteCount)
 	l.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
+		putBase(w, logged.base)
 		w.PutByte(recordLocks)
 		start := len(w.Data)
 		putLocks(w, id, logged.header, logged.changes)
 		// A long transaction would otherwise keep its whole log entry in memory.
-		_, *logged = getLocks(&wire.Reader{Data: w.Data[start:]})
+		_, copied := getLocks(&wire.Reader{Data: w.Data[start:]})
+		logged.header, logged.changes = copied.header, copied.changes
 	})
 }
 

@@ -28,9 +28,12 @@ const (
 type origin struct {
 	leader      *Leader
 	coordinator ident.GroupID
-	// The leader has every commit up to closed, and every commit of the terms below completeTerm.
+	// The leader has received every commit up to closed, and every commit of the terms below completeTerm.
 	closed       clock.Timestamp
 	completeTerm uint32
+	// commits has those that are not completely installed, in the order of their arrival.
+	commits           container.List[*pendingCommit]
+	hasFinishedCommit bool
 
 	inDoubt container.List[*transaction]
 	reads   snapshotReads
@@ -65,12 +68,20 @@ func (o *origin) getPair() protocol.Pair {
 	return protocol.Pair{Coordinator: o.coordinator, Shard: o.leader.replica.group}
 }
 
-// getClosed returns the timestamp up to which the leader has every commit of the coordinator's term.
-func (o *origin) getClosed(term uint32) clock.Timestamp {
-	if term < o.completeTerm {
-		return clock.Never
+// getInstalled returns the timestamp up to which the leader has installed every commit of the coordinator.
+func (o *origin) getInstalled() clock.Timestamp {
+	if o.commits.GetLength() > 0 {
+		return o.commits.GetFront().closed
 	}
 	return o.closed
+}
+
+// getClosed is getInstalled for the commits of one term.
+func (o *origin) getClosed(term uint32) clock.Timestamp {
+	if term < o.completeTerm && o.commits.GetLength() == 0 {
+		return clock.Never
+	}
+	return o.getInstalled()
 }
 
 // hasMissedCommit reports whether t has aborted: a commit timestamp is below the release time.
@@ -103,14 +114,13 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 	o.applyCommits(message.Commits)
 	o.closed, o.hasGap = max(o.closed, message.Closed), false
 	if len(message.Commits) > 0 {
-		putCoordinatorTime(l.batcher.BeginRecord(recordClosed), o.coordinator, o.closed)
-		o.ackBatch = l.batcher.GetOpenBatch()
+		o.logClosed()
 	}
 	if len(message.Commits) > 0 || message.From != 0 {
 		o.ackTarget = from
 	}
 	for _, sequence := range message.Releases {
-		if t := l.transactions.Get(ident.TransactionID{Coordinator: o.coordinator, Term: message.Term, Sequence: sequence}); t != nil {
+		if t := l.findUndecided(ident.TransactionID{Coordinator: o.coordinator, Term: message.Term, Sequence: sequence}); t != nil {
 			if t.IsInDoubt() {
 				l.observeCleanup(t)
 			}
@@ -121,6 +131,18 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 		o.completeTerm = message.Term
 		o.queueRevoked(message.Term)
 	}
+	o.handleClosed()
+}
+
+func (o *origin) logClosed() {
+	batcher := o.leader.batcher
+	putCoordinatorTime(batcher.BeginRecord(recordClosed), o.coordinator, o.getInstalled())
+	o.ackBatch = batcher.GetOpenBatch()
+}
+
+// handleClosed ends the intents and the snapshot reads that waited for the outcomes installed so far.
+func (o *origin) handleClosed() {
+	l := o.leader
 	for t := range o.inDoubt.Iterate() {
 		if o.hasMissedCommit(t) {
 			l.observeCleanup(t)
@@ -140,9 +162,6 @@ func (o *origin) applyCommits(commits []protocol.Commit) {
 			o.prefetchCommits(commits[index:min(index+maxPrefetchCount, len(commits))])
 		}
 		if t := o.leader.transactions.Get(o.getCommitID(&commits[index])); t != nil {
-			if replacement := commits[index].Replacement; replacement != nil {
-				t.ApplyReplacement(replacement)
-			}
 			o.leader.commitTransaction(t, &commits[index])
 		}
 	}
@@ -170,7 +189,7 @@ func (l *Leader) releaseRevoked() {
 		if budget%maxPrefetchCount == 0 {
 			l.prefetchRevoked()
 		}
-		t := l.transactions.Get(l.revoked.Pop())
+		t := l.findUndecided(l.revoked.Pop())
 		if t == nil {
 			continue
 		}
@@ -194,7 +213,7 @@ func (o *origin) sendDueMessages() {
 	if o.ackTarget != 0 && env.Clock.GetNow() > l.inheritedLease && o.hasAckProgress() && o.ackTicker.Fire(elapsed, ackInterval) {
 		o.acked = l.replica.closed[o.coordinator]
 		env.Links.Send(o.ackTarget, &protocol.OutcomeAck{Pair: o.getPair(), Closed: l.replica.closed[o.coordinator]})
-		if l.batcher.IsApplied(o.ackBatch) {
+		if l.batcher.IsApplied(o.ackBatch) && o.commits.GetLength() == 0 {
 			o.ackTarget = 0
 		}
 	}

@@ -27,22 +27,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// The kinds of log records. A checkpoint is a sequence of the same records.
-const (
-	// recordLease is the leader's lease, which replaces the previous one.
-	recordLease byte = iota + 1
-	// recordLocks is a transaction's ID, its new header, and changes to append to its locks.
-	recordLocks
-	// recordWrite is a committed key and value. It is in one entry with its recordEnd.
-	recordWrite
-	// recordEnd is the ID of a transaction that has no locks any more.
-	recordEnd
-	// recordClosed is a coordinator and the timestamp up to which its commits are in the log.
-	recordClosed
-	// recordCohort is a coordinator and the release time of its cohort's members.
-	recordCohort
-)
-
 // Replica is one replica of a shard. It implements consensus.Machine.
 type Replica struct {
 	env   *environment.Environment
@@ -88,12 +72,12 @@ func (s *Replica) GetLeader() *Leader {
 // IsLeading reports whether the replica leads, also while it restores its locks.
 func (s *Replica) IsLeading() bool { return s.leader != nil }
 
-func (s *Replica) isRestoring() bool { return s.leader != nil && s.leader.unrestored.GetLength() > 0 }
+func (s *Replica) isRestoring() bool { return s.leader != nil && s.leader.restoration != nil }
 
 // RestoreLocks continues a new leader's rebuild of the lock table, and reports whether work remains.
 func (s *Replica) RestoreLocks() (hasMore bool) {
 	if s.isRestoring() {
-		s.leader.restoreLocks()
+		s.leader.advanceRestoration()
 	}
 	return s.isRestoring()
 }
@@ -158,6 +142,20 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 		}
 	case recordWrite:
 		s.store.stageWrite(r.GetBytes(), r.GetBytes())
+	case recordDelta:
+		key, _, value := readDelta(r)
+		s.store.stageWrite(key, value)
+	case recordRepeatedDelta:
+		r.GetUint()
+		r.GetInt()
+	case recordBase:
+		s.transactions.base = coarseTime(r.GetInt())
+	case recordCommit:
+		s.transactions.applyEnd(protocol.GetTransactionID(r))
+		r.GetInt()
+	case recordPartialCommit:
+		protocol.GetTransactionID(r)
+		r.GetInt()
 	case recordEnd:
 		s.transactions.applyEnd(protocol.GetTransactionID(r))
 	case recordClosed:

@@ -146,8 +146,8 @@ func TestNewLeaderExtendsRestoredMembersBeforeHandover(t *testing.T) {
 // A revocation that arrives during the rebuild must reach the transactions on both sides of the budget.
 func TestNewLeaderRestoresLocksInStepsAndServesOnlyAfterwards(t *testing.T) {
 	for _, isRevoked := range []bool{false, true} {
-		const transactionCount = 2*restoreBudget + 1
 		r := newTestReplica(t, nil)
+		transactionCount := 3 * r.node.Settings.StepBudget / (transactionUnits + 1)
 		r.BecomeLeader(1)
 		for sequence := range uint64(transactionCount) {
 			id := ident.TransactionID{Coordinator: testID.Coordinator, Term: 1, Sequence: sequence + 1}

@@ -41,6 +41,11 @@ func (l *Leader) Admit(r *Residency, resident Resident, call *protocol.Call) {
 	r.resident, r.leader = resident, l
 	if call.Flags&protocol.CallSnapshot == 0 {
 		t := l.getTransaction(call.Activity.Transaction, call.Release)
+		if t.isCommitting {
+			// The call is a delayed one, which its parent has abandoned.
+			resident.Evict(t.newEndedError(txerror.Aborted))
+			return
+		}
 		if !t.HasLocks() && t.residents.GetLength() == 0 {
 			t.Age, t.IsInteractive = call.Age, call.Flags&protocol.CallInteractive != 0
 		}
@@ -128,6 +133,12 @@ func (r *Residency) WaitDurable(waiter DurableWaiter) {
 			r.leader.logTransaction(t)
 		}
 		batch = max(batch, t.batch)
+		if t.IsPrepared() && t.IsSweeping() {
+			// A snapshot passes a lock that does not show the vote yet, so the commit timestamp must be later.
+			long := t.getLongState()
+			long.sweepWaits = append(long.sweepWaits, durableWait{batch: batch, waiter: waiter})
+			return
+		}
 	}
 	r.leader.waitDurable(durableWait{batch: batch, waiter: waiter, transaction: r.transaction})
 }

@@ -65,9 +65,16 @@ func (l *Leader) checkTimestamp(timestamp clock.Timestamp) *txerror.Error {
 // findUndecidedWriter returns a transaction that may still commit a write to record at or below timestamp,
 // or nil. One that has not voted will do so above the clock.
 func (l *Leader) findUndecidedWriter(record *lock.Record, timestamp clock.Timestamp) *lock.Transaction {
-	return record.FindUndecidedWriter(timestamp, func(coordinator ident.GroupID, term uint32) clock.Timestamp {
+	getClosed := func(coordinator ident.GroupID, term uint32) clock.Timestamp {
 		return l.origins[coordinator].getClosed(term)
-	})
+	}
+	for {
+		writer := record.FindUndecidedWriter(timestamp, getClosed)
+		if writer == nil || !writer.IsReleased() {
+			return writer
+		}
+		l.table.Reconcile(writer, record)
+	}
 }
 
 // readSnapshot sets the result of access, or sets l.undecided to a writer that it must wait for.

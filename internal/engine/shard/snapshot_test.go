@@ -64,6 +64,9 @@ func TestWaitingReadReloadsEvictedRecord(t *testing.T) {
 	r.node.Settings.CacheBytes = 0
 	l.evictRecords()
 	l.evictRecords()
+	for l.cache.quarantined.GetLength() > 0 {
+		l.cache.free = append(l.cache.free, l.cache.quarantined.Pop())
+	}
 	other := l.loadRecord(protocol.Key{Name: "y"})
 	if other.Value.Kind = protocol.ValueCounter; other != waits[0].Record {
 		t.Fatal("the record's slot was not reused")

@@ -1,27 +1,15 @@
 package shard
 
 import (
-	"errors"
-	"slices"
-
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
-)
-
-var errUnknownGroup = errors.New("the topology lacks a group of the transaction")
-
-// The flags of a logged header.
-const (
-	headerInteractive = 1 << iota
-	headerPrepared
-	headerMember
 )
 
 // transaction is the state of one top-level transaction at the shard's leader.
@@ -39,7 +27,11 @@ type transactionState struct {
 	// batch is the entry with the transaction's last record.
 	batch                   uint64
 	isLogged, isHeaderDirty bool
-	residents               container.List[*Residency]
+	// isRestored reports locks of an earlier term, whose records may be unloaded.
+	isRestored bool
+	// isCommitting reports a pendingCommit. Nothing else changes or ends the transaction then.
+	isCommitting bool
+	residents    container.List[*Residency]
 	// long is nil until getLongState is called.
 	long *longState
 }
@@ -50,6 +42,8 @@ type longState struct {
 	// callees has the shards that tracked activities have called from here.
 	callees                 []ident.GroupID
 	memberLink, inDoubtLink container.Link[*transaction]
+	// sweepWaits has the replies and calls of a prepared transaction that wait for the end of its sweep.
+	sweepWaits []durableWait
 }
 
 func (t *transaction) getLongState() *longState {
@@ -79,6 +73,14 @@ func (t *transaction) isEmpty() bool {
 	return !t.IsParticipant() && !t.isMember() && len(t.getCallees()) == 0
 }
 
+// findUndecided returns the transaction with the given ID, or nil if the shard has none or has received its commit.
+func (l *Leader) findUndecided(id ident.TransactionID) *transaction {
+	if t := l.transactions.Get(id); t != nil && !t.isCommitting {
+		return t
+	}
+	return nil
+}
+
 // getTransaction returns the transaction with the given ID, which it creates if necessary, with a
 // release time of at least release.
 func (l *Leader) getTransaction(id ident.TransactionID, release clock.Timestamp) *transaction {
@@ -90,7 +92,7 @@ func (l *Leader) getTransaction(id ident.TransactionID, release clock.Timestamp)
 		*slot = t
 		t.origin.getTerm(id.Term).addTransaction(t)
 	}
-	if release > t.release {
+	if release > t.release && !t.isCommitting {
 		t.release, t.isHeaderDirty = release, true
 		// The locks that passed their release time were those of an aborted child, and the transaction runs on.
 		// A message that was delayed past its own release time shows no such thing.
@@ -103,81 +105,14 @@ func (l *Leader) getTransaction(id ident.TransactionID, release clock.Timestamp)
 	return t
 }
 
+func (t *transaction) newEndedError(code txerror.Code) *txerror.Error {
+	return txerror.New(code, "transaction %s has ended at shard %s", t.ID, t.origin.leader.getName())
+}
+
 func (t *transaction) evictResidents(code txerror.Code) {
 	for t.residents.GetLength() > 0 {
-		t.residents.GetFront().evictResident(txerror.New(code, "transaction %s has ended at shard %s", t.ID, t.origin.leader.getName()))
+		t.residents.GetFront().evictResident(t.newEndedError(code))
 	}
-}
-
-// logTransaction logs the changes of t since its last record.
-func (l *Leader) logTransaction(t *transaction) {
-	if t.isLogged && !t.isHeaderDirty && len(t.GetChanges()) == 0 || !t.isLogged && t.isEmpty() {
-		return
-	}
-	header := &l.scratch
-	header.Data = header.Data[:0]
-	var flags byte
-	if t.IsInteractive {
-		flags |= headerInteractive
-	}
-	if t.IsPrepared() {
-		flags |= headerPrepared
-	}
-	if t.isMember() {
-		flags |= headerMember
-	}
-	header.PutByte(flags)
-	protocol.PutTimestamp(header, t.release)
-	header.PutInt(int64(t.release - t.Age))
-	wire.PutList(header, t.getCallees(), protocol.PutGroup)
-	putLocks(l.batcher.BeginRecord(recordLocks), t.ID, header.Data, t.GetChanges())
-	l.table.ClearChanges(&t.Transaction)
-	t.batch, t.isLogged, t.isHeaderDirty = l.batcher.GetOpenBatch(), true, false
-}
-
-func (l *Leader) restoreTransaction(id ident.TransactionID, logged *loggedTransaction) error {
-	r := &wire.Reader{Data: logged.header}
-	flags, release := r.GetByte(), protocol.GetTimestamp(r)
-	age, callees := release-clock.Timestamp(r.GetInt()), wire.GetList(r, protocol.GetGroup)
-	isUnknown := func(group ident.GroupID) bool { return int(group) > len(l.env.Topology.Groups) }
-	if isUnknown(id.Coordinator) || slices.ContainsFunc(callees, isUnknown) {
-		return errUnknownGroup
-	}
-	t := l.getTransaction(id, release)
-	if t.Age = age; len(callees) > 0 {
-		t.getLongState().callees = callees
-	}
-	t.IsInteractive, t.isLogged = flags&headerInteractive != 0, true
-	if flags&headerMember != 0 {
-		t.origin.cohort.addMember(t)
-		// No round is acknowledged during a restoration, and two in succession can outlast the deadline.
-		l.earliestHandover = l.env.Clock.GetElapsed() + 2*l.env.Settings.CohortPeriod
-	}
-	if flags&headerPrepared != 0 {
-		// The time of the vote is not logged, so every snapshot waits for the transaction.
-		l.table.Prepare(&t.Transaction, 0)
-	}
-	if r.Err != nil {
-		return r.Err
-	}
-	if l.env.Revocations.Covers(t.ID) {
-		if !t.IsPrepared() {
-			l.env.Counters.RevokedLockHolders++
-			l.endTransaction(t, txerror.Aborted)
-			return nil
-		}
-		l.revoked.Push(t.ID)
-	}
-	// Its outcome may have been sent to the previous leader.
-	t.origin.queueQuestion(t.ID, protocol.UrgencyIdle)
-	if err := l.table.Restore(&t.Transaction, logged.changes, l.loadRecord); err != nil {
-		return err
-	}
-	if l.env.Policy.ExpiresLocks {
-		// The release time may have passed while the shard had no leader.
-		t.startTimer()
-	}
-	return nil
 }
 
 // applyFacts applies facts. Lost locks are logged before any other transaction can log that it took them.
@@ -189,7 +124,7 @@ func (l *Leader) applyFacts(t *transaction, facts []nesting.Fact) {
 
 // HandleFacts applies the outcomes of activities.
 func (l *Leader) HandleFacts(message *protocol.Facts) {
-	if t := l.transactions.Get(message.Transaction); t != nil {
+	if t := l.findUndecided(message.Transaction); t != nil {
 		l.applyFacts(t, message.Facts)
 		l.endIfUnused(t)
 	}
@@ -201,42 +136,9 @@ func (l *Leader) endIfUnused(t *transaction) {
 	}
 }
 
-// commitTransaction installs the writes of t and releases it.
-func (l *Leader) commitTransaction(t *transaction, commit *protocol.Commit) {
-	t.evictResidents(txerror.Aborted)
-	w := l.batcher.BeginRecord(recordEnd)
-	protocol.PutTransactionID(w, t.ID)
-	now, batch := l.env.Clock.GetNow(), l.batcher.GetOpenBatch()
-	l.table.Commit(&t.Transaction, commit.Failures, func(record *lock.Record, previous protocol.Value, isDelta bool) {
-		l.versions.addVersion(record, previous, isDelta, t.ID.Coordinator, commit.Timestamp, now)
-		l.cache.handleWrite(record, previous, now)
-		l.logWrite(w, record, batch)
-	})
-	l.freeTransaction(t)
-}
-
-// logWrite adds the value of record to w, the records of batch. An entry is applied as a whole, so a value
-// of the same length overwrites the record's last one in it.
-func (l *Leader) logWrite(w *wire.Writer, record *lock.Record, batch uint64) {
-	value := &l.scratch
-	value.Data = value.Data[:0]
-	protocol.PutValue(value, record.Value)
-	if record.LastBatch == batch {
-		r := wire.Reader{Data: w.Data[record.LastWriteOffset:]}
-		if logged := r.GetBytes(); len(logged) == len(value.Data) {
-			copy(logged, value.Data)
-			return
-		}
-	}
-	w.PutByte(recordWrite)
-	w.PutCount(1 + len(record.Key.Name))
-	w.Data = appendStoredKey(w.Data, record.Key)
-	record.LastBatch, record.LastWriteOffset = batch, uint32(len(w.Data))
-	w.PutBytes(value.Data)
-}
-
 // endTransaction releases t without its writes. code is the cause for its remaining activities.
 func (l *Leader) endTransaction(t *transaction, code txerror.Code) {
+	invariant.Check(!t.isCommitting, "a committed transaction is not released without its writes")
 	t.evictResidents(code)
 	if t.isLogged {
 		protocol.PutTransactionID(l.batcher.BeginRecord(recordEnd), t.ID)
@@ -245,6 +147,7 @@ func (l *Leader) endTransaction(t *transaction, code txerror.Code) {
 }
 
 func (l *Leader) freeTransaction(t *transaction) {
+	invariant.Check(t.residents.GetLength() == 0, "a transaction is freed after its activities have left")
 	l.transactions.Delete(t.ID)
 	t.origin.reads.markDecided(t.ID)
 	t.termLink.Remove()
@@ -255,7 +158,32 @@ func (l *Leader) freeTransaction(t *transaction) {
 		*long = longState{}
 		l.longPool.Put(long)
 	}
-	l.table.Release(&t.Transaction)
+	isReusable := l.table.Release(&t.Transaction)
 	t.transactionState = transactionState{}
-	l.pool.Put(t)
+	if isReusable {
+		l.pool.Put(t)
+	}
+}
+
+// advanceSweeps continues the lock table's sweeps within the budget.
+func (l *Leader) advanceSweeps() {
+	for l.table.HasSweeps() && l.table.Budget.CanAfford(1) {
+		swept := l.table.AdvanceSweep()
+		if swept == nil {
+			continue
+		}
+		if t := l.findUndecided(swept.ID); t != nil {
+			l.handleSwept(t)
+		}
+	}
+}
+
+func (l *Leader) handleSwept(t *transaction) {
+	if long := t.long; long != nil {
+		for _, wait := range long.sweepWaits {
+			l.durableWaits.Push(wait)
+		}
+		long.sweepWaits = nil
+	}
+	l.endIfUnused(t)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -138,6 +139,8 @@ func (l *versionLog) hasVersionAbove(record *lock.Record, timestamp clock.Timest
 
 // readVersion returns the value of record at timestamp, which is at least l.oldest.
 func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp) protocol.Value {
+	record.CheckLoaded()
+	invariant.Check(timestamp >= l.oldest, "a read's timestamp is within the retained versions")
 	value := record.Value
 	for number := record.LastVersion; l.isRetained(number); {
 		v := l.getVersion(number)

@@ -98,6 +98,22 @@ func (k Knowledge) HasEnded(path ident.Path) bool {
 	return false
 }
 
+// FindFailure returns a failure that covers the activity at path, with the lowest status that any has.
+func (k Knowledge) FindFailure(path ident.Path) (failure Fact, exists bool) {
+	if len(k) == 0 {
+		return Fact{}, false
+	}
+	for status := k[0].Status; status < Settled; status++ {
+		for ancestor := path; ancestor != ""; ancestor = failure.Parent {
+			failure = NewFact(status, ancestor)
+			if k.containsFact(failure) {
+				return failure, true
+			}
+		}
+	}
+	return Fact{}, false
+}
+
 // GetFailures returns the facts whose status is not Settled. The result aliases k.
 func (k Knowledge) GetFailures() []Fact { return k[:k.findIndex(Settled, "", 0)] }
 

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"math"
 	"unsafe"
+
+	"github.com/galloway-freight/fencetx/internal/invariant"
 )
 
 // ErrMalformed reports input that is truncated or has a value out of range.
@@ -14,6 +16,16 @@ var ErrMalformed = errors.New("malformed binary encoding")
 
 // Writer appends encoded values to Data.
 type Writer struct{ Data []byte }
+
+// Reset empties Data for reuse. With invariant.IsExhaustive it overwrites the old content, so that a stale alias is malformed.
+func (w *Writer) Reset() {
+	if invariant.IsExhaustive {
+		for index := range w.Data {
+			w.Data[index] = 0xff
+		}
+	}
+	w.Data = w.Data[:0]
+}
 
 // PutByte appends one byte.
 func (w *Writer) PutByte(value byte) { w.Data = append(w.Data, value) }

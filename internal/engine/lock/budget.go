@@ -1,0 +1,53 @@
+package lock
+
+import (
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// BytesPerUnit is the number of copied bytes that cost as much as a visit to one lock.
+const BytesPerUnit = 128
+
+// A transaction with at most these locks and bytes is exempt from the limits on a shard's total, so that large
+// transactions cannot exclude it. The limits on the number of transactions bound the sum of such.
+const maxSmallLockCount, maxSmallBytes = 16, 4 << 10
+
+// Budget bounds the work of one step of the engine. A unit is a visit to one lock.
+type Budget struct {
+	// Limit is the number of units between two calls of Renew. 0 is no limit.
+	Limit int
+	spent int
+}
+
+// Renew begins a step.
+func (b *Budget) Renew() { b.spent = 0 }
+
+// Spend counts work that is done.
+func (b *Budget) Spend(units int) { b.spent += units }
+
+// CanAfford reports whether units more stay within the limit.
+func (b *Budget) CanAfford(units int) bool { return b.Limit == 0 || b.spent+units <= b.Limit }
+
+// GetCommitUnits returns an upper bound of the work of Commit and Release.
+func (t *Transaction) GetCommitUnits() int { return len(t.holders) + t.changedBytes/BytesPerUnit }
+
+func (table *Table) countChangedBytes(t *Transaction, byteCount int) {
+	t.changedBytes += byteCount
+	table.changedBytes += byteCount
+}
+
+// checkLimits returns an error if t may take no further lock.
+func (table *Table) checkLimits(t *Transaction) *txerror.Error {
+	switch {
+	case t.changedBytes <= maxSmallBytes && len(t.holders) < maxSmallLockCount:
+		return nil
+	case t.changedBytes > protocol.MaxShardBytes:
+		return txerror.New(txerror.InvalidArgument, "transaction has %d bytes of locks and writes at one shard, above the limit %d",
+			t.changedBytes, protocol.MaxShardBytes)
+	case table.changedBytes > protocol.MaxShardTotalBytes || table.holderCount >= protocol.MaxShardTotalLocks:
+		return txerror.New(txerror.Overloaded, "the transactions at one shard have %d locks of %d bytes, and its limits are %d and %d",
+			table.holderCount, table.changedBytes, protocol.MaxShardTotalLocks, protocol.MaxShardTotalBytes)
+	default:
+		return nil
+	}
+}

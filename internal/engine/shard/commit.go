@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// storeReadUnits is the cost of a read from the store, in units of lock.Budget.
+const storeReadUnits = 16
+
+// pendingCommit is a commit that exceeded the budget of its step, and is installed record by record.
+//
+// Until it has finished, the shard behaves as if the outcome had not arrived: the transaction is a prepared holder of
+// its remaining records, and the closed timestamp that snapshots use, that the log has and that is acknowledged stays
+// below the commit. So the coordinator repeats the commit to a new leader, which installs the rest.
+type pendingCommit struct {
+	transaction *transaction
+	timestamp   clock.Timestamp
+	decision    lock.Decision
+	// closed is origin.closed at the arrival of the commit.
+	closed                 clock.Timestamp
+	originLink, leaderLink container.Link[*pendingCommit]
+}
+
+// commitTransaction installs the writes of t and releases it, now or in later steps.
+func (l *Leader) commitTransaction(t *transaction, commit *protocol.Commit) {
+	if t.isCommitting {
+		return
+	}
+	t.evictResidents(txerror.Aborted)
+	// Each record of a restored transaction may need a read from the store.
+	if t.isRestored || !l.table.Budget.CanAfford(t.GetCommitUnits()) {
+		l.queueCommit(t, commit)
+		return
+	}
+	w := l.logCommit(recordCommit, t.ID, commit.Timestamp)
+	l.table.Commit(&t.Transaction, lock.NewDecision(commit), func(record *lock.Record, previous protocol.Value, isDelta bool) {
+		l.installWrite(w, t, commit.Timestamp, record, previous, isDelta)
+	})
+	l.freeTransaction(t)
+}
+
+// installWrite follows a change of record by the commit of t. w is the result of logCommit.
+func (l *Leader) installWrite(w *wire.Writer, t *transaction, timestamp clock.Timestamp, record *lock.Record, previous protocol.Value, isDelta bool) {
+	now := l.env.Clock.GetNow()
+	invariant.Check(timestamp <= now, "the clock has merged a commit's timestamp before the commit is installed")
+	l.versions.addVersion(record, previous, isDelta, t.ID.Coordinator, timestamp, now)
+	l.cache.handleWrite(record, previous, now)
+	if isDelta {
+		l.logDelta(w, record, record.Value.Counter-previous.Counter)
+	} else {
+		l.logWrite(w, record)
+	}
+}
+
+func (l *Leader) queueCommit(t *transaction, commit *protocol.Commit) {
+	t.release, t.isCommitting = t.getRelease(), true
+	if long := t.long; long != nil {
+		long.memberLink.Remove()
+		long.inDoubtLink.Remove()
+	}
+	// The changes of each step are then only its removals, which fit in its entry.
+	l.logTransaction(t)
+	c := &pendingCommit{transaction: t, timestamp: commit.Timestamp, decision: lock.NewDecision(commit), closed: t.origin.closed}
+	t.origin.commits.PushBack(&c.originLink, c)
+	l.commits.PushBack(&c.leaderLink, c)
+}
+
+// canAdvanceCommits is false while the log is congested, because a lease renewal waits behind their entries.
+func (l *Leader) canAdvanceCommits() bool {
+	return l.commits.GetLength() > 0 && !l.batcher.IsCongested()
+}
+
+// advanceCommits continues the pending commits in turn, within the budget.
+func (l *Leader) advanceCommits() {
+	for l.canAdvanceCommits() && l.table.Budget.CanAfford(1) {
+		c := l.commits.PopFront()
+		l.installRecords(c)
+		if c.transaction.HasLocks() {
+			l.commits.PushBack(&c.leaderLink, c)
+			continue
+		}
+		c.originLink.Remove()
+		c.transaction.origin.hasFinishedCommit = true
+		l.freeTransaction(c.transaction)
+	}
+	for _, o := range l.originList {
+		if o.hasFinishedCommit {
+			o.hasFinishedCommit = false
+			o.logClosed()
+			o.handleClosed()
+		}
+	}
+}
+
+// installRecords logs the writes and the removal of their locks in one entry, so that no successor repeats a delta.
+func (l *Leader) installRecords(c *pendingCommit) {
+	t := c.transaction
+	w := l.logCommit(recordPartialCommit, t.ID, c.timestamp)
+	l.table.Budget.Spend(1)
+	for hasBudget := true; hasBudget && t.HasLocks(); hasBudget = l.table.Budget.CanAfford(1) {
+		if record := t.GetLastRecord(); record.IsUnloaded {
+			l.loadValue(record)
+			l.table.Budget.Spend(storeReadUnits + len(record.Value.Bytes)/lock.BytesPerUnit)
+		}
+		l.table.CommitLastRecord(&t.Transaction, c.decision, func(record *lock.Record, previous protocol.Value, isDelta bool) {
+			l.installWrite(w, t, c.timestamp, record, previous, isDelta)
+		})
+	}
+	if t.HasLocks() {
+		l.logLocks(w, t, t.GetChanges())
+		l.table.ClearChanges(&t.Transaction)
+		return
+	}
+	w.PutByte(recordEnd)
+	protocol.PutTransactionID(w, t.ID)
+}

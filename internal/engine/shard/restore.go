@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// transactionUnits is the cost of the restoration of a transaction without its locks, in units of lock.Budget.
+const transactionUnits = 3
+
+var errUnknownGroup = errors.New("the topology lacks a group of the transaction")
+
+// restoration is a new leader's rebuild of the lock table. It runs in steps, so that the node's other groups keep
+// their leaders, and reads nothing from the store. Until it has finished, the leader gets no message.
+type restoration struct {
+	// unstarted has the logged transactions that are not in the table yet.
+	unstarted container.Queue[ident.TransactionID]
+	// changes has what remains of the locks of current.
+	current    ident.TransactionID
+	changes    []byte
+	hasMembers bool
+}
+
+func (l *Leader) beginRestoration() {
+	l.restoration = &restoration{}
+	l.replica.transactions.getAll().Visit(func(id ident.TransactionID, _ *loggedTransaction) { l.restoration.unstarted.Push(id) })
+	l.advanceRestoration()
+}
+
+// advanceRestoration does one step. A transaction that names a group which the node does not know yet waits for the topology.
+func (l *Leader) advanceRestoration() {
+	r, budget := l.restoration, &l.table.Budget
+	budget.Renew()
+	for l.table.HasSweeps() || len(r.changes) > 0 || r.unstarted.GetLength() > 0 {
+		var err error
+		switch {
+		case !budget.CanAfford(1):
+			return
+		case len(r.changes) > 0:
+			err = l.restoreChanges()
+		case r.unstarted.GetLength() > 0:
+			r.current = r.unstarted.Pop()
+			err = l.restoreHeader()
+		default:
+			// Another transaction may have logged that it took a lock which a sweep has yet to remove.
+			l.table.AdvanceSweep()
+		}
+		if errors.Is(err, errUnknownGroup) {
+			r.unstarted.Push(r.current)
+			return
+		}
+		if err != nil {
+			l.reportFailure(fmt.Errorf("restore the locks of transaction %s: %w", r.current, err))
+		}
+	}
+	if r.hasMembers {
+		// No round is acknowledged during a restoration, and two in succession can outlast the deadline.
+		l.earliestHandover = l.env.Clock.GetElapsed() + 2*l.env.Settings.CohortPeriod
+	}
+	l.restoration = nil
+	budget.Renew()
+}
+
+// restoreHeader creates the current transaction. It restores no lock of one that is revoked or has expired.
+func (l *Leader) restoreHeader() error {
+	r := l.restoration
+	l.table.Budget.Spend(transactionUnits)
+	logged := l.replica.transactions.getAll().Find(r.current)
+	h, err := decodeHeader(logged)
+	if err != nil {
+		return err
+	}
+	isUnknown := func(group ident.GroupID) bool { return int(group) > len(l.env.Topology.Groups) }
+	if isUnknown(r.current.Coordinator) || slices.ContainsFunc(h.callees, isUnknown) {
+		return errUnknownGroup
+	}
+	t := l.getTransaction(r.current, h.release)
+	t.Age, t.IsInteractive, t.isLogged, t.isRestored = h.age, h.flags&headerInteractive != 0, true, true
+	if len(h.callees) > 0 {
+		t.getLongState().callees = h.callees
+	}
+	if h.flags&headerMember != 0 {
+		t.origin.cohort.addMember(t)
+		r.hasMembers = true
+	}
+	if h.flags&headerPrepared != 0 {
+		// The leader serves no timestamp below h.vote, and equal votes let it restore a record's writers in any order.
+		l.table.Prepare(&t.Transaction, 0)
+	}
+	if l.env.Revocations.Covers(t.ID) {
+		if !t.IsPrepared() {
+			l.env.Counters.RevokedLockHolders++
+			l.endTransaction(t, txerror.Aborted)
+			return nil
+		}
+		l.revoked.Push(t.ID)
+	}
+	// Its outcome may have been sent to the previous leader.
+	t.origin.queueQuestion(t.ID, protocol.UrgencyIdle)
+	r.changes = logged.changes
+	return l.restoreChanges()
+}
+
+// restoreChanges continues the locks of the current transaction.
+func (l *Leader) restoreChanges() (err error) {
+	r := l.restoration
+	t := l.transactions.Get(r.current)
+	if t == nil {
+		// Its timer has fired between two steps.
+		r.changes = nil
+		return nil
+	}
+	if !t.IsPrepared() && t.hasExpired() {
+		r.changes = nil
+	}
+	r.changes, err = l.table.Restore(&t.Transaction, r.changes, l.findOrAddUnloaded)
+	if len(r.changes) == 0 && l.env.Policy.ExpiresLocks {
+		// The release time may have passed while the shard had no leader.
+		t.startTimer()
+	}
+	return err
+}
