@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 )
 
 // Pool is a bounded free list. It drops the values that a burst left behind, because the collector scans
@@ -12,13 +13,20 @@ type Pool[T any] struct {
 	free []*T
 	// unusedCount is the lowest length of free in the last getCount calls of Get.
 	unusedCount, getCount int
+	poisoner              poisoner[T]
 }
 
 const maxPoolLength, getsPerTrim = 8192, 1 << 16
 
 // Get returns a value that was given to Put, or a new zero value. It prefetches the result of the next Get.
 func (p *Pool[T]) Get() *T {
-	if p.getCount++; p.getCount == getsPerTrim {
+	p.getCount++
+	if p.getCount == getsPerTrim {
+		if invariant.IsExhaustive {
+			for _, dropped := range p.free[:p.unusedCount/2] {
+				p.poisoner.restoreValue(dropped)
+			}
+		}
 		p.free = slices.Delete(p.free, 0, p.unusedCount/2)
 		p.unusedCount, p.getCount = len(p.free), 0
 	}
@@ -32,12 +40,19 @@ func (p *Pool[T]) Get() *T {
 	if last > 0 {
 		prefetch.Value(p.free[last-1])
 	}
+	if invariant.IsExhaustive {
+		p.poisoner.restoreValue(value)
+	}
 	return value
 }
 
 // Put offers value, which the caller has reset and no longer references, to a later Get.
 func (p *Pool[T]) Put(value *T) {
-	if len(p.free) < maxPoolLength {
-		p.free = append(p.free, value)
+	if len(p.free) == maxPoolLength {
+		return
 	}
+	if invariant.IsExhaustive {
+		p.poisoner.poisonValue(value)
+	}
+	p.free = append(p.free, value)
 }

@@ -48,7 +48,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		result.Hash = s.cluster.GetHash()
 	}
 	if err != nil {
-		result.Err = fmt.Errorf("seed %d: %w\nreplay: go run ./internal/simulation/cmd/simulate -first-seed %d -count 1 -trace", seed, err, seed)
+		result.Err = fmt.Errorf("seed %d: %w\nreplay: go run -tags invariants ./internal/simulation/cmd/simulate -first-seed %d -count 1 -trace", seed, err, seed)
 	}
 	return result
 }
