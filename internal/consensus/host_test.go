@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -64,6 +66,27 @@ func TestLostLastAppendIsRepeated(t *testing.T) {
 	requireEqual(t, "lost appends", len(*appends), 2)
 	c.filter = nil
 	requireAtMost(t, "repair", c.waitUntilSettled(), 200*time.Millisecond)
+}
+
+func TestBufferedHeartbeatResponsesCauseOneAppend(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	var responses []packet
+	c.filter = func(p *packet) bool {
+		if p.from == 2 && p.hasType(raftpb.MsgHeartbeatResp) {
+			responses = append(responses, *p)
+		}
+		return p.from != 2 && (p.to != 2 || !p.hasType(raftpb.MsgApp))
+	}
+	c.commitProposals(1, 10)
+	c.getNode(1).host.ReportUnreachable(2)
+	c.waitUntil("100 responses are buffered", func() bool { return len(responses) == 100 })
+
+	appends := c.capturePackets(func(p packet) bool { return p.to == 2 && p.hasType(raftpb.MsgApp) })
+	c.deliverPackets(responses...)
+	c.advanceNode(c.getNode(1), 0)
+	requireEqual(t, "appends", len(*appends), 1)
+	c.filter = nil
+	c.waitUntilSettled()
 }
 
 func TestEntryOf32MiBIsReplicatedAndReplayed(t *testing.T) {

@@ -21,6 +21,8 @@ type follower struct {
 	// matchIndex, nextIndex and isReplicating copy the library's Progress.
 	matchIndex, nextIndex uint64
 	isReplicating         bool
+	// hasUnansweredHeartbeat limits the responses that reach the library to one between two heartbeats.
+	hasUnansweredHeartbeat bool
 	// isProbeAllowed lets one empty append pass after a heartbeat response.
 	isProbeAllowed               bool
 	sentAt, heartbeatAt, heardAt time.Duration
@@ -145,7 +147,7 @@ func (g *group) sendDueHeartbeat(m *member) {
 	if now-m.heartbeatAt < config.HeartbeatInterval || now-m.sentAt < config.HeartbeatInterval && !isSilent {
 		return
 	}
-	m.heartbeatAt = now
+	m.heartbeatAt, m.hasUnansweredHeartbeat = now, true
 	g.deliverMessage(&raftpb.Message{
 		Type: raftpb.MsgHeartbeat.Enum(), To: new(m.getRaftID()), Term: new(g.term), Commit: new(min(m.matchIndex, g.commitIndex)),
 	})

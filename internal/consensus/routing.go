@@ -61,7 +61,14 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		}
 		if message.GetTerm() == g.term {
 			m.heardAt, m.peer.answeredAt = g.host.now, g.host.now
-			m.isProbeAllowed = m.isProbeAllowed || messageType == raftpb.MsgHeartbeatResp
+		}
+		if message.GetTerm() == g.term && messageType == raftpb.MsgHeartbeatResp {
+			// The library may answer each response with a full append, and a resumed follower sends one for
+			// every heartbeat in its socket buffer.
+			if !m.hasUnansweredHeartbeat {
+				return
+			}
+			m.hasUnansweredHeartbeat, m.isProbeAllowed = false, true
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := entryID{term: message.GetLogTerm(), index: message.GetIndex()}
