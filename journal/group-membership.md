@@ -45,3 +45,13 @@ Only the copy is paced. The removal of a dead voter is not, because a group that
   compares its epoch with the leader's first.
 - The fault runs could keep a node dead until its replacement. A link fault that included that node waited for it and stayed in force at the others, so the group had no
   quorum for 58 s. Each node's fault now ends by itself.
+
+## Evidence
+
+| check | result |
+| --- | --- |
+| `TestRandomMembershipChanges`, 1,500 seeds of arbitrary permitted changes under crashes, lost disks and message faults | No failure |
+| Two runs of `bench --scenario faults --sites 5 --duration 90s` that include `move` and `replace` | Both histories verified |
+| One run of `mix` at 1,500 bookings a second on 4 sites of 150,000 records, on a shared machine | Two moves of a leading shard replica to another site took 1.8 and 2.3 s, and a `rebalance` of two followers 2.2 s. No booking failed. |
+
+The move of a shard of many gigabytes was not measured.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -318,7 +319,7 @@ func TestAcknowledgementOfDeletedReplica(t *testing.T) {
 	requireEqual(t, "match index of the empty replica", c.getNode(1).host.groups[0].findMember(3).matchIndex, 0)
 }
 
-// Node 1 has missed changes that replaced both its followers, and must not commit with their successors.
+// Node 1 has missed changes that replaced a follower, and must not count old acknowledgements in the new quorum.
 func TestOutdatedLeaderAdoptsDescriptor(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
 	c.changeMember(1, 4, learner)
@@ -361,7 +362,7 @@ func TestCheckpointPrecedesDescriptor(t *testing.T) {
 	c.waitUntil("the checkpoint includes the removal", func() bool { return c.getStatus(1).CheckpointIndex == c.getStatus(1).LastIndex })
 	value, err := c.getNode(1).disk.Clone().GetStore().Get(getDirectoryKey(1))
 	requireEqual(t, "Get error", err, nil)
-	requireEqual(t, "stored descriptor", string(value), string(c.getNode(1).host.directory.findEntry(1).encodeWrite().Value))
+	requireEqual(t, "stored descriptor", fmt.Sprint(value), fmt.Sprint(c.getNode(1).host.directory.findEntry(1).encodeWrite().Value))
 }
 
 func TestDescriptorsReachNodesOutsideTheGroup(t *testing.T) {

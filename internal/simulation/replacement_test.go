@@ -55,7 +55,7 @@ func TestDeadNodeIsReplacedAfterTheDefaultDelayAndReturns(t *testing.T) {
 	s.waitForDescriptors("the return of node 3", (*topology.Descriptor).IsPlaced)
 }
 
-// Nodes 3, 4 and 5 take themselves for the voters of a new group.
+// Nodes 3, 4 and 5 take themselves for the voters of a new group. Only node 5 hears another node.
 func TestEmptyDisksOfAllFormerMembers(t *testing.T) {
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
@@ -67,6 +67,11 @@ func TestEmptyDisksOfAllFormerMembers(t *testing.T) {
 	for _, id := range group.Replicas {
 		s.GetNode(id).Crash(true)
 		s.GetNode(id).ReplaceDisk(memdisk.New())
+		for _, other := range s.topology.Nodes {
+			if !slices.Contains(group.Replicas, other.ID) && (id != 5 || other.ID != siteCount) {
+				s.GetLink(other.ID, id).Cut()
+			}
+		}
 	}
 	for _, id := range group.Replicas {
 		s.GetNode(id).Start()
@@ -81,7 +86,7 @@ func TestEmptyDisksOfAllFormerMembers(t *testing.T) {
 	})
 }
 
-func TestEmptyDiskIsNotReadyBeforeItKnowsItsReplicas(t *testing.T) {
+func TestReadyBeforeReplicasAreKnown(t *testing.T) {
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
 	group := s.topology.FindGroup("site-4/shard-1")
@@ -95,5 +100,27 @@ func TestEmptyDiskIsNotReadyBeforeItKnowsItsReplicas(t *testing.T) {
 	s.waitUntil("readiness", func() bool { return added.GetEngine().GetStatus().IsReady })
 	if groups := added.GetEngine().GetStatus().Groups; len(groups) != 1 || !groups[0].IsRecovered {
 		t.Errorf("the ready node has the replicas %+v, expected one that has recovered", groups)
+	}
+}
+
+func TestLeaderCopiesTwoGroupsAtATime(t *testing.T) {
+	s := startScenario(t, protocol.NewSettings())
+	leader := s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "added", ShardCount: 6, CoordinatorCount: 1,
+		ReplicaSites: [...]string{"site-1", "site-2"}})
+	for _, group := range s.topology.ListHostedGroups(leader.GetID()) {
+		next := []ident.NodeID{leader.GetID(), 1, 3}
+		leader.GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: next})
+	}
+	maxCopyCount := 0
+	s.waitUntil("the end of all moves", func() bool {
+		counts := map[topology.MemberState]int{}
+		for _, group := range leader.GetEngine().GetTopology().ListHostedGroups(leader.GetID()) {
+			counts[group.Descriptor.GetMemberState(3)]++
+		}
+		maxCopyCount = max(maxCopyCount, counts[topology.MemberLearner])
+		return counts[topology.MemberVoter] == 7
+	})
+	if maxCopyCount != 2 {
+		t.Errorf("node 3 was a learner of up to %d groups, expected 2", maxCopyCount)
 	}
 }

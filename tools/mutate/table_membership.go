@@ -34,6 +34,12 @@ func listMembershipMutants() []mutant {
 	for index, m := range mutants {
 		mutants[index] = m.withTestDirectory("internal/consensus")
 	}
-	return append(mutants, newMutant("move-before-it-is-durable",
-		disableCondition(recoveryFile, "g.directoryEntry.ticket > g.host.durableTicket")).withTestDirectory("internal/simulation"))
+	for _, m := range []mutant{
+		newMutant("empty-disks-of-all-former-members", disableCondition("consensus/gossip.go", "h.gossip.startupPullCount < maxStartupPulls")),
+		newMutant("ready-before-replicas-are-known", replaceText("consensus/gossip.go", "return h.gossip.hasPulled", "return true")),
+		newMutant("move-before-it-is-durable", disableCondition(recoveryFile, "g.directoryEntry.ticket > g.host.durableTicket")),
+	} {
+		mutants = append(mutants, m.withTestDirectory("internal/simulation"))
+	}
+	return mutants
 }

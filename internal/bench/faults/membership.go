@@ -32,7 +32,9 @@ func (s *sequence) moveReplica(ctx context.Context) error {
 		return err
 	}
 	group := groups[s.random.IntN(len(groups))]
-	targets := slices.DeleteFunc(slices.Clone(bed.Nodes), func(node testbed.Node) bool { return slices.Contains(group.Replicas, node.Name) })
+	targets := slices.DeleteFunc(slices.Clone(bed.Nodes), func(node testbed.Node) bool {
+		return slices.Contains(group.Replicas, node.Name)
+	})
 	if len(targets) == 0 {
 		s.addDescription("skipped: every node has a replica of %s", group.Name)
 		return nil
@@ -109,7 +111,8 @@ func (s *sequence) waitForPlacement(ctx context.Context) ([]*adminv1.GroupPlacem
 }
 
 // waitForGroups returns the groups once each of them is as expected at the node with the given index.
-func (s *sequence) waitForGroups(ctx context.Context, index int, isExpected func(*adminv1.GroupPlacement) bool) ([]*adminv1.GroupPlacement, error) {
+func (s *sequence) waitForGroups(ctx context.Context, index int,
+	isExpected func(*adminv1.GroupPlacement) bool) ([]*adminv1.GroupPlacement, error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for {

@@ -189,6 +189,10 @@ func (t *Testbed) GetCoordinatorReplicas(site int) []int {
 // GetEntryNodes returns the nodes of a site that host one of its coordinators, because any other node
 // would forward each transaction. If none was reachable, it returns all nodes of the site.
 func (t *Testbed) GetEntryNodes(site int) []int {
+	if len(t.GetSiteNodes(site)) == 0 {
+		// The site is removed.
+		return t.GetCoordinatorReplicas(site)
+	}
 	indexes := slices.DeleteFunc(t.GetCoordinatorReplicas(site), func(index int) bool { return t.Nodes[index].Site != site })
 	if len(indexes) == 0 {
 		return t.GetSiteNodes(site)

@@ -73,7 +73,8 @@ func (p planner) isDisplaced(d *topology.Descriptor, id ident.NodeID) bool {
 
 // isConverged reports that the members are the placement, apart from substitutes.
 func (p planner) isConverged(d *topology.Descriptor) bool {
-	return d.IsStable() && !slices.ContainsFunc(d.Placement, func(id ident.NodeID) bool { return !d.HasVoter(id) && !p.isDisplaced(d, id) })
+	isPending := func(id ident.NodeID) bool { return !d.HasVoter(id) && !p.isDisplaced(d, id) }
+	return d.IsStable() && !slices.ContainsFunc(d.Placement, isPending)
 }
 
 func (p planner) planMove(goal Goal) (plan, error) {
@@ -116,7 +117,8 @@ func (p planner) selectSource(group *topology.Group, source, target *topology.No
 	}
 	switch index := slices.Index(d.Placement, source.ID); {
 	case index < 0:
-		return 0, fmt.Errorf("node %s is not in the placement of group %s, which is %q", source.Name, group.Name, p.layout.GetNodeNames(d.Placement))
+		return 0, fmt.Errorf("node %s is not in the placement of group %s, which is %q",
+			source.Name, group.Name, p.layout.GetNodeNames(d.Placement))
 	case siteIndex >= 0 && siteIndex != index:
 		return 0, fmt.Errorf("group %s would have two replicas on site %s", group.Name, p.layout.Sites[target.Site].Name)
 	default:
@@ -170,7 +172,9 @@ func (p planner) planRemoval(leaving []ident.NodeID) (result plan, err error) {
 		d := &group.Descriptor
 		hasLeavingMember, isInitialVoter := slices.ContainsFunc(d.ListMembers(), isLeaving), group.Initial.HasVoter(first.ID)
 		// A leaving member stays for as long as the node that should take its place does not answer.
-		vacated := slices.IndexFunc(d.Placement, func(id ident.NodeID) bool { return isLeaving(id) || hasLeavingMember && p.isDisplaced(d, id) })
+		vacated := slices.IndexFunc(d.Placement, func(id ident.NodeID) bool {
+			return isLeaving(id) || hasLeavingMember && p.isDisplaced(d, id)
+		})
 		if target := p.selectReplacement(loads, group, vacated, leaving); target != 0 {
 			loads[target-1].addReplica(group)
 			result.moves = append(result.moves, move{group, vacated, target})
