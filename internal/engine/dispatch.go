@@ -78,9 +78,9 @@ func (e *Executor) isValid(message protocol.Message) bool {
 	case *protocol.Forward:
 		return env.HasRole(m.Coordinator, topology.RoleCoordinator)
 	case *protocol.LastCommitQuery:
-		return env.HasRole(m.Coordinator, topology.RoleCoordinator)
+		return env.HasRole(m.Coordinator, topology.RoleCoordinator) && (m.Origin == 0 || env.Topology.GetNode(m.Origin) != nil)
 	case *protocol.LastCommit:
-		return env.HasRole(m.Coordinator, topology.RoleCoordinator)
+		return env.HasRole(m.Coordinator, topology.RoleCoordinator) && (m.Origin == 0 || env.Topology.GetNode(m.Origin) != nil)
 	case interface{ GetPair() protocol.Pair }:
 		return env.HasRole(m.GetPair().Coordinator, topology.RoleCoordinator) && env.HasRole(m.GetPair().Shard, topology.RoleShard)
 	default:
@@ -149,13 +149,9 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 	case *protocol.ForwardResult:
 		e.gateway.HandleResult(from, m)
 	case *protocol.LastCommitQuery:
-		if leader := e.findCoordinatorLeader(m.Coordinator); leader != nil {
-			leader.HandleLastCommitQuery(from, m)
-		} else {
-			e.sendRouteInfo(from, m.Coordinator)
-		}
+		e.handleLastCommitQuery(from, m)
 	case *protocol.LastCommit:
-		e.gateway.HandleLastCommit(m)
+		e.handleLastCommit(m)
 	}
 }
 

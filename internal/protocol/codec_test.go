@@ -66,8 +66,8 @@ func newSampleMessages() []Message {
 		&RouteInfo{Group: 3, Leader: 4, Term: 5, IsAccepting: true},
 		&Forward{ID: 1, Coordinator: 2},
 		&ForwardResult{ID: 1, IsRefused: true, Response: sampleResponse},
-		&LastCommitQuery{Coordinator: 2, Round: 3, IsRequired: true},
-		&LastCommit{Coordinator: 2, Round: 3, Timestamp: 4},
+		&LastCommitQuery{Coordinator: 2, Round: 3, IsRequired: true, Origin: 4},
+		&LastCommit{Coordinator: 2, Round: 3, Timestamp: 4, Origin: 5},
 	}
 	for _, request := range newSampleRequests() {
 		messages = append(messages, &Forward{ID: 1, Coordinator: 2, Request: request})

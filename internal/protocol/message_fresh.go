@@ -13,6 +13,8 @@ type LastCommitQuery struct {
 	Round uint64
 	// IsRequired reports that a snapshot waits for the answer. An idle coordinator ignores any other query.
 	IsRequired bool
+	// Origin, unless 0, is the node whose query the sender forwards.
+	Origin ident.NodeID
 }
 
 // GetKind implements Message.
@@ -23,11 +25,12 @@ func (m *LastCommitQuery) Encode(w *wire.Writer) {
 	PutGroup(w, m.Coordinator)
 	w.PutFixed(m.Round)
 	w.PutBool(m.IsRequired)
+	putNode(w, m.Origin)
 }
 
 // Decode implements Message.
 func (m *LastCommitQuery) Decode(r *wire.Reader) {
-	*m = LastCommitQuery{Coordinator: GetGroup(r), Round: r.GetFixed(), IsRequired: r.GetBool()}
+	*m = LastCommitQuery{Coordinator: GetGroup(r), Round: r.GetFixed(), IsRequired: r.GetBool(), Origin: getNode(r)}
 }
 
 // LastCommit states that the coordinator had acknowledged no commit above Timestamp when the query of Round arrived.
@@ -35,6 +38,8 @@ type LastCommit struct {
 	Coordinator ident.GroupID
 	Round       uint64
 	Timestamp   clock.Timestamp
+	// Origin, unless 0, is the node to which the receiver forwards the answer.
+	Origin ident.NodeID
 }
 
 // GetKind implements Message.
@@ -45,11 +50,12 @@ func (m *LastCommit) Encode(w *wire.Writer) {
 	PutGroup(w, m.Coordinator)
 	w.PutFixed(m.Round)
 	PutTimestamp(w, m.Timestamp)
+	putNode(w, m.Origin)
 }
 
 // Decode implements Message.
 func (m *LastCommit) Decode(r *wire.Reader) {
-	*m = LastCommit{Coordinator: GetGroup(r), Round: r.GetFixed(), Timestamp: GetTimestamp(r)}
+	*m = LastCommit{Coordinator: GetGroup(r), Round: r.GetFixed(), Timestamp: GetTimestamp(r), Origin: getNode(r)}
 }
 
 // putGroupSet encodes each nonzero word after its index plus 1, and then 0.

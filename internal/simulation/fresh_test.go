@@ -93,7 +93,7 @@ func TestSnapshotsOfHotRecordsRunOnce(t *testing.T) {
 // Coordinator 1 commits above the snapshot's timestamp, so the shard names it. It never answers.
 func TestDeadCoordinatorBlocksNoSnapshotWithoutItsPreparedWriter(t *testing.T) {
 	s := startScenario(t, protocol.NewSettings())
-	s.cutLinks(4, 1)
+	s.cutLinks(4, 7, 1, 2)
 	var value int64
 	hasCommitted := false
 	snapshot := s.submitSnapshot(4, func(a *activity.Activity) error {
@@ -115,9 +115,23 @@ func TestDeadCoordinatorBlocksNoSnapshotWithoutItsPreparedWriter(t *testing.T) {
 	}
 }
 
-func TestSnapshotIsRefusedWhileItsWriterIsUnreachable(t *testing.T) {
+func TestFollowerForwardsQueryAroundCutLink(t *testing.T) {
 	s := startScenario(t, protocol.NewSettings())
 	s.cutLinks(4, 1)
+	s.delayDistantLinks(50 * time.Millisecond)
+	acknowledged := s.startIncrements(5, 5*time.Second, 1)
+	s.RunFor(time.Second)
+	var value int64
+	minimum := *acknowledged
+	if err := s.waitForResponse(s.submitSnapshot(4, s.newReader(&value, 5))).Err; err != nil || value < minimum {
+		t.Errorf("the snapshot has x=%d and error %v, expected at least %d", value, err, minimum)
+	}
+	s.RunFor(5 * time.Second)
+}
+
+func TestSnapshotIsRefusedWhileItsWriterIsUnreachable(t *testing.T) {
+	s := startScenario(t, protocol.NewSettings())
+	s.cutLinks(4, 7, 1, 2)
 	s.delayDistantLinks(50 * time.Millisecond)
 	s.startIncrements(5, 5*time.Second, 1)
 	s.RunFor(200 * time.Millisecond)

@@ -28,7 +28,7 @@ func (l *Leader) HandleLastCommitQuery(from ident.NodeID, query *protocol.LastCo
 	if !l.batcher.HasRecords() {
 		l.batcher.BeginRecord(recordTick)
 	}
-	message := protocol.LastCommit{Coordinator: query.Coordinator, Round: query.Round, Timestamp: lastCommit}
+	message := protocol.LastCommit{Coordinator: query.Coordinator, Round: query.Round, Timestamp: lastCommit, Origin: query.Origin}
 	l.answers.Push(lastCommitAnswer{batch: l.batcher.GetOpenBatch(), to: from, message: message})
 }
 

@@ -136,7 +136,7 @@ func (s *freshSnapshot) HandleTimer() {
 		return
 	}
 	s.finishRequest(protocol.Response{Err: txerror.New(txerror.Unavailable,
-		"coordinator %s writes a record that the snapshot read, and node %s cannot reach its leader",
+		"coordinator %s writes a record that the snapshot read, and node %s gets no answer from it",
 		env.Topology.GetGroup(s.missing.coordinator).Name, env.Topology.GetNode(env.Self).Name)})
 }
 

@@ -11,29 +11,39 @@ const (
 	maxMargin                      = 400 * time.Millisecond
 	// marginsPerDeadline leaves a snapshot most of a short deadline.
 	marginsPerDeadline = 6
-	// marginDecayRounds is the time constant, in query rounds, with which a margin approaches the required one.
-	marginDecayRounds = 512
+	// After each roundsPerDecay query rounds, a margin loses 1/decayDivisor of its excess over the highest one that they required.
+	roundsPerDecay, decayDivisor = 16, 16
 )
 
 // margin predicts how far the floor of a procedure's next snapshot will be above the clock (rule N1).
 // It affects only latency: a snapshot waits for its margin, and is repeated if that was too small.
 type margin struct {
 	duration time.Duration
-	// decayedRound is the last round that lowered duration. The snapshots of one round have the same answers.
-	decayedRound uint64
+	// peak is the highest margin that the last roundCount rounds required, of which lastRound is the newest.
+	peak       time.Duration
+	roundCount int
+	lastRound  uint64
 }
 
 // observeSnapshot accounts for a snapshot of round that had the margin used, and needed required, which may be negative.
 func (m *margin) observeSnapshot(round uint64, used, required time.Duration) {
 	target := max(required+marginSlack, 0)
-	switch {
-	case required > used:
+	if required > used {
 		m.duration = max(m.duration, min(target, max(used+marginStep, initialMarginLimit), maxMargin))
-	case round > m.decayedRound && target < m.duration:
-		m.decayedRound = round
-		m.duration -= (m.duration - target + marginDecayRounds - 1) / marginDecayRounds
-		if m.duration < marginSlack {
-			m.duration = 0
-		}
 	}
+	m.peak = max(m.peak, target)
+	if round > m.lastRound {
+		m.lastRound = round
+		m.roundCount++
+	}
+	if m.roundCount < roundsPerDecay {
+		return
+	}
+	if m.peak < m.duration/2 {
+		// The contention or the overload has ended.
+		m.duration = (m.duration / 2).Truncate(marginSlack)
+	} else {
+		m.duration -= max(m.duration-m.peak, 0) / decayDivisor
+	}
+	m.peak, m.roundCount = 0, 0
 }

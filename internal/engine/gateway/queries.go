@@ -150,6 +150,16 @@ func (q *commitQueries) sendQuery(target *queryTarget, isRequired bool) {
 	q.env.SendToLeader(target.coordinator, &q.message)
 }
 
+// repeatQueryToFollowers sends the last query to the coordinator's other replicas. They name their leader and forward the query to it.
+func (q *commitQueries) repeatQueryToFollowers() {
+	leader := q.env.Routes.GetLeader(q.message.Coordinator)
+	for _, replica := range q.env.Topology.GetGroup(q.message.Coordinator).Replicas {
+		if replica != leader {
+			q.env.Links.Send(replica, &q.message)
+		}
+	}
+}
+
 // sendDueQueries sends nothing while the node has no fresh snapshot.
 func (q *commitQueries) sendDueQueries() {
 	now := q.env.Clock.GetElapsed()
@@ -166,7 +176,7 @@ func (q *commitQueries) sendDueQueries() {
 		case now >= target.requeryAt:
 			target.requeryAt = now + requeryInterval
 			q.sendQuery(target, true)
-			q.env.Routes.Probe(target.coordinator)
+			q.repeatQueryToFollowers()
 		}
 	}
 }
