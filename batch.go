@@ -6,7 +6,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -28,8 +28,8 @@ const (
 // queueing. A Batch belongs to one goroutine at a time.
 type Batch struct {
 	tx      *Tx
-	calls   []activity.Call
-	results []activity.Result
+	calls   []hosting.Call
+	results []hosting.Result
 	inserts []queuedInsert
 	// buffer has the arguments of the latest steps.
 	buffer []byte
@@ -44,7 +44,7 @@ func (tx *Tx) NewBatch() *Batch { return &Batch{tx: tx} }
 // nil while b is in a pool.
 func (b *Batch) Reset(tx *Tx) {
 	// A step that failed may not have stopped, and may still read its arguments.
-	if slices.ContainsFunc(b.results, func(result activity.Result) bool { return result.Err != nil }) {
+	if slices.ContainsFunc(b.results, func(result hosting.Result) bool { return result.Err != nil }) {
 		b.buffer = nil
 	}
 	clear(b.results)
@@ -70,7 +70,7 @@ func (b *Batch) queueOperation(key Key, operation *protocol.Operation, options [
 	shard, err := b.tx.completeOperation(key, operation, options)
 	w := wire.Writer{Data: b.getFreeBuffer()}
 	protocol.PutOperation(&w, operation)
-	b.queueCall(activity.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
+	b.queueCall(hosting.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
 }
 
 func (b *Batch) getFreeBuffer() []byte {
@@ -81,7 +81,7 @@ func (b *Batch) getFreeBuffer() []byte {
 }
 
 // queueCall adds a call whose arguments were appended to the result of getFreeBuffer.
-func (b *Batch) queueCall(call activity.Call, err error) {
+func (b *Batch) queueCall(call hosting.Call, err error) {
 	// Arguments that would fit a larger buffer fill this one, so that it grows.
 	if length := len(b.buffer) + len(call.Arguments); length <= maxBatchBufferBytes {
 		b.buffer = b.buffer[:min(length, cap(b.buffer))]
@@ -103,7 +103,7 @@ func (b *Batch) Run(ctx context.Context) {
 	}
 	b.results = slices.Grow(b.results, len(b.calls))[:len(b.calls)]
 	if b.err == nil {
-		b.tx.executor.runCalls(ctx, b.calls, b.results)
+		b.tx.executor.RunCalls(ctx, b.calls, b.results)
 		return
 	}
 	for index := range b.results {

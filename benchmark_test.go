@@ -19,6 +19,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/host"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
@@ -77,7 +79,7 @@ func startEngineCluster(b *testing.B, sites []string) *engineCluster {
 		}
 		node.engine, err = engine.New(engine.Config{Topology: layout, Self: self.ID, Settings: protocol.NewSettings(), Clock: c, Log: node.disk.GetLog(),
 			Instance: node.disk.GetInstance(), SaveInstance: node.disk.SaveInstance,
-			Store: node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: [...]activity.Scheduler{node, node}, Procedures: fencetx.BindProcedures(registry, layout), Seed: [32]byte{byte(self.ID)}})
+			Store: node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: [...]activity.Scheduler{node, node}, Procedures: host.BindProcedures(registry, func() *topology.Topology { return layout }), Seed: [32]byte{byte(self.ID)}})
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -149,7 +151,7 @@ func (c *engineCluster) loadInventory(b *testing.B, source workload.Workload) {
 	}
 	result := make(chan error, 1)
 	go func() {
-		_, err := freight.NewClient(fencetx.NewDispatcherClient(dispatch.Local{Submitter: c.nodes[0].engine}, c.layout)).Load(b.Context(), items, nil)
+		_, err := freight.NewClient(newDispatcherClient(dispatch.Local[engine.Ticket]{Submitter: c.nodes[0].engine}, c.layout)).Load(b.Context(), items, nil)
 		result <- err
 	}()
 	c.runUntil(b, func() bool {
@@ -171,7 +173,7 @@ func (r *requestRecorder) Dispatch(_ context.Context, request protocol.Request) 
 
 func encodeRequests(ctx context.Context, layout *topology.Topology, source workload.Workload) (requests []scheduledRequest) {
 	recorder, builder := &requestRecorder{}, request.NewBuilder(source)
-	client := freight.NewClient(fencetx.NewDispatcherClient(recorder, layout))
+	client := freight.NewClient(newDispatcherClient(recorder, layout))
 	for event := range source.GetEvents() {
 		switch event.Operation {
 		case workload.OperationQuote:
@@ -219,4 +221,9 @@ func BenchmarkEngines(b *testing.B) {
 		b.ReportMetric(float64(cluster.runRequests(b, requests))/float64(b.N), "errors/op")
 	})
 	b.StopTimer()
+}
+
+func newDispatcherClient(dispatcher hosting.Dispatcher, layout *topology.Topology) *fencetx.Client {
+	client, _ := host.NewClient(dispatcher, func() *topology.Topology { return layout })
+	return client
 }

@@ -7,14 +7,15 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 )
 
 // Client runs transactions on a cluster. It is safe for concurrent use and pipelines all requests on
-// one connection, so a process needs only one. Dial and Node.GetClient return a Client.
+// one connection, so a process needs only one. Dial and node.Node.GetClient return a Client.
 type Client struct {
-	dispatcher dispatcher
+	dispatcher hosting.Dispatcher
 	// getLayout returns the newest topology that the Client knows.
 	getLayout func() *topology.Topology
 	renewer   renewer
@@ -22,11 +23,6 @@ type Client struct {
 	closeConnections func()
 	// latestTimestamp is the highest commit or snapshot timestamp that the Client has returned.
 	latestTimestamp atomic.Int64
-}
-
-// dispatcher delivers one request to a node, at most once. Package dispatch states the contract.
-type dispatcher interface {
-	Dispatch(ctx context.Context, request protocol.Request) protocol.Response
 }
 
 // GetSites returns the names of the cluster's sites. A connected Client learns of a new site as soon as its node does.

@@ -1,7 +1,7 @@
 // Package fencetx runs nested transactions across the sites of a fencetx cluster.
 //
 // An application declares each [Procedure] once with [NewProcedure], registers its implementation in
-// a [Registry], and hosts the registry with [StartNode]. A [Client] runs a procedure as a top-level
+// a [Registry], and hosts the registry with package node. A [Client] runs a procedure as a top-level
 // transaction with [Procedure.Run], or drives a transaction step by step with
 // [Client.RunTransaction] and [Client.Begin]. Both kinds of code use a [Tx] to read and write
 // records, start subtransactions and call procedures at other sites.

@@ -114,16 +114,6 @@ func TestBatchExample(t *testing.T) {
 	}
 }
 
-func ExampleStartNode() {
-	node, err := fencetx.StartNode(context.Background(), "node.toml", fencetx.Application{Registry: newBankRegistry()})
-	if err != nil {
-		log.Fatal(err)
-	}
-	if err := node.Wait(); err != nil {
-		log.Fatal(err)
-	}
-}
-
 func ExampleProcedure_Run() {
 	ctx := context.Background()
 	client, err := fencetx.Dial(ctx, fencetx.ClientConfig{URLs: []string{"http://127.0.0.1:7400"}})

@@ -1,13 +1,17 @@
 package fencetx
 
-import "context"
+import (
+	"context"
+
+	"github.com/galloway-freight/fencetx/internal/hosting"
+)
 
 // Future is a subtransaction that runs in parallel with its parent.
 //
 // A parent that succeeds first waits for its unfinished Futures, and fails if one on which it never
 // called Wait or Cancel has failed. A parent that fails cancels them.
 type Future[Out any] struct {
-	child child
+	child hosting.Child
 	// decoder is nil for a child without an output.
 	decoder outputDecoder[Out]
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -93,12 +94,6 @@ type recordedError struct {
 
 func (e *recordedError) Unwrap() error { return e.error }
 
-// errorRecorder is the executor of a procedure.
-type errorRecorder interface {
-	// recordError returns nil if it has made err the final answer of a one-shot transaction. replacement may be nil.
-	recordError(replacement *protocol.Replacement, err *Error) error
-}
-
 // applyRecordedError returns the error with which the procedure of tx ends after its body has returned err.
 func (tx *Tx) applyRecordedError(err error) error {
 	recorded, isRecorded := errors.AsType[*recordedError](err)
@@ -113,5 +108,5 @@ func (tx *Tx) applyRecordedError(err error) error {
 		}
 		replacement = &protocol.Replacement{Shard: shard, Key: key, Value: recorded.value}
 	}
-	return tx.executor.(errorRecorder).recordError(replacement, txerror.Convert(err))
+	return tx.executor.(hosting.ProcedureExecutor).RecordError(replacement, txerror.Convert(err))
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -86,7 +86,7 @@ func (p *Procedure[In, Out]) Call(ctx context.Context, tx *Tx, at Key, input In,
 	if err != nil {
 		return frame.output, err
 	}
-	result, err := tx.executor.runCall(ctx, call)
+	result, err := tx.executor.RunCall(ctx, call)
 	if err == nil {
 		err = p.decodeOutput(result, &frame.output)
 	}
@@ -107,12 +107,12 @@ func (p *Procedure[In, Out]) Start(ctx context.Context, tx *Tx, at Key, input In
 	if err != nil {
 		return &Future[Out]{child: startFailedChild(ctx, tx, err)}
 	}
-	return &Future[Out]{child: tx.executor.startCall(ctx, call), decoder: p}
+	return &Future[Out]{child: tx.executor.StartCall(ctx, call), decoder: p}
 }
 
 // startFailedChild returns a real child, so that its parent cannot ignore err by not waiting.
-func startFailedChild(ctx context.Context, tx *Tx, err error) child {
-	return tx.executor.startChild(ctx, tx.layout, func(context.Context, *Tx) error { return err })
+func startFailedChild(ctx context.Context, tx *Tx, err error) hosting.Child {
+	return tx.executor.StartChild(ctx, tx.layout, func(context.Context, *Tx) error { return err })
 }
 
 // Call is one call of Procedure.CallAll.
@@ -131,7 +131,7 @@ type Result[Out any] struct {
 // Each succeeds or fails by itself, but if one has an invalid target or input, none runs and every
 // result has that error. A Batch does the same for several procedures and for single records.
 func (p *Procedure[In, Out]) CallAll(ctx context.Context, tx *Tx, calls []Call[In], options ...CallOption) []Result[Out] {
-	batch := Batch{tx: tx, calls: make([]activity.Call, 0, len(calls))}
+	batch := Batch{tx: tx, calls: make([]hosting.Call, 0, len(calls))}
 	for index := range calls {
 		p.Queue(&batch, calls[index].At, &calls[index].Input, options...)
 	}
@@ -144,20 +144,20 @@ func (p *Procedure[In, Out]) CallAll(ctx context.Context, tx *Tx, calls []Call[I
 }
 
 // encodeCall returns a call whose arguments it has appended to the empty buffer.
-func (p *Procedure[In, Out]) encodeCall(tx *Tx, at Key, input *In, settings callSettings, buffer []byte) (activity.Call, error) {
+func (p *Procedure[In, Out]) encodeCall(tx *Tx, at Key, input *In, settings callSettings, buffer []byte) (hosting.Call, error) {
 	if settings.timeout < 0 {
-		return activity.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s is negative", settings.timeout)
+		return hosting.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s is negative", settings.timeout)
 	}
 	shard, err := keyspace.LocateCall(tx.layout, at.Site, at.Name)
 	if err != nil {
-		return activity.Call{}, err
+		return hosting.Call{}, err
 	}
 	if shard == 0 && settings.timeout > 0 {
-		return activity.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s does not apply to a call at the zero Key; use a context", settings.timeout)
+		return hosting.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s does not apply to a call at the zero Key; use a context", settings.timeout)
 	}
 	buffer, err = p.input.encode(buffer, input)
 	length := len(buffer)
-	call := activity.Call{Shard: shard, Procedure: p.name, Arguments: buffer[:length:length], Timeout: settings.timeout, IsLongRunning: settings.isLongRunning}
+	call := hosting.Call{Shard: shard, Procedure: p.name, Arguments: buffer[:length:length], Timeout: settings.timeout, IsLongRunning: settings.isLongRunning}
 	return call, p.checkPayload("input", length, err)
 }
 

@@ -1,26 +1,33 @@
 package fencetx
 
 import (
-	"context"
 	"fmt"
-	"maps"
+	"net/http"
 
-	"github.com/galloway-freight/fencetx/internal/server/service"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 )
+
+// Application is the code that a node hosts. Both fields may be nil.
+type Application struct {
+	Registry *Registry
+	// Mount adds the application's own HTTP or Connect handlers to the node's client port. client runs
+	// transactions at this node without a network round trip. Mount runs once, before the port opens.
+	//
+	// The handlers receive only requests with the application right. Pass client a request's context, so
+	// that a handle works only for the credential that began its transaction.
+	Mount func(mux *http.ServeMux, client *Client)
+}
 
 // Registry holds the procedures that a node hosts, and what its network clients may reach. Every node
 // of a cluster needs the same content, except during an upgrade. The zero value is empty and ready to
-// use. Fill it before StartNode, from one goroutine.
+// use. Fill it before node.Start, from one goroutine.
 //
 // The restrictions apply to Clients from Dial and to the transaction service. Procedures and the node's
 // own Client reach everything.
 type Registry struct {
-	handlers map[string]handler
-	policy   service.Policy
+	handlers map[string]hosting.Handler[Tx]
+	policy   hosting.Policy
 }
-
-// handler is a procedure with encoded input and output.
-type handler func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error)
 
 // NewRegistry returns an empty Registry.
 func NewRegistry() *Registry { return &Registry{} }
@@ -38,22 +45,12 @@ func (r *Registry) ReserveRecords(prefixes ...string) {
 	r.policy.ReservedPrefixes = append(r.policy.ReservedPrefixes, prefixes...)
 }
 
-// copyPolicy returns a policy that later changes of r do not affect. r may be nil.
-func (r *Registry) copyPolicy() service.Policy {
-	if r == nil {
-		return service.Policy{}
-	}
-	policy := r.policy
-	policy.IsPublic = maps.Clone(policy.IsPublic)
-	return policy
-}
-
-func (r *Registry) addHandler(name string, handle handler) {
+func (r *Registry) addHandler(name string, handle hosting.Handler[Tx]) {
 	if _, exists := r.handlers[name]; exists {
 		panic(fmt.Sprintf("fencetx: procedure %q is already registered", name))
 	}
 	if r.handlers == nil {
-		r.handlers, r.policy.IsPublic = map[string]handler{}, map[string]bool{}
+		r.handlers, r.policy.IsPublic = map[string]hosting.Handler[Tx]{}, map[string]bool{}
 	}
 	r.handlers[name], r.policy.IsPublic[name] = handle, false
 }

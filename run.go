@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -123,7 +124,7 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 func (s *Session) runBody(ctx context.Context, body func(context.Context, *Tx) error) (Timestamp, error) {
 	// An abort that fails has stopped the renewal, or has prevented the parent's commit.
 	defer func() { _ = s.Abort(ctx) }()
-	bodyContext, cancel := mergeContexts(ctx, s.ctx)
+	bodyContext, cancel := hosting.MergeContexts(ctx, s.ctx)
 	defer cancel()
 	err := body(bodyContext, s.Tx)
 	if err == nil {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -19,7 +19,7 @@ const operatorTimeout = time.Minute
 
 // ErrSnapshotLost means that a shard no longer has a Snapshot, usually because its leader changed.
 // What was read before is valid. Open a new Snapshot and start again.
-var ErrSnapshotLost error = shard.ErrViewLost
+var ErrSnapshotLost error = protocol.ErrViewLost
 
 // Record is one element of a scan.
 type Record struct {
@@ -36,8 +36,8 @@ type Record struct {
 // tx must belong to a snapshot transaction, which lasts at most one deadline. Client.Scan has no time limit.
 func (tx *Tx) Scan(ctx context.Context, prefix Key) iter.Seq2[Record, error] {
 	return iterateRecords(ctx, tx.layout, prefix, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
-		if e, isActivity := tx.executor.(activityExecutor); isActivity && e.activity.IsSnapshot() {
-			return scan.IterateInActivity(e.activity, keyRange)
+		if e, isProcedure := tx.executor.(hosting.ProcedureExecutor); isProcedure && e.GetSnapshotActivity() != nil {
+			return scan.IterateInActivity(e.GetSnapshotActivity(), keyRange)
 		}
 		return yieldError(txerror.New(CodeInvalidArgument, "a scan of prefix %s needs a snapshot transaction; run the procedure with WithSnapshot", prefix))
 	})

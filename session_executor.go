@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -16,14 +16,14 @@ import (
 // sessionExecutor runs the operations of a client's Tx as requests to its coordinator.
 type sessionExecutor struct{ session *Session }
 
-func (e sessionExecutor) accessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
+func (e sessionExecutor) AccessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
 	response, err := e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation})
 	return response.Value, err
 }
 
-func (e sessionExecutor) runCall(ctx context.Context, call activity.Call) ([]byte, error) {
+func (e sessionExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte, error) {
 	if call.IsOperation {
-		value, err := e.accessRecord(ctx, call.Shard, protocol.GetOperation(&wire.Reader{Data: call.Arguments}))
+		value, err := e.AccessRecord(ctx, call.Shard, protocol.GetOperation(&wire.Reader{Data: call.Arguments}))
 		return protocol.AppendOperationResult(nil, value), err
 	}
 	response, err := e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestCall, Shard: call.Shard,
@@ -31,21 +31,21 @@ func (e sessionExecutor) runCall(ctx context.Context, call activity.Call) ([]byt
 	return response.Result, err
 }
 
-func (e sessionExecutor) startCall(ctx context.Context, call activity.Call) child {
-	return e.session.startGoroutine(ctx, func(ctx context.Context) ([]byte, error) { return e.runCall(ctx, call) })
+func (e sessionExecutor) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
+	return e.session.startGoroutine(ctx, func(ctx context.Context) ([]byte, error) { return e.RunCall(ctx, call) })
 }
 
-func (e sessionExecutor) runCalls(ctx context.Context, calls []activity.Call, results []activity.Result) {
-	children := make([]child, len(calls))
+func (e sessionExecutor) RunCalls(ctx context.Context, calls []hosting.Call, results []hosting.Result) {
+	children := make([]hosting.Child, len(calls))
 	for index, call := range calls {
-		children[index] = e.startCall(ctx, call)
+		children[index] = e.StartCall(ctx, call)
 	}
 	for index, child := range children {
 		results[index].Output, results[index].Err = child.Wait(ctx)
 	}
 }
 
-func (e sessionExecutor) runChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) error {
+func (e sessionExecutor) RunChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) error {
 	child, err := e.session.BeginChild(ctx)
 	if err == nil {
 		_, err = child.runBody(ctx, body)
@@ -53,7 +53,7 @@ func (e sessionExecutor) runChild(ctx context.Context, _ *topology.Topology, bod
 	return err
 }
 
-func (e sessionExecutor) startChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) child {
+func (e sessionExecutor) StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) hosting.Child {
 	return e.session.startGoroutine(ctx, func(ctx context.Context) (_ []byte, err error) {
 		// The caller cannot recover a panic of this goroutine, so it fails the child, as in a procedure.
 		defer func() {
@@ -61,7 +61,7 @@ func (e sessionExecutor) startChild(ctx context.Context, layout *topology.Topolo
 				err = txerror.New(CodeInternal, "subtransaction panicked: %v", value)
 			}
 		}()
-		return nil, e.runChild(ctx, layout, body)
+		return nil, e.RunChild(ctx, layout, body)
 	})
 }
 

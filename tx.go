@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
@@ -18,25 +18,8 @@ import (
 // A Tx belongs to one goroutine at a time. StartChild, Procedure.Start, Procedure.CallAll and
 // Batch run work in parallel.
 type Tx struct {
-	executor executor
+	executor hosting.Executor[Tx]
 	layout   *topology.Topology
-}
-
-// executor runs the operations of a Tx: an activity in a node, or a session in a client.
-type executor interface {
-	accessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error)
-	runCall(ctx context.Context, call activity.Call) ([]byte, error)
-	startCall(ctx context.Context, call activity.Call) child
-	// runCalls runs calls in parallel and fills results, which has a zero element for each.
-	runCalls(ctx context.Context, calls []activity.Call, results []activity.Result)
-	runChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) error
-	startChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) child
-}
-
-// child is a running or finished subtransaction.
-type child interface {
-	Wait(ctx context.Context) ([]byte, error)
-	Cancel()
 }
 
 // Get returns a copy of the value at key, which Put stored. If there is no record, the error matches
@@ -84,29 +67,18 @@ func (tx *Tx) Add(ctx context.Context, key Key, delta, floor, ceiling int64, opt
 // RunChild runs body as a subtransaction on the calling goroutine. If body returns an error, its
 // writes are undone, RunChild returns that error, and tx may continue.
 func (tx *Tx) RunChild(ctx context.Context, body func(ctx context.Context, tx *Tx) error) error {
-	return tx.executor.runChild(ctx, tx.layout, body)
+	return tx.executor.RunChild(ctx, tx.layout, body)
 }
 
 // StartChild is RunChild on a new goroutine. Concurrent children are serializable with each other.
 func (tx *Tx) StartChild(ctx context.Context, body func(ctx context.Context, tx *Tx) error) *Future[struct{}] {
-	return &Future[struct{}]{child: tx.executor.startChild(ctx, tx.layout, body)}
+	return &Future[struct{}]{child: tx.executor.StartChild(ctx, tx.layout, body)}
 }
 
 // Locate returns the shard that owns key. It fails with CodeInvalidArgument for an unknown site.
 func (tx *Tx) Locate(key Key) (ShardID, error) {
 	shard, err := keyspace.LocateShard(tx.layout, key.Site, key.Name)
 	return ShardID(shard), err
-}
-
-// mergeContexts returns a context with the values of ctx that ends, with the same cause, when ctx or
-// other ends.
-func mergeContexts(ctx, other context.Context) (context.Context, context.CancelFunc) {
-	merged, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(other, func() { cancel(context.Cause(other)) })
-	return merged, func() {
-		stop()
-		cancel(nil)
-	}
 }
 
 func (tx *Tx) getValue(ctx context.Context, key Key, kind protocol.ValueKind, options []LockOption) (protocol.Value, error) {
@@ -144,7 +116,7 @@ func (tx *Tx) accessRecord(ctx context.Context, key Key, operation protocol.Oper
 	if err != nil {
 		return protocol.Value{}, err
 	}
-	return tx.executor.accessRecord(ctx, shard, operation)
+	return tx.executor.AccessRecord(ctx, shard, operation)
 }
 
 // completeOperation validates operation, adds key and options to it, and returns its shard.

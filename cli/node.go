@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
+	"github.com/galloway-freight/fencetx/node"
 )
 
 func newNodeCommand(application fencetx.Application, options Options) *cobra.Command {
@@ -49,12 +50,12 @@ func runNode(ctx context.Context, configPath string, application fencetx.Applica
 	tuningContext, stopTuning := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopTuning()
 	heap.Tune(tuningContext)
-	node, err := fencetx.StartNode(context.WithoutCancel(ctx), configPath, application)
+	started, err := node.Start(context.WithoutCancel(ctx), configPath, application)
 	if err != nil {
 		return WithExitCode(err, ExitFailure)
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- node.Wait() }()
+	go func() { stopped <- started.Wait() }()
 	select {
 	case err = <-stopped:
 	case <-ctx.Done():
@@ -62,7 +63,7 @@ func runNode(ctx context.Context, configPath string, application fencetx.Applica
 		if errors.Is(context.Cause(ctx), errTerminated) {
 			ctx = context.WithoutCancel(ctx)
 		}
-		err = node.Shutdown(ctx)
+		err = started.Shutdown(ctx)
 	}
 	return WithExitCode(err, ExitFailure)
 }

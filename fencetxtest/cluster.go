@@ -21,6 +21,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/node"
 )
 
 // operationTimeout bounds each method, generously enough for the race detector on a busy machine.
@@ -59,7 +60,7 @@ type Cluster struct {
 	application fencetx.Application
 	layout      *devcluster.Layout
 	// nodes holds nil for a stopped node.
-	nodes []*fencetx.Node
+	nodes []*node.Node
 }
 
 // Start starts a cluster whose nodes host application, and waits until transactions can commit.
@@ -82,7 +83,7 @@ func Start(t TB, application fencetx.Application, options Options) *Cluster {
 	})
 	c := &Cluster{t: t, application: application, layout: layout}
 	c.checkError(err)
-	c.nodes = make([]*fencetx.Node, len(layout.Nodes))
+	c.nodes = make([]*node.Node, len(layout.Nodes))
 	t.Cleanup(c.stopCluster)
 	for index := range c.nodes {
 		c.RestartNode(index)
@@ -139,7 +140,7 @@ func (c *Cluster) GetNodeCount() int { return len(c.nodes) }
 // GetURL returns the client URL of a node. It stays the same across restarts.
 func (c *Cluster) GetURL(index int) string { return c.layout.Nodes[index].URL }
 
-func (c *Cluster) getNode(index int) *fencetx.Node {
+func (c *Cluster) getNode(index int) *node.Node {
 	c.t.Helper()
 	if c.nodes[index] == nil {
 		c.t.Fatalf("fencetxtest: node %d is stopped", index)
@@ -198,9 +199,9 @@ func (c *Cluster) WipeNode(index int) {
 func (c *Cluster) RestartNode(index int) {
 	c.t.Helper()
 	c.StopNode(index)
-	node, err := fencetx.StartNode(context.Background(), c.layout.Nodes[index].ConfigPath, c.application)
+	started, err := node.Start(context.Background(), c.layout.Nodes[index].ConfigPath, c.application)
 	c.checkError(err)
-	c.nodes[index] = node
+	c.nodes[index] = started
 }
 
 func (c *Cluster) getRunningIndexes() (indexes []int) {

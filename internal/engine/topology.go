@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/builtin/membership"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
@@ -23,7 +23,7 @@ func loadTopology(store storage.Store, configured *topology.Topology) (durable, 
 	if err != nil {
 		return nil, nil, err
 	}
-	changes, err := membership.DecodeChanges(value)
+	changes, err := topologyrecord.DecodeChanges(value)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -64,7 +64,7 @@ func (e *Engine) storeTopology() {
 		group := &e.topology.Groups[index]
 		e.host.SetDescriptor(group.ID, group.Initial)
 	}
-	e.store.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte(topologyKey), Value: membership.EncodeChanges(e.topology.Changes)}}})
+	e.store.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte(topologyKey), Value: topologyrecord.EncodeChanges(e.topology.Changes)}}})
 }
 
 // mergeDirectory routes by the descriptors that the host has learned.
@@ -119,21 +119,21 @@ func (e *Executor) setTopology(next *topology.Topology) {
 func (e *Engine) readCommittedTopology() {
 	// The engine's mutex suffices to read the list of replicas.
 	executor := e.ports[shardIndex].executor
-	index := slices.IndexFunc(executor.shards, func(replica *shard.Replica) bool { return replica.GetGroup() == membership.Shard })
+	index := slices.IndexFunc(executor.shards, func(replica *shard.Replica) bool { return replica.GetGroup() == topologyrecord.Shard })
 	if index < 0 {
 		return
 	}
 	executor.mutex.Lock()
-	value, err := executor.shards[index].GetCommitted(membership.Key)
+	value, err := executor.shards[index].GetCommitted(topologyrecord.Key)
 	executor.mutex.Unlock()
 	if err != nil {
 		e.reportFailure(fmt.Errorf("read the committed topology: %w", err))
 		return
 	}
-	if membership.DecodeVersion(value.Bytes) <= e.topology.GetVersion() {
+	if topologyrecord.DecodeVersion(value.Bytes) <= e.topology.GetVersion() {
 		return
 	}
-	changes, decodeErr := membership.DecodeChanges(value.Bytes)
+	changes, decodeErr := topologyrecord.DecodeChanges(value.Bytes)
 	next, err := e.topology.MergeChanges(changes)
 	if err = cmp.Or(decodeErr, err); err != nil {
 		e.logger.Error("the committed topology is invalid", "error", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -20,7 +21,7 @@ func (s *scope) readByScan(target *record) (value protocol.Value, _ error) {
 		keyRange.Shards = s.shards
 	}
 	previous, stopsEarly := "", s.drawBool(0.5)
-	for scanned, err := range scan.IterateInActivity(s.activity, keyRange) {
+	for scanned, err := range scan.IterateInActivity(activity.Builtin{Activity: s.activity}, keyRange) {
 		if err != nil {
 			return protocol.Value{}, err
 		}

@@ -54,7 +54,7 @@ func startScenario(t *testing.T, settings protocol.Settings) *scenario {
 	}
 	s := &scenario{t: t, topology: layout}
 	s.Cluster = harness.New(harness.Config{Topology: layout, Settings: settings, Procedures: map[string]activity.Procedure{procedureName: s.runBody, membership.ProcedureName: membership.RunProcedure,
-		scan.ProcedureName: scan.RunProcedure},
+		scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure)},
 		GetRoundTrip: getRoundTrip, DiskLatency: time.Millisecond, TaskLatency: 50 * time.Microsecond, Trace: t.Output()})
 	t.Cleanup(func() {
 		if err := s.Close(waitTimeout); err != nil {

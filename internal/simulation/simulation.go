@@ -71,7 +71,7 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 	w := &workload{config: &c.Workload, settings: &c.Settings, statistics: statistics,
 		transactionByID: map[ident.TransactionID]*transaction{}}
 	s.cluster = harness.New(harness.Config{
-		Seed: seed, Topology: layout, Settings: c.Settings, Procedures: map[string]activity.Procedure{procedureName: w.runProcedure, scan.ProcedureName: scan.RunProcedure,
+		Seed: seed, Topology: layout, Settings: c.Settings, Procedures: map[string]activity.Procedure{procedureName: w.runProcedure, scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure),
 			membership.ProcedureName: w.runTopologyProcedure},
 		GetRoundTrip: c.getRoundTrip, DiskLatency: c.DiskLatency, TaskLatency: c.TaskLatency, OnCommit: w.recordLoggedCommit, Trace: trace,
 		OnTopology: func(node ident.NodeID, adopted *topology.Topology) { s.faults.mergeTopology(node, adopted) },

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -20,7 +21,7 @@ import (
 
 // proposeChange bypasses the controller's checks, and returns the error of the transaction.
 func (s *scenario) proposeChange(previous *topology.Topology, change topology.Change) *txerror.Error {
-	arguments := append([]byte{byte(previous.GetVersion())}, membership.EncodeChanges(append(slices.Clip(previous.Changes), change))...)
+	arguments := append([]byte{byte(previous.GetVersion())}, topologyrecord.EncodeChanges(append(slices.Clip(previous.Changes), change))...)
 	return s.waitForResponse(s.GetNode(1).Submit(&protocol.Request{Kind: protocol.RequestRun, Procedure: membership.ProcedureName, Arguments: arguments})).Err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/node"
 )
 
 // incrementProcedure adds 1 to a counter and returns the sum.
@@ -36,7 +37,7 @@ type cluster struct {
 	t      *testing.T
 	ctx    context.Context
 	layout *devcluster.Layout
-	nodes  []*fencetx.Node
+	nodes  []*node.Node
 	client *fencetx.Client
 	admin  *admin.Client
 }
@@ -55,9 +56,9 @@ func startCluster(t *testing.T, directory string, checkpointInterval time.Durati
 		registry := &fencetx.Registry{}
 		freight.Register(registry)
 		incrementProcedure.Register(registry, incrementCounter)
-		node, err := fencetx.StartNode(ctx, member.ConfigPath, fencetx.Application{Registry: registry})
+		started, err := node.Start(ctx, member.ConfigPath, fencetx.Application{Registry: registry})
 		requireNoError(t, err)
-		c.nodes, indexes = append(c.nodes, node), append(indexes, index)
+		c.nodes, indexes = append(c.nodes, started), append(indexes, index)
 	}
 	requireNoError(t, layout.WaitNodesReady(ctx, indexes))
 	c.client = c.nodes[0].GetClient()

@@ -120,11 +120,13 @@ func TestStaleSnapshotError(t *testing.T) {
 }
 
 func TestScanOmitsWriters(t *testing.T) {
-	s := newScenario(t, func(config *harness.Config) { config.Procedures[scan.ProcedureName] = scan.RunProcedure })
+	s := newScenario(t, func(config *harness.Config) {
+		config.Procedures[scan.ProcedureName] = activity.AdaptBuiltin(scan.RunProcedure)
+	})
 	reader := s.newLaggingReader()
 	s.commitWriter(x)
 	reader.submitRead(func(a *activity.Activity) (sum int64, _ error) {
-		for scanned, err := range scan.IterateInActivity(a, scan.Range{Shards: []ident.GroupID{shardX}, Prefix: protocol.NewPrefix(protocol.SpaceSite, x.name)}) {
+		for scanned, err := range scan.IterateInActivity(activity.Builtin{Activity: a}, scan.Range{Shards: []ident.GroupID{shardX}, Prefix: protocol.NewPrefix(protocol.SpaceSite, x.name)}) {
 			if err != nil {
 				return 0, err
 			}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -80,7 +80,7 @@ func encodeBatchRequest(backupID, site string, records []protocol.Record) []byte
 }
 
 // RunProcedure executes one transaction of a restore.
-func RunProcedure(a *activity.Activity, layout *topology.Topology, arguments []byte) error {
+func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byte) error {
 	r := &wire.Reader{Data: arguments}
 	switch r.GetByte() {
 	case requestMarker:
@@ -101,7 +101,7 @@ func RunProcedure(a *activity.Activity, layout *topology.Topology, arguments []b
 }
 
 // advanceMarker starts or finishes a restore. A repeat changes nothing.
-func advanceMarker(a *activity.Activity, layout *topology.Topology, next protocol.Value) error {
+func advanceMarker(a hosting.Activity, layout *topology.Topology, next protocol.Value) error {
 	stored, err := a.Access(a.GetContext(), locateMarker(layout), protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: markerKey})
 	if err != nil || bytes.Equal(stored.Bytes, next.Bytes) {
 		return err
@@ -117,8 +117,8 @@ func advanceMarker(a *activity.Activity, layout *topology.Topology, next protoco
 
 // writeBatch places records in this cluster's shards. It locks the marker, so that a delayed batch
 // cannot overwrite what an application writes after the restore.
-func writeBatch(a *activity.Activity, layout *topology.Topology, backupID, site string, records []protocol.Record) error {
-	var calls []activity.Call
+func writeBatch(a hosting.Activity, layout *topology.Topology, backupID, site string, records []protocol.Record) error {
+	var calls []hosting.Call
 	indexes := map[ident.GroupID]int{}
 	for _, record := range records {
 		shard := layout.LocateKey(getOwner(site, record.Key), record.Key.Name)
@@ -126,7 +126,7 @@ func writeBatch(a *activity.Activity, layout *topology.Topology, backupID, site 
 			return txerror.New(txerror.InvalidArgument, "site %.64q is unknown", site)
 		}
 		if _, exists := indexes[shard]; !exists {
-			indexes[shard], calls = len(calls), append(calls, activity.Call{Shard: shard, Procedure: ProcedureName, Arguments: []byte{requestShard}})
+			indexes[shard], calls = len(calls), append(calls, hosting.Call{Shard: shard, Procedure: ProcedureName, Arguments: []byte{requestShard}})
 		}
 		call := &calls[indexes[shard]]
 		w := wire.Writer{Data: call.Arguments}
@@ -142,7 +142,7 @@ func writeBatch(a *activity.Activity, layout *topology.Topology, backupID, site 
 	return decodeMarker(stored).checkStarted(backupID)
 }
 
-func writeAtShard(a *activity.Activity, records []protocol.Record) error {
+func writeAtShard(a hosting.Activity, records []protocol.Record) error {
 	for _, record := range records {
 		// The stored value would otherwise keep the whole frame in memory.
 		record.Value.Bytes = bytes.Clone(record.Value.Bytes)

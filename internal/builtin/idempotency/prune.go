@@ -10,7 +10,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -92,15 +92,15 @@ func isCreatedBefore(key string, value protocol.Value, cutoff time.Time) bool {
 
 // RunPrune executes one transaction of Prune, whose keys are at one shard. It reads each record again,
 // because its key may have been deleted and used anew since the scan.
-func RunPrune(a *activity.Activity, layout *topology.Topology, arguments []byte) ([]byte, error) {
+func RunPrune(a hosting.Activity, layout *topology.Topology, arguments []byte) ([]byte, error) {
 	r := &wire.Reader{Data: arguments}
 	cutoff, keys := time.UnixMilli(r.GetInt()), wire.GetList(r, (*wire.Reader).GetString)
 	if r.Err != nil || r.HasMore() || len(keys) == 0 {
 		return nil, txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", PruneProcedure)
 	}
 	if a.GetShard() == 0 {
-		call := activity.Call{Shard: layout.LocateKey("", keys[0]), Procedure: PruneProcedure, Arguments: arguments}
-		return a.StartCalls([]activity.Call{call})[0].Wait(a.GetContext())
+		call := hosting.Call{Shard: layout.LocateKey("", keys[0]), Procedure: PruneProcedure, Arguments: arguments}
+		return a.StartCalls([]hosting.Call{call})[0].Wait(a.GetContext())
 	}
 	var deletedCount uint64
 	for _, name := range keys {

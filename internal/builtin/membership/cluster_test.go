@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -136,7 +137,7 @@ func (c *fakeCluster) RunTransaction(request *protocol.Request) *txerror.Error {
 	if int(request.Arguments[0]) != c.layout.GetVersion() {
 		return txerror.New(txerror.Conflict, "stale version")
 	}
-	changes, err := DecodeChanges(request.Arguments[1:])
+	changes, err := topologyrecord.DecodeChanges(request.Arguments[1:])
 	if err == nil {
 		c.layout, err = c.layout.MergeChanges(changes)
 	}

@@ -4,15 +4,14 @@ import (
 	"errors"
 	"iter"
 
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // IterateInActivity yields the records of keyRange at the timestamp of a's snapshot transaction, in the
 // order of their names. An error is the last element.
-func IterateInActivity(a *activity.Activity, keyRange Range) iter.Seq2[protocol.Record, error] {
+func IterateInActivity(a hosting.Activity, keyRange Range) iter.Seq2[protocol.Record, error] {
 	return func(yield func(protocol.Record, error) bool) {
 		view, cursors := a.NewViewID(), newCursors(keyRange.Shards)
 		defer func() {
@@ -27,16 +26,16 @@ func IterateInActivity(a *activity.Activity, keyRange Range) iter.Seq2[protocol.
 			}
 		}()
 		mergePages(cursors, func(drained []*cursor) error {
-			calls := make([]activity.Call, len(drained))
+			calls := make([]hosting.Call, len(drained))
 			for index, c := range drained {
 				q := request{action: actionScanNext, view: view, prefix: keyRange.Prefix, after: c.after, maxBytes: keyRange.getPageBytes()}
 				if c.after.Name == "" {
 					q.action = actionScanFirst
 				}
-				calls[index] = activity.Call{Shard: c.shard, Procedure: ProcedureName, Arguments: q.encodeArguments()}
+				calls[index] = hosting.Call{Shard: c.shard, Procedure: ProcedureName, Arguments: q.encodeArguments()}
 			}
 			pages, err := runCalls(a, calls)
-			if errors.Is(err, shard.ErrViewLost) {
+			if errors.Is(err, protocol.ErrViewLost) {
 				// Another attempt of the transaction pins new views.
 				return txerror.New(txerror.Unavailable, "%v", err)
 			}

@@ -3,7 +3,7 @@ package scan
 import (
 	"context"
 
-	"github.com/galloway-freight/fencetx/internal/builtin/membership"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -25,11 +25,11 @@ func OpenCluster(ctx context.Context, run Runner, layout *topology.Topology) (*S
 }
 
 func (s *Snapshot) checkSites(ctx context.Context, layout *topology.Topology) error {
-	for record, err := range s.Iterate(ctx, Range{Shards: []ident.GroupID{membership.Shard}, Prefix: protocol.NewPrefix(membership.Key.Space, membership.Key.Name)}) {
+	for record, err := range s.Iterate(ctx, Range{Shards: []ident.GroupID{topologyrecord.Shard}, Prefix: protocol.NewPrefix(topologyrecord.Key.Space, topologyrecord.Key.Name)}) {
 		if err != nil {
 			return err
 		}
-		changes, err := membership.DecodeChanges(record.Value.Bytes)
+		changes, err := topologyrecord.DecodeChanges(record.Value.Bytes)
 		if err != nil {
 			return err
 		}

@@ -10,8 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -49,7 +48,7 @@ const (
 // request is the input of RunProcedure.
 type request struct {
 	action action
-	view   shard.ViewID
+	view   protocol.ViewID
 	prefix protocol.Prefix
 	// after is the last key of the previous page.
 	after    protocol.Key
@@ -72,7 +71,7 @@ func (q request) encodeArguments() []byte {
 
 func decodeRequest(arguments []byte) (request, error) {
 	r := &wire.Reader{Data: arguments}
-	q := request{action: action(r.GetByte()), view: shard.ViewID{Token: r.GetFixed(), Timestamp: protocol.GetTimestamp(r)},
+	q := request{action: action(r.GetByte()), view: protocol.ViewID{Token: r.GetFixed(), Timestamp: protocol.GetTimestamp(r)},
 		prefix: protocol.Prefix(r.GetString()), after: protocol.GetKey(r), maxBytes: int(min(r.GetUint(), MaxPageBytes)), shards: wire.GetList(r, protocol.GetGroup)}
 	if r.Err != nil || r.HasMore() || q.action >= actionCount {
 		return request{}, txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ProcedureName)
@@ -81,7 +80,7 @@ func decodeRequest(arguments []byte) (request, error) {
 }
 
 // RunProcedure executes a request in a snapshot transaction: at each of its shards, or else at the hosting shard.
-func RunProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
+func RunProcedure(a hosting.Activity, arguments []byte) ([]byte, error) {
 	q, err := decodeRequest(arguments)
 	switch {
 	case err != nil:
@@ -117,14 +116,14 @@ func RunProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 
 // broadcastRequest runs q at each of its shards and returns the result of the last. A renewal or a close
 // ignores a shard that fails, whose view is then lost or expires.
-func broadcastRequest(a *activity.Activity, q request) (result []byte, err error) {
+func broadcastRequest(a hosting.Activity, q request) (result []byte, err error) {
 	shards, isMaintenance := q.shards, q.action == actionRenew || q.action == actionClose
 	q.shards = nil
-	call := activity.Call{Procedure: ProcedureName, Arguments: q.encodeArguments()}
+	call := hosting.Call{Procedure: ProcedureName, Arguments: q.encodeArguments()}
 	if isMaintenance {
 		call.Timeout = maintenanceTimeout
 	}
-	calls := make([]activity.Call, len(shards))
+	calls := make([]hosting.Call, len(shards))
 	for index, group := range shards {
 		call.Shard = group
 		calls[index] = call
@@ -137,7 +136,7 @@ func broadcastRequest(a *activity.Activity, q request) (result []byte, err error
 }
 
 // runCalls waits for every call, and returns their results and the first error.
-func runCalls(a *activity.Activity, calls []activity.Call) (results [][]byte, firstErr error) {
+func runCalls(a hosting.Activity, calls []hosting.Call) (results [][]byte, firstErr error) {
 	for chunk := range slices.Chunk(calls, protocol.MaxRunningChildren) {
 		for _, child := range a.StartCalls(chunk) {
 			result, err := child.Wait(a.GetContext())

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -27,7 +26,7 @@ type Runner func(ctx context.Context, kind protocol.RequestKind, procedure strin
 // Snapshot is a client's views of some shards at one timestamp. It is safe for concurrent use.
 type Snapshot struct {
 	run          Runner
-	view         shard.ViewID
+	view         protocol.ViewID
 	shards       []ident.GroupID
 	stopRenewals context.CancelFunc
 	renewals     sync.WaitGroup
@@ -35,7 +34,7 @@ type Snapshot struct {
 
 // Open pins keyRange and renews its views until Close.
 func Open(ctx context.Context, run Runner, keyRange Range) (*Snapshot, error) {
-	s := &Snapshot{run: run, view: shard.ViewID{Token: rand.Uint64()}, shards: keyRange.Shards}
+	s := &Snapshot{run: run, view: protocol.ViewID{Token: rand.Uint64()}, shards: keyRange.Shards}
 	renewalContext, stopRenewals := context.WithCancel(context.Background())
 	s.stopRenewals = stopRenewals
 	_, timestamp, err := s.runRequest(ctx, request{action: actionPin, prefix: keyRange.Prefix, shards: s.shards})

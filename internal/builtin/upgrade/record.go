@@ -6,7 +6,7 @@ package upgrade
 import (
 	"encoding/binary"
 
-	"github.com/galloway-freight/fencetx/internal/builtin/membership"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -36,11 +36,11 @@ func RunProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 	if DecodeResult(arguments) == 0 {
 		operation.Kind = protocol.OperationGet
 	}
-	stored, err := a.Access(a.GetContext(), membership.Shard, operation)
+	stored, err := a.Access(a.GetContext(), topologyrecord.Shard, operation)
 	if err != nil || DecodeResult(stored.Bytes) >= DecodeResult(arguments) {
 		return stored.Bytes, err
 	}
 	operation.Kind, operation.Value = protocol.OperationPut, protocol.Value{Kind: protocol.ValueBytes, Bytes: arguments}
-	_, err = a.Access(a.GetContext(), membership.Shard, operation)
+	_, err = a.Access(a.GetContext(), topologyrecord.Shard, operation)
 	return arguments, err
 }

@@ -18,27 +18,6 @@ import (
 const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protocol.CallSnapshot | protocol.CallTracked | protocol.CallSampled |
 	protocol.CallFresh | protocol.CallSerial
 
-// Call describes a child activity that runs a registered procedure or one operation.
-type Call struct {
-	// Shard is where the child runs. With 0 it is a local child, and Timeout and IsLongRunning have no effect.
-	Shard ident.GroupID
-	// IsOperation reports that Arguments is the result of protocol.PutOperation. Shard must not be 0.
-	IsOperation bool
-	// IsLongRunning lets the call outlast one deadline.
-	IsLongRunning bool
-	Procedure     string
-	// Arguments is kept by the runtime.
-	Arguments []byte
-	// Timeout, if not 0, bounds the call and lets the parent outlive its loss. Without it a lost call
-	// aborts the transaction at once, because the parent could learn of the failure only at the quiesce time.
-	Timeout time.Duration
-	// Decoder, unless nil, must take the output before RunCall or RunCalls accepts the call.
-	Decoder Decoder
-}
-
-// Decoder converts the output of a call. It is user code.
-type Decoder interface{ DecodeOutput(output []byte) error }
-
 // call is the part of a Child that only a remote call uses.
 type call struct {
 	shard ident.GroupID

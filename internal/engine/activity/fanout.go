@@ -12,12 +12,6 @@ import (
 // unreachableRetryAfter is the retry hint of a transaction that needs an unreachable shard.
 const unreachableRetryAfter = time.Second
 
-// Result is the outcome of one call of RunCalls.
-type Result struct {
-	Output []byte
-	Err    error
-}
-
 // StartCalls starts calls, which run in parallel.
 func (a *Activity) StartCalls(calls []Call) []*Child {
 	children, r := make([]*Child, len(calls)), a.tree.runtime

@@ -12,11 +12,11 @@ import (
 const pinBudget = 8192
 
 // NewViewID returns an unused ID with the timestamp of a's snapshot transaction.
-func (a *Activity) NewViewID() shard.ViewID {
+func (a *Activity) NewViewID() protocol.ViewID {
 	r := a.tree.runtime
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return shard.ViewID{Token: r.env.Random.Uint64(), Timestamp: a.tree.age}
+	return protocol.ViewID{Token: r.env.Random.Uint64(), Timestamp: a.tree.age}
 }
 
 // runAtLeader runs step under the mutex, after the fence check, on the leader of the hosting shard.
@@ -38,7 +38,7 @@ func (a *Activity) runAtLeader(step func(leader *shard.Leader) *txerror.Error) *
 func (a *Activity) PinView(token uint64, prefix protocol.Prefix, idleTimeout time.Duration) error {
 	var pin *shard.Pin
 	err := a.runAtLeader(func(leader *shard.Leader) (err *txerror.Error) {
-		pin, err = leader.BeginPin(shard.ViewID{Token: token, Timestamp: a.tree.age}, prefix, idleTimeout, a.tree.getWriters())
+		pin, err = leader.BeginPin(protocol.ViewID{Token: token, Timestamp: a.tree.age}, prefix, idleTimeout, a.tree.getWriters())
 		return err
 	})
 	if err != nil {
@@ -65,7 +65,7 @@ func (a *Activity) PinView(token uint64, prefix protocol.Prefix, idleTimeout tim
 
 // RenewView returns a view of the hosting shard and restarts its idle timeout. What a reads from it
 // passes the fence check with a's result.
-func (a *Activity) RenewView(id shard.ViewID) (view *shard.View, _ error) {
+func (a *Activity) RenewView(id protocol.ViewID) (view *shard.View, _ error) {
 	err := a.runAtLeader(func(leader *shard.Leader) (err *txerror.Error) {
 		view, err = leader.RenewView(id)
 		return err

@@ -67,7 +67,7 @@ type Pin struct {
 
 // BeginPin starts to build a view. It replaces a view with the same token and a lower timestamp, which
 // an earlier attempt has left.
-func (l *Leader) BeginPin(id ViewID, prefix protocol.Prefix, idleTimeout time.Duration, writers *ident.GroupSet) (*Pin, *txerror.Error) {
+func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, idleTimeout time.Duration, writers *ident.GroupSet) (*Pin, *txerror.Error) {
 	if existing := l.findView(id.Token); existing != nil {
 		if existing.id.Timestamp > id.Timestamp {
 			return nil, txerror.New(txerror.Aborted, "shard %s has the snapshot at timestamp %d, above %d", l.getName(), existing.id.Timestamp, id.Timestamp)

@@ -139,7 +139,7 @@ func (f *pinFixture) getExpectedRecords(prefix protocol.Prefix, timestamp clock.
 }
 
 // pinView calls betweenSteps after each small step of the pin.
-func (f *pinFixture) pinView(id ViewID, prefix protocol.Prefix, betweenSteps func()) (*View, *txerror.Error) {
+func (f *pinFixture) pinView(id protocol.ViewID, prefix protocol.Prefix, betweenSteps func()) (*View, *txerror.Error) {
 	pin, err := f.leader.BeginPin(id, prefix, time.Minute, nil)
 	if err != nil {
 		return nil, err
@@ -181,7 +181,7 @@ func TestViewMatchesModelAcrossCommitsCheckpointsAndEvictions(t *testing.T) {
 		f := newPinFixture(t, seed)
 		for round := range 20 {
 			f.runRandomEvents(300, 50*time.Millisecond)
-			id, prefix := ViewID{Token: 1, Timestamp: f.node.Clock.GetNow()}, prefixes[f.random.IntN(len(prefixes))]
+			id, prefix := protocol.ViewID{Token: 1, Timestamp: f.node.Clock.GetNow()}, prefixes[f.random.IntN(len(prefixes))]
 			f.runRandomEvents(f.random.IntN(2)*f.random.IntN(40), time.Millisecond)
 			view, err := f.pinView(id, prefix, func() { f.runRandomEvents(f.random.IntN(8), time.Millisecond) })
 			if err != nil {
@@ -206,7 +206,7 @@ func TestPinRefusesTimestampOutsideRetainedVersions(t *testing.T) {
 		timestamp  clock.Timestamp
 		eventCount int
 	}{{"future", now.Add(time.Second), 0}, {"dropped before the pin", 1, 0}, {"dropped during the pin", now, 200}} {
-		_, err := f.pinView(ViewID{Token: 1, Timestamp: test.timestamp}, "", func() { f.runRandomEvents(test.eventCount, 10*time.Millisecond) })
+		_, err := f.pinView(protocol.ViewID{Token: 1, Timestamp: test.timestamp}, "", func() { f.runRandomEvents(test.eventCount, 10*time.Millisecond) })
 		if err == nil || err.Code != txerror.Unavailable || !strings.Contains(err.Message, "outside the versions") || len(f.leader.views) != 0 {
 			t.Errorf("%s: error is %v with %d open views, expected a refusal and none", test.name, err, len(f.leader.views))
 		}
@@ -215,7 +215,7 @@ func TestPinRefusesTimestampOutsideRetainedVersions(t *testing.T) {
 
 func TestViewExpiresUnlessRenewed(t *testing.T) {
 	f := newPinFixture(t, 1)
-	id := ViewID{Token: 1, Timestamp: f.node.Clock.GetNow()}
+	id := protocol.ViewID{Token: 1, Timestamp: f.node.Clock.GetNow()}
 	view, err := f.pinView(id, "", func() {})
 	for _, idleTime := range []time.Duration{50 * time.Second, 50 * time.Second, 61 * time.Second} {
 		if err != nil {
@@ -226,29 +226,29 @@ func TestViewExpiresUnlessRenewed(t *testing.T) {
 		_, err = f.leader.RenewView(id)
 	}
 	_, readErr := view.ReadPage(&wire.Writer{}, "", protocol.Key{}, 1)
-	if count := f.disk.GetStore().GetIteratorCount(); err == nil || readErr == nil || !errors.Is(readErr, ErrViewLost) || count != 0 {
-		t.Errorf("after the timeout the errors are %v and %v with %d open iterators, expected ErrViewLost and none", err, readErr, count)
+	if count := f.disk.GetStore().GetIteratorCount(); err == nil || readErr == nil || !errors.Is(readErr, protocol.ErrViewLost) || count != 0 {
+		t.Errorf("after the timeout the errors are %v and %v with %d open iterators, expected protocol.ErrViewLost and none", err, readErr, count)
 	}
 }
 
 func TestLeaderLimitsAndReplacesViews(t *testing.T) {
 	f := newPinFixture(t, 1)
 	earlier, later := f.node.Clock.Tick(), f.node.Clock.Tick()
-	expectCode := func(id ViewID, expected txerror.Code) {
+	expectCode := func(id protocol.ViewID, expected txerror.Code) {
 		t.Helper()
 		if _, err := f.pinView(id, "", func() {}); (err == nil) != (expected == 0) || err != nil && err.Code != expected {
 			t.Fatalf("pin of %+v has error %v, expected code %s", id, err, expected)
 		}
 	}
 	for token := range uint64(maxViews) {
-		expectCode(ViewID{token, earlier}, 0)
+		expectCode(protocol.ViewID{Token: token, Timestamp: earlier}, 0)
 	}
-	expectCode(ViewID{maxViews, earlier}, txerror.Overloaded)
-	expectCode(ViewID{0, later}, 0)
-	expectCode(ViewID{0, earlier}, txerror.Aborted)
-	if _, err := f.leader.RenewView(ViewID{0, earlier}); err == nil {
+	expectCode(protocol.ViewID{Token: maxViews, Timestamp: earlier}, txerror.Overloaded)
+	expectCode(protocol.ViewID{Token: 0, Timestamp: later}, 0)
+	expectCode(protocol.ViewID{Token: 0, Timestamp: earlier}, txerror.Aborted)
+	if _, err := f.leader.RenewView(protocol.ViewID{Token: 0, Timestamp: earlier}); err == nil {
 		t.Error("the replaced view is still readable")
 	}
 	f.leader.findView(1).byteCount = maxViewBytes + 1
-	expectCode(ViewID{2, later}, txerror.Overloaded)
+	expectCode(protocol.ViewID{Token: 2, Timestamp: later}, txerror.Overloaded)
 }

@@ -9,27 +9,17 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/txerror"
 )
-
-// ErrViewLost matches the error of a read from a view that is not open.
-var ErrViewLost = &txerror.Error{Code: txerror.NotFound, Reason: "snapshot_lost", Message: "snapshot lost"}
-
-// ViewID identifies a view at every shard. A shard has at most one view for each token.
-type ViewID struct {
-	Token     uint64
-	Timestamp clock.Timestamp
-}
 
 // View is the records of one prefix at one timestamp: a cursor over the checkpoint, and an overlay
 // with every record that may differ from it. A Pin builds it. It does not change afterwards, so it
 // outlives the leader's versions. It closes when it is idle for its timeout, and with the term.
 type View struct {
 	leader      *Leader
-	id          ViewID
+	id          protocol.ViewID
 	prefix      protocol.Prefix
 	idleTimeout time.Duration
 	timer       timer.Timer
@@ -50,14 +40,14 @@ func (l *Leader) findView(token uint64) *View {
 	return nil
 }
 
-func (l *Leader) newViewLost(id ViewID) *txerror.Error {
-	err := *ErrViewLost
+func (l *Leader) newViewLost(id protocol.ViewID) *txerror.Error {
+	err := *protocol.ErrViewLost
 	err.Message = fmt.Sprintf("shard %s no longer has the snapshot at timestamp %d: its leader changed, or the snapshot expired or was closed", l.getName(), id.Timestamp)
 	return &err
 }
 
 // RenewView returns a finished view and restarts its idle timeout.
-func (l *Leader) RenewView(id ViewID) (*View, *txerror.Error) {
+func (l *Leader) RenewView(id protocol.ViewID) (*View, *txerror.Error) {
 	v := l.findView(id.Token)
 	if v == nil || v.id != id || v.getOverlay == nil {
 		return nil, l.newViewLost(id)

@@ -17,6 +17,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/service"
@@ -49,7 +50,7 @@ func startDelayedService(b *testing.B) string {
 	if err != nil {
 		b.Fatal(err)
 	}
-	mux, policy := http.NewServeMux(), service.Policy{IsPublic: map[string]bool{"benchmark": true}}
+	mux, policy := http.NewServeMux(), hosting.Policy{IsPublic: map[string]bool{"benchmark": true}}
 	service.New(delayedSubmitter{}, node, policy, limit.NewBudget(node.Tuning.MaxPendingBytes)).Mount(mux)
 	server := httptest.NewServer(mux)
 	b.Cleanup(server.Close)

@@ -10,14 +10,6 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// Policy is what an application lets network clients reach. fencetx.Registry describes the rules.
-type Policy struct {
-	// IsPublic has an entry for each procedure of the application.
-	IsPublic map[string]bool
-	// PublicPrefixes and ReservedPrefixes select records by the start of their names.
-	PublicPrefixes, ReservedPrefixes []string
-}
-
 func (s *Service) authorizeProcedure(caller *auth.Caller, request *protocol.Request) error {
 	name := request.Procedure
 	if strings.HasPrefix(name, protocol.OperatorPrefix) {

@@ -17,6 +17,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
+	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
@@ -35,10 +37,10 @@ const (
 
 // Service is the transaction service of one node.
 type Service struct {
-	submitter   dispatch.Submitter
+	submitter   dispatch.Submitter[engine.Ticket]
 	node        *config.Node
 	description atomic.Pointer[description]
-	policy      Policy
+	policy      hosting.Policy
 	// isDevelopment opens the records that policy does not mention.
 	isDevelopment bool
 	tuning        config.Tuning
@@ -50,7 +52,7 @@ type Service struct {
 }
 
 // New returns the service of the node that node configures.
-func New(submitter dispatch.Submitter, node *config.Node, policy Policy, budget *limit.Budget) *Service {
+func New(submitter dispatch.Submitter[engine.Ticket], node *config.Node, policy hosting.Policy, budget *limit.Budget) *Service {
 	s := &Service{submitter: submitter, node: node,
 		policy: policy, isDevelopment: node.IsDevelopment(), tuning: node.Tuning, budget: budget}
 	s.drainContext, s.startDrain = context.WithCancel(context.Background())

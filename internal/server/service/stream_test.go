@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -114,7 +115,7 @@ func sendRequests(connection io.ReadWriter, requestCount int) error {
 
 // BenchmarkAdmitRequest measures all that a request on a stream pays for authorization.
 func BenchmarkAdmitRequest(b *testing.B) {
-	s := &Service{policy: Policy{IsPublic: map[string]bool{"freight.book": true, "freight.ops": false}}}
+	s := &Service{policy: hosting.Policy{IsPublic: map[string]bool{"freight.book": true, "freight.ops": false}}}
 	request := &protocol.Request{Kind: protocol.RequestRun, Procedure: "freight.book"}
 	b.ReportAllocs()
 	for b.Loop() {

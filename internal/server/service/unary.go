@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
@@ -39,7 +40,7 @@ func executeRequest[Message any](ctx context.Context, s *Service, request protoc
 	if err := s.admitRequest(auth.GetCaller(ctx), &request); err != nil {
 		return nil, connecterror.Encode(err)
 	}
-	response := dispatch.Local{Submitter: s.submitter}.Dispatch(ctx, request)
+	response := dispatch.Local[engine.Ticket]{Submitter: s.submitter}.Dispatch(ctx, request)
 	// For GetOutcome, an outcome that is no longer retained is an answer.
 	if response.Err == nil || request.Kind == protocol.RequestGetOutcome && response.Err.Code == txerror.OutcomeUnknown {
 		return connect.NewResponse(convert(response)), nil

@@ -1,10 +1,12 @@
-package fencetx
+package host
 
 import (
 	"context"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -13,44 +15,52 @@ import (
 // activityExecutor runs the operations of a procedure's Tx in the engine of its node.
 type activityExecutor struct{ activity *activity.Activity }
 
-func newActivityTx(a *activity.Activity, layout *topology.Topology) Tx {
-	return Tx{executor: activityExecutor{a}, layout: layout}
+func newActivityTx(a *activity.Activity, layout *topology.Topology) fencetx.Tx {
+	return library.NewTx(activityExecutor{a}, layout)
 }
 
-func (e activityExecutor) accessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
+func (e activityExecutor) AccessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
 	return e.activity.Access(ctx, shard, operation)
 }
 
-func (e activityExecutor) runCall(ctx context.Context, call activity.Call) ([]byte, error) {
+func (e activityExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte, error) {
 	return e.activity.StartCall(call).Wait(ctx)
 }
 
-func (e activityExecutor) startCall(ctx context.Context, call activity.Call) child {
+func (e activityExecutor) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
 	return e.bindContext(ctx, e.activity.StartCall(call))
 }
 
-func (e activityExecutor) runCalls(ctx context.Context, calls []activity.Call, results []activity.Result) {
+func (e activityExecutor) RunCalls(ctx context.Context, calls []hosting.Call, results []hosting.Result) {
 	e.activity.RunCalls(ctx, calls, results)
 }
 
-func (e activityExecutor) recordError(replacement *protocol.Replacement, err *Error) error {
+func (e activityExecutor) RecordError(replacement *protocol.Replacement, err *txerror.Error) error {
 	if !e.activity.IsOneShotRoot() {
 		return err
 	}
 	return e.activity.SetFinalAnswer(activity.FinalAnswer{Replacement: replacement, Err: err})
 }
 
+func (e activityExecutor) GetSnapshotActivity() hosting.Activity {
+	if !e.activity.IsSnapshot() {
+		return nil
+	}
+	return activity.Builtin{Activity: e.activity}
+}
+
 // childFrame gives the values of a local child, which all escape to the heap, a single allocation.
 type childFrame struct {
 	parent *activity.Activity
 	ctx    context.Context
-	body   func(context.Context, *Tx) error
-	tx     Tx
+	body   func(context.Context, *fencetx.Tx) error
+	layout *topology.Topology
+	tx     fencetx.Tx
 	err    error
 }
 
-func (e activityExecutor) runChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) error {
-	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, tx: Tx{layout: layout}}
+func (e activityExecutor) RunChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) error {
+	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, layout: layout}
 	_, err := e.activity.RunChild(frame.runBody)
 	// The engine keeps only the fields of an Error, but the caller may look for its own error types.
 	if frame.err != nil && err != nil && *txerror.Convert(frame.err) == *txerror.Convert(err) {
@@ -59,8 +69,8 @@ func (e activityExecutor) runChild(ctx context.Context, layout *topology.Topolog
 	return err
 }
 
-func (e activityExecutor) startChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) child {
-	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, tx: Tx{layout: layout}}
+func (e activityExecutor) StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) hosting.Child {
+	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, layout: layout}
 	return e.bindContext(ctx, e.activity.StartChild(frame.runBody))
 }
 
@@ -69,16 +79,16 @@ func (f *childFrame) runBody(a *activity.Activity) ([]byte, error) {
 	ctx := a.GetContext()
 	if f.ctx != f.parent.GetContext() {
 		var cancel context.CancelFunc
-		ctx, cancel = mergeContexts(f.ctx, ctx)
+		ctx, cancel = hosting.MergeContexts(f.ctx, ctx)
 		defer cancel()
 	}
-	f.tx = newActivityTx(a, f.tx.layout)
+	f.tx = newActivityTx(a, f.layout)
 	f.err = f.body(ctx, &f.tx)
 	return nil, f.err
 }
 
 // bindContext cancels child when ctx ends. The engine already does that for the activity's context.
-func (e activityExecutor) bindContext(ctx context.Context, child *activity.Child) child {
+func (e activityExecutor) bindContext(ctx context.Context, child *activity.Child) hosting.Child {
 	if ctx != e.activity.GetContext() {
 		stop := context.AfterFunc(ctx, child.Cancel)
 		context.AfterFunc(e.activity.GetContext(), func() { stop() })

@@ -1,58 +1,53 @@
-package fencetx
+// Package node runs a member of a fencetx cluster inside a process. A program that only connects to a
+// cluster does not import it, and so links neither the engine nor its storage.
+package node
 
 import (
 	"context"
 	"errors"
 	"net/http"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
+	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/host"
 	"github.com/galloway-freight/fencetx/internal/server"
 	"github.com/galloway-freight/fencetx/internal/server/service"
 )
-
-// Application is the code that a node hosts. Both fields may be nil.
-type Application struct {
-	Registry *Registry
-	// Mount adds the application's own HTTP or Connect handlers to the node's client port. client runs
-	// transactions at this node without a network round trip. Mount runs once, before the port opens.
-	//
-	// The handlers receive only requests with the application right. Pass client a request's context, so
-	// that a handle works only for the credential that began its transaction.
-	Mount func(mux *http.ServeMux, client *Client)
-}
 
 // Node is a running member of a cluster.
 type Node struct {
 	server  *server.Server
 	service *service.Service
-	client  *Client
+	client  *fencetx.Client
 	// stopped is closed once the node and its clients have stopped; err is then final.
 	stopped chan struct{}
 	err     error
 }
 
-// StartNode starts the node that the file at configPath describes. It returns once the client port
+// Start starts the node that the file at configPath describes. It returns once the client port
 // listens, which may be before the cluster can commit. ctx limits only this call.
-func StartNode(ctx context.Context, configPath string, application Application) (*Node, error) {
+func Start(ctx context.Context, configPath string, application fencetx.Application) (*Node, error) {
 	nodeConfig, err := config.LoadNode(configPath)
 	if err != nil {
 		return nil, err
 	}
-	runtime, err := server.Start(nodeConfig, newHost(application.Registry, nodeConfig.Live.GetTopology).getProcedures())
+	runtime, err := server.Start(nodeConfig, host.BindProcedures(application.Registry, nodeConfig.Live.GetTopology))
 	if err != nil {
 		return nil, err
 	}
+	client, stopRenewals := host.NewClient(dispatch.Local[engine.Ticket]{Submitter: runtime}, runtime.GetTopology)
 	n := &Node{
 		server:  runtime,
-		service: service.New(runtime, nodeConfig, application.Registry.copyPolicy(), runtime.GetBudget()),
-		client:  &Client{dispatcher: dispatch.Local{Submitter: runtime}, getLayout: runtime.GetTopology},
+		service: service.New(runtime, nodeConfig, host.CopyPolicy(application.Registry), runtime.GetBudget()),
+		client:  client,
 		stopped: make(chan struct{}),
 	}
 	go func() {
 		defer close(n.stopped)
 		n.err = runtime.Wait()
-		n.client.renewer.stopRenewals()
+		stopRenewals()
 		n.service.Close()
 	}()
 	mux := http.NewServeMux()
@@ -74,7 +69,7 @@ func StartNode(ctx context.Context, configPath string, application Application) 
 
 // GetClient returns a Client that submits requests to this node without a connection. It does not
 // fail over.
-func (n *Node) GetClient() *Client { return n.client }
+func (n *Node) GetClient() *fencetx.Client { return n.client }
 
 // Wait blocks until the node has stopped. It returns nil after Shutdown, and otherwise the fault,
 // such as a failed disk write, that stopped the node.

@@ -1,0 +1,30 @@
+package fencetx
+
+import (
+	"maps"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/hosting"
+)
+
+func init() {
+	hosting.RootLibrary = hosting.Library[Tx, Client, Registry]{
+		NewTx: func(executor hosting.Executor[Tx], layout *topology.Topology) Tx {
+			return Tx{executor: executor, layout: layout}
+		},
+		NewClient: func(dispatcher hosting.Dispatcher, getLayout func() *topology.Topology) (*Client, func()) {
+			client := &Client{dispatcher: dispatcher, getLayout: getLayout}
+			return client, client.renewer.stopRenewals
+		},
+		CopyRegistry: copyRegistry,
+	}
+}
+
+func copyRegistry(registry *Registry) (map[string]hosting.Handler[Tx], hosting.Policy) {
+	if registry == nil {
+		return nil, hosting.Policy{}
+	}
+	policy := registry.policy
+	policy.IsPublic = maps.Clone(policy.IsPublic)
+	return maps.Clone(registry.handlers), policy
+}

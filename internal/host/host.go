@@ -1,0 +1,55 @@
+// Package host runs the procedures of a fencetx.Registry, and the built-in ones, in the engine of a node.
+package host
+
+import (
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/builtin/backup"
+	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
+	"github.com/galloway-freight/fencetx/internal/builtin/keyedrun"
+	"github.com/galloway-freight/fencetx/internal/builtin/membership"
+	"github.com/galloway-freight/fencetx/internal/builtin/scan"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
+)
+
+var library = hosting.RootLibrary.(hosting.Library[fencetx.Tx, fencetx.Client, fencetx.Registry])
+
+// NewClient returns a client that passes its requests to dispatcher, and the function that stops its renewals.
+func NewClient(dispatcher hosting.Dispatcher, getLayout func() *topology.Topology) (client *fencetx.Client, stop func()) {
+	return library.NewClient(dispatcher, getLayout)
+}
+
+// CopyPolicy returns what registry, which may be nil, lets network clients reach.
+func CopyPolicy(registry *fencetx.Registry) hosting.Policy {
+	_, policy := library.CopyRegistry(registry)
+	return policy
+}
+
+// BindProcedures returns the built-in procedures and those of registry, which may be nil. getLayout returns
+// the newest topology that the node knows.
+func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topology) map[string]activity.Procedure {
+	handlers, _ := library.CopyRegistry(registry)
+	procedures := map[string]activity.Procedure{
+		idempotency.RunProcedure: func(a *activity.Activity, arguments []byte) ([]byte, error) {
+			return keyedrun.RunProcedure(a, getLayout(), arguments)
+		},
+		idempotency.DeleteProcedure: func(a *activity.Activity, key []byte) ([]byte, error) {
+			return nil, keyedrun.DeleteKey(a, getLayout(), string(key))
+		},
+		idempotency.PruneProcedure: func(a *activity.Activity, arguments []byte) ([]byte, error) {
+			return idempotency.RunPrune(activity.Builtin{Activity: a}, getLayout(), arguments)
+		},
+		membership.ProcedureName: membership.RunProcedure,
+		scan.ProcedureName:       activity.AdaptBuiltin(scan.RunProcedure),
+		backup.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
+			return nil, backup.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)
+		},
+	}
+	for name, handle := range handlers {
+		procedures[name] = func(a *activity.Activity, arguments []byte) ([]byte, error) {
+			return handle(a.GetContext(), newActivityTx(a, getLayout()), arguments)
+		}
+	}
+	return procedures
+}

@@ -1,0 +1,64 @@
+package hosting
+
+import (
+	"context"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// Executor runs the operations of a transaction: an activity in a node, or a session in a client.
+// Tx is always fencetx.Tx.
+type Executor[Tx any] interface {
+	AccessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error)
+	RunCall(ctx context.Context, call Call) ([]byte, error)
+	StartCall(ctx context.Context, call Call) Child
+	// RunCalls runs calls in parallel and fills results, which has a zero element for each.
+	RunCalls(ctx context.Context, calls []Call, results []Result)
+	RunChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) error
+	StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) Child
+}
+
+// ProcedureExecutor has the methods that only the Executor of a procedure implements.
+type ProcedureExecutor interface {
+	// RecordError returns nil if it has made err the final answer of a one-shot transaction. replacement may be nil.
+	RecordError(replacement *protocol.Replacement, err *txerror.Error) error
+	// GetSnapshotActivity returns nil outside a snapshot transaction.
+	GetSnapshotActivity() Activity
+}
+
+// Child is a running or finished subtransaction.
+type Child interface {
+	Wait(ctx context.Context) ([]byte, error)
+	Cancel()
+}
+
+// Call describes a child activity that runs a registered procedure or one operation.
+type Call struct {
+	// Shard is where the child runs. With 0 it is a local child, and Timeout and IsLongRunning have no effect.
+	Shard ident.GroupID
+	// IsOperation reports that Arguments is the result of protocol.PutOperation. Shard must not be 0.
+	IsOperation bool
+	// IsLongRunning lets the call outlast one deadline.
+	IsLongRunning bool
+	Procedure     string
+	// Arguments is kept by the runtime.
+	Arguments []byte
+	// Timeout, if not 0, bounds the call and lets the parent outlive its loss. Without it a lost call
+	// aborts the transaction at once, because the parent could learn of the failure only at the quiesce time.
+	Timeout time.Duration
+	// Decoder, unless nil, must take the output before RunCall or RunCalls accepts the call.
+	Decoder Decoder
+}
+
+// Result is the outcome of one call of RunCalls.
+type Result struct {
+	Output []byte
+	Err    error
+}
+
+// Decoder converts the output of a call. It is user code.
+type Decoder interface{ DecodeOutput(output []byte) error }

@@ -1,0 +1,51 @@
+// Package hosting is the interface between the library, which clients link, and the node that hosts it.
+//
+// Invariant: neither this package nor the root package imports the engine, consensus, storage or the server.
+package hosting
+
+import (
+	"context"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+)
+
+// Library is what a node needs of the unexported parts of the root package. The type parameters are that
+// package's types of the same names, which this package cannot import.
+type Library[Tx, Client, Registry any] struct {
+	NewTx func(executor Executor[Tx], layout *topology.Topology) Tx
+	// NewClient returns an in-process client, and the function that stops its renewals.
+	NewClient func(dispatcher Dispatcher, getLayout func() *topology.Topology) (client *Client, stop func())
+	// CopyRegistry returns values that later changes of registry do not affect. registry may be nil.
+	CopyRegistry func(registry *Registry) (map[string]Handler[Tx], Policy)
+}
+
+// RootLibrary is the Library that the root package sets when it is initialized.
+var RootLibrary any
+
+// Handler is a procedure with encoded input and output.
+type Handler[Tx any] func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error)
+
+// Dispatcher delivers one request to a node, at most once. Package dispatch states the contract.
+type Dispatcher interface {
+	Dispatch(ctx context.Context, request protocol.Request) protocol.Response
+}
+
+// Policy is what an application lets network clients reach. fencetx.Registry describes the rules.
+type Policy struct {
+	// IsPublic has an entry for each procedure of the application.
+	IsPublic map[string]bool
+	// PublicPrefixes and ReservedPrefixes select records by the start of their names.
+	PublicPrefixes, ReservedPrefixes []string
+}
+
+// MergeContexts returns a context with the values of ctx that ends, with the same cause, when ctx or
+// other ends.
+func MergeContexts(ctx, other context.Context) (context.Context, context.CancelFunc) {
+	merged, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(other, func() { cancel(context.Cause(other)) })
+	return merged, func() {
+		stop()
+		cancel(nil)
+	}
+}
