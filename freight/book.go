@@ -146,8 +146,8 @@ func matchBookingRecord(booking *Booking, record string) (Status, error) {
 	if err != nil || record == string(appendBookingRecord(make([]byte, 0, typicalRecordBytes), stored.Status, booking)) {
 		return stored.Status, err
 	}
-	if reason, isRejected := strings.CutPrefix(record, string(encodeRejectionPrefix(booking))); isRejected {
-		return stored.Status, newError(errAlreadyRejected, "%s", reason)
+	if strings.HasPrefix(record, string(encodeRejectionPrefix(booking))) {
+		return stored.Status, newError(errAlreadyRejected, "%s", stored.Rejection)
 	}
 	return stored.Status, newError(ErrIDReused, "id %q belongs to a booking with other content", booking.ID)
 }

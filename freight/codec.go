@@ -173,7 +173,7 @@ func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
 	}
 	stored := StoredBooking{Status: Status(d.readByte()), Booking: Booking{ID: bookingID}}
 	if stored.Status == StatusRejected && len(d.data) >= sha256.Size {
-		return StoredBooking{Booking: stored.Booking}, nil
+		return StoredBooking{Booking: stored.Booking, Rejection: d.data[sha256.Size:]}, nil
 	}
 	if stored.Status != StatusCommitted && stored.Status != StatusCancelled {
 		d.markFailed()

@@ -98,6 +98,8 @@ type StoredBooking struct {
 	Booking Booking
 	// Berths has the window taken for each berth request. It is empty unless Status is StatusCommitted.
 	Berths []BerthWindow
+	// Rejection is the reason of an ID that was rejected. Its Status is StatusAbsent.
+	Rejection string
 }
 
 // EndedHold describes a hold that KeepAlive did not renew.

@@ -214,7 +214,9 @@ func (r *run) loadInventory(ctx context.Context) error {
 		return err
 	}
 	for _, stored := range storedBookings {
-		r.replay.AddBooking(stored.Booking)
+		if stored.Rejection == "" {
+			r.replay.AddBooking(stored.Booking)
+		}
 	}
 	r.ledger = ledger.New(r.source)
 	if err := r.ledger.LoadInventory(ctx, r.clients, r.history); err != nil {

@@ -26,9 +26,10 @@ const (
 	noFaults = "none"
 
 	// The rates, each second, that --scale multiplies.
-	viewProbeRate = 15
-	holdRate      = 10
-	holdSiteCount = 20
+	viewProbeRate   = 15
+	holdRate        = 10
+	lateRequestRate = 10
+	holdSiteCount   = 20
 
 	finalReadTimeout      = time.Minute
 	collectionConcurrency = 32
@@ -61,7 +62,7 @@ func (o *options) shortenReplacementDelay() {
 	}
 }
 
-// planFaults adds random faults, holds and probes to the mix.
+// planFaults adds random faults, holds, late requests and probes to the mix.
 func planFaults(r *run) error {
 	details := r.addDetails()
 	details.FaultCounts = map[string]int{}
@@ -74,20 +75,30 @@ func planFaults(r *run) error {
 		Clients: slices.Concat(r.siteClients...), History: r.history, Seed: r.seed, Deadline: r.bed.Deadline, SkewBound: r.bed.SkewBound,
 	})
 	r.plan.runScript = func(ctx context.Context) error {
+		lateRequests, err := r.driver.NewLateRequests(ctx)
+		if err != nil {
+			return err
+		}
 		var streams sync.WaitGroup
 		stop := make(chan struct{})
-		streams.Go(func() { probes.RunProbes(ctx, time.Duration(float64(time.Second)/max(viewProbeRate*r.scale, 1)), stop) })
+		streams.Go(func() { probes.RunProbes(ctx, r.getScaledInterval(viewProbeRate), stop) })
+		streams.Go(func() { lateRequests.RunRounds(ctx, r.getScaledInterval(lateRequestRate), stop) })
 		streams.Go(func() { r.driver.RunEvents(ctx, r.newHoldStream()) })
-		err := r.injectFaults(ctx, kinds)
+		err = r.injectFaults(ctx, kinds)
 		close(stop)
 		streams.Wait()
 		if err == nil {
-			err = r.collectProbes(ctx, probes)
+			err = r.collectFinalState(ctx, probes, lateRequests)
 		}
 		r.isDataKept = r.isDataKept || err != nil && ctx.Err() == nil
 		return err
 	}
 	return err
+}
+
+// getScaledInterval returns the time between events at rate times --scale, and at most a second.
+func (r *run) getScaledInterval(rate float64) time.Duration {
+	return time.Duration(float64(time.Second) / max(rate*r.scale, 1))
 }
 
 // newHoldStream opens holds that last up to two deadlines and then commit, abort or are abandoned.
@@ -121,10 +132,10 @@ func (r *run) injectFaults(ctx context.Context, kinds []string) error {
 	return faults.InjectFaults(ctx, faults.Config{Testbed: r.bed, Kinds: kinds, Seed: r.seed, End: r.driver.GetStart().Add(r.getTime(1)), Record: record})
 }
 
-func (r *run) collectProbes(ctx context.Context, probes *probe.Runner) error {
+func (r *run) collectFinalState(ctx context.Context, probes *probe.Runner, lateRequests *driver.LateRequests) error {
 	ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
 	defer cancel()
-	if err := probes.ReadFinalState(ctx); err != nil {
+	if err := errors.Join(probes.ReadFinalState(ctx), lateRequests.RecordFinalState(ctx)); err != nil {
 		return err
 	}
 	var requests errgroup.Group

@@ -31,6 +31,9 @@ func answerRequest(s *scope) error {
 	work := s.newChild("work of the root")
 	work.activity, work.node = s.activity, s.node
 	workErr := runRandomTree(work)
+	if workErr == nil && s.drawBool(0.5) {
+		workErr = errPlanned
+	}
 	work.step.Finished, work.step.IsSuccess = s.newSequence(), workErr == nil
 	work.step.Received, work.step.Status = s.newSequence(), history.StatusRejected
 

@@ -38,7 +38,7 @@ func newFreightHistory() *fixture {
 	f.addEntry("final bookings", 30, 31, history.Entry{Operation: history.OperationFinal, Stored: []history.StoredBooking{
 		{ID: "a", Status: history.StatusCancelled}, {ID: "b", Status: history.StatusCommitted, Berths: listWindows(2)},
 		{ID: "c", Status: history.StatusCommitted, Berths: listWindows(1)}, {ID: "d", Status: history.StatusCommitted, Berths: listWindows(3)},
-		{ID: "x", Status: history.StatusAbsent}}})
+		{ID: "x", Status: history.StatusAbsent, Rejection: newShortage("V1").Reason}}})
 	return f
 }
 
@@ -138,7 +138,7 @@ func TestBadFileIsAnError(t *testing.T) {
 		"line 1: op is \"book\", but a history": `{"at_us": 0, "op": "book"}`,
 		"line 18 is not a history entry":        valid[:len(valid)-20],
 		"line 19: a second header":              valid + valid,
-		"the format version is 9":               strings.Replace(valid, `"version":1`, `"version":9`, 1),
+		"the format version is 9":               strings.Replace(valid, `"version":2`, `"version":9`, 1),
 		`line 19: op "refund" is unknown`:       valid + `{"op": "refund", "response": {}}`,
 		"needs either a response or an error":   valid + `{"op": "book"}`,
 		"lacks its booking":                     valid + `{"op": "book", "response": {}}`,

@@ -65,6 +65,8 @@ type booking struct {
 	operations []*operation
 	// initial and final are the states that were read before and after the run, or nil.
 	initial, final *operation
+	// initialRejection is the reason of an ID that was rejected before the run.
+	initialRejection string
 }
 
 // statusValues has the value of a booking ID's record in each state.
@@ -128,8 +130,8 @@ func (c *checker) addEntry(line int, entry *history.Entry) error {
 func (c *checker) addHeader(header *history.Header) error {
 	if c.header != nil {
 		return errors.New("a second header; a file holds one run")
-	} else if header.Version != history.FormatVersion {
-		return fmt.Errorf("the format version is %d, but this release reads version %d", header.Version, history.FormatVersion)
+	} else if header.Version < 1 || header.Version > history.FormatVersion {
+		return fmt.Errorf("the format version is %d, but this release reads versions 1 to %d", header.Version, history.FormatVersion)
 	}
 	c.header = header
 	return nil
@@ -245,6 +247,9 @@ func (c *checker) addInitialState(op *operation, entry *history.Entry) error {
 			return err
 		}
 	}
+	for _, stored := range entry.Stored {
+		c.getBooking(stored.ID).initialRejection = stored.Rejection
+	}
 	for _, item := range entry.Items {
 		if item.Kind != kindVoyage && item.Kind != kindAccount {
 			return fmt.Errorf("item %q has the kind %q, expected %s or %s", item.ID, item.Kind, kindVoyage, kindAccount)
@@ -267,7 +272,7 @@ func (c *checker) addFinalState(op *operation, entry *history.Entry) (err error)
 			return fmt.Errorf("booking %q has the status %q, expected absent, committed or cancelled", stored.ID, stored.Status)
 		}
 		target := c.getBooking(stored.ID)
-		target.final = &operation{line: op.line, kind: op.kind, status: stored.Status, berths: c.convertWindows(stored.Berths)}
+		target.final = &operation{line: op.line, kind: op.kind, status: stored.Status, reason: stored.Rejection, berths: c.convertWindows(stored.Berths)}
 		op.reads = append(op.reads, change{target.id, value})
 	}
 	for _, read := range op.reads {

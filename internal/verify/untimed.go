@@ -26,7 +26,7 @@ func describeAnswer(op *operation) string {
 // findState reports whether op can have observed a version that meets required. If not, versionCount is
 // the latest state that op can have observed. Such a state has no commit that started after op ended.
 // It has every commit that op's client had received before op started, and that of any client if op
-// is a quote or reads only under locks.
+// is a quote, a rejection, or reads only under locks.
 func (c *checker) findState(op *operation, required condition) (versionCount int, isFound bool) {
 	target := &c.records[required.record]
 	versionCount = sort.Search(len(target.versions), func(index int) bool { return c.commits[target.versions[index].latestWriter].source.start > op.end })
@@ -39,7 +39,7 @@ func (c *checker) findState(op *operation, required condition) (versionCount int
 		}
 		writer := c.commits[target.versions[count-1].writer]
 		if writer.getAcknowledgement() < op.start && (writer.source.client == op.client || op.kind == history.OperationCancel || op.status == history.StatusHeld ||
-			op.kind == history.OperationQuote) {
+			op.kind == history.OperationQuote || op.isRejection() && c.hasFinalAnswers()) {
 			return versionCount, false
 		}
 	}
@@ -61,7 +61,9 @@ func (c *checker) checkUntimedAnswers() {
 		switch {
 		case op.status == history.StatusRejected:
 			c.report.RejectionCount++
-			c.checkRejection(op)
+			if source := findRejectionSource(op); source != nil {
+				c.checkRejection(source)
+			}
 		case op.status == history.StatusHeld:
 			c.checkHold(op)
 		case op.hasBookingState() && op.timestamp == 0:
@@ -71,7 +73,7 @@ func (c *checker) checkUntimedAnswers() {
 			c.addViolation(KindDurability, op.line, "every record was loaded before the run, but the %s failed with: %s", op.kind, op.err.Message)
 		case op.err.Reason == reasonBookingNotFound && op.booking != nil:
 			c.requireState(op, requireEqual(op.booking.id, 0))
-		case op.err.Reason == reasonIDReused && op.booking != nil:
+		case op.err.Reason == reasonIDReused && op.booking != nil && (!c.hasFinalAnswers() || !op.booking.isRejected()):
 			c.requireState(op, requireAtLeast(op.booking.id, commitChange))
 		}
 	}
@@ -129,7 +131,7 @@ func (c *checker) checkRejection(op *operation) {
 		// An earlier request of the same booking may have taken a window.
 		earlierChoices := slices.Concat(op.content.choices[:index]...)
 		if !slices.ContainsFunc(choices, func(window recordID) bool {
-			return !isNamed(window) || !op.skipLocked && !slices.Contains(earlierChoices, window) && !isExhausted(requireAtLeast(window, 1))
+			return !isNamed(window) || !c.mayHaveSkipped(op, window) && !slices.Contains(earlierChoices, window) && !isExhausted(requireAtLeast(window, 1))
 		}) {
 			return
 		}

@@ -37,6 +37,8 @@ const (
 	KindDurability Kind = "durability"
 	// KindAtMostOnce is an ID that took effect twice, or an aborted transaction that took effect.
 	KindAtMostOnce Kind = "at_most_once"
+	// KindFinality is an answer or a final state that contradicts the rejection of its ID.
+	KindFinality Kind = "finality"
 	// KindCleanup is an activity or a lock that outlived the cleanup bound.
 	KindCleanup Kind = "cleanup"
 )
@@ -96,6 +98,8 @@ type checker struct {
 	operations  []*operation
 	probes      map[int]*probe
 	clockFaults []interval
+	// holdsByWindow is nil until indexHolds.
+	holdsByWindow map[recordID][]*operation
 }
 
 // interval is a period on the history's clock.
@@ -138,6 +142,7 @@ func Check(ctx context.Context, reader io.Reader) (*Report, error) {
 	c.buildVersions(c.findCommits())
 	c.checkTimedAnswers()
 	c.checkUntimedAnswers()
+	c.checkFinality()
 	c.checkClientOrder()
 	c.checkFreshness()
 	c.checkProbes()

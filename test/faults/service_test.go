@@ -29,6 +29,7 @@ const (
 	// answerTimeout bounds the repeats of one request.
 	answerTimeout   = 2 * time.Minute
 	repeatInterval  = 5 * time.Millisecond
+	statusRejected  = freightv1.BookingStatus_BOOKING_STATUS_REJECTED
 	statusCommitted = freightv1.BookingStatus_BOOKING_STATUS_COMMITTED
 )
 
@@ -74,6 +75,27 @@ func (c *serviceClient) checkQuote(ctx context.Context, node int, minTimestamp, 
 	return err
 }
 
+// requireRejections sends a booking and an adjustment that each take round+1 slots. They are rejected before
+// the round's restock, and their late copies, which arrive after it, must be rejected too.
+func (c *serviceClient) requireRejections(ctx context.Context, node int, round int64) error {
+	if round == 0 {
+		return nil // The first restock creates the voyage.
+	}
+	id := fmt.Sprint(c.voyage, "-late-", round)
+	booking := &freightv1.Booking{Id: id, Slots: []*freightv1.SlotRequest{{Site: c.sites[0], Voyage: c.voyage, Count: round + 1}}}
+	booked, _, err := callUntilAnswered(ctx, c, node, 1, freightv1.FreightServiceClient.Book, &freightv1.BookRequest{Booking: booking})
+	if err != nil || booked.Status != statusRejected {
+		return errors.Join(err, fmt.Errorf("booking %s has the answer %v, expected a rejection", id, booked))
+	}
+	withdrawal := &freightv1.AdjustInventoryRequest{Id: id,
+		Changes: []*freightv1.InventoryChange{{Kind: "voyage", Site: c.sites[0], Id: c.voyage, Quantity: -round - 1}}}
+	adjusted, _, err := callUntilAnswered(ctx, c, node, 1, freightv1.FreightServiceClient.AdjustInventory, withdrawal)
+	if err != nil || adjusted.Status != statusRejected {
+		return errors.Join(err, fmt.Errorf("adjustment %s has the answer %v, expected a rejection", id, adjusted))
+	}
+	return nil
+}
+
 // runRound adds 2 slots and books 1, so that round+1 remain.
 func (c *serviceClient) runRound(ctx context.Context, node int, round int64) error {
 	id := fmt.Sprint(c.voyage, "-", round)
@@ -82,11 +104,17 @@ func (c *serviceClient) runRound(ctx context.Context, node int, round int64) err
 		adjustment.Changes = append(adjustment.Changes, &freightv1.InventoryChange{Kind: "voyage", Site: site, Id: c.voyage, Quantity: 2})
 		booking.Slots = append(booking.Slots, &freightv1.SlotRequest{Site: site, Voyage: c.voyage, Count: 1})
 	}
+	if err := c.requireRejections(ctx, node, round); err != nil {
+		return err
+	}
 	adjusted, node, err := callUntilAnswered(ctx, c, node, 1, freightv1.FreightServiceClient.AdjustInventory, adjustment)
 	if err != nil || adjusted.Status != statusCommitted {
 		return errors.Join(err, fmt.Errorf("adjustment %s has the answer %v", id, adjusted))
 	}
 	if err := c.checkQuote(ctx, node+1, adjusted.CommitTimestamp, round+2); err != nil {
+		return err
+	}
+	if err := c.requireRejections(ctx, node+1, round); err != nil {
 		return err
 	}
 	booked, node, err := callUntilAnswered(ctx, c, node, 1, freightv1.FreightServiceClient.Book, &freightv1.BookRequest{Booking: booking})

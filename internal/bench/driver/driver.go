@@ -169,20 +169,29 @@ func (d *Driver) repeatRequests(ctx context.Context, indexes []int, send func(co
 	group.SetLimit(resolutionConcurrency)
 	for _, index := range indexes {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, resolutionTimeout)
-			defer cancel()
-			for {
-				err := send(ctx, d.selectHome(index%len(d.homes), 0), index)
-				if err == nil || fencetx.GetRetryClass(err) == fencetx.RetryNever && ctx.Err() == nil {
-					return nil
-				}
-				if !SleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
-					return fmt.Errorf("the outcome for booking %q is still unknown: %w", d.Source.GetBookingID(index), err)
-				}
+			err := repeatUntilAnswered(ctx, func(ctx context.Context) error { return send(ctx, d.selectHome(index%len(d.homes), 0), index) })
+			if err != nil {
+				return fmt.Errorf("the outcome for booking %q is still unknown: %w", d.Source.GetBookingID(index), err)
 			}
+			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// repeatUntilAnswered calls send until it succeeds or fails permanently. After resolutionTimeout it returns the last error.
+func repeatUntilAnswered(ctx context.Context, send func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, resolutionTimeout)
+	defer cancel()
+	for {
+		err := send(ctx)
+		if err == nil || fencetx.GetRetryClass(err) == fencetx.RetryNever && !errors.Is(err, fencetx.ErrCanceled) && ctx.Err() == nil {
+			return nil
+		}
+		if !SleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
+			return err
+		}
+	}
 }
 
 // writeEntry adds a finished operation to the history, which must not be nil.
@@ -195,23 +204,34 @@ func (d *Driver) writeEntry(entry history.Entry, from *home, start time.Time, er
 }
 
 func (d *Driver) sendBook(ctx context.Context, from *home, index int, booking freight.Booking) (freight.Result, error) {
-	start := time.Now()
-	result, err := from.freight.Book(ctx, booking)
-	if d.History != nil {
-		d.writeEntry(history.Entry{Operation: history.OperationBook, Booking: request.DescribeBooking(booking), Response: request.DescribeResult(result)}, from, start, err)
-	}
+	result, err := d.exchangeBook(ctx, from, booking, time.Now())
 	d.Ledger.RecordBook(index, booking, result, err)
 	return result, err
 }
 
+// exchangeBook is sendBook without the ledger, for a request that was issued at start.
+func (d *Driver) exchangeBook(ctx context.Context, from *home, booking freight.Booking, start time.Time) (freight.Result, error) {
+	result, err := from.freight.Book(ctx, booking)
+	if d.History != nil {
+		d.writeEntry(history.Entry{Operation: history.OperationBook, Booking: request.DescribeBooking(booking), Response: request.DescribeResult(result)}, from, start, err)
+	}
+	return result, err
+}
+
 func (d *Driver) sendCancel(ctx context.Context, from *home, id string) (freight.Result, error) {
-	start := time.Now()
 	d.Ledger.RecordCancelStart(id)
+	result, err := d.exchangeCancel(ctx, from, id)
+	d.Ledger.RecordCancel(id, result, err)
+	return result, err
+}
+
+// exchangeCancel is sendCancel without the ledger.
+func (d *Driver) exchangeCancel(ctx context.Context, from *home, id string) (freight.Result, error) {
+	start := time.Now()
 	result, err := from.freight.Cancel(ctx, id)
 	if d.History != nil {
 		d.writeEntry(history.Entry{Operation: history.OperationCancel, BookingID: id, Response: request.DescribeResult(result)}, from, start, err)
 	}
-	d.Ledger.RecordCancel(id, result, err)
 	return result, err
 }
 

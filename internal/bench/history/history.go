@@ -21,14 +21,18 @@ import (
 	"github.com/galloway-freight/fencetx/internal/durablefile"
 )
 
-// FormatVersion is the Version of the first entry.
-const FormatVersion = 1
+const (
+	// FormatVersion is the Version of the first entry. Readers accept every earlier one.
+	FormatVersion = 2
+	// FinalAnswerVersion is the first version in which a rejection is final, and skipLocked skips only holds.
+	FinalAnswerVersion = 2
+)
 
 // The values of Entry.Operation.
 const (
 	// OperationHeader is the first entry, with Header.
 	OperationHeader = "header"
-	// OperationInitial has Items, or a Booking or Query with its Response, from before the run.
+	// OperationInitial has Items, the rejected IDs in Stored, or a Booking or Query with its Response, from before the run.
 	OperationInitial = "initial"
 	OperationBook    = "book"
 	OperationCancel  = "cancel"
@@ -119,6 +123,8 @@ type StoredBooking struct {
 	ID     string   `json:"id"`
 	Status string   `json:"status"`
 	Berths []Window `json:"berths,omitempty"`
+	// Rejection is the recorded reason of an absent ID that was rejected.
+	Rejection string `json:"rejection,omitempty"`
 }
 
 // Slot reserves Count slots on a voyage.

@@ -13,7 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 )
 
-// FindStoredBookings returns the bookings that exist before the run under an ID of source.
+// FindStoredBookings returns the bookings and rejections that exist before the run under an ID of source.
 func FindStoredBookings(ctx context.Context, clients []*freight.Client, source workload.Workload) ([]freight.StoredBooking, error) {
 	var mutex sync.Mutex
 	var found []freight.StoredBooking
@@ -23,7 +23,7 @@ func FindStoredBookings(ctx context.Context, clients []*freight.Client, source w
 		defer mutex.Unlock()
 		for offset, stored := range storedBookings {
 			id := source.GetBookingID(work.start + offset)
-			if stored.Status != freight.StatusAbsent && source.FindBookings(id)[0] == work.start+offset {
+			if (stored.Status != freight.StatusAbsent || stored.Rejection != "") && source.FindBookings(id)[0] == work.start+offset {
 				stored.Booking.ID = id
 				found = append(found, stored)
 			}
@@ -66,6 +66,13 @@ func (l *Ledger) AdoptState(ctx context.Context, clients []*freight.Client, stor
 	builder := request.NewBuilder(l.source)
 	var content workload.Booking
 	for _, stored := range storedBookings {
+		if stored.Rejection != "" {
+			if log != nil {
+				rejected := request.DescribeStoredBookings([]freight.StoredBooking{stored})
+				log.WriteEntry(history.Entry{Operation: history.OperationInitial, Stored: rejected}, start, start)
+			}
+			continue
+		}
 		indexes := l.source.FindBookings(stored.Booking.ID)
 		index := indexes[slices.IndexFunc(indexes, func(index int) bool { return request.IsSameContent(builder.BuildBooking(index), stored.Booking) })]
 		if stored.Status == freight.StatusCancelled {

@@ -21,6 +21,7 @@ import (
 // The flags of an entry. The cancel flags are in the entry of the first booking with that ID.
 const (
 	flagCommitted = 1 << iota
+	flagRejected
 	flagBookUnknown
 	flagCancelSent
 	flagCancelUnknown
@@ -95,6 +96,8 @@ func (l *Ledger) RecordBook(index int, booking freight.Booking, result freight.R
 	case errors.Is(err, fencetx.ErrOutcomeUnknown):
 		entry.Or(flagBookUnknown)
 	case err != nil:
+	case result.Status == freight.StatusRejected:
+		entry.Or(flagRejected)
 	case result.Status == freight.StatusCancelled:
 		entry.Or(flagCommitted)
 		if l.getCancelEntry(booking.ID).Or(flagCanceled)&flagCancelSent == 0 {
@@ -144,7 +147,7 @@ func (l *Ledger) RecordCancel(id string, result freight.Result, err error) {
 func (l *Ledger) FindUnknownOutcomes() (bookings, cancels []int) {
 	for index := range l.entries {
 		entry := l.entries[index].Load()
-		if entry&(flagBookUnknown|flagCommitted) == flagBookUnknown {
+		if entry&(flagBookUnknown|flagCommitted|flagRejected) == flagBookUnknown {
 			bookings = append(bookings, index)
 		}
 		if entry&(flagCancelUnknown|flagCanceled) == flagCancelUnknown {

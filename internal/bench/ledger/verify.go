@@ -86,6 +86,9 @@ func (l *Ledger) verifyBookings(ctx context.Context, work batch, expectedQuantit
 
 func (l *Ledger) checkStoredBooking(index int, booking freight.Booking, stored freight.StoredBooking, expected freight.Status) {
 	entry := l.entries[index].Load()
+	if entry&flagRejected != 0 && stored.Rejection == "" {
+		l.reportDiscrepancy("booking %q was rejected, but is %v with no recorded rejection", booking.ID, stored.Status)
+	}
 	if expected == freight.StatusAbsent && (stored.Status != freight.StatusAbsent || entry&flagCanceled != 0) {
 		// The ID may have committed with other content. The check of that booking covers the record.
 		if !slices.ContainsFunc(l.source.FindBookings(booking.ID), func(other int) bool { return l.entries[other].Load()&flagCommitted != 0 }) {

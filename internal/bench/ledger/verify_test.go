@@ -105,6 +105,9 @@ func TestVerifyFindsPlantedDiscrepancies(t *testing.T) {
 		{"lost booking", "is absent, but was acknowledged as committed", func(f *fixture) {
 			f.ledger.RecordBook(1, f.unsent, freight.Result{Status: freight.StatusCommitted, Berths: getChoices(f.unsent, 0)}, nil)
 		}},
+		{"rejected booking that committed", "was rejected, but is committed", func(f *fixture) {
+			f.ledger.RecordBook(0, f.committed, freight.Result{Status: freight.StatusRejected}, nil)
+		}},
 		{"lost cancel", "is committed, but was acknowledged as cancelled", func(f *fixture) {
 			f.ledger.RecordCancel(f.committed.ID, freight.Result{Status: freight.StatusCancelled}, nil)
 		}},

@@ -47,7 +47,8 @@ func DescribeResult(result freight.Result) *history.Response {
 // DescribeStoredBookings returns the history's form of bookings.
 func DescribeStoredBookings(bookings []freight.StoredBooking) []history.StoredBooking {
 	return container.ConvertSlice(bookings, func(stored freight.StoredBooking) history.StoredBooking {
-		return history.StoredBooking{ID: stored.Booking.ID, Status: stored.Status.String(), Berths: describeWindows(stored.Berths)}
+		return history.StoredBooking{ID: stored.Booking.ID, Status: stored.Status.String(), Berths: describeWindows(stored.Berths),
+			Rejection: stored.Rejection}
 	})
 }
 

@@ -95,10 +95,13 @@ func (t *root) releaseReaders() {
 	t.participants = slices.DeleteFunc(t.participants, isReader)
 }
 
-// newCommitResponse returns the response to a transaction whose decision has committed.
+// newCommitResponse counts a transaction whose decision has committed, and returns its response. A recorded
+// error counts as an abort, because its work has not committed.
 func (t *root) newCommitResponse() protocol.Response {
 	if t.final != nil && t.final.Err != nil {
+		t.runtime.env.Counters.Aborts++
 		return protocol.Response{Err: t.final.Err, Timestamp: t.timestamp, Outcome: protocol.OutcomeRecorded}
 	}
+	t.runtime.env.Counters.Commits++
 	return protocol.Response{Result: t.top.payload, Timestamp: t.timestamp, Outcome: protocol.OutcomeCommitted}
 }

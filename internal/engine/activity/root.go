@@ -216,7 +216,6 @@ type commitEffect root
 func (e *commitEffect) applyEffect() { (*root)(e).finishCommit() }
 
 func (t *root) finishCommit() {
-	t.runtime.env.Counters.Commits++
 	t.releaseParticipants(protocol.ParticipantHasWrites)
 	t.sendResponse(t.newCommitResponse())
 }

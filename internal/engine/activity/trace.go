@@ -38,7 +38,7 @@ func (t *root) observeStart(procedureName string) {
 func (t *root) observeOutcome(response *protocol.Response) {
 	env := t.runtime.env
 	switch duration := env.Clock.GetElapsed() - t.startedAt; {
-	case response.Outcome == protocol.OutcomeAborted:
+	case response.Outcome == protocol.OutcomeAborted || response.Outcome == protocol.OutcomeRecorded:
 		env.Counters.AbortsByCode[min(int(response.Err.Code), len(env.Counters.AbortsByCode)-1)]++
 	case response.Outcome != protocol.OutcomeCommitted:
 	case t.isSnapshot():
