@@ -52,9 +52,14 @@ func NewCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&o.scenario, "scenario", "mix", "one of "+listScenarios())
+	flags.StringVar(&o.workload, "workload", "", "traffic beside a fault scenario: "+strings.Join(listWorkloads(), ", ")+" (default mix)")
+	flags.Uint64Var(&o.rankSeed, "rank-seed", 1, "seed of the sites' ranks in the workload uneven")
+	flags.BoolVar(&o.printsRanks, "print-ranks", false, "print the rank and load of each of --sites sites in the workload uneven, and exit")
+	flags.BoolVar(&o.omitsExhaustedRecords, "no-exhausted-records", false, "omit the account and the two voyages that run out in the workload uneven")
+	flags.BoolVar(&o.isOverloadTargeted, "few-voyages", false, "aim all extra bookings of the scenario overload at four voyages of the busiest site")
 	flags.Float64Var(&o.rate, "rate", 1000, "bookings a second")
 	flags.DurationVar(&o.duration, "duration", 0, "measured period (default 30s for mix and plain, otherwise 1m)")
-	flags.DurationVar(&o.warmUp, "warm-up", 0, "load before the measured period (default a quarter of --duration, at most 5s; 0 for a replay)")
+	flags.DurationVar(&o.warmUp, "warm-up", 0, "load before the measured period (default a quarter of --duration, at most 10s; 0 for a replay)")
 	flags.Uint64Var(&o.seed, "seed", 0, "seed of the workload (default random)")
 	flags.StringVar(&o.replayPath, "replay", "", "JSON Lines `file` of operations to send instead of generated ones")
 	flags.StringVar(&o.historyPath, "history", "", "`file` to which every client operation is written as JSON Lines")
@@ -116,6 +121,9 @@ func executeCommand(command *cobra.Command, o *options) error {
 	o.applyDefaults(isSet)
 	if err := o.validateFlags(); err != nil {
 		return newUsageError(err)
+	}
+	if o.printsRanks {
+		return printSiteRanks(command, o)
 	}
 	if err := o.resolveEndpoint(); err != nil {
 		return newUsageError(err)

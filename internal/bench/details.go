@@ -34,6 +34,11 @@ type scenarioDetails struct {
 	// Recovery is that of the bookings that need the orphans' windows or the failed site, or of the service level.
 	Recovery *float64 `json:"recovery_s"`
 
+	// Entering describes the bookings whose home is a disturbed site.
+	Entering *enteringBookings `json:"entering,omitempty"`
+	// Slowest has the slowest requests that arrived during the disturbance, at most one of each 100 ms.
+	Slowest []slowRequest `json:"slowest,omitempty"`
+
 	// HealthyCount counts the bookings that no injected crash or partition touches.
 	HealthyCount      int `json:"healthy_bookings"`
 	HealthyAbortCount int `json:"healthy_aborts"`
@@ -74,6 +79,12 @@ func (d *scenarioDetails) addCriterion(column, target string, isMet bool, format
 // addTimeCriterion requires that an event was observed within limit.
 func (d *scenarioDetails) addTimeCriterion(column, description string, seconds *float64, limit time.Duration) {
 	d.addCriterion(column, fmt.Sprintf("%s in %v", description, limit), seconds != nil && *seconds <= limit.Seconds(), "%s", formatSeconds(seconds))
+}
+
+// addTimeCriteria is addTimeCriterion for both columns.
+func (d *scenarioDetails) addTimeCriteria(description string, seconds *float64, required, goal time.Duration) {
+	d.addTimeCriterion(columnRequired, description, seconds, required)
+	d.addTimeCriterion(columnGoal, description, seconds, goal)
 }
 
 func (d *scenarioDetails) addHealthyCounts(counts measure.Counts) {
@@ -125,6 +136,7 @@ func (d *scenarioDetails) addLines(text *textBuilder, timeline []timelineRow) {
 		text.addLine("mean goodput\t%.0f/s before, %.0f/s disturbed", d.BaselineGoodput, d.DisturbedGoodput)
 		text.addLine("healthy bookings\t%d, of which %d aborted and %d were retried", d.HealthyCount, d.HealthyAbortCount, d.HealthyRetryCount)
 	}
+	d.addDisturbanceLines(text)
 	if d.HolderTraffic != nil {
 		text.addLine("long bookings\t%d open, %d lost", d.OpenHolderCount, d.LostHolderCount)
 		for _, cause := range slices.Sorted(maps.Keys(d.LossCauses)) {

@@ -43,7 +43,7 @@ func (r *run) acceptGenerators(ctx context.Context) (err error) {
 	r.primary, err = fleet.AcceptGenerators(ctx, r.endpoint, fleet.Assignment{
 		Partition: fleet.Partition{Count: r.generatorCount}, Cluster: r.bed.Description, Scenario: r.scenario, Spec: r.plan.spec,
 		WarmUp: r.warmUp, Duration: r.duration, Timeout: r.timeout, MaxInFlight: max(r.maxInFlight/r.generatorCount, 1),
-		AffectedSites: r.plan.affectedSites, DivertedSites: r.plan.divertedSites,
+		AffectedSites: r.plan.affectedSites, DivertedSites: r.plan.divertedSites, MaxLag: r.plan.maxLag,
 	})
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func (r *run) sendPartition(ctx context.Context) error {
 	defer cancel(nil)
 	// The goroutine ends when runGenerator closes the connection.
 	go func() { cancel(r.generator.WatchPrimary(context.WithoutCancel(ctx), r.driver.DivertTraffic)) }()
-	r.driver.RunEvents(trafficContext, driver.Stream{Events: r.partition.SelectEvents(r.source.GetEvents()), MaxInFlight: r.maxInFlight})
+	r.driver.RunEvents(trafficContext, driver.Stream{Events: r.partition.SelectEvents(r.source.GetEvents()), MaxInFlight: r.maxInFlight, MaxLag: r.plan.maxLag})
 	return context.Cause(trafficContext)
 }
 
@@ -91,14 +91,14 @@ func runGenerator(ctx context.Context, o *options, progress io.Writer) (err erro
 	o.scenario, o.seed, o.maxInFlight = generator.Scenario, generator.Spec.Seed, generator.MaxInFlight
 	o.warmUp, o.duration, o.timeout = generator.WarmUp, generator.Duration, generator.Timeout
 	r := &run{options: o, progress: log.New(progress, "", 0), generator: generator, partition: generator.Partition,
-		plan: plan{spec: generator.Spec, affectedSites: generator.AffectedSites, divertedSites: generator.DivertedSites}}
+		plan: plan{spec: generator.Spec, affectedSites: generator.AffectedSites, divertedSites: generator.DivertedSites, maxLag: generator.MaxLag}}
 	defer func() { err = errors.Join(err, r.releaseResources(ctx.Err() != nil)) }()
 	if r.standard, err = workload.NewStandard(r.plan.spec); err != nil {
 		return err
 	}
 	r.source, r.ledger = r.standard, ledger.New(r.standard)
 	awaitStart := func(context.Context) error { return generator.AwaitStart(joinContext) }
-	for _, step := range []func(context.Context) error{r.connectCluster, awaitStart, r.runLoad} {
+	for _, step := range []func(context.Context) error{r.connectCluster, r.reserveMemory, awaitStart, r.runLoad} {
 		if err := step(ctx); err != nil {
 			return err
 		}

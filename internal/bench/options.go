@@ -28,39 +28,47 @@ const (
 const (
 	defaultDuration         = 30 * time.Second
 	defaultScenarioDuration = time.Minute
-	defaultWarmUp           = 5 * time.Second
+	defaultWarmUp           = 10 * time.Second
 	maxDuration             = 24 * time.Hour
 	maxScale                = 100
 )
 
 // options are the flags of the command. NewCommand describes each.
 type options struct {
-	scenario, url                  string
-	rate, scale                    float64
-	duration, warmUp               time.Duration
-	timeout, skew                  time.Duration
-	seed                           uint64
-	recordsPerSite                 int
-	storedBookingCount             int
-	hasRandomIDs                   bool
-	maxInFlight                    int
-	fault, orphans                 string
-	replayPath, historyPath        string
-	profileDirectory               string
-	faultKinds                     []string
-	profileNodes                   []string
-	cluster                        devcluster.Options
-	credentials                    auth.Credentials
-	isDataKept                     bool
-	generatorCount, entryNodeCount int
-	listenAddress, joinAddress     string
-	joinTimeout                    time.Duration
-	endpoint                       fleet.Endpoint
+	workload                           string
+	rankSeed                           uint64
+	omitsExhaustedRecords, printsRanks bool
+	isOverloadTargeted                 bool
+	scenario, url                      string
+	rate, scale                        float64
+	duration, warmUp                   time.Duration
+	timeout, skew                      time.Duration
+	seed                               uint64
+	recordsPerSite                     int
+	storedBookingCount                 int
+	hasRandomIDs                       bool
+	maxInFlight                        int
+	fault, orphans                     string
+	replayPath, historyPath            string
+	profileDirectory                   string
+	faultKinds                         []string
+	profileNodes                       []string
+	cluster                            devcluster.Options
+	credentials                        auth.Credentials
+	isDataKept                         bool
+	generatorCount, entryNodeCount     int
+	listenAddress, joinAddress         string
+	joinTimeout                        time.Duration
+	endpoint                           fleet.Endpoint
 }
 
 // applyDefaults fills in the values that depend on other flags. isSet reports whether a flag was given.
 func (o *options) applyDefaults(isSet func(flag string) bool) {
+	if !isSet("scenario") && slices.Contains(listWorkloads(), o.workload) {
+		o.scenario = o.workload
+	}
 	o.hasRandomIDs = isSet("stored-bookings")
+	o.workload = cmp.Or(o.workload, scenarios[o.scenario].workload, workloadMix)
 	if !isSet("duration") {
 		o.duration = defaultScenarioDuration
 		if o.scenario == "mix" || o.scenario == "plain" {
@@ -84,6 +92,14 @@ func (o *options) validateFlags() error {
 		return fmt.Errorf("--scenario %q is not one of %s", o.scenario, listScenarios())
 	case o.replayPath != "" && o.scenario != "mix" && o.scenario != "plain":
 		return fmt.Errorf("--replay cannot be combined with --scenario %s", o.scenario)
+	case !slices.Contains(listWorkloads(), o.workload):
+		return fmt.Errorf("--workload %q is not one of %s", o.workload, strings.Join(listWorkloads(), ", "))
+	case o.workload != cmp.Or(scenarios[o.scenario].workload, o.workload):
+		return fmt.Errorf("--workload %s cannot be combined with --scenario %s", o.workload, o.scenario)
+	case o.omitsExhaustedRecords && o.workload != workloadUneven:
+		return fmt.Errorf("--no-exhausted-records needs the workload %s, not %s", workloadUneven, o.workload)
+	case o.isOverloadTargeted && o.scenario != "overload":
+		return fmt.Errorf("--few-voyages needs --scenario overload, not %s", o.scenario)
 	case !(o.rate > 0) || math.IsInf(o.rate, 0):
 		return fmt.Errorf("--rate %v is not a positive number", o.rate)
 	case o.duration < time.Second || o.duration > maxDuration:

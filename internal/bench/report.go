@@ -17,6 +17,8 @@ import (
 // report is the result of a run. The top-level latencies and ratios are those of bookings.
 type report struct {
 	Scenario    string  `json:"scenario"`
+	Workload    string  `json:"workload"`
+	RankSeed    uint64  `json:"rank_seed"`
 	Seed        uint64  `json:"seed"`
 	SiteCount   int     `json:"sites"`
 	NodeCount   int     `json:"nodes"`
@@ -29,12 +31,18 @@ type report struct {
 	Goodput               float64 `json:"goodput"`
 	P50                   float64 `json:"p50_ms"`
 	P99                   float64 `json:"p99_ms"`
+	P999                  float64 `json:"p999_ms"`
 	SystemAbortRatio      float64 `json:"system_abort_ratio"`
 	LargeSystemAbortRatio float64 `json:"large_booking_system_abort_ratio"`
 	RejectionRatio        float64 `json:"rejection_ratio"`
 	FallbackRatio         float64 `json:"fallback_ratio"`
 	MeetsServiceLevel     bool    `json:"meets_service_level"`
 	IsVerified            bool    `json:"verified"`
+	// IsVoid reports that Lag exceeds measure.MaxLag, so that the latencies are partly the generator's.
+	IsVoid bool               `json:"void"`
+	Lag    measure.LagSummary `json:"generator_lag"`
+	// Exhausted has the bookings, repeats and cancels for exhausted records, which the latencies and ratios above omit.
+	Exhausted *measure.Summary `json:"exhausted,omitempty"`
 
 	Operations   []measure.Summary `json:"operations"`
 	Resources    resources         `json:"resources"`
@@ -99,8 +107,13 @@ type timelineRow struct {
 	Timely          int `json:"timely"`
 	Failures        int `json:"failures"`
 	AffectedGoodput int `json:"affected_goodput,omitempty"`
+	EnteringGoodput int `json:"entering_goodput,omitempty"`
 	ProbeArrivals   int `json:"probe_arrivals,omitempty"`
 	ProbeTimely     int `json:"probe_timely,omitempty"`
+	// Exhausted counts the bookings for exhausted records, which are not among Arrivals.
+	Exhausted  int     `json:"exhausted,omitempty"`
+	MaxLatency float64 `json:"max_latency_ms"`
+	MaxLag     float64 `json:"max_lag_ms"`
 }
 
 // summarizeLoad fills in the figures that every scenario has. elapsed is when the last operation ended.
@@ -109,26 +122,44 @@ func (r *run) summarizeLoad(timelines measure.Timelines, elapsed time.Duration) 
 	result.Scenario, result.Seed, result.Elimination = r.scenario, r.seed, r.bed.Elimination
 	result.SiteCount, result.NodeCount, result.RecordCount = len(r.bed.Sites), len(r.bed.Nodes), r.source.GetRecordCount()
 	result.WarmUp, result.Duration = r.warmUp.Seconds(), r.duration.Seconds()
-	result.OfferedRate = measure.Divide(float64(bookings.Count), result.Duration)
+	result.OfferedRate = measure.Divide(float64(bookings.Count+r.recorder.GetSummary(measure.ExhaustedBook).Count), result.Duration)
 	result.Goodput = timelines.Bookings.GetGoodput(r.getTime(0), r.getTime(1))
 	if r.replay != nil {
 		// A file may be a single burst, whose commits all follow its last arrival.
 		result.Goodput = measure.Divide(float64(bookings.SuccessCount), max(elapsed-r.warmUp, 0).Seconds())
 	}
-	result.P50, result.P99 = bookings.P50, bookings.P99
+	result.Workload, result.RankSeed, result.Lag = r.workload, r.rankSeed, r.recorder.GetLag()
+	result.IsVoid = result.Lag.P99 > convertToMilliseconds(measure.MaxLag)
+	if r.workload == workloadUneven {
+		bookings = r.recorder.GetSummary(measure.Book, measure.Repeat)
+	}
+	if exhausted := r.recorder.GetSummary(measure.ExhaustedBook, measure.ExhaustedRepeat, measure.ExhaustedCancel); exhausted.Count > 0 {
+		exhausted.Operation = "exhausted"
+		// The cancels are too few to show in the sum.
+		exhausted.MeetsServiceLevel = exhausted.MeetsServiceLevel && r.recorder.GetSummary(measure.ExhaustedCancel).MeetsServiceLevel
+		result.Exhausted = &exhausted
+	}
+	result.P50, result.P99, result.P999 = bookings.P50, bookings.P99, bookings.P999
 	result.SystemAbortRatio, result.LargeSystemAbortRatio = bookings.SystemAbortRatio, bookings.LargeSystemAbortRatio
 	result.RejectionRatio, result.FallbackRatio = bookings.RejectionRatio, bookings.FallbackRatio
-	result.Operations, result.MeetsServiceLevel = r.recorder.GetSummaries(), true
-	for _, operation := range []measure.Operation{measure.Book, measure.Quote, measure.Cancel} {
+	result.Operations, result.MeetsServiceLevel = r.recorder.GetSummaries(), bookings.MeetsServiceLevel
+	for _, operation := range []measure.Operation{measure.Quote, measure.Cancel} {
 		result.MeetsServiceLevel = result.MeetsServiceLevel && r.recorder.GetSummary(operation).MeetsServiceLevel
 	}
 	result.Resources.NodeCPU = measure.Divide(1000*result.Resources.NodeCores, result.Goodput)
 	result.Resources.GeneratorCPU = measure.Divide(1000*result.Resources.GeneratorCores, result.Goodput)
 	for at := time.Duration(0); at < time.Duration(max(len(timelines.Bookings), len(timelines.Probes)))*measure.Resolution; at += time.Second {
 		all, probes := timelines.Bookings.SumCounts(at, at+time.Second), timelines.Probes.SumCounts(at, at+time.Second)
+		slowest, lag := timelines.Peaks.FindSlowest(at, at+time.Second)
+		var latency time.Duration
+		if len(slowest) > 0 {
+			latency = slowest[0].GetLatency()
+		}
 		result.Timeline = append(result.Timeline, timelineRow{
 			Time: at.Seconds(), Arrivals: all.Arrivals, Goodput: all.Commits, Timely: all.Timely, Failures: all.Failures,
 			AffectedGoodput: timelines.Affected.SumCounts(at, at+time.Second).Commits, ProbeArrivals: probes.Arrivals, ProbeTimely: probes.Timely,
+			EnteringGoodput: timelines.Entering.SumCounts(at, at+time.Second).Commits, Exhausted: all.Exhausted,
+			MaxLatency: convertToMilliseconds(latency), MaxLag: convertToMilliseconds(lag),
 		})
 	}
 }
@@ -174,6 +205,15 @@ func (r *report) formatText() string {
 	text.addLine("\ngoodput\t%.0f bookings/s of %.0f offered", r.Goodput, r.OfferedRate)
 	text.addLine("service level\t%s; system aborts are %s of bookings and %s of large ones",
 		formatResult(r.MeetsServiceLevel), formatRatio(r.SystemAbortRatio), formatRatio(r.LargeSystemAbortRatio))
+	text.addLine("booking latency\tp50 %.1f, p99 %.1f, p99.9 %.1f ms", r.P50, r.P99, r.P999)
+	if e := r.Exhausted; e != nil {
+		text.addLine("exhausted records\t%s; %d requests, p99 %.1f ms, %s system aborts",
+			formatResult(e.MeetsServiceLevel), e.Count, e.P99, formatRatio(e.SystemAbortRatio))
+	}
+	text.addLine("generator lag\tp50 %.1f, p99 %.1f, max %.1f ms", r.Lag.P50, r.Lag.P99, r.Lag.Max)
+	if r.IsVoid {
+		text.addLine("VOID\tthe generator's lag exceeds %v at p99", measure.MaxLag)
+	}
 	text.addLine("berth fallbacks\t%s", formatRatio(r.FallbackRatio))
 	text.addLine("CPU per booking\t%.3f ms in the nodes (%.1f cores), %.3f ms in the generator (%.1f cores)",
 		r.Resources.NodeCPU, r.Resources.NodeCores, r.Resources.GeneratorCPU, r.Resources.GeneratorCores)

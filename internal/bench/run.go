@@ -55,6 +55,8 @@ type run struct {
 	partition fleet.Partition
 
 	plan plan
+	// faultSite is the index of the site that a scenario disturbs: the busiest one.
+	faultSite int
 	// source is either standard or replay.
 	source   workload.Workload
 	standard *workload.Standard
@@ -129,7 +131,8 @@ func (r *run) connectCluster(ctx context.Context) (err error) {
 	default:
 		r.progress.Printf("starting %d nodes on %d sites", r.cluster.SiteCount*r.cluster.NodesPerSite, r.cluster.SiteCount)
 		r.cluster.EnableFaults = scenarios[r.scenario].needsFaults || r.storedBookingCount > 0
-		r.cluster.FirstSiteProcessorCount = scenarios[r.scenario].faultSiteProcessorCount
+		r.cluster.LargeSite = r.findRankedSite(0, r.cluster.SiteCount)
+		r.cluster.LargeSiteProcessorCount = scenarios[r.scenario].faultSiteProcessorCount
 		r.cluster.HasLowPriority = scenarios[r.scenario].isSaturating
 		r.shortenReplacementDelay()
 		r.bed, err = testbed.Start(ctx, r.cluster)
@@ -137,12 +140,13 @@ func (r *run) connectCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.faultSite = r.findRankedSite(0, len(r.bed.Sites))
 	if err := r.dialEntryNodes(ctx); err != nil {
 		return err
 	}
 	if scenarios[r.scenario].needsFaults && r.generator == nil {
 		// Healing changes nothing, but a cluster without fault injection refuses it before any data is loaded.
-		return r.bed.HealNodes(ctx, r.bed.GetSiteNodes(faultSite))
+		return r.bed.HealNodes(ctx, r.bed.GetSiteNodes(r.faultSite))
 	}
 	return nil
 }
@@ -182,10 +186,7 @@ func (r *run) planWorkload(context.Context) (err error) {
 		}
 		return nil
 	}
-	r.plan = plan{spec: workload.Spec{
-		Seed: r.seed, Sites: r.bed.Sites, RecordsPerSite: r.recordsPerSite, IsMix: true, HasRandomIDs: r.hasRandomIDs,
-		Phases: []workload.Phase{{Rate: r.rate, Duration: r.warmUp + r.duration}},
-	}}
+	r.plan = plan{spec: r.newWorkloadSpec(r.bed.Sites)}
 	if !r.bed.IsLocal() {
 		// The prefix does not come from the seed, so that a second run with the same seed has fresh records too.
 		r.plan.spec.Prefix = fmt.Sprintf("%08x-", rand.Uint32())
@@ -237,7 +238,7 @@ func (r *run) runLoad(ctx context.Context) error {
 		config.Clients = append(config.Clients, r.siteClients[slices.Index(r.bed.Sites, site)])
 	}
 	if len(r.plan.affectedSites) > 0 {
-		config.IsAffected = r.isAffected
+		config.IsAffected, config.AffectedSites = r.isAffected, r.plan.affectedSites
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(r.selectProcessorCount()))
 	r.driver = driver.New(config)
@@ -298,7 +299,7 @@ func (r *run) getPeakRate() (rate float64) {
 	for _, phase := range r.plan.spec.Phases {
 		rate = max(rate, phase.Rate)
 	}
-	return rate
+	return rate / float64(r.partition.Count)
 }
 
 // reserveMemory makes the generator's collections about 30 s apart. Each scans the stack of every operation in

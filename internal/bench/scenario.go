@@ -15,7 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 )
 
-// plan is what a scenario adds to the mix at a constant rate.
+// plan is what a scenario adds to its workload at a constant rate.
 type plan struct {
 	spec workload.Spec
 	// affectedSites are hit by the fault. divertedSites lose their traffic at the fault.
@@ -33,15 +33,15 @@ type plan struct {
 type scenario struct {
 	adjustPlan  func(*run) error
 	needsFaults bool
+	// workload, unless empty, is the only value of --workload that the scenario accepts.
+	workload string
 	// isSaturating means that local nodes would take the processors that the generator needs for its schedule.
 	isSaturating bool
 	// faultSiteProcessorCount, unless 0, is the minimum GOMAXPROCS of the local nodes of faultSite.
 	faultSiteProcessorCount int
 }
 
-var scenarios = addShapeScenarios(map[string]scenario{
-	"mix":               {adjustPlan: func(*run) error { return nil }},
-	"plain":             {adjustPlan: func(r *run) error { r.plan.spec.IsMix = false; return nil }},
+var scenarios = addWorkloadScenarios(map[string]scenario{
 	"coordinator-crash": {adjustPlan: planCoordinatorCrash, needsFaults: true, faultSiteProcessorCount: orphanProcessorCount},
 	"clock-skew":        {adjustPlan: planClockSkew, needsFaults: true, faultSiteProcessorCount: orphanProcessorCount},
 	"site-outage":       {adjustPlan: planSiteOutage, needsFaults: true},
@@ -49,12 +49,12 @@ var scenarios = addShapeScenarios(map[string]scenario{
 	scenarioFaults:      {adjustPlan: planFaults, needsFaults: true},
 	"node-rebuild":      {adjustPlan: planNodeRebuild},
 	"overload":          {adjustPlan: planOverload, isSaturating: true},
-	"idle":              {adjustPlan: planIdle},
+	"idle":              {adjustPlan: planIdle, workload: workloadPlain},
 })
 
 const (
-	// faultSite is the index of the site that fails. All sites are alike.
-	faultSite = 0
+	// requiredRecovery applies after a crash, an outage or the start of a slow node.
+	requiredRecovery = 3 * time.Second
 	// cleanupTimeoutFactor times the cleanup bound is how long a scenario waits for orphans to go.
 	cleanupTimeoutFactor = 3
 	// recoveryRatio is the share of timely bookings that counts as recovered.
@@ -141,7 +141,7 @@ type outage struct {
 // runOutage kills or cuts off the nodes now, calls onStart, and watches the orphans go. It restores the
 // nodes at end, or once the watch has ended if that is later.
 func (o *outage) runOutage(ctx context.Context, onStart func(), end func() time.Duration) (err error) {
-	terms, holdings, err := o.bed.GetCoordinatorTerms(ctx, faultSite)
+	terms, holdings, err := o.bed.GetCoordinatorTerms(ctx, o.faultSite)
 	if err != nil {
 		return err
 	}

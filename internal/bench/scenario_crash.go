@@ -27,8 +27,8 @@ const (
 	minProbeDuration = 3 * time.Second
 
 	requiredCleanupTime = 5 * time.Second
-	goalCleanupTime     = time.Second
-	goalProbeRecovery   = 2 * time.Second
+	goalCleanupTime     = 500 * time.Millisecond
+	goalCrashRecovery   = 1500 * time.Millisecond
 )
 
 // The steps of a coordinator crash, as fractions of the measured period.
@@ -49,14 +49,15 @@ type crash struct {
 }
 
 func newCrash(r *run) (*crash, error) {
-	c := &crash{outage: outage{run: r, nodes: r.bed.GetSiteNodes(faultSite)}}
+	c := &crash{outage: outage{run: r, nodes: r.bed.GetSiteNodes(r.faultSite)}}
 	r.addDetails().Orphans = r.orphans
 	holders := workload.HolderSpec{
-		Count: r.scaleCount(orphanCount), SiteCount: workload.ScaleSiteCount(orphanSiteCount, len(r.bed.Sites)), Homes: []int{faultSite},
+		Count: r.scaleCount(orphanCount), SiteCount: workload.ScaleSiteCount(orphanSiteCount, len(r.bed.Sites)), Homes: []int{r.faultSite},
+		KeyTime: r.getTime(crashFaultTime),
 	}
-	r.plan.affectedSites = []int{faultSite}
+	r.plan.affectedSites = []int{r.faultSite}
 	if r.fault == faultCutOff {
-		c.nodes = r.bed.GetCoordinatorReplicas(faultSite)
+		c.nodes = r.bed.GetCoordinatorReplicas(r.faultSite)
 		for _, index := range c.nodes {
 			if site := r.bed.Nodes[index].Site; !slices.Contains(r.plan.affectedSites, site) {
 				r.plan.affectedSites = append(r.plan.affectedSites, site)
@@ -76,9 +77,11 @@ func planCoordinatorCrash(r *run) error {
 	c, err := newCrash(r)
 	r.plan.evaluateResults = func(timelines measure.Timelines) {
 		c.evaluateCleanup(timelines)
-		// Only deadlines free the locks of a coordinator that is cut off, so no goal applies.
+		// Only deadlines free the locks of a coordinator that is cut off, so only the cleanup bound applies.
 		if r.fault == faultKill {
-			r.report.Details.addTimeCriterion(columnGoal, "90% of bookings for the orphans' windows timely", r.report.Details.Recovery, goalProbeRecovery)
+			details := r.report.Details
+			details.addTimeCriteria("90% of bookings for the orphans' windows timely", details.Recovery, requiredRecovery, goalCrashRecovery)
+			details.addTimeCriteria(enteringCriterion, details.Entering.Recovery, requiredRecovery, goalCrashRecovery)
 		}
 	}
 	return err
@@ -128,7 +131,7 @@ func (c *crash) newHolderStream() driver.Stream {
 		func(number int, _ time.Duration) (workload.Event, bool) {
 			// The holders outlast the script, which abandons them.
 			hold := c.getTime(1) + time.Hour
-			return workload.Event{Operation: operation, Index: c.standard.GetHolderIndex(number), Home: faultSite, Hold: hold}, true
+			return workload.Event{Operation: operation, Index: c.standard.GetHolderIndex(number), Home: c.faultSite, Hold: hold}, true
 		})}
 }
 
@@ -153,6 +156,7 @@ func (c *crash) evaluateCleanup(timelines measure.Timelines) {
 	details.DisturbedGoodput = timelines.Bookings.GetGoodput(c.start, c.getTime(1))
 	details.Recovery = findRecovery(timelines.Probes, c.start, c.probeEnd, recoveryRatio)
 	c.countHealthyBookings(timelines)
+	c.describeDisturbance(timelines, c.start, c.getTime(1))
 
 	unit, actual, expected := "lock holders", details.AtFault.LockHolders, holders.Count*holders.SiteCount
 	if c.orphans == orphansRunning {
@@ -188,8 +192,9 @@ func planClockSkew(r *run) error {
 	}
 	s := &clockSkew{crash: c}
 	// The first skewed node is at the site that takes over the failed coordinator.
-	for index := r.bed.GetSiteNodes(faultSite + 1)[0]; index < len(r.bed.Nodes); index += nodesPerSkewedNode {
-		s.skewedNodes = append(s.skewedNodes, index)
+	first := r.bed.GetSiteNodes((r.faultSite + 1) % len(r.bed.Sites))[0]
+	for offset := 0; offset < len(r.bed.Nodes)-1; offset += nodesPerSkewedNode {
+		s.skewedNodes = append(s.skewedNodes, (first+offset)%len(r.bed.Nodes))
 	}
 	c.beforeFault = s.skewClocks
 	r.plan.runScript = func(ctx context.Context) error { return errors.Join(c.runScript(ctx), s.restoreClocks(ctx)) }

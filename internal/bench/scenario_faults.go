@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/driver"
 	"github.com/galloway-freight/fencetx/internal/bench/faults"
 	"github.com/galloway-freight/fencetx/internal/bench/history"
+	"github.com/galloway-freight/fencetx/internal/bench/measure"
 	"github.com/galloway-freight/fencetx/internal/bench/probe"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 	"github.com/galloway-freight/fencetx/internal/verify"
@@ -74,6 +75,7 @@ func planFaults(r *run) error {
 	probes := probe.NewRunner(probe.Config{
 		Clients: slices.Concat(r.siteClients...), History: r.history, Seed: r.seed, Deadline: r.bed.Deadline, SkewBound: r.bed.SkewBound,
 	})
+	r.plan.evaluateResults = func(timelines measure.Timelines) { r.describeDisturbance(timelines, r.getTime(0), r.getTime(1)) }
 	r.plan.runScript = func(ctx context.Context) error {
 		lateRequests, err := r.driver.NewLateRequests(ctx)
 		if err != nil {

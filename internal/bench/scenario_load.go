@@ -13,15 +13,15 @@ import (
 
 const (
 	outageStart, outageEnd = 1.0 / 3, 2.0 / 3
-	goalOutageRecovery     = 3 * time.Second
+	goalOutageRecovery     = time.Second
 )
 
 func planSiteOutage(r *run) error {
 	details := r.addDetails()
-	o := &outage{run: r, nodes: r.bed.GetSiteNodes(faultSite)}
-	r.plan.affectedSites = []int{faultSite}
-	// end leaves room to observe a recovery that meets the goal, if the run is long enough.
-	end := min(max(r.getTime(outageEnd), r.getTime(outageStart)+2*goalOutageRecovery), r.getTime(1))
+	o := &outage{run: r, nodes: r.bed.GetSiteNodes(r.faultSite)}
+	r.plan.affectedSites = []int{r.faultSite}
+	// end leaves room to observe a recovery that meets the target, if the run is long enough.
+	end := min(max(r.getTime(outageEnd), r.getTime(outageStart)+2*requiredRecovery), r.getTime(1))
 	r.plan.runScript = func(ctx context.Context) error {
 		if err := r.waitUntil(ctx, r.getTime(outageStart)); err != nil {
 			return err
@@ -33,8 +33,10 @@ func planSiteOutage(r *run) error {
 		details.DisturbedGoodput = timelines.Bookings.GetGoodput(o.start, end)
 		details.Recovery = findRecovery(timelines.Affected, o.start, end, recoveryRatio)
 		o.countHealthyBookings(timelines)
-		details.addTimeCriterion(columnGoal, "90% of all bookings timely", findRecovery(timelines.Bookings, o.start, end, recoveryRatio), goalOutageRecovery)
-		details.addTimeCriterion(columnGoal, "90% of bookings for the site timely", details.Recovery, goalOutageRecovery)
+		r.describeDisturbance(timelines, o.start, end)
+		details.addTimeCriteria("90% of all bookings timely", findRecovery(timelines.Bookings, o.start, end, recoveryRatio), requiredRecovery, goalOutageRecovery)
+		details.addTimeCriteria("90% of bookings for the site timely", details.Recovery, requiredRecovery, goalOutageRecovery)
+		details.addTimeCriteria(enteringCriterion, details.Entering.Recovery, requiredRecovery, goalOutageRecovery)
 	}
 	return nil
 }
@@ -78,14 +80,14 @@ func planLongBookings(r *run) error {
 		extensionRatio := details.HolderTraffic.ExtensionMessageRatio
 		details.addCriterion(columnRequired, fmt.Sprintf("%d bookings open at %d sites each", count, r.plan.spec.Holders.SiteCount),
 			float64(details.OpenHolderCount) >= minOpenRatio*float64(count), "%d", details.OpenHolderCount)
-		details.addCriterion(columnRequired, "extensions at most 5% of messages", extensionRatio <= 0.05, "%s", formatRatio(extensionRatio))
+		r.describeDisturbance(timelines, start, end)
 		details.addCriterion(columnRequired, "90% of goodput", goodputRatio >= 0.9, "%s", formatRatio(goodputRatio))
-		details.addCriterion(columnGoal, "extensions at most 1% of messages", extensionRatio <= 0.01, "%s", formatRatio(extensionRatio))
+		details.addCriterion(columnRequired, "extensions at most 1% of messages", extensionRatio <= 0.01, "%s", formatRatio(extensionRatio))
 		details.addCriterion(columnGoal, "97% of goodput", goodputRatio >= 0.97, "%s", formatRatio(goodputRatio))
 		_, lostCount := r.driver.GetHolderCounts()
 		ends := r.recorder.GetSummary(measure.EndHold)
 		lostCount += ends.Count - ends.SuccessCount
-		details.addCriterion(columnGoal, "no live booking expires", lostCount == 0, "%d lost or not ended", lostCount)
+		details.addCriterion(columnRequired, "no live booking expires", lostCount == 0, "%d lost or not ended", lostCount)
 	}
 	return nil
 }
@@ -93,7 +95,7 @@ func planLongBookings(r *run) error {
 const (
 	overloadFactor             = 3
 	overloadStart, overloadEnd = 0.25, 0.75
-	goalOverloadRecovery       = 2 * time.Second
+	goalOverloadRecovery       = time.Second
 	memoryPollInterval         = 250 * time.Millisecond
 	// maxGeneratorLag keeps a backlog in the generator from prolonging the overload.
 	maxGeneratorLag = 500 * time.Millisecond
@@ -104,13 +106,33 @@ const (
 	maxMemoryGrowth = 1.5
 )
 
+// planSpike multiplies the rate by overloadFactor from start to end.
+func (r *run) planSpike(start, end time.Duration) {
+	spike := workload.Phase{Rate: overloadFactor * r.rate, Duration: end - start}
+	if r.isOverloadTargeted {
+		spike.TargetedRatio, spike.TargetSite = 1-1.0/overloadFactor, r.faultSite
+	}
+	r.plan.spec.Phases = []workload.Phase{{Rate: r.rate, Duration: start}, spike, {Rate: r.rate, Duration: r.getTime(1) - end}}
+	r.plan.maxLag = maxGeneratorLag
+}
+
+// compareGoodput returns the goodput from start to end as a share of that before start. Exhausted records lower
+// the goodput of any system during a run, so with them it compares the answers to the other bookings.
+func (r *run) compareGoodput(timeline measure.Timeline, start, end time.Duration) float64 {
+	getRate := timeline.GetGoodput
+	if r.report.Exhausted != nil {
+		getRate = func(start, end time.Duration) float64 {
+			counts := timeline.SumCounts(start, end)
+			return measure.Divide(counts.Arrivals-counts.Failures, counts.Arrivals) * float64(counts.Arrivals+counts.Exhausted) / (end - start).Seconds()
+		}
+	}
+	return measure.Divide(getRate(start, end), getRate(r.getTime(0), start))
+}
+
 func planOverload(r *run) error {
 	details := r.addDetails()
 	start, end := r.getTime(overloadStart), r.getTime(overloadEnd)
-	r.plan.spec.Phases = []workload.Phase{
-		{Rate: r.rate, Duration: start}, {Rate: overloadFactor * r.rate, Duration: end - start}, {Rate: r.rate, Duration: r.getTime(1) - end},
-	}
-	r.plan.maxLag = maxGeneratorLag
+	r.planSpike(start, end)
 	var peakMemory [2]uint64
 	r.plan.runScript = func(ctx context.Context) error {
 		if err := r.waitUntil(ctx, start); err != nil {
@@ -129,15 +151,21 @@ func planOverload(r *run) error {
 	r.plan.evaluateResults = func(timelines measure.Timelines) {
 		bookings := timelines.Bookings
 		details.BaselineGoodput, details.DisturbedGoodput = bookings.GetGoodput(r.getTime(0), start), bookings.GetGoodput(start, end)
-		details.Recovery = findRecovery(bookings, end, r.getTime(1), 1-measure.MaxFailureRatio)
+		details.Recovery = findServiceRecovery(timelines, end, r.getTime(1))
+		r.describeDisturbance(timelines, start, end)
 		details.addHealthyCounts(bookings.SumCounts(r.getTime(0), start-r.timeout))
-		goodputRatio := measure.Divide(details.DisturbedGoodput, details.BaselineGoodput)
+		goodputRatio := r.compareGoodput(bookings, start, end)
 		sentRatio := 1 - measure.Divide(r.recorder.GetSummary(measure.Book).Failures[driver.FailureNotSent], bookings.SumCounts(start, end).Arrivals)
 		details.addCriterion(columnRequired, "95% of the overload sent", sentRatio >= minSentRatio, "%s", formatRatio(sentRatio))
 		details.addCriterion(columnRequired, "80% of peak goodput", goodputRatio >= 0.8, "%s", formatRatio(goodputRatio))
 		details.addCriterion(columnRequired, "bounded memory", peakMemory[1] > 0 && float64(peakMemory[1]) <= maxMemoryGrowth*float64(peakMemory[0]),
 			"largest node %d MiB in the first half, %d MiB in the second", peakMemory[0]>>20, peakMemory[1]>>20)
 		details.addCriterion(columnGoal, "95% of peak goodput", goodputRatio >= 0.95, "%s", formatRatio(goodputRatio))
+		if r.isOverloadTargeted {
+			otherRatio := r.compareGoodput(timelines.Healthy, start, end)
+			details.addCriterion(columnRequired, "80% of goodput for other voyages", otherRatio >= 0.8, "%s", formatRatio(otherRatio))
+			details.addCriterion(columnGoal, "95% of goodput for other voyages", otherRatio >= 0.95, "%s", formatRatio(otherRatio))
+		}
 		details.addTimeCriterion(columnGoal, "service level back", details.Recovery, goalOverloadRecovery)
 	}
 	return nil

@@ -24,8 +24,8 @@ func planNodeRebuild(r *run) error {
 	if !r.bed.IsLocal() {
 		return errors.New("--scenario node-rebuild needs the command's own cluster, and cannot be combined with --url")
 	}
-	details, index := r.addDetails(), r.bed.GetSiteNodes(faultSite)[0]
-	r.plan.affectedSites = []int{faultSite}
+	details, index := r.addDetails(), r.bed.GetSiteNodes(r.faultSite)[0]
+	r.plan.affectedSites = []int{r.faultSite}
 	directory := r.bed.GetProcess(index).DataDirectory
 	var restartTime, rebuildTime time.Duration
 	var byteCount int64
@@ -54,6 +54,7 @@ func planNodeRebuild(r *run) error {
 		start := r.getTime(rebuildStart)
 		details.BaselineGoodput = timelines.Bookings.GetGoodput(r.getTime(0), r.getTime(restartStart))
 		details.DisturbedGoodput = timelines.Bookings.GetGoodput(start, min(start+max(rebuildTime, time.Second), r.getTime(1)))
+		r.describeDisturbance(timelines, r.getTime(restartStart), r.getTime(1))
 		details.addHealthyCounts(timelines.Healthy.SumCounts(r.getTime(0), r.getTime(1)))
 		details.addCriterion(columnRequired, "wiped node ready", true, "%.2f s for %d MiB, with at most %d MiB in a node", rebuildTime.Seconds(), byteCount>>20, peakMemory>>20)
 		details.addTimeCriterion(columnGoal, "restarted node ready", new(restartTime.Seconds()), goalRestart)

@@ -44,6 +44,8 @@ type Config struct {
 	RenewalInterval time.Duration
 	// IsAffected, unless nil, selects the bookings that count as measure.Sample.IsAffected.
 	IsAffected func(home int, booking freight.Booking) bool
+	// AffectedSites are the homes of the bookings that count as measure.Sample.IsEntering.
+	AffectedSites []int
 	// DivertedSites are the sites whose traffic DivertTraffic moves.
 	DivertedSites []int
 	// IndexStride is the difference between the indexes of consecutive events of one kind.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
@@ -33,18 +34,28 @@ var measuredOperations = [...]measure.Operation{
 	workload.OperationBlockedBook: measure.Hold,
 }
 
+var exhaustedOperations = [...]measure.Operation{
+	workload.OperationBook:   measure.ExhaustedBook,
+	workload.OperationCancel: measure.ExhaustedCancel,
+	workload.OperationRepeat: measure.ExhaustedRepeat,
+}
+
 // prepareEvent returns the sample of event, and its booking if it has one.
 func (w *worker) prepareEvent(event workload.Event) (sample measure.Sample, booking freight.Booking) {
-	sample = measure.Sample{Operation: measuredOperations[event.Operation], Scheduled: event.At}
+	sample = measure.Sample{Operation: measuredOperations[event.Operation], Scheduled: event.At, Index: event.Index, Home: event.Home}
 	if w.isProbe {
 		sample.Operation = measure.Probe
+	} else if event.IsExhausted {
+		sample.Operation = exhaustedOperations[event.Operation]
 	}
 	if event.Operation != workload.OperationQuote && event.Operation != workload.OperationCancel {
 		booking = w.builder.BuildBooking(event.Index)
 		booking.SkipLocked = event.SkipLocked
 		sample.IsLarge = workload.IsLargeBooking(len(booking.Slots), len(w.homes))
-		sample.IsAffected = w.IsAffected != nil && w.IsAffected(event.Home, booking)
+		sample.IsAffected = event.IsTargeted || w.IsAffected != nil && w.IsAffected(event.Home, booking)
+		sample.IsEntering = slices.Contains(w.AffectedSites, event.Home)
 	}
+	sample.Lag = time.Since(w.start) - event.At
 	return sample, booking
 }
 

@@ -49,6 +49,7 @@ type Assignment struct {
 	Scenario                     string
 	Spec                         workload.Spec
 	WarmUp, Duration, Timeout    time.Duration
+	MaxLag                       time.Duration
 	MaxInFlight                  int
 	AffectedSites, DivertedSites []int
 }

@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -21,6 +22,8 @@ type Counts struct {
 	Arrivals, Commits, Failures, Retries int
 	// Timely counts the arrivals that were committed or rejected within the latency limit.
 	Timely int
+	// Exhausted counts the bookings for exhausted records, which are not among Arrivals.
+	Exhausted int
 }
 
 func (c *Counts) addCounts(other Counts) {
@@ -28,45 +31,91 @@ func (c *Counts) addCounts(other Counts) {
 	c.Commits += other.Commits
 	c.Failures += other.Failures
 	c.Retries += other.Retries
+	c.Exhausted += other.Exhausted
 	c.Timely += other.Timely
 }
 
 // Timeline has the Counts of consecutive periods of length Resolution.
 type Timeline []Counts
 
-// Timelines are the bookings of a run over time. Bookings is the sum of Healthy and Affected.
-type Timelines struct{ Bookings, Healthy, Affected, Probes Timeline }
+// Timelines are the requests of a run over time.
+type Timelines struct {
+	// Bookings is the sum of Healthy and Affected. Entering has those with Sample.IsEntering.
+	Bookings, Healthy, Affected, Entering Timeline
+	// Others has the quotes, cancels and repeats.
+	Probes, Others Timeline
+	Peaks          Peaks
+}
 
-func (t *Timelines) addSample(sample Sample) {
-	switch {
-	case sample.Operation == Probe:
+// Peak has the slowest booking, quote, cancel or repeat that arrived in one period, and the highest lag of any.
+type Peak struct {
+	Slowest Sample
+	Lag     time.Duration
+}
+
+func (p *Peak) raisePeak(sample *Sample, lag time.Duration) {
+	p.Lag = max(p.Lag, lag)
+	if sample.GetLatency() > p.Slowest.GetLatency() {
+		p.Slowest = *sample
+	}
+}
+
+// Peaks has the Peak of consecutive periods of length Resolution.
+type Peaks []Peak
+
+// FindSlowest returns the slowest request of each period from start to end, by descending latency, and the highest lag.
+func (p Peaks) FindSlowest(start, end time.Duration) (samples []Sample, lag time.Duration) {
+	for index := max(int(start/Resolution), 0); index < min(int(end/Resolution), len(p)); index++ {
+		if peak := &p[index]; peak.Slowest.GetLatency() > 0 {
+			samples, lag = append(samples, peak.Slowest), max(lag, peak.Lag)
+		}
+	}
+	slices.SortStableFunc(samples, func(left, right Sample) int { return cmp.Compare(right.GetLatency(), left.GetLatency()) })
+	return samples, lag
+}
+
+// getOrAppend appends zero elements until the slice has the given index, and returns that element.
+func getOrAppend[Slice ~[]Element, Element any](slice *Slice, index int) *Element {
+	if index >= len(*slice) {
+		*slice = append(*slice, make(Slice, index+1-len(*slice))...)
+	}
+	return &(*slice)[index]
+}
+
+func (t *Timelines) addSample(sample *Sample) {
+	switch sample.Operation {
+	case Probe:
 		t.Probes.addSample(sample)
-	case sample.Operation == Book && sample.IsAffected:
+	case Quote, Cancel, Repeat:
+		t.Others.addSample(sample)
+	case Book, ExhaustedBook:
 		t.Bookings.addSample(sample)
-		t.Affected.addSample(sample)
-	case sample.Operation == Book:
-		t.Bookings.addSample(sample)
-		t.Healthy.addSample(sample)
+		if sample.IsAffected {
+			t.Affected.addSample(sample)
+		} else {
+			t.Healthy.addSample(sample)
+		}
+		if sample.IsEntering {
+			t.Entering.addSample(sample)
+		}
+	}
+	if sample.Operation <= Repeat {
+		getOrAppend(&t.Peaks, int(sample.Scheduled/Resolution)).raisePeak(sample, sample.Lag)
 	}
 }
 
-func (t *Timelines) cloneTimelines() Timelines {
-	return Timelines{slices.Clone(t.Bookings), slices.Clone(t.Healthy), slices.Clone(t.Affected), slices.Clone(t.Probes)}
-}
-
-func (t *Timeline) addSample(sample Sample) {
-	for len(*t) <= int(max(sample.Scheduled, sample.Finished)/Resolution) {
-		*t = append(*t, Counts{})
-	}
-	counts := &(*t)[sample.Scheduled/Resolution]
-	counts.Arrivals++
-	counts.Retries += countIf(sample.IsRetried)
-	if sample.Failure != "" {
-		counts.Failures++
+func (t *Timeline) addSample(sample *Sample) {
+	isAnswered := sample.Failure == ""
+	getOrAppend(t, int(sample.Finished/Resolution)).Commits += countIf(isAnswered && !sample.IsRejected)
+	counts := getOrAppend(t, int(sample.Scheduled/Resolution))
+	if sample.Operation == ExhaustedBook {
+		counts.Exhausted++
 		return
 	}
-	counts.Timely += countIf(sample.Finished-sample.Scheduled <= latencyLimit)
-	(*t)[sample.Finished/Resolution].Commits += countIf(!sample.IsRejected)
+	counts.Arrivals++
+	counts.Retries += countIf(sample.IsRetried)
+	counts.Failures += countIf(!isAnswered)
+	counts.Timely += countIf(isAnswered && sample.GetLatency() <= sample.Operation.GetLatencyLimit())
 }
 
 // SumCounts adds the periods from start to end, both rounded down to the Resolution.

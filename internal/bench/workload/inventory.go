@@ -17,16 +17,20 @@ const (
 
 // sizeInventory chooses the scarce voyages and the range of windows for bookingCount bookings.
 func (s *Standard) sizeInventory(bookingCount float64) {
-	// keptRatio is the share of bookings that still hold their slots and windows at the end.
-	keptRatio := 1 - soldOutRatio
-	if s.spec.IsMix {
-		keptRatio *= 1 - cancelsPerBooking
-	}
+	keptRatio := s.getKeptRatio()
 	s.sizeScarceVoyages(bookingCount, keptRatio)
 	windowsPerSite := berthsPerBooking * bookingCount * keptRatio / float64(len(s.spec.Sites))
 	s.windowCount = 1 + sort.Search(math.MaxInt32, func(lastWindow int) bool {
 		return s.estimateTakenRatio(windowsPerSite, lastWindow+1) <= takenRatio
 	})
+}
+
+// getKeptRatio returns the share of bookings that still hold their slots and windows at the end.
+func (s *Standard) getKeptRatio() float64 {
+	if s.spec.IsMix {
+		return (1 - soldOutRatio) * (1 - cancelsPerBooking)
+	}
+	return 1 - soldOutRatio
 }
 
 // sizeScarceVoyages gives voyages, from the first middling rank on, a stock that covers a random part
@@ -43,6 +47,10 @@ func (s *Standard) sizeScarceVoyages(bookingCount, keptRatio float64) {
 		for site := range s.spec.Sites {
 			if remainingRefusals <= 0 {
 				return
+			}
+			s.firstScarceRank, s.scarceRankCount = firstRank, rank+1-firstRank
+			if s.siteLoads != nil {
+				requestCount = bookingCount * s.siteLoads[site].VisitRatio * probabilities[rank]
 			}
 			stock := math.Round(requestCount * keptRatio * meanSlotCount * (0.1 + 0.8*r.drawFraction()))
 			s.scarceStock[RecordID(site*len(s.names)+rank)] = int64(stock)

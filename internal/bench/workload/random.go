@@ -18,6 +18,9 @@ const (
 	streamScarcity
 	streamKeyMove
 	streamBookingID
+	streamSiteRank
+	streamExhaustion
+	streamTarget
 )
 
 func newRandom(seed uint64, stream, index int) random {

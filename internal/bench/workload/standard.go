@@ -32,6 +32,9 @@ const (
 type Phase struct {
 	Rate     float64
 	Duration time.Duration
+	// TargetedRatio of the bookings need one of TargetVoyageCount voyages at the site with the index TargetSite.
+	TargetedRatio float64
+	TargetSite    int
 }
 
 // Spec is the input from which a Standard workload is derived.
@@ -48,6 +51,9 @@ type Spec struct {
 	IsMix   bool
 	Shape   Shape
 	Holders HolderSpec
+	// RankSeed orders the sites of ShapeUneven. OmitsExhaustedRecords leaves out its account and voyages that run out.
+	RankSeed              uint64
+	OmitsExhaustedRecords bool
 	// HasRandomIDs spreads consecutive bookings over the key space, as UUIDs would. Otherwise IDs count up.
 	HasRandomIDs bool
 	// QuotesRecentBookings makes each quote read all records of a booking that may be in flight, and sets Event.IsReadBack.
@@ -64,6 +70,8 @@ type HolderSpec struct {
 	Homes []int
 	// UnreachableSites are the indexes of the sites that probes do not use.
 	UnreachableSites []int
+	// KeyTime is the time whose popular records the holders use, in a shape that moves them.
+	KeyTime time.Duration
 }
 
 // Standard is the standard workload. Booking indexes are those of the schedule, then holders, then probes.
@@ -74,8 +82,16 @@ type Standard struct {
 	minSites, maxSites        int
 	scheduledCount            int
 	windowCount               int
-	// scarceStock has the quantities of the voyages that sell out.
+	// scarceStock has the quantities of the records that run out.
 	scarceStock map[RecordID]int64
+	// firstScarceRank and scarceRankCount are the ranks of the middling voyages among those.
+	firstScarceRank, scarceRankCount int
+
+	// Only ShapeUneven sets the remaining fields.
+	rankedSites                            []int
+	siteWeights                            *zipf
+	siteLoads                              []SiteLoad
+	accountExhaustedAt, voyagesExhaustedAt time.Duration
 }
 
 // ScaleSiteCount converts a number of sites of the 40-site workload to a cluster of siteCount sites.
@@ -124,6 +140,9 @@ func NewStandard(spec Spec) (*Standard, error) {
 	s.addNames("V", len(s.voyages.columns))
 	s.addNames("B", berthCount)
 	s.addNames("C", berthCount)
+	if spec.Shape == ShapeUneven {
+		s.assignSiteWeights()
+	}
 	s.sizeInventory(expectedCount)
 	s.shapeInventory(expectedCount)
 	return s, nil
@@ -207,13 +226,13 @@ func (s *Standard) GetHome(index int) int {
 	case index >= s.GetHolderIndex(0) && len(holders.Homes) > 0:
 		return holders.Homes[index%len(holders.Homes)]
 	default:
-		return r.drawIndex(len(s.spec.Sites))
+		return s.drawSite(&r)
 	}
 }
 
 func (s *Standard) drawReachableSite(r *random) int {
 	for {
-		if site := r.drawIndex(len(s.spec.Sites)); s.isReachable(site) {
+		if site := s.drawSite(r); s.isReachable(site) {
 			return site
 		}
 	}
@@ -236,13 +255,15 @@ func (s *Standard) FillBooking(index int, booking *Booking) {
 		r = s.fillHolder(index-s.GetHolderIndex(0), booking)
 	} else {
 		r = newRandom(s.spec.Seed, streamBooking, index)
-		s.fillSlots(&r, r.drawIndex(len(s.spec.Sites)), r.drawBetween(s.minSites, s.maxSites), booking)
+		s.fillSlots(&r, s.drawSite(&r), r.drawBetween(s.minSites, s.maxSites), booking)
 		s.fillBerths(&r, booking)
 	}
 	account := s.GetHome(index)*len(s.names) + len(s.voyages.columns) + len(s.berths.columns) + s.accounts.drawRank(&r)
 	booking.Payment = Debit{Record: RecordID(account), Amount: int64(r.drawBetween(1, maxPaymentAmount))}
 	if index < s.scheduledCount {
 		s.shapeBooking(&r, index, booking)
+	} else {
+		s.shapeHolder(booking)
 	}
 }
 
@@ -267,8 +288,11 @@ func (s *Standard) fillHolder(number int, booking *Booking) random {
 	return r
 }
 
-// drawSites appends firstSite and count-1 other distinct sites, uniformly.
+// drawSites appends firstSite and count-1 other distinct sites to the empty sites.
 func (s *Standard) drawSites(r *random, sites []int32, firstSite, count int) []int32 {
+	if s.siteWeights != nil {
+		return s.drawWeightedSites(r, sites, firstSite, count)
+	}
 	for site := range s.spec.Sites {
 		sites = append(sites, int32(site))
 	}
@@ -330,7 +354,7 @@ func (s *Standard) FillQuote(index int, quote *Quote) {
 	siteCount := len(s.spec.Sites)
 	var buffer [StandardSiteCount]int32
 	*quote = Quote{Voyages: quote.Voyages[:0]}
-	for _, site := range s.drawSites(&r, buffer[:0], r.drawIndex(siteCount), r.drawBetween(minQuoteSites, min(maxQuoteSites, siteCount))) {
+	for _, site := range s.drawSites(&r, buffer[:0], s.drawSite(&r), r.drawBetween(minQuoteSites, min(maxQuoteSites, siteCount))) {
 		quote.Voyages = append(quote.Voyages, s.drawVoyage(&r, int(site)))
 	}
 	s.shapeQuote(&r, index, quote)

@@ -104,6 +104,10 @@ type Event struct {
 	SkipLocked bool
 	// IsReadBack follows a booking's commit at once with the quote of the same index, through another site.
 	IsReadBack bool
+	// IsExhausted marks a booking, repeat or cancel with a record that ShapeUneven has exhausted by then.
+	IsExhausted bool
+	// IsTargeted marks a booking of Phase.TargetedRatio, and its repeats and cancel.
+	IsTargeted bool
 }
 
 // Workload is a set of records and the traffic that uses them.

@@ -91,8 +91,8 @@ func (c *Cluster) Restart(index int) error {
 	}
 	// Each process would otherwise size its scheduler for the whole machine. A later entry overrides an earlier one.
 	options, processorCount := c.options, c.processorCount
-	if c.Nodes[index].Site == c.Nodes[0].Site {
-		processorCount = max(processorCount, options.FirstSiteProcessorCount)
+	if options.LargeSiteProcessorCount > 0 && index/max(options.NodesPerSite, 1) == options.LargeSite {
+		processorCount = max(processorCount, options.LargeSiteProcessorCount)
 	}
 	options.Environment = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", processorCount)}, os.Environ(), options.Environment)
 	started, err := startProcess(c.Nodes[index], options)

@@ -53,8 +53,8 @@ type Options struct {
 	Environment []string
 	// HasLowPriority makes the nodes yield their processors to the calling process, on Linux.
 	HasLowPriority bool
-	// FirstSiteProcessorCount, unless 0, is the minimum default GOMAXPROCS of the first site's nodes.
-	FirstSiteProcessorCount int
+	// LargeSiteProcessorCount, unless 0, is the minimum default GOMAXPROCS of the nodes of the site with the index LargeSite.
+	LargeSite, LargeSiteProcessorCount int
 	// OnExit, if set, is called from any goroutine when a node's process ends, except through Kill, Drain or Stop.
 	OnExit func(node Node, err error)
 }

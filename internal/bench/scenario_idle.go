@@ -15,14 +15,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 )
 
-// addShapeScenarios adds the mix in each of workload.Shapes to table, and returns table.
-func addShapeScenarios(table map[string]scenario) map[string]scenario {
-	for name, shape := range workload.Shapes {
-		table[name] = scenario{adjustPlan: func(r *run) error { r.plan.spec.Shape = shape; return nil }}
-	}
-	return table
-}
-
 const (
 	// idleInterval separates an answer from the next booking, so that the outcome has reached every shard.
 	idleInterval = 100 * time.Millisecond
@@ -66,7 +58,6 @@ func planIdle(r *run) error {
 	if !r.bed.IsLocal() {
 		return errors.New("--scenario idle needs the round trips of --rtt, so it cannot be combined with --url")
 	}
-	r.plan.spec.IsMix = false
 	// The rate only sizes the inventory. The interval keeps the actual one below it.
 	r.plan.spec.Phases[0].Rate = 1 / idleInterval.Seconds()
 	r.plan.sendEvents = r.sendSequentialBookings
