@@ -50,8 +50,8 @@ func (c *Client) DeleteIdempotencyKey(ctx context.Context, key string) error {
 }
 
 // PruneIdempotencyKeys is DeleteIdempotencyKey for every key that committed before cutoff, by the wall clock
-// of its coordinator. It needs operator rights. After an error, which may match ErrSnapshotLost, call it
-// again. deletedCount omits the keys of a transaction whose response was lost.
+// of its coordinator. It needs operator rights, and refuses a cutoff in the future. After another error, which may
+// match ErrSnapshotLost, call it again. deletedCount omits the keys of a transaction whose response was lost.
 func (c *Client) PruneIdempotencyKeys(ctx context.Context, cutoff time.Time) (deletedCount int64, err error) {
 	return idempotency.Prune(ctx, c.runOperatorProcedure, c.getLayout().GetShards(""), cutoff)
 }

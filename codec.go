@@ -3,10 +3,12 @@ package fencetx
 import (
 	"bytes"
 	"encoding"
-	"encoding/json"
+	"fmt"
 	"reflect"
+	"slices"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/lossless"
 )
 
 // codec encodes the input or output of a procedure. Equal values must give equal bytes, because an
@@ -16,6 +18,8 @@ type codec[T any] struct {
 	encode func(buffer []byte, value *T) ([]byte, error)
 	// decode neither modifies nor retains data, which the engine owns.
 	decode func(data []byte, value *T) error
+	// canonicalize is nil if a value has only one encoding.
+	canonicalize hosting.Canonicalizer
 }
 
 type binaryValue interface {
@@ -29,7 +33,18 @@ func newCodec[T any]() codec[T] {
 	case *struct{}:
 		return codec[T]{
 			encode: func(buffer []byte, _ *T) ([]byte, error) { return buffer, nil },
-			decode: func([]byte, *T) error { return nil },
+			decode: func(data []byte, value *T) error {
+				if len(data) == 0 {
+					return nil
+				}
+				return lossless.UnmarshalJSON(data, value)
+			},
+			canonicalize: func(data []byte) ([]byte, []string) {
+				if len(data) == 0 {
+					return emptyObject, nil
+				}
+				return lossless.CanonicalizeJSON[T](data)
+			},
 		}
 	case *[]byte:
 		return codec[T]{
@@ -38,12 +53,69 @@ func newCodec[T any]() codec[T] {
 		}
 	}
 	if result, ok := newMethodCodec[T](appendBinary, unmarshalBinary); ok {
-		return result
+		checkBinaryReceiver(reflect.TypeFor[T]())
+		return result.addEmbeddingCheck()
 	}
-	if result, ok := newMethodCodec[T](appendProto, unmarshalProto); ok {
-		return result
+	if result, ok := newMethodCodec[T](lossless.AppendProto, lossless.UnmarshalProto); ok {
+		result.canonicalize = result.reencodeValue
+		return result.addEmbeddingCheck()
 	}
-	return codec[T]{encode: appendJSON[T], decode: unmarshalJSON[T]}
+	return codec[T]{encode: appendJSON[T], decode: lossless.UnmarshalJSON[T], canonicalize: lossless.CanonicalizeJSON[T]}
+}
+
+// emptyObject is shared, because nothing modifies an encoded value.
+var emptyObject = slices.Clip([]byte("{}"))
+
+// newOutputCodec is newCodec, except that a struct{} is valid JSON, and that a caller who declares one discards the output.
+func newOutputCodec[T any]() codec[T] {
+	if reflect.TypeFor[T]() != reflect.TypeFor[struct{}]() {
+		return newCodec[T]()
+	}
+	return codec[T]{
+		encode: func(buffer []byte, _ *T) ([]byte, error) {
+			if len(buffer) == 0 {
+				return emptyObject, nil
+			}
+			return append(buffer, emptyObject...), nil
+		},
+		decode: func([]byte, *T) error { return nil },
+	}
+}
+
+// checkBinaryReceiver panics if UnmarshalBinary would decode into a copy of a valueType.
+func checkBinaryReceiver(valueType reflect.Type) {
+	isCopied := valueType.Kind() != reflect.Pointer && !lossless.HasEmbeddedField(valueType)
+	if isCopied && valueType.Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]()) {
+		panic(fmt.Sprintf("fencetx: method UnmarshalBinary of %s has a value receiver; expected a pointer", valueType))
+	}
+}
+
+// addEmbeddingCheck returns c with an encode that fails if a promoted method omits a field of T.
+func (c codec[T]) addEmbeddingCheck() codec[T] {
+	if !lossless.HasEmbeddedField(reflect.TypeFor[T]()) {
+		return c
+	}
+	encode := c.encode
+	c.encode = func(buffer []byte, value *T) ([]byte, error) {
+		if err := lossless.CheckEmbedding(value); err != nil {
+			return buffer, err
+		}
+		return encode(buffer, value)
+	}
+	return c
+}
+
+// reencodeValue implements hosting.Canonicalizer for an encoding whose fields may come in any order.
+func (c codec[T]) reencodeValue(data []byte) ([]byte, []string) {
+	var value T
+	if c.decode(data, &value) != nil {
+		return data, nil
+	}
+	canonical, err := c.encode(nil, &value)
+	if err != nil {
+		return data, nil
+	}
+	return canonical, nil
 }
 
 // newMethodCodec returns a codec if *T implements Methods, or if T is a pointer type that does.
@@ -80,15 +152,6 @@ func appendBinary(buffer []byte, value binaryValue) ([]byte, error) {
 
 func unmarshalBinary(data []byte, value binaryValue) error { return value.UnmarshalBinary(data) }
 
-func appendProto(buffer []byte, value proto.Message) ([]byte, error) {
-	return proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, value)
-}
-
-func unmarshalProto(data []byte, value proto.Message) error { return proto.Unmarshal(data, value) }
-
 func appendJSON[T any](buffer []byte, value *T) ([]byte, error) {
-	data, err := json.Marshal(value)
-	return append(buffer, data...), err
+	return lossless.AppendJSON(buffer, value)
 }
-
-func unmarshalJSON[T any](data []byte, value *T) error { return json.Unmarshal(data, value) }

@@ -32,6 +32,7 @@ const (
 	CodeInternal         = txerror.Internal
 	CodeUnauthenticated  = txerror.Unauthenticated
 	CodePermissionDenied = txerror.PermissionDenied
+	CodeUnimplemented    = txerror.Unimplemented
 )
 
 // RetryClass tells a caller what it may repeat after an error.
@@ -68,7 +69,7 @@ var (
 	// ErrIdempotencyKeyReused reports a key that was used with another procedure or input.
 	ErrIdempotencyKeyReused error = &Error{Code: CodeInvalidArgument, Reason: idempotency.ReasonKeyReused, Message: "idempotency key reused"}
 	// ErrUnknownProcedure reports a call that did not start because its node lacks the procedure, as during an upgrade.
-	ErrUnknownProcedure error = &Error{Code: CodeNotFound, Reason: protocol.ReasonUnknownProcedure, Message: "unknown procedure"}
+	ErrUnknownProcedure error = &Error{Code: CodeUnimplemented, Reason: protocol.ReasonUnknownProcedure, Message: "unknown procedure"}
 	// ErrSkipped reports a record that an operation with SkipLocked has skipped.
 	ErrSkipped error = &Error{Code: CodeConflict, Reason: protocol.ReasonSkipped, Message: "record is held by an open transaction"}
 	// ErrAlreadyCommitted reports an Abort, or another operation, on a Session that has committed.

@@ -20,7 +20,7 @@ func init() {
 	}
 }
 
-func copyRegistry(registry *Registry) (map[string]hosting.Handler[Tx], hosting.Policy) {
+func copyRegistry(registry *Registry) (map[string]hosting.Procedure[Tx], hosting.Policy) {
 	if registry == nil {
 		return nil, hosting.Policy{}
 	}

@@ -28,11 +28,14 @@ type Procedure[In, Out any] struct {
 // longer than MaxKeyBytes or starts with "fencetx.".
 //
 // Each of In and Out uses the first encoding that applies:
-//   - struct{} is empty, and []byte is itself;
+//   - struct{} is empty as an input and {} as an output, and []byte is itself;
 //   - encoding.BinaryAppender with encoding.BinaryUnmarshaler, which is the fastest. UnmarshalBinary
 //     must neither modify nor retain its argument;
 //   - protobuf, for a proto.Message;
 //   - encoding/json.
+//
+// A value arrives unchanged, or the call fails and names the field. The receiver ignores a field that it lacks
+// only if that field is zero.
 func NewProcedure[In, Out any](name string) *Procedure[In, Out] {
 	if err := keyspace.CheckName("procedure name", name); err != nil {
 		panic("fencetx: " + err.Error())
@@ -40,7 +43,7 @@ func NewProcedure[In, Out any](name string) *Procedure[In, Out] {
 	if strings.HasPrefix(name, reservedPrefix) {
 		panic(fmt.Sprintf("fencetx: procedure name %q has the reserved prefix %q", name, reservedPrefix))
 	}
-	return &Procedure[In, Out]{name: name, input: newCodec[In](), output: newCodec[Out]()}
+	return &Procedure[In, Out]{name: name, input: newCodec[In](), output: newOutputCodec[Out]()}
 }
 
 // GetName returns the procedure's name.
@@ -59,7 +62,7 @@ func (p *Procedure[In, Out]) RegisterPublic(registry *Registry, body func(ctx co
 // If body returns an error or panics, its writes are undone and the caller receives an *Error. ctx
 // is cancelled when the activity is aborted or expires; context.Cause returns the *Error.
 func (p *Procedure[In, Out]) Register(registry *Registry, body func(ctx context.Context, tx *Tx, input In) (Out, error)) {
-	registry.addHandler(p.name, func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error) {
+	registry.addHandler(p.name, p.input.canonicalize, func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error) {
 		// All three escape to the heap, so they share one allocation.
 		frame := &struct {
 			tx     Tx

@@ -25,7 +25,7 @@ type Application struct {
 // The restrictions apply to Clients from Dial and to the transaction service. Procedures and the node's
 // own Client reach everything.
 type Registry struct {
-	handlers map[string]hosting.Handler[Tx]
+	handlers map[string]hosting.Procedure[Tx]
 	policy   hosting.Policy
 }
 
@@ -45,12 +45,12 @@ func (r *Registry) ReserveRecords(prefixes ...string) {
 	r.policy.ReservedPrefixes = append(r.policy.ReservedPrefixes, prefixes...)
 }
 
-func (r *Registry) addHandler(name string, handle hosting.Handler[Tx]) {
+func (r *Registry) addHandler(name string, canonicalize hosting.Canonicalizer, handle hosting.Handler[Tx]) {
 	if _, exists := r.handlers[name]; exists {
 		panic(fmt.Sprintf("fencetx: procedure %q is already registered", name))
 	}
 	if r.handlers == nil {
-		r.handlers, r.policy.IsPublic = map[string]hosting.Handler[Tx]{}, map[string]bool{}
+		r.handlers, r.policy.IsPublic = map[string]hosting.Procedure[Tx]{}, map[string]bool{}
 	}
-	r.handlers[name], r.policy.IsPublic[name] = handle, false
+	r.handlers[name], r.policy.IsPublic[name] = hosting.Procedure[Tx]{Handle: handle, Canonicalize: canonicalize}, false
 }

@@ -83,19 +83,18 @@ func (c *Client) WaitForRelease(ctx context.Context, handle Handle) error {
 }
 
 // Renew extends the transactions of handles by one deadline and returns those that it did not renew.
-// Only transactions that began with WithManualRenewal need it.
+// Only transactions that began with WithManualRenewal need it. A malformed handle has OutcomeUnknown.
 func (c *Client) Renew(ctx context.Context, handles []Handle) ([]Ended, error) {
-	parsed := make([]protocol.Handle, len(handles))
-	for index, handle := range handles {
-		var err error
-		if parsed[index], err = protocol.ParseHandle(string(handle)); err != nil {
-			return nil, err
-		}
-	}
-	var ended []Ended
-	err := c.renewHandles(ctx, parsed, func(index int, outcome protocol.Outcome, cause *Error) {
-		ended = append(ended, Ended{Handle: handles[index], Outcome: Outcome(outcome), Cause: toError(cause)})
+	failures, err := protocol.RenewHandles(handles, func(parsed []protocol.Handle) (reported []protocol.Ended, err error) {
+		err = c.renewHandles(ctx, parsed, func(index int, outcome protocol.Outcome, cause *Error) {
+			reported = append(reported, protocol.Ended{Index: index, Outcome: outcome, Cause: cause})
+		})
+		return reported, err
 	})
+	var ended []Ended
+	for _, failure := range failures {
+		ended = append(ended, Ended{Handle: handles[failure.Index], Outcome: Outcome(failure.Outcome), Cause: toError(failure.Cause)})
+	}
 	return ended, err
 }
 

@@ -21,8 +21,8 @@ const timeoutMargin = 100 * time.Millisecond
 // a random backoff. A retry keeps the transaction's age, so it eventually wins its conflicts.
 //
 // An error that matches ErrOutcomeUnknown means that the transaction may have committed, or may yet
-// commit. Any other error means that it did not, except the CodeInternal error for an output that
-// cannot be decoded. If ctx ends, Run cancels the transaction and waits up to 250 ms for its outcome.
+// commit. Any other error means that it did not.
+// If ctx ends, Run cancels the transaction and waits up to 250 ms for its outcome.
 func (p *Procedure[In, Out]) Run(ctx context.Context, client *Client, input In, options ...RunOption) (Out, error) {
 	frame := &callFrame[In, Out]{input: input}
 	settings := applyOptions(options)
@@ -36,8 +36,13 @@ func (p *Procedure[In, Out]) Run(ctx context.Context, client *Client, input In, 
 		return frame.output, err
 	}
 	result, err := client.runRequest(ctx, request, &settings)
-	if err == nil {
-		err = p.decodeOutput(result, &frame.output)
+	if err != nil {
+		return frame.output, err
+	}
+	err = p.decodeOutput(result, &frame.output)
+	if err != nil && !settings.isSnapshot {
+		// Every other code would tell the caller that nothing has committed.
+		err = &Error{Code: CodeOutcomeUnknown, Reason: "output_undecodable", Message: "the transaction has committed: " + err.Error()}
 	}
 	return frame.output, err
 }

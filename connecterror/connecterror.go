@@ -1,10 +1,11 @@
 // Package connecterror converts between fencetx errors and the errors of Connect and gRPC services.
 //
-// Invariant: Decode(Encode(err)) has the code, reason, message and retry class of err. A service
+// Invariant: Decode(Encode(err)) has the code, reason, message and retry class of err, up to a length limit. A service
 // that returns Encode's result therefore reports errors exactly as the transaction service does.
 package connecterror
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"math"
@@ -16,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -26,6 +28,14 @@ const (
 	HeaderRetryClass = "Fencetx-Retry-Class"
 	// HeaderRetryAfter is in milliseconds. It is absent if the node suggests no delay.
 	HeaderRetryAfter = "Fencetx-Retry-After-Ms"
+)
+
+// gRPC sends an error in trailers, and by default a client replaces the status if they exceed 8 KiB. Percent-encoding
+// can triple the status message, and base64 adds a third to all three texts.
+const (
+	maxStatusMessageBytes = 512
+	maxDetailMessageBytes = 3072
+	maxReasonBytes        = 256
 )
 
 // OutcomeUnknown maps to CodeUnknown because proxies and retry policies repeat CodeUnavailable.
@@ -44,6 +54,7 @@ var connectCodes = map[txerror.Code]connect.Code{
 	txerror.Internal:         connect.CodeInternal,
 	txerror.Unauthenticated:  connect.CodeUnauthenticated,
 	txerror.PermissionDenied: connect.CodePermissionDenied,
+	txerror.Unimplemented:    connect.CodeUnimplemented,
 }
 
 // Encode returns err as a *connect.Error with a fencetx.v1.Error detail, or nil for nil.
@@ -52,12 +63,16 @@ func Encode(err error) error {
 	if failure == nil {
 		return nil
 	}
-	message := NewDetail(failure)
 	code, isKnown := connectCodes[failure.Code]
 	if !isKnown {
 		code = connect.CodeInternal
 	}
-	encoded := connect.NewError(code, errors.New(message.Message))
+	return encodeWithCode(failure, code)
+}
+
+func encodeWithCode(failure *txerror.Error, code connect.Code) error {
+	message := NewDetail(failure)
+	encoded := connect.NewError(code, errors.New(truncateText(message.Message, maxStatusMessageBytes)))
 	// NewErrorDetail fails only for invalid UTF-8, which NewDetail has replaced.
 	if detail, err := connect.NewErrorDetail(message); err == nil {
 		encoded.AddDetail(detail)
@@ -78,11 +93,30 @@ func NewDetail(failure *txerror.Error) *rpc.Error {
 	retryAfter := (failure.RetryAfter + time.Millisecond - 1).Milliseconds()
 	return &rpc.Error{
 		Code:         failure.Code.String(),
-		Reason:       strings.ToValidUTF8(failure.Reason, "\uFFFD"),
+		Reason:       truncateText(failure.Reason, maxReasonBytes),
 		RetryClass:   failure.GetRetryClass().String(),
 		RetryAfterMs: uint32(min(max(retryAfter, 0), math.MaxUint32)),
-		Message:      strings.ToValidUTF8(failure.Message, "\uFFFD"),
+		Message:      truncateText(failure.Message, maxDetailMessageBytes),
 	}
+}
+
+// truncateText returns valid UTF-8 of at most maxBytes.
+func truncateText(text string, maxBytes int) string {
+	const ellipsis = "..."
+	text = strings.ToValidUTF8(text, "\uFFFD")
+	if len(text) <= maxBytes {
+		return text
+	}
+	return strings.ToValidUTF8(text[:maxBytes-len(ellipsis)], "") + ellipsis
+}
+
+// DecodeCall is Decode for a call that used ctx. It also recognizes a cause of ctx that is the undecoded error of
+// another call, which Connect returns as if it were this call's own.
+func DecodeCall(ctx context.Context, err error, mayCommit bool) error {
+	if cause := context.Cause(ctx); cause != nil && errors.Is(err, cause) {
+		err = errors.New(err.Error())
+	}
+	return Decode(err, mayCommit)
 }
 
 // Decode returns the error of a Connect or gRPC call as a *txerror.Error, or nil for nil.
@@ -96,8 +130,9 @@ func Decode(err error, mayCommit bool) error {
 	if failure := findDetail(err); failure != nil {
 		return failure
 	}
-	if failure, isCredentialsError := errors.AsType[*txerror.Error](err); isCredentialsError {
-		return failure
+	// Any other *txerror.Error in the chain is the cause of the call's context, which says nothing about the call.
+	if refusal, isUnsent := errors.AsType[auth.CredentialsError](err); isUnsent {
+		return refusal.Failure
 	}
 	failure := &txerror.Error{Code: txerror.Unavailable, Message: err.Error()}
 	switch code := connect.CodeOf(err); {

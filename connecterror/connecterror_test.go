@@ -1,15 +1,20 @@
 package connecterror_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -49,6 +54,8 @@ func TestDecodeClassifiesTransportErrors(t *testing.T) {
 		expected  txerror.Code
 	}{
 		{"lost commit", lostConnection, true, txerror.OutcomeUnknown},
+		{"cause from a sibling", connect.NewError(connect.CodeUnknown, txerror.New(txerror.Conflict, "sibling")), true, txerror.OutcomeUnknown},
+		{"unreadable token", connect.NewError(connect.CodeUnavailable, auth.CredentialsError{Failure: txerror.New(txerror.InvalidArgument, "token")}), true, txerror.InvalidArgument},
 		{"lost read", lostConnection, false, txerror.Unavailable},
 		{"refused connection", connect.NewError(connect.CodeUnavailable, &net.OpError{Op: "dial", Err: io.EOF}), true, txerror.Unavailable},
 		{"oversized request", connect.NewWireError(connect.CodeResourceExhausted, io.EOF), true, txerror.InvalidArgument},
@@ -56,6 +63,22 @@ func TestDecodeClassifiesTransportErrors(t *testing.T) {
 	} {
 		if code := txerror.Convert(connecterror.Decode(test.err, test.mayCommit)).Code; code != test.expected {
 			t.Errorf("%s: code %s, expected %s", test.name, code, test.expected)
+		}
+	}
+}
+
+func TestCauseOfContextIsNotTheAnswerOfCall(t *testing.T) {
+	sibling := txerror.New(txerror.Conflict, "sibling")
+	for _, cause := range []error{sibling, connecterror.Encode(sibling)} {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			cancel(cause)
+			<-request.Context().Done()
+		}))
+		_, err := rpc.NewTransactionServiceClient(server.Client(), server.URL).Run(ctx, connect.NewRequest(&rpc.RunRequest{}))
+		server.Close()
+		if decoded := txerror.Convert(connecterror.DecodeCall(ctx, err, true)); decoded.Code != txerror.OutcomeUnknown {
+			t.Errorf("cause %T gives code %s, expected outcome_unknown", cause, decoded.Code)
 		}
 	}
 }

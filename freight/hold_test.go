@@ -145,7 +145,11 @@ func checkSkipLocked(f *fixture) {
 func checkMalformedHoldID(f *fixture) {
 	f.expectError(fencetx.ErrInvalidArgument, "holdId", "malformed-id")(f.client.CommitHold(f.ctx, "malformed-id"))
 	f.expectError(fencetx.ErrInvalidArgument, "holdId", "malformed-id")(f.client.AbortHold(f.ctx, "malformed-id"))
-	f.expectError(fencetx.ErrInvalidArgument, "holdIds", "malformed-id")(f.client.KeepAlive(f.ctx, []string{"malformed-id"}))
+	ended, err := f.client.KeepAlive(f.ctx, []string{"malformed-id"})
+	if err != nil || len(ended) != 1 {
+		f.Fatalf("KeepAlive returned %v with error %v, expected one ended hold", ended, err)
+	}
+	f.expectError(fencetx.ErrInvalidArgument, "malformed-id")(nil, ended[0].Cause)
 }
 
 func TestOnlyRenewedHoldOutlivesDeadline(t *testing.T) {

@@ -19,7 +19,7 @@ const (
 	Application Code = iota + 1
 	// InvalidArgument is a request that can never succeed, including one past a documented limit.
 	InvalidArgument
-	// NotFound is an operation on a record, procedure or handle that does not exist.
+	// NotFound is an operation on a record or handle that does not exist.
 	NotFound
 	// OutOfBounds is an Add whose result would be below its floor or above its ceiling.
 	OutOfBounds
@@ -43,10 +43,13 @@ const (
 	Unauthenticated
 	// PermissionDenied is a request that the caller's credentials do not allow.
 	PermissionDenied
+	// Unimplemented is a call of a procedure that the node lacks, as during an upgrade. It did not start.
+	Unimplemented
 )
 
 var codeNames = [...]string{"unspecified", "application", "invalid_argument", "not_found", "out_of_bounds", "conflict",
-	"expired", "aborted", "unavailable", "overloaded", "outcome_unknown", "canceled", "internal", "unauthenticated", "permission_denied"}
+	"expired", "aborted", "unavailable", "overloaded", "outcome_unknown", "canceled", "internal", "unauthenticated", "permission_denied",
+	"unimplemented"}
 
 // String returns the code's name in snake case.
 func (c Code) String() string {

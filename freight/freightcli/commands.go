@@ -15,15 +15,16 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/galloway-freight/fencetx"
-	"github.com/galloway-freight/fencetx/cli"
-	"github.com/galloway-freight/fencetx/connecterror"
-	"github.com/galloway-freight/fencetx/freight/freightv1"
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/galloway-freight/fencetx/cli"
+	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/freight/freightservice"
+	"github.com/galloway-freight/fencetx/freight/freightv1"
 )
 
 const requestTimeout = 15 * time.Second
@@ -47,7 +48,7 @@ func callService[Request, Response any](command *cobra.Command, remote *cli.Remo
 	defer httpClient.CloseIdleConnections()
 	response, err := method(freightv1.NewFreightServiceClient(httpClient, remote.URL), ctx, connect.NewRequest(request))
 	if err != nil {
-		return nil, connecterror.Decode(err, mayCommit)
+		return nil, connecterror.DecodeCall(ctx, err, mayCommit)
 	}
 	return response.Msg, nil
 }
@@ -72,12 +73,12 @@ func readRequest(command *cobra.Command, path string, request proto.Message) err
 		return err
 	}
 	text := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
-	content, err := io.ReadAll(io.LimitReader(text, fencetx.MaxPayloadBytes+1))
+	content, err := io.ReadAll(io.LimitReader(text, freightservice.MaxRequestBytes+1))
 	if err = errors.Join(err, input.Close()); err != nil {
 		return err
 	}
-	if len(content) > fencetx.MaxPayloadBytes {
-		return newUsageError("%s is longer than the maximum of %d bytes", path, fencetx.MaxPayloadBytes)
+	if len(content) > freightservice.MaxRequestBytes {
+		return newUsageError("%s is longer than the maximum of %d bytes", path, freightservice.MaxRequestBytes)
 	}
 	if err := protojson.Unmarshal(content, request); err != nil {
 		return newUsageError("%s: %w", path, err)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/freight"
@@ -22,6 +23,9 @@ import (
 
 // PublicRecordPrefix starts the names of the records that clients may use through the transaction service.
 const PublicRecordPrefix = "example/"
+
+// MaxRequestBytes is the maximum length of a request.
+const MaxRequestBytes = 4 << 20
 
 // DefaultTimeout bounds the retries of a request whose caller set no timeout.
 const DefaultTimeout = 10 * time.Second
@@ -47,7 +51,7 @@ func Mount(mux *http.ServeMux, client *fencetx.Client) {
 	})
 	// Compressing a response of a few hundred bytes costs more CPU than the booking.
 	mux.Handle(freightv1.NewFreightServiceHandler(service{freight.NewClient(client)},
-		connect.WithReadMaxBytes(fencetx.MaxPayloadBytes), connect.WithCompressMinBytes(math.MaxInt32),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithCompressMinBytes(math.MaxInt32),
 		strictjson.WithCodec(), connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptRequest))))
 }
 

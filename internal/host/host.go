@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
 var library = hosting.RootLibrary.(hosting.Library[fencetx.Tx, fencetx.Client, fencetx.Registry])
@@ -32,7 +33,13 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 	handlers, _ := library.CopyRegistry(registry)
 	procedures := map[string]activity.Procedure{
 		idempotency.RunProcedure: func(a *activity.Activity, arguments []byte) ([]byte, error) {
-			return keyedrun.RunProcedure(a, getLayout(), arguments)
+			request := protocol.Request{Kind: protocol.RequestRun, Procedure: idempotency.RunProcedure, Arguments: arguments}
+			name := request.GetProcedureName()
+			wrapped, exists := handlers[name]
+			if !exists {
+				return nil, protocol.NewUnknownProcedureError(name, "the coordinator's node")
+			}
+			return keyedrun.RunProcedure(a, getLayout(), arguments, wrapped.Canonicalize)
 		},
 		idempotency.DeleteProcedure: func(a *activity.Activity, key []byte) ([]byte, error) {
 			return nil, keyedrun.DeleteKey(a, getLayout(), string(key))
@@ -46,9 +53,9 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 			return nil, backup.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)
 		},
 	}
-	for name, handle := range handlers {
+	for name, procedure := range handlers {
 		procedures[name] = func(a *activity.Activity, arguments []byte) ([]byte, error) {
-			return handle(a.GetContext(), newActivityTx(a, getLayout()), arguments)
+			return procedure.Handle(a.GetContext(), newActivityTx(a, getLayout()), arguments)
 		}
 	}
 	return procedures

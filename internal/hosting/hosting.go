@@ -17,11 +17,22 @@ type Library[Tx, Client, Registry any] struct {
 	// NewClient returns an in-process client, and the function that stops its renewals.
 	NewClient func(dispatcher Dispatcher, getLayout func() *topology.Topology) (client *Client, stop func())
 	// CopyRegistry returns values that later changes of registry do not affect. registry may be nil.
-	CopyRegistry func(registry *Registry) (map[string]Handler[Tx], Policy)
+	CopyRegistry func(registry *Registry) (map[string]Procedure[Tx], Policy)
 }
 
 // RootLibrary is the Library that the root package sets when it is initialized.
 var RootLibrary any
+
+// Procedure is an entry of a registry.
+type Procedure[Tx any] struct {
+	Handle Handler[Tx]
+	// Canonicalize is nil if an input has only one encoding.
+	Canonicalize Canonicalizer
+}
+
+// Canonicalizer returns the same bytes for all encodings of one input, with or without its fields that are zero.
+// zeroMembers has the text of those fields if the encoding is JSON.
+type Canonicalizer func(arguments []byte) (canonical []byte, zeroMembers []string)
 
 // Handler is a procedure with encoded input and output.
 type Handler[Tx any] func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error)

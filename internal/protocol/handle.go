@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/base64"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -51,4 +52,26 @@ func PutTransactionID(w *wire.Writer, id ident.TransactionID) {
 // GetTransactionID decodes the result of PutTransactionID.
 func GetTransactionID(r *wire.Reader) ident.TransactionID {
 	return ident.TransactionID{Coordinator: ident.GroupID(r.GetUint32()), Term: r.GetUint32(), Sequence: r.GetUint()}
+}
+
+// RenewHandles passes the well-formed handles among texts to renew. It returns those that renew reports and the malformed
+// ones, in order and with their indexes in texts.
+func RenewHandles[Text ~string](texts []Text, renew func([]Handle) ([]Ended, error)) ([]Ended, error) {
+	var failures []Ended
+	handles, indexes := make([]Handle, 0, len(texts)), make([]int, 0, len(texts))
+	for index, text := range texts {
+		handle, err := ParseHandle(string(text))
+		if err != nil {
+			failures = append(failures, Ended{Index: index, Outcome: OutcomeUnknown, Cause: txerror.Convert(err)})
+			continue
+		}
+		handles, indexes = append(handles, handle), append(indexes, index)
+	}
+	ended, err := renew(handles)
+	for _, entry := range ended {
+		entry.Index = indexes[entry.Index]
+		failures = append(failures, entry)
+	}
+	slices.SortFunc(failures, func(left, right Ended) int { return left.Index - right.Index })
+	return failures, err
 }

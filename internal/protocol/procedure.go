@@ -2,12 +2,12 @@ package protocol
 
 import "github.com/galloway-freight/fencetx/txerror"
 
-// ReasonUnknownProcedure tells a procedure that a node lacks, as during an upgrade, from an absent record.
+// ReasonUnknownProcedure marks a procedure that a node lacks, as during an upgrade.
 const ReasonUnknownProcedure = "unknown_procedure"
 
 // NewUnknownProcedureError returns the error of a call that did not start because node lacks the procedure.
 func NewUnknownProcedureError(name, node string) *txerror.Error {
-	failure := txerror.New(txerror.NotFound, "procedure %.64q is not registered on node %s", name, node)
+	failure := txerror.New(txerror.Unimplemented, "procedure %.64q is not registered on %s", name, node)
 	failure.Reason = ReasonUnknownProcedure
 	return failure
 }

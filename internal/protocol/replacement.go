@@ -41,7 +41,7 @@ func IsRecordable(err *txerror.Error) bool {
 	switch err.Code {
 	case txerror.Application, txerror.InvalidArgument, txerror.NotFound, txerror.OutOfBounds,
 		txerror.Unauthenticated, txerror.PermissionDenied:
-		return err.Reason != ReasonUnknownProcedure
+		return true
 	default:
 		return false
 	}

@@ -15,7 +15,8 @@ const (
 	// MaxValueBytes is the maximum length of a record's value.
 	MaxValueBytes = 1 << 20
 	// MaxPayloadBytes is the maximum length of a procedure's encoded arguments or result.
-	MaxPayloadBytes = 4 << 20
+	// With the other fields of a response it fits the 4 MiB that a gRPC client accepts by default.
+	MaxPayloadBytes = 4<<20 - 32
 	// MaxShardBytes is the maximum size of one transaction's locks and writes at one shard.
 	MaxShardBytes = 16 << 20
 )

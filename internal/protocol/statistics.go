@@ -46,7 +46,7 @@ type Counters struct {
 	// RepeatedSnapshots counts the runs of snapshot transactions after the first of their request (rule N1).
 	RepeatedSnapshots uint64
 	// AbortsByCode divides Aborts by the code of their cause.
-	AbortsByCode [txerror.PermissionDenied + 1]uint64
+	AbortsByCode [txerror.Unimplemented + 1]uint64
 	// These have the time from admission to commit of each committed attempt.
 	OneShotDuration, InteractiveDuration, SnapshotDuration Histogram
 	// AbortCleanup has the time from each abort until its root released the locks. OrphanCleanup has, for each

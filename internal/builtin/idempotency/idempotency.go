@@ -4,8 +4,7 @@
 package idempotency
 
 import (
-	"crypto/sha256"
-
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -27,8 +26,8 @@ const ReasonKeyReused = "idempotency_key_reused"
 type Invocation struct {
 	Key, Procedure string
 	Arguments      []byte
-	// Hash covers Procedure and Arguments.
-	Hash [sha256.Size]byte
+	// Canonicalize is that of Procedure. It may be nil.
+	Canonicalize hosting.Canonicalizer
 }
 
 // WrapRequest changes a RequestRun so that it takes effect at most once for key.
@@ -59,7 +58,6 @@ func CheckKey(key string) error { return keyspace.CheckName("idempotency key", k
 func ParseInvocation(arguments []byte) (Invocation, error) {
 	r := wire.Reader{Data: arguments}
 	invocation := Invocation{Key: r.GetString()}
-	invocation.Hash = sha256.Sum256(r.Data)
 	invocation.Procedure, invocation.Arguments = r.GetString(), r.GetBytes()
 	if r.Err != nil || r.HasMore() {
 		return Invocation{}, txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", RunProcedure)

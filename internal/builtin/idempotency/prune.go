@@ -23,10 +23,15 @@ const (
 
 	keysPerTransaction = 1000
 	maxParallelShards  = 16
+	// maxClientClockSkew is how far a cutoff may be ahead of the coordinator's wall clock.
+	maxClientClockSkew = time.Second
 )
 
 // Prune deletes the records of shards that were created before cutoff. It returns their number, also with an error.
 func Prune(ctx context.Context, run scan.Runner, shards []ident.GroupID, cutoff time.Time) (deletedCount int64, _ error) {
+	if err := checkCutoff(cutoff, 0); err != nil {
+		return 0, err
+	}
 	p := &pruner{run: run, cutoff: cutoff}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(maxParallelShards)
@@ -35,6 +40,14 @@ func Prune(ctx context.Context, run scan.Runner, shards []ident.GroupID, cutoff 
 	}
 	err := workers.Wait()
 	return p.deletedCount.Load(), err
+}
+
+// checkCutoff refuses a cutoff in the future, which would delete the keys of requests that are still being repeated.
+func checkCutoff(cutoff time.Time, tolerance time.Duration) error {
+	if excess := time.Until(cutoff); excess > tolerance {
+		return txerror.New(txerror.InvalidArgument, "cutoff %s is %s in the future", cutoff.Format(time.RFC3339), excess.Round(time.Millisecond))
+	}
+	return nil
 }
 
 type pruner struct {
@@ -99,6 +112,9 @@ func RunPrune(a hosting.Activity, layout *topology.Topology, arguments []byte) (
 		return nil, txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", PruneProcedure)
 	}
 	if a.GetShard() == 0 {
+		if err := checkCutoff(cutoff, maxClientClockSkew); err != nil {
+			return nil, err
+		}
 		call := hosting.Call{Shard: layout.LocateKey("", keys[0]), Procedure: PruneProcedure, Arguments: arguments}
 		return a.StartCalls([]hosting.Call{call})[0].Wait(a.GetContext())
 	}

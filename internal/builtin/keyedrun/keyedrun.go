@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -20,12 +21,13 @@ import (
 const maxOutputBytes = protocol.MaxValueBytes - idempotency.RecordOverheadBytes
 
 // RunProcedure executes idempotency.RunProcedure in one round: it inserts the key's record in parallel with
-// the wrapped procedure, and the decision gives the record its value.
-func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments []byte) ([]byte, error) {
+// the wrapped procedure, and the decision gives the record its value. canonicalize may be nil.
+func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments []byte, canonicalize hosting.Canonicalizer) ([]byte, error) {
 	invocation, err := idempotency.ParseInvocation(arguments)
 	if err != nil {
 		return nil, err
 	}
+	invocation.Canonicalize = canonicalize
 	if !root.IsOneShotRoot() {
 		return nil, idempotency.NewMisuseError(invocation.Key)
 	}
@@ -43,7 +45,7 @@ func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments 
 	if existing := protocol.DecodeOperationResult(encoded); existing.Kind != protocol.ValueAbsent {
 		return answerRepeat(root, &invocation, existing.Bytes)
 	}
-	record := idempotency.Record{Hash: invocation.Hash}
+	record := idempotency.Record{Hash: invocation.ComputeHash()}
 	record.Result, err = body.Wait(root.GetContext())
 	record.CreatedAt, record.Err = time.Now(), txerror.Convert(err)
 	if len(record.Result) > maxOutputBytes {
@@ -73,7 +75,7 @@ func answerRepeat(root *activity.Activity, invocation *idempotency.Invocation, s
 	if err != nil {
 		return nil, err
 	}
-	if record.Hash != invocation.Hash {
+	if !invocation.MatchesHash(record.Hash) {
 		record.Err = txerror.New(txerror.InvalidArgument, "idempotency key %.64q was used with another procedure or input", invocation.Key)
 		record.Err.Reason = idempotency.ReasonKeyReused
 	}

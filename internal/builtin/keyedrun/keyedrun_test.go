@@ -24,7 +24,7 @@ func TestFirstRunSendsOneCallUnderTheProcedureName(t *testing.T) {
 	cluster = harness.New(harness.Config{Seed: 1, Topology: layout, Settings: protocol.NewSettings(), GetRoundTrip: getRoundTrip,
 		DiskLatency: time.Millisecond, TaskLatency: time.Microsecond, Procedures: map[string]activity.Procedure{
 			idempotency.RunProcedure: func(a *activity.Activity, arguments []byte) ([]byte, error) {
-				return RunProcedure(a, layout, arguments)
+				return RunProcedure(a, layout, arguments, nil)
 			},
 			"order": func(_ *activity.Activity, arguments []byte) ([]byte, error) {
 				cluster.Sleep(bodyDuration)

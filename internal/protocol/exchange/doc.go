@@ -24,7 +24,7 @@ const (
 	// Path is the URL path of the stream.
 	Path = "/fencetx/exchange"
 	// Protocol is the value of the Upgrade header. Its version changes with any encoding in the stream.
-	Protocol = "fencetx-exchange/2"
+	Protocol = "fencetx-exchange/3"
 	// ControlDraining means that the node completes the requests that it has started and refuses others.
 	ControlDraining = 1
 	// ControlVersionShift is the position of DescribeClusterResponse.version in the node's control word.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -52,5 +53,27 @@ func BenchmarkAuthenticateRequest(b *testing.B) {
 	}
 	if err != nil {
 		b.Fatal(err)
+	}
+}
+
+func TestTransportRereadsTokenFile(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Received", request.Header.Get("Authorization"))
+	}))
+	defer server.Close()
+	path := filepath.Join(t.TempDir(), "client.token")
+	client := Credentials{TokenFile: path, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}.NewHTTPClient()
+	for _, step := range []struct{ content, expected string }{{"first", "first"}, {"", "first"}, {"second", "second"}} {
+		if err := os.WriteFile(path, []byte(step.content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		response, err := client.Get(server.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = response.Body.Close()
+		if received := response.Header.Get("Received"); received != "Bearer "+step.expected {
+			t.Errorf("file content %q sent %q, expected the token %q", step.content, received, step.expected)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -49,23 +50,45 @@ func (c Credentials) NewHTTPClient() *http.Client {
 }
 
 // Transport is an HTTP/1.1 http.RoundTripper that adds the token to https requests, and never to others.
-// A failure that is caused by the credentials, and precedes the request, is a *txerror.Error.
+// A failure that is caused by the credentials, and precedes the request, is a CredentialsError.
 type Transport struct {
 	plain, secure *http.Transport
-	// loadFiles configures secure and returns the token. A client of only http URLs never calls it.
-	loadFiles func() (token string, err error)
+	credentials   Credentials
+	// configureTLS configures secure. A client of only http URLs never calls it.
+	configureTLS func() error
+	// lastToken is nil until a token has been loaded.
+	lastToken atomic.Pointer[string]
 }
 
-// NewTransport returns a Transport that reads the files and the environment at its first https request.
+// CredentialsError is the failure of a request that no handler has received.
+type CredentialsError struct{ Failure *txerror.Error }
+
+func (e CredentialsError) Error() string { return e.Failure.Message }
+
+func (e CredentialsError) Unwrap() error { return e.Failure }
+
+// NewTransport returns a Transport that reads the CA file at its first https request, and the token at each.
 func (c Credentials) NewTransport() *Transport {
-	t := &Transport{plain: newBaseTransport(), secure: newBaseTransport()}
-	t.loadFiles = sync.OnceValues(func() (token string, err error) {
-		if t.secure.TLSClientConfig, err = c.loadTLSConfig(); err != nil {
-			return "", err
-		}
-		return c.LoadToken()
+	t := &Transport{plain: newBaseTransport(), secure: newBaseTransport(), credentials: c}
+	t.configureTLS = sync.OnceValue(func() (err error) {
+		t.secure.TLSClientConfig, err = c.loadTLSConfig()
+		return err
 	})
 	return t
+}
+
+// loadFiles returns the current token, or the previous one while a rotation leaves the file absent or empty.
+func (t *Transport) loadFiles() (string, error) {
+	if err := t.configureTLS(); err != nil {
+		return "", err
+	}
+	token, err := t.credentials.LoadToken()
+	if err == nil {
+		t.lastToken.Store(&token)
+	} else if lastToken := t.lastToken.Load(); lastToken != nil {
+		return *lastToken, nil
+	}
+	return token, err
 }
 
 // LoadToken returns the token from c or the environment, or the empty string if neither names one.
@@ -118,7 +141,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		if request.Body != nil {
 			_ = request.Body.Close() // The contract of RoundTrip requires it, and err is the failure.
 		}
-		return nil, err
+		return nil, CredentialsError{txerror.Convert(err)}
 	}
 	if token != "" {
 		request = request.Clone(request.Context())
@@ -126,7 +149,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	response, err := t.secure.RoundTrip(request)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		return nil, txerror.New(txerror.Unauthenticated, "%s: %v; check the host name, and --ca-file or %s", request.URL.Host, err, caFileVariable)
+		return nil, CredentialsError{txerror.New(txerror.Unauthenticated, "%s: %v; check the host name, and --ca-file or %s", request.URL.Host, err, caFileVariable)}
 	}
 	return response, err
 }
@@ -136,7 +159,7 @@ func (t *Transport) sendPlain(request *http.Request) (*http.Response, error) {
 	// Package net/http answers plain HTTP on a TLS port, and nothing else, with this version and status.
 	if err == nil && response.StatusCode == http.StatusBadRequest && !response.ProtoAtLeast(1, 1) {
 		_ = response.Body.Close() // The status is the failure.
-		return nil, txerror.New(txerror.Unauthenticated, "%s requires TLS and a token; use https://%[1]s", request.URL.Host)
+		return nil, CredentialsError{txerror.New(txerror.Unauthenticated, "%s requires TLS and a token; use https://%[1]s", request.URL.Host)}
 	}
 	return response, err
 }

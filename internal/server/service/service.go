@@ -93,9 +93,14 @@ func (s *Service) admitRequest(caller *auth.Caller, request *protocol.Request) e
 		}
 		return keyspace.CheckPlacement(s.node.Live.GetTopology(), request.Shard, request.Operation.Key)
 	case protocol.RequestRenew:
-		if count := len(request.Handles); count > exchange.MaxRenewalHandles {
-			return txerror.New(txerror.InvalidArgument, "handles has %d elements, above the limit %d", count, exchange.MaxRenewalHandles)
-		}
+		return checkHandleCount(len(request.Handles))
+	}
+	return nil
+}
+
+func checkHandleCount(count int) error {
+	if count > exchange.MaxRenewalHandles {
+		return txerror.New(txerror.InvalidArgument, "handles has %d elements, above the limit %d", count, exchange.MaxRenewalHandles)
 	}
 	return nil
 }

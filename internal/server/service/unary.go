@@ -35,17 +35,28 @@ var outcomeMessages = map[protocol.Outcome]rpc.Outcome{
 	protocol.OutcomeAborted:   rpc.Outcome_OUTCOME_ABORTED,
 }
 
-// executeRequest admits and runs request, and converts a successful response with convert.
-func executeRequest[Message any](ctx context.Context, s *Service, request protocol.Request, convert func(protocol.Response) *Message) (*connect.Response[Message], error) {
+// dispatchRequest admits and runs request.
+func (s *Service) dispatchRequest(ctx context.Context, request protocol.Request) protocol.Response {
 	if err := s.admitRequest(auth.GetCaller(ctx), &request); err != nil {
-		return nil, connecterror.Encode(err)
+		return protocol.Response{Err: txerror.Convert(err)}
 	}
-	response := dispatch.Local[engine.Ticket]{Submitter: s.submitter}.Dispatch(ctx, request)
+	if !isRepeatable(&request) && connecterror.IsTransportRetry(ctx) {
+		return s.refuseRetry(ctx, &request)
+	}
+	return dispatch.Local[engine.Ticket]{Submitter: s.submitter}.Dispatch(ctx, request)
+}
+
+// executeRequest runs request, and converts a successful response with convert.
+func executeRequest[Message any](ctx context.Context, s *Service, request protocol.Request, convert func(protocol.Response) *Message) (*connect.Response[Message], error) {
+	response := s.dispatchRequest(ctx, request)
 	// For GetOutcome, an outcome that is no longer retained is an answer.
 	if response.Err == nil || request.Kind == protocol.RequestGetOutcome && response.Err.Code == txerror.OutcomeUnknown {
 		return connect.NewResponse(convert(response)), nil
 	}
 	err := connecterror.Encode(response.Err)
+	if isUndecided(request.Kind, response.Outcome) {
+		err = connecterror.EncodeUndecided(ctx, response.Err)
+	}
 	if encoded, ok := errors.AsType[*connect.Error](err); ok {
 		if response.Age != 0 {
 			encoded.Meta().Set(headerAge, strconv.FormatInt(int64(response.Age), 10))
@@ -148,20 +159,22 @@ func (s *Service) GetOutcome(ctx context.Context, call *connect.Request[rpc.GetO
 
 // Renew implements rpc.TransactionServiceHandler.
 func (s *Service) Renew(ctx context.Context, call *connect.Request[rpc.RenewRequest]) (*connect.Response[rpc.RenewResponse], error) {
-	request := protocol.Request{Kind: protocol.RequestRenew}
-	for index, text := range call.Msg.Handles {
-		handle, err := protocol.ParseHandle(text)
-		if err != nil {
-			return nil, connecterror.Encode(txerror.New(txerror.InvalidArgument, "handles[%d]: %v", index, err))
-		}
-		request.Handles = append(request.Handles, handle)
+	handles := call.Msg.Handles
+	if err := checkHandleCount(len(handles)); err != nil {
+		return nil, connecterror.Encode(err)
 	}
-	return executeRequest(ctx, s, request, func(response protocol.Response) *rpc.RenewResponse {
-		message := &rpc.RenewResponse{DeadlineMs: uint32(response.Deadline.Milliseconds())}
-		for _, ended := range response.Ended {
-			message.Failures = append(message.Failures, &rpc.RenewalFailure{
-				Handle: call.Msg.Handles[ended.Index], Outcome: outcomeMessages[ended.Outcome], Cause: connecterror.NewDetail(ended.Cause)})
+	message := &rpc.RenewResponse{}
+	failures, err := protocol.RenewHandles(handles, func(parsed []protocol.Handle) ([]protocol.Ended, error) {
+		response := s.dispatchRequest(ctx, protocol.Request{Kind: protocol.RequestRenew, Handles: parsed})
+		if response.Err != nil {
+			return nil, response.Err
 		}
-		return message
+		message.DeadlineMs = uint32(response.Deadline.Milliseconds())
+		return response.Ended, nil
 	})
+	for _, ended := range failures {
+		message.Failures = append(message.Failures, &rpc.RenewalFailure{
+			Handle: handles[ended.Index], Outcome: outcomeMessages[ended.Outcome], Cause: connecterror.NewDetail(ended.Cause)})
+	}
+	return connect.NewResponse(message), connecterror.Encode(err)
 }

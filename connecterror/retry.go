@@ -1,0 +1,37 @@
+package connecterror
+
+import (
+	"cmp"
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// IsTransportRetry reports whether ctx belongs to a handler's request that gRPC or Envoy marked as a retry. Its caller
+// does not know of the earlier attempt, so a handler that is not idempotent must answer with an unknown outcome.
+func IsTransportRetry(ctx context.Context) bool {
+	call, isHandler := connect.CallInfoForHandlerContext(ctx)
+	if !isHandler {
+		return false
+	}
+	header := call.RequestHeader()
+	return cmp.Or(header.Get("Grpc-Previous-Rpc-Attempts"), "0") != "0" || cmp.Or(header.Get("X-Envoy-Attempt-Count"), "1") != "1"
+}
+
+// EncodeUndecided is Encode for an error that proves only that this attempt did not commit. After a transport's retry
+// it reports an unknown outcome.
+func EncodeUndecided(ctx context.Context, err error) error {
+	failure := txerror.Convert(err)
+	if failure == nil || failure.Code == txerror.OutcomeUnknown || !IsTransportRetry(ctx) {
+		return Encode(err)
+	}
+	unknown := txerror.New(txerror.OutcomeUnknown, "an earlier attempt of the transport may commit; its retry failed with: %v", err)
+	unknown.RetryAfter = failure.RetryAfter
+	if failure.Code == txerror.Unavailable {
+		// This status lets the transport continue its retries.
+		return encodeWithCode(unknown, connect.CodeUnavailable)
+	}
+	return Encode(unknown)
+}

@@ -1,0 +1,124 @@
+package lossless
+
+import (
+	"cmp"
+	"encoding"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// typeInfo describes how encoding/json treats a type.
+type typeInfo struct {
+	hasMarshaler, hasPointerMarshaler, hasUnmarshaler bool
+	// fields has those of a struct and of the structs that it embeds.
+	fields []*jsonField
+}
+
+type jsonField struct {
+	reflect.StructField
+	memberName string
+	isTagged   bool
+	// omission is why encoding/json omits the field, or empty.
+	omission string
+}
+
+// typeInfos maps a reflect.Type to its *typeInfo.
+var typeInfos sync.Map
+
+func getTypeInfo(valueType reflect.Type) *typeInfo {
+	if info, exists := typeInfos.Load(valueType); exists {
+		return info.(*typeInfo)
+	}
+	pointerType := reflect.PointerTo(valueType)
+	info := &typeInfo{
+		// A pointer to a pointer or to an interface has no methods, so those two kinds are followed to their element.
+		hasMarshaler:        isMarshaler(valueType) && isMarshaler(pointerType),
+		hasPointerMarshaler: isMarshaler(pointerType),
+		hasUnmarshaler:      pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()),
+	}
+	if valueType.Kind() == reflect.Struct {
+		info.addFields(valueType, nil, nil)
+		info.markHiddenFields()
+	}
+	typeInfos.Store(valueType, info)
+	return info
+}
+
+func isMarshaler(valueType reflect.Type) bool {
+	return valueType.Implements(reflect.TypeFor[json.Marshaler]()) ||
+		valueType.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+}
+
+func isExcluded(field reflect.StructField) bool {
+	return field.Name == "_" || field.Tag.Get("json") == "-"
+}
+
+func dereferenceType(valueType reflect.Type) reflect.Type {
+	for valueType.Kind() == reflect.Pointer {
+		valueType = valueType.Elem()
+	}
+	return valueType
+}
+
+// addFields adds the fields of structType, which outerTypes embed at the index sequence indexPrefix.
+func (t *typeInfo) addFields(structType reflect.Type, indexPrefix []int, outerTypes []reflect.Type) {
+	isMessage := reflect.PointerTo(structType).Implements(reflect.TypeFor[proto.Message]())
+	outerTypes = append(slices.Clip(outerTypes), structType)
+	for field := range structType.Fields() {
+		// The unexported fields of a generated message are caches.
+		if isExcluded(field) || isMessage && !field.IsExported() {
+			continue
+		}
+		field.Index = slices.Concat(indexPrefix, field.Index)
+		tagName, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		added := &jsonField{StructField: field, memberName: cmp.Or(tagName, field.Name), isTagged: tagName != ""}
+		elementType := dereferenceType(field.Type)
+		isEmbeddedStruct := field.Anonymous && elementType.Kind() == reflect.Struct
+		isFlattened := isEmbeddedStruct && !added.isTagged
+		switch {
+		case isFlattened && slices.Contains(outerTypes, elementType):
+			added.omission = "embeds its own type"
+		case isFlattened:
+			t.addFields(elementType, field.Index, outerTypes)
+			continue
+		case !field.IsExported() && !isEmbeddedStruct:
+			added.omission = "is unexported"
+		}
+		t.fields = append(t.fields, added)
+	}
+}
+
+// markHiddenFields applies the rule of encoding/json for equal names: the least depth wins, then a tag, or else none.
+func (t *typeInfo) markHiddenFields() {
+	candidates := slices.DeleteFunc(slices.Clone(t.fields), func(field *jsonField) bool { return field.omission != "" })
+	for _, field := range candidates {
+		for _, other := range candidates {
+			if other == field || other.memberName != field.memberName || len(other.Index) > len(field.Index) {
+				continue
+			}
+			if len(other.Index) < len(field.Index) || other.isTagged || !field.isTagged {
+				field.omission = fmt.Sprintf("shares the name %q with another field", field.memberName)
+			}
+		}
+	}
+}
+
+// findField returns the field into which encoding/json decodes a member, or nil.
+func (t *typeInfo) findField(memberName string) (match *jsonField) {
+	for _, field := range t.fields {
+		switch {
+		case field.omission != "":
+		case field.memberName == memberName:
+			return field
+		case match == nil && strings.EqualFold(field.memberName, memberName):
+			match = field
+		}
+	}
+	return match
+}
