@@ -55,18 +55,22 @@ func TestDeadNodeIsReplacedAfterTheDefaultDelayAndReturns(t *testing.T) {
 	s.waitForDescriptors("the return of node 3", (*topology.Descriptor).IsPlaced)
 }
 
-// Nodes 3, 4 and 5 take themselves for the voters of a new group. Only node 5 hears another node.
-func TestEmptyDisksOfAllFormerMembers(t *testing.T) {
+// Nodes 3, 4 and 5 take themselves for the voters. Only node 5 hears another node.
+func TestOldDisksOfAllFormerMembers(t *testing.T) {
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
 	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, 4, "x", 1) })
 	group := s.topology.FindGroup("site-4/shard-1")
+	backups := map[ident.NodeID]*memdisk.Disk{}
+	for _, id := range group.Replicas {
+		backups[id] = s.GetNode(id).CloneDisk()
+	}
 	s.GetNode(1).GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: []ident.NodeID{added.GetID(), 1, 2}})
 	s.RunFor(time.Second)
 	s.waitForDescriptors("the move of all replicas", (*topology.Descriptor).IsPlaced)
 	for _, id := range group.Replicas {
 		s.GetNode(id).Crash(true)
-		s.GetNode(id).ReplaceDisk(memdisk.New())
+		s.GetNode(id).ReplaceDisk(backups[id])
 		for _, other := range s.topology.Nodes {
 			if !slices.Contains(group.Replicas, other.ID) && (id != 5 || other.ID != siteCount) {
 				s.GetLink(other.ID, id).Cut()
@@ -76,11 +80,11 @@ func TestEmptyDisksOfAllFormerMembers(t *testing.T) {
 	for _, id := range group.Replicas {
 		s.GetNode(id).Start()
 	}
-	s.waitUntil("the deletion of the empty replica", func() bool {
+	s.waitUntil("the deletion of the old replica", func() bool {
 		groups := s.GetNode(4).GetEngine().GetStatus().Groups
 		index := slices.IndexFunc(groups, func(status consensus.GroupStatus) bool { return status.Group == group.ID })
-		if index >= 0 && groups[index].Term > 0 {
-			t.Fatalf("the former members have started the group anew: %+v", groups[index])
+		if index >= 0 && groups[index].Term > 1 {
+			t.Fatalf("the former members have held an election: %+v", groups[index])
 		}
 		return index < 0
 	})

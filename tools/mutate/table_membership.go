@@ -35,7 +35,7 @@ func listMembershipMutants() []mutant {
 		mutants[index] = m.withTestDirectory("internal/consensus")
 	}
 	for _, m := range []mutant{
-		newMutant("empty-disks-of-all-former-members", disableCondition("consensus/gossip.go", "h.gossip.startupPullCount < maxStartupPulls")),
+		newMutant("old-disks-of-all-former-members", disableCondition("consensus/gossip.go", "h.gossip.startupPullCount < maxStartupPulls")),
 		newMutant("ready-before-replicas-are-known", replaceText("consensus/gossip.go", "return h.gossip.hasPulled", "return true")),
 		newMutant("move-before-it-is-durable", disableCondition(recoveryFile, "g.directoryEntry.ticket > g.host.durableTicket")),
 	} {
