@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/hosting"
@@ -25,12 +26,15 @@ const (
 // runs no user code.
 //
 // Queue the steps, call Run once, and read each step's result by its index, counted from 0 in the order of
-// queueing. A Batch belongs to one goroutine at a time.
+// queueing. A step that has failed and whose result is never read fails the transaction.
+// A Batch belongs to one goroutine at a time.
 type Batch struct {
 	tx      *Tx
 	calls   []hosting.Call
 	results []hosting.Result
 	inserts []queuedInsert
+	// failures is nil if no step has failed. Otherwise it has a child for each error that has not been read.
+	failures []hosting.Child
 	// buffer has the arguments of the latest steps.
 	buffer []byte
 	// err is the error of the first invalid step.
@@ -47,6 +51,7 @@ func (b *Batch) Reset(tx *Tx) {
 	if slices.ContainsFunc(b.results, func(result hosting.Result) bool { return result.Err != nil }) {
 		b.buffer = nil
 	}
+	clear(b.calls)
 	clear(b.results)
 	*b = Batch{tx: tx, calls: b.calls[:0], results: b.results[:0], inserts: b.inserts[:0], buffer: b.buffer[:0]}
 }
@@ -63,7 +68,9 @@ func (b *Batch) QueueAdd(key Key, delta, floor, ceiling int64, options ...LockOp
 
 // Queue adds a Procedure.Call to batch. It encodes *input before it returns.
 func (p *Procedure[In, Out]) Queue(batch *Batch, at Key, input *In, options ...CallOption) {
-	batch.queueCall(p.encodeCall(batch.tx, at, input, applyOptions(options), batch.getFreeBuffer()))
+	call, err := p.encodeCall(batch.tx, at, input, applyOptions(options), batch.getFreeBuffer())
+	call.Decoder = &outputTarget[Out]{procedure: p}
+	batch.queueCall(call, err)
 }
 
 func (b *Batch) queueOperation(key Key, operation *protocol.Operation, options []LockOption) {
@@ -104,15 +111,37 @@ func (b *Batch) Run(ctx context.Context) {
 	b.results = slices.Grow(b.results, len(b.calls))[:len(b.calls)]
 	if b.err == nil {
 		b.tx.executor.RunCalls(ctx, b.calls, b.results)
-		return
 	}
 	for index := range b.results {
-		b.results[index].Err = b.err
+		if b.err != nil {
+			b.results[index].Err = b.err
+		}
+		if err := b.results[index].Err; err != nil {
+			b.addFailure(index, err)
+		}
+	}
+}
+
+func (b *Batch) addFailure(index int, err error) {
+	if b.failures == nil {
+		b.failures = make([]hosting.Child, len(b.results))
+	}
+	if b.err != nil && index > 0 {
+		// Any step's result tells the caller that none has run.
+		b.failures[index] = b.failures[0]
+	} else {
+		b.failures[index] = b.tx.executor.AddFailedChild(err)
 	}
 }
 
 // GetError returns the error of the QueueAdd or Procedure.Queue at index.
-func (b *Batch) GetError(index int) error { return b.results[index].Err }
+func (b *Batch) GetError(index int) error {
+	if b.failures != nil && b.failures[index] != nil {
+		b.failures[index].Cancel()
+		b.failures[index] = nil
+	}
+	return b.results[index].Err
+}
 
 // GetValue returns the result of the QueueGet at index, as Tx.Get would.
 func (b *Batch) GetValue(index int) ([]byte, error) {
@@ -126,17 +155,13 @@ func (b *Batch) GetCounter(index int) (int64, error) {
 	return value.Counter, err
 }
 
-// GetOutput returns the result of the Procedure.Queue at index, as Procedure.Call would.
-func (p *Procedure[In, Out]) GetOutput(batch *Batch, index int) (output Out, err error) {
-	err = p.decodeResult(batch, index, &output)
-	return output, err
-}
-
-func (p *Procedure[In, Out]) decodeResult(batch *Batch, index int, output *Out) error {
-	if err := batch.GetError(index); err != nil {
-		return err
+// GetOutput returns the result of the Procedure.Queue at index, as Procedure.Call would. It panics for another kind of step.
+func (p *Procedure[In, Out]) GetOutput(batch *Batch, index int) (Out, error) {
+	target, isCall := batch.calls[index].Decoder.(*outputTarget[Out])
+	if !isCall {
+		panic(fmt.Sprintf("fencetx: step %d of the batch is not a call with the output type of procedure %q", index, p.name))
 	}
-	return p.decodeOutput(batch.results[index].Output, output)
+	return target.getResult(batch.GetError(index))
 }
 
 func (b *Batch) decodeValue(index int, kind protocol.ValueKind) (protocol.Value, error) {

@@ -86,36 +86,28 @@ func (p *Procedure[In, Out]) Register(registry *Registry, body func(ctx context.
 func (p *Procedure[In, Out]) Call(ctx context.Context, tx *Tx, at Key, input In, options ...CallOption) (Out, error) {
 	frame := &callFrame[In, Out]{input: input}
 	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), frame.buffer[:0])
-	if err != nil {
-		return frame.output, err
-	}
-	result, err := tx.executor.RunCall(ctx, call)
 	if err == nil {
-		err = p.decodeOutput(result, &frame.output)
+		frame.procedure, call.Decoder = p, &frame.outputTarget
+		_, err = tx.executor.RunCall(ctx, call)
 	}
-	return frame.output, err
+	return frame.getResult(err)
 }
 
 // callFrame gives the values of one call, which all escape to the heap, a single allocation.
 type callFrame[In, Out any] struct {
-	input  In
-	output Out
+	input In
+	outputTarget[Out]
 	buffer [initialPayloadBytes]byte
 }
 
-// Start is Call without the wait. If ctx ends, the call is cancelled.
+// Start is Call without the wait. If ctx ends before the call has finished, the call fails.
 func (p *Procedure[In, Out]) Start(ctx context.Context, tx *Tx, at Key, input In, options ...CallOption) *Future[Out] {
 	frame := &callFrame[In, struct{}]{input: input}
 	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), frame.buffer[:0])
 	if err != nil {
-		return &Future[Out]{child: startFailedChild(ctx, tx, err)}
+		return &Future[Out]{child: tx.executor.AddFailedChild(err)}
 	}
-	return &Future[Out]{child: tx.executor.StartCall(ctx, call), decoder: p}
-}
-
-// startFailedChild returns a real child, so that its parent cannot ignore err by not waiting.
-func startFailedChild(ctx context.Context, tx *Tx, err error) hosting.Child {
-	return tx.executor.StartChild(ctx, tx.layout, func(context.Context, *Tx) error { return err })
+	return &Future[Out]{child: tx.executor.StartCall(ctx, call), procedure: p}
 }
 
 // Call is one call of Procedure.CallAll.
@@ -141,7 +133,7 @@ func (p *Procedure[In, Out]) CallAll(ctx context.Context, tx *Tx, calls []Call[I
 	batch.Run(ctx)
 	results := make([]Result[Out], len(calls))
 	for index := range results {
-		results[index].Err = p.decodeResult(&batch, index, &results[index].Output)
+		results[index].Output, results[index].Err = p.GetOutput(&batch, index)
 	}
 	return results
 }
@@ -177,7 +169,7 @@ func (p *Procedure[In, Out]) checkPayload(field string, length int, encodeErr er
 
 func (p *Procedure[In, Out]) decodeOutput(result []byte, output *Out) error {
 	if err := p.output.decode(result, output); err != nil {
-		return txerror.New(CodeInternal, "procedure %q succeeded, but its output cannot be decoded: %v", p.name, err)
+		return txerror.New(CodeInternal, "output of procedure %q cannot be decoded: %v", p.name, err)
 	}
 	return nil
 }

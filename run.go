@@ -37,14 +37,14 @@ func (p *Procedure[In, Out]) Run(ctx context.Context, client *Client, input In, 
 	}
 	result, err := client.runRequest(ctx, request, &settings)
 	if err != nil {
-		return frame.output, err
+		return frame.getResult(err)
 	}
 	err = p.decodeOutput(result, &frame.output)
 	if err != nil && !settings.isSnapshot {
 		// Every other code would tell the caller that nothing has committed.
 		err = &Error{Code: CodeOutcomeUnknown, Reason: "output_undecodable", Message: "the transaction has committed: " + err.Error()}
 	}
-	return frame.output, err
+	return frame.getResult(err)
 }
 
 func (c *Client) newRunRequest(procedure string, arguments []byte, settings *runSettings) (protocol.Request, error) {
@@ -113,6 +113,7 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 		var timestamp Timestamp
 		session, err := c.beginSession(ctx, &settings, &age)
 		if err == nil {
+			session.bodyDeadline, _ = ctx.Deadline()
 			timestamp, err = session.runBody(ctx, body)
 		}
 		settings.recordAttempt(retries.failureCount+1, timestamp, err == nil)
@@ -131,7 +132,7 @@ func (s *Session) runBody(ctx context.Context, body func(context.Context, *Tx) e
 	defer func() { _ = s.Abort(ctx) }()
 	bodyContext, cancel := hosting.MergeContexts(ctx, s.ctx)
 	defer cancel()
-	err := body(bodyContext, s.Tx)
+	err := txerror.ReplaceNilPointer(body(bodyContext, s.Tx))
 	if err == nil {
 		return s.Commit(ctx)
 	}

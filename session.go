@@ -3,6 +3,7 @@ package fencetx
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -40,6 +41,10 @@ type Session struct {
 	parent *Session
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// bodyDeadline is that of the context of Client.RunTransaction.
+	bodyDeadline time.Time
+	// blockedCount counts the goroutines in an operation.
+	blockedCount atomic.Int32
 
 	mutex sync.Mutex
 	// failure is why the Session must not commit.
@@ -49,8 +54,10 @@ type Session struct {
 	// outcome is OutcomeOpen until a coordinator has reported another.
 	outcome   protocol.Outcome
 	timestamp Timestamp
-	// children are the Futures on which Wait has not completed.
-	children map[*sessionChild]struct{}
+	// children are those whose outcome the caller's code does not know, and receivedIDs name those whose
+	// outcome it has learned since the last request.
+	children    []*sessionChild
+	receivedIDs []uint64
 }
 
 // Begin opens a top-level transaction. ctx limits only this call. The Client renews the transaction
@@ -112,6 +119,7 @@ func (c *Client) newSession(handle protocol.Handle, parent *Session) *Session {
 	parentContext := context.Background()
 	if parent != nil {
 		parentContext, s.deadline, s.principal = parent.ctx, parent.deadline, parent.principal
+		s.bodyDeadline = parent.bodyDeadline
 	}
 	s.ctx, s.cancel = context.WithCancelCause(parentContext)
 	return s
@@ -138,8 +146,11 @@ func (s *Session) GetContext() context.Context { return s.ctx }
 
 // BeginChild opens a subtransaction. Its Commit passes its writes and locks to s, and its Abort undoes
 // its writes. To let another service work in the transaction, pass it the child's handle.
-func (s *Session) BeginChild(ctx context.Context) (*Session, error) {
-	response, err := s.sendOperation(ctx, protocol.Request{Kind: protocol.RequestBeginChild})
+func (s *Session) BeginChild(ctx context.Context) (*Session, error) { return s.beginChild(ctx, 0) }
+
+// beginChild is BeginChild with a Request.ChildID.
+func (s *Session) beginChild(ctx context.Context, id uint64) (*Session, error) {
+	response, err := s.sendOperation(ctx, protocol.Request{Kind: protocol.RequestBeginChild, ChildID: id})
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +164,9 @@ func (s *Session) BeginChild(ctx context.Context) (*Session, error) {
 // After an error that matches ErrOutcomeUnknown, call Commit again or Client.GetOutcome. Any other
 // error means that this call did not commit s.
 func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
+	if err := s.checkPendingOperations(); err != nil {
+		return 0, err
+	}
 	s.awaitChildren(ctx)
 	s.mutex.Lock()
 	outcome, timestamp, failure, commitErr := s.outcome, s.timestamp, s.failure, s.commitErr
@@ -234,7 +248,11 @@ func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (
 	if cause := context.Cause(s.ctx); cause != nil {
 		return protocol.Response{}, cause
 	}
+	if err := txerror.ConvertContext(ctx); err != nil {
+		return protocol.Response{}, err
+	}
 	request.Handle, request.Principal = s.handle, s.getPrincipal(ctx)
+	request.ReceivedIDs = s.takeReceivedIDs()
 	var retries retrier
 	for {
 		response := s.client.dispatcher.Dispatch(ctx, request)

@@ -2,8 +2,7 @@ package fencetx
 
 import (
 	"context"
-	"maps"
-	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/hosting"
@@ -16,120 +15,88 @@ import (
 // sessionExecutor runs the operations of a client's Tx as requests to its coordinator.
 type sessionExecutor struct{ session *Session }
 
+// beginBlocking counts the calling goroutine in Session.blockedCount until the result is called.
+func (e sessionExecutor) beginBlocking() (end func()) {
+	e.session.blockedCount.Add(1)
+	return func() { e.session.blockedCount.Add(-1) }
+}
+
 func (e sessionExecutor) AccessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
-	response, err := e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation})
+	defer e.beginBlocking()()
+	response, err := e.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation})
 	return response.Value, err
 }
 
-func (e sessionExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte, error) {
-	if call.IsOperation {
-		value, err := e.AccessRecord(ctx, call.Shard, protocol.GetOperation(&wire.Reader{Data: call.Arguments}))
-		return protocol.AppendOperationResult(nil, value), err
+// sendCall gives a call or an operation the deadline of ctx as its timeout, unless that is the transaction's own.
+func (e sessionExecutor) sendCall(ctx context.Context, request protocol.Request) (protocol.Response, error) {
+	s := e.session
+	deadline, hasDeadline := ctx.Deadline()
+	timeout := max(time.Until(deadline), 1)
+	hasContextTimeout := hasDeadline && !deadline.Equal(s.bodyDeadline) && (request.Timeout == 0 || timeout < request.Timeout) &&
+		(request.IsLongRunning || s.deadline == 0 || timeout < s.deadline)
+	if hasContextTimeout {
+		request.Timeout = timeout
 	}
-	response, err := e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestCall, Shard: call.Shard,
-		Procedure: call.Procedure, Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning})
-	return response.Result, err
+	response, err := s.sendOperation(ctx, request)
+	if failure := txerror.Convert(err); hasContextTimeout && failure != nil && failure.Reason == txerror.ReasonDeadlineExceeded {
+		return response, txerror.NewTimeout(CodeCanceled, "%v", err)
+	}
+	return response, err
+}
+
+func (e sessionExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte, error) {
+	defer e.beginBlocking()()
+	return e.StartCall(ctx, call).WaitAndDecode(ctx, call.Decoder)
 }
 
 func (e sessionExecutor) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
-	return e.session.startGoroutine(ctx, func(ctx context.Context) ([]byte, error) { return e.RunCall(ctx, call) })
+	return e.session.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
+		if call.IsOperation {
+			operation := protocol.GetOperation(&wire.Reader{Data: call.Arguments})
+			response, err := e.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: call.Shard, Operation: operation, ChildID: id})
+			return protocol.AppendOperationResult(nil, response.Value), err
+		}
+		response, err := e.sendCall(ctx, protocol.Request{Kind: protocol.RequestCall, Shard: call.Shard, ChildID: id,
+			Procedure: call.Procedure, Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning})
+		return response.Result, err
+	})
 }
 
 func (e sessionExecutor) RunCalls(ctx context.Context, calls []hosting.Call, results []hosting.Result) {
+	defer e.beginBlocking()()
 	children := make([]hosting.Child, len(calls))
 	for index, call := range calls {
 		children[index] = e.StartCall(ctx, call)
 	}
 	for index, child := range children {
-		results[index].Output, results[index].Err = child.Wait(ctx)
+		results[index].Output, results[index].Err = child.WaitAndDecode(ctx, calls[index].Decoder)
 	}
 }
 
 func (e sessionExecutor) RunChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) error {
-	child, err := e.session.BeginChild(ctx)
+	defer e.beginBlocking()()
+	return e.runSubtransaction(ctx, 0, body)
+}
+
+func (e sessionExecutor) runSubtransaction(ctx context.Context, id uint64, body func(context.Context, *Tx) error) error {
+	child, err := e.session.beginChild(ctx, id)
 	if err == nil {
 		_, err = child.runBody(ctx, body)
 	}
 	return err
 }
 
-func (e sessionExecutor) StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) hosting.Child {
-	return e.session.startGoroutine(ctx, func(ctx context.Context) (_ []byte, err error) {
-		// The caller cannot recover a panic of this goroutine, so it fails the child, as in a procedure.
-		defer func() {
-			if value := recover(); value != nil {
-				err = txerror.New(CodeInternal, "subtransaction panicked: %v", value)
-			}
-		}()
-		return nil, e.RunChild(ctx, layout, body)
+func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) hosting.Child {
+	c := e.session.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
+		return nil, e.runSubtransaction(ctx, id, body)
 	})
-}
-
-// sessionChild is the child behind a Future of a Session.
-type sessionChild struct {
-	parent *Session
-	cancel context.CancelFunc
-	// done is closed after result and err are set.
-	done   chan struct{}
-	result []byte
-	err    error
-	// isCancelled is protected by parent.mutex.
-	isCancelled bool
-}
-
-func (s *Session) startGoroutine(ctx context.Context, run func(context.Context) ([]byte, error)) *sessionChild {
-	ctx, cancel := context.WithCancel(ctx)
-	c := &sessionChild{parent: s, cancel: cancel, done: make(chan struct{})}
-	s.mutex.Lock()
-	if s.children == nil {
-		s.children = map[*sessionChild]struct{}{}
-	}
-	s.children[c] = struct{}{}
-	s.mutex.Unlock()
-	go func() {
-		defer cancel()
-		c.result, c.err = run(ctx)
-		close(c.done)
-	}()
+	c.hasBody = true
 	return c
 }
 
-// Wait implements child. After a cancellation it still waits, because only the goroutine's result
-// tells whether the child's writes belong to the parent.
-func (c *sessionChild) Wait(ctx context.Context) ([]byte, error) {
-	select {
-	case <-c.done:
-	case <-ctx.Done():
-		c.cancel()
-		<-c.done
-	}
-	c.parent.mutex.Lock()
-	delete(c.parent.children, c)
-	c.parent.mutex.Unlock()
-	return c.result, c.err
-}
-
-// Cancel implements child.
-func (c *sessionChild) Cancel() {
-	c.parent.mutex.Lock()
-	c.isCancelled = true
-	c.parent.mutex.Unlock()
-	c.cancel()
-}
-
-// awaitChildren waits for the Futures that the caller has not waited for. One that failed without
-// having been cancelled prevents the commit.
-func (s *Session) awaitChildren(ctx context.Context) {
-	s.mutex.Lock()
-	children := slices.Collect(maps.Keys(s.children))
-	s.mutex.Unlock()
-	for _, c := range children {
-		_, err := c.Wait(ctx)
-		s.mutex.Lock()
-		isCancelled := c.isCancelled
-		s.mutex.Unlock()
-		if err != nil && !isCancelled {
-			s.recordFailure(err)
-		}
-	}
+func (e sessionExecutor) AddFailedChild(err error) hosting.Child {
+	c := e.session.addChild(func() {})
+	c.runErr = err
+	close(c.done)
+	return c
 }

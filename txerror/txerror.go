@@ -160,3 +160,11 @@ func Convert(err error) *Error {
 	}
 	return &Error{Code: Application, Message: err.Error()}
 }
+
+// ReplaceNilPointer returns err, or an error with the code InvalidArgument if err holds a nil *Error.
+func ReplaceNilPointer(err error) error {
+	if Convert(err) == errNilPointer {
+		return errNilPointer
+	}
+	return err
+}

@@ -24,11 +24,11 @@ func (e activityExecutor) AccessRecord(ctx context.Context, shard ident.GroupID,
 }
 
 func (e activityExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte, error) {
-	return e.activity.StartCall(call).Wait(ctx)
+	return e.activity.RunCall(ctx, call)
 }
 
 func (e activityExecutor) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
-	return e.bindContext(ctx, e.activity.StartCall(call))
+	return e.activity.StartCallContext(ctx, call)
 }
 
 func (e activityExecutor) RunCalls(ctx context.Context, calls []hosting.Call, results []hosting.Result) {
@@ -61,7 +61,7 @@ type childFrame struct {
 
 func (e activityExecutor) RunChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) error {
 	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, layout: layout}
-	_, err := e.activity.RunChild(frame.runBody)
+	_, err := e.activity.RunChildContext(ctx, frame.runBody)
 	// The engine keeps only the fields of an Error, but the caller may look for its own error types.
 	if frame.err != nil && err != nil && *txerror.Convert(frame.err) == *txerror.Convert(err) {
 		return frame.err
@@ -71,27 +71,21 @@ func (e activityExecutor) RunChild(ctx context.Context, layout *topology.Topolog
 
 func (e activityExecutor) StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) hosting.Child {
 	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, layout: layout}
-	return e.bindContext(ctx, e.activity.StartChild(frame.runBody))
+	return e.activity.StartChildContext(ctx, frame.runBody)
 }
 
 // runBody runs f.body in the child a, with a context that has the values of f.ctx and ends with f.ctx or a.
 func (f *childFrame) runBody(a *activity.Activity) ([]byte, error) {
 	ctx := a.GetContext()
 	if f.ctx != f.parent.GetContext() {
-		var cancel context.CancelFunc
-		ctx, cancel = hosting.MergeContexts(f.ctx, ctx)
-		defer cancel()
+		// The children of a may outlive its body, so only the end of a releases the merged context.
+		ctx, _ = hosting.MergeContexts(f.ctx, ctx)
 	}
 	f.tx = newActivityTx(a, f.layout)
-	f.err = f.body(ctx, &f.tx)
+	f.err = txerror.ReplaceNilPointer(f.body(ctx, &f.tx))
 	return nil, f.err
 }
 
-// bindContext cancels child when ctx ends. The engine already does that for the activity's context.
-func (e activityExecutor) bindContext(ctx context.Context, child *activity.Child) hosting.Child {
-	if ctx != e.activity.GetContext() {
-		stop := context.AfterFunc(ctx, child.Cancel)
-		context.AfterFunc(e.activity.GetContext(), func() { stop() })
-	}
-	return child
+func (e activityExecutor) AddFailedChild(err error) hosting.Child {
+	return e.activity.AddFailedChild(err)
 }

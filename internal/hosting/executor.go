@@ -20,6 +20,8 @@ type Executor[Tx any] interface {
 	RunCalls(ctx context.Context, calls []Call, results []Result)
 	RunChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) error
 	StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) Child
+	// AddFailedChild returns a child that has failed with err, which the transaction therefore cannot ignore.
+	AddFailedChild(err error) Child
 }
 
 // ProcedureExecutor has the methods that only the Executor of a procedure implements.
@@ -33,6 +35,8 @@ type ProcedureExecutor interface {
 // Child is a running or finished subtransaction.
 type Child interface {
 	Wait(ctx context.Context) ([]byte, error)
+	// WaitAndDecode accepts the child only if decoder, unless nil, takes its output.
+	WaitAndDecode(ctx context.Context, decoder Decoder) ([]byte, error)
 	Cancel()
 }
 

@@ -135,7 +135,7 @@ func listRevocationMutants() []mutant {
 func listNestingMutants() []mutant {
 	return []mutant{
 		newMutant("parent-resumes-before-child-quiesced",
-			insertAfter("engine/activity/outcome.go", "c.cancelChild(errCanceled)", "; if c.isRunning() && c.local == nil { c.abandonCall(errCanceled) }")),
+			insertAfter("engine/activity/outcome.go", "c.cancelChild(nesting.ErrCanceled)", "; if c.isRunning() && c.local == nil { c.abandonCall(nesting.ErrCanceled) }")),
 		// A called activity that returns forgets its running calls.
 		newMutant("reply-with-outstanding-call",
 			insertBefore("engine/activity/activity.go", "a.phase, a.payload = phaseEnding, result", "if err == nil && a.tree.root == nil { a.visitCalls((*Child).forget) }; "),

@@ -3,7 +3,7 @@ package main
 func listOutcomeMutants() []mutant {
 	const outcomeFile, replyFile, ruleFile = "engine/activity/outcome.go", "engine/activity/reply.go", "protocol/nesting/outcome.go"
 	return []mutant{
-		newMutant("cancelled-call-commits", insertBefore(outcomeFile, "c.cancelChild(errCanceled)", "if !c.isRunning() { return }; ")),
+		newMutant("cancelled-call-commits", insertBefore(outcomeFile, "c.cancelChild(nesting.ErrCanceled)", "if !c.isRunning() { return }; ")),
 		newMutant("late-cancel-goes-unnoticed", replaceText(ruleFile, "return ErrCanceledAfterAcceptance", "return nil")),
 		newMutant("failed-child-goes-unnoticed", replaceText(ruleFile, "return childErr", "return nil")),
 		newMutant("undecodable-output-commits", replaceText(outcomeFile, "c.rejectOutput(decodeErr)", "return nil, decodeErr")),

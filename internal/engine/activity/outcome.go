@@ -9,9 +9,6 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// errCanceled is the cause of a child that its parent cancelled.
-var errCanceled = txerror.New(txerror.Canceled, "the parent canceled the activity")
-
 // errLateWait answers a Wait after the parent's body has ended, which may have accepted the child.
 var errLateWait = txerror.New(txerror.OutcomeUnknown, "Wait was called after the parent's function had returned")
 
@@ -191,7 +188,7 @@ func (c *Child) Cancel() {
 	r := c.parent.tree.runtime
 	r.mutex.Lock()
 	defer r.unlockEngine()
-	c.cancelChild(errCanceled)
+	c.cancelChild(nesting.ErrCanceled)
 }
 
 // Wait returns the result of c once it has finished or its parent is fenced. The end of ctx interrupts c.

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -14,7 +15,7 @@ func (s *session) newChild(request *protocol.Request) (*Child, *txerror.Error) {
 		return c, nil
 	}
 	if _, isCanceled := s.cancelable[request.ChildID]; isCanceled {
-		return c, errCanceled
+		return c, nesting.ErrCanceled
 	}
 	return c, s.addCancelable(request.ChildID, c)
 }
@@ -47,7 +48,7 @@ func (s *session) cancelChild(id uint64) protocol.Response {
 	if c == nil {
 		return protocol.Response{Err: s.addCancelable(id, nil), Outcome: protocol.OutcomeAborted}
 	}
-	c.discardChild(errCanceled)
+	c.discardChild(nesting.ErrCanceled)
 	if c.outcome.IsAccepted() {
 		return protocol.Response{Outcome: protocol.OutcomeCommitted}
 	}

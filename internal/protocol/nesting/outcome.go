@@ -2,6 +2,9 @@ package nesting
 
 import "github.com/galloway-freight/fencetx/txerror"
 
+// ErrCanceled is the error of a child that its parent has cancelled.
+var ErrCanceled = txerror.New(txerror.Canceled, "the parent canceled the activity")
+
 // ErrCanceledAfterAcceptance fails a parent that has not learned that its Cancel came too late.
 var ErrCanceledAfterAcceptance = txerror.New(txerror.Canceled,
 	"a subtransaction was canceled after a relative had used its locks, and its parent did not call Wait")

@@ -49,6 +49,11 @@ func (s *Service) dispatchRequest(ctx context.Context, request protocol.Request)
 // executeRequest runs request, and converts a successful response with convert.
 func executeRequest[Message any](ctx context.Context, s *Service, request protocol.Request, convert func(protocol.Response) *Message) (*connect.Response[Message], error) {
 	response := s.dispatchRequest(ctx, request)
+	if request.Kind == protocol.RequestRun && response.Err != nil && response.Err.Reason == protocol.ReasonSiblingDeadlock {
+		// The caller's own retry may omit the age or reach another coordinator, and would then deadlock again.
+		request.Age = response.Age
+		response = s.dispatchRequest(ctx, request)
+	}
 	// For GetOutcome, an outcome that is no longer retained is an answer.
 	if response.Err == nil || request.Kind == protocol.RequestGetOutcome && response.Err.Code == txerror.OutcomeUnknown {
 		return connect.NewResponse(convert(response)), nil

@@ -1,0 +1,249 @@
+package fencetx_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+)
+
+// mistypedIncrement is incrementProcedure as a caller of another version declares it.
+var mistypedIncrement = fencetx.NewProcedure[increment, []string]("increment")
+
+var errDeclined = fencetx.NewError("declined", "the payment is declined")
+
+// outcomeFixture has the two records of one case. booking is written before the case's body runs.
+type outcomeFixture struct {
+	*testing.T
+	booking, payment fencetx.Key
+}
+
+func (f outcomeFixture) payInTx(ctx context.Context, tx *fencetx.Tx) error {
+	return tx.PutCounter(ctx, f.payment, 1)
+}
+
+func (f outcomeFixture) startAtPayment(ctx context.Context, tx *fencetx.Tx, body txFunc) *fencetx.Future[struct{}] {
+	return closureProcedure.Start(ctx, tx, f.payment, storeClosure(body))
+}
+
+// startPayment returns once a future has written the payment.
+func (f outcomeFixture) startPayment(ctx context.Context, start func(txFunc) *fencetx.Future[struct{}]) *fencetx.Future[struct{}] {
+	written := make(chan error, 1)
+	future := start(func(ctx context.Context, tx *fencetx.Tx) error {
+		err := f.payInTx(ctx, tx)
+		written <- err
+		return err
+	})
+	checkError(f.T, receiveValue(ctx, f.T, written), nil)
+	return future
+}
+
+func blockUntilDone(ctx context.Context, _ *fencetx.Tx) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+type outcomeContextKey struct{}
+
+// outcomeCases have the error of the transaction, and whether the payment commits. The booking commits without an error.
+var outcomeCases = map[string]struct {
+	body     func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error
+	expected error
+	isPaid   bool
+}{
+	"future under a derived context commits": {isPaid: true, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		return tx.RunChild(context.WithValue(ctx, outcomeContextKey{}, 1), func(ctx context.Context, tx *fencetx.Tx) error {
+			f.startAtPayment(ctx, tx, f.payInTx)
+			return nil
+		})
+	}},
+	"failure under a derived context": {expected: errDeclined, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		return tx.RunChild(context.WithValue(ctx, outcomeContextKey{}, 1), func(ctx context.Context, tx *fencetx.Tx) error {
+			f.startAtPayment(ctx, tx, func(context.Context, *fencetx.Tx) error { return errDeclined })
+			return nil
+		})
+	}},
+	"deferred cancel": {expected: context.Canceled, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		f.startAtPayment(ctx, tx, blockUntilDone)
+		return nil
+	}},
+	"cancelled context": {body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		useCancelled := func(ctx context.Context, tx *fencetx.Tx) error {
+			ctx, cancel := context.WithCancelCause(ctx)
+			cancel(errDeclined)
+			checkError(f.T, f.payInTx(ctx, tx), context.Canceled)
+			checkError(f.T, tx.RunChild(ctx, func(_ context.Context, tx *fencetx.Tx) error { return f.payInTx(f.Context(), tx) }), context.Canceled)
+			return nil
+		}
+		return errors.Join(useCancelled(ctx, tx), callAt(ctx, tx, f.payment, useCancelled))
+	}},
+	"context timeout": {body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+		defer cancel()
+		checkError(f.T, callAt(ctx, tx, f.payment, func(ctx context.Context, tx *fencetx.Tx) error {
+			if deadline, hasDeadline := ctx.Deadline(); !hasDeadline || time.Until(deadline) > time.Second {
+				return errors.New("the callee's context lacks the caller's deadline")
+			}
+			return errors.Join(f.payInTx(ctx, tx), blockUntilDone(ctx, tx))
+		}), context.DeadlineExceeded)
+		return nil
+	}},
+	"cancel of a finished call": {body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		future := f.startPayment(ctx, func(body txFunc) *fencetx.Future[struct{}] { return f.startAtPayment(ctx, tx, body) })
+		time.Sleep(100 * time.Millisecond)
+		future.Cancel()
+		_, err := tx.GetCounter(ctx, f.payment)
+		checkError(f.T, err, fencetx.ErrNotFound)
+		return nil
+	}},
+	"cancel of a finished local child": {body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		future := f.startPayment(ctx, func(body txFunc) *fencetx.Future[struct{}] { return tx.StartChild(ctx, body) })
+		time.Sleep(100 * time.Millisecond)
+		future.Cancel()
+		_, err := future.Wait(ctx)
+		checkError(f.T, err, fencetx.ErrCanceled)
+		return nil
+	}},
+	"late cancel without a wait": {expected: fencetx.ErrCanceled, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		future := f.startPayment(ctx, func(body txFunc) *fencetx.Future[struct{}] { return f.startAtPayment(ctx, tx, body) })
+		defer future.Cancel()
+		_, err := tx.GetCounter(ctx, f.payment)
+		return err
+	}},
+	"late cancel with a wait": {isPaid: true, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		future := f.startPayment(ctx, func(body txFunc) *fencetx.Future[struct{}] { return tx.StartChild(ctx, body) })
+		_, readErr := tx.GetCounter(ctx, f.payment)
+		future.Cancel()
+		_, err := future.Wait(ctx)
+		return errors.Join(readErr, err)
+	}},
+	"undecodable outputs": {isPaid: true, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		input := increment{f.payment, 10}
+		_, err := mistypedIncrement.Call(ctx, tx, f.payment, input)
+		checkError(f.T, err, fencetx.ErrInternal)
+		_, err = mistypedIncrement.Start(ctx, tx, fencetx.Key{}, input).Wait(ctx)
+		checkError(f.T, err, fencetx.ErrInternal)
+		checkError(f.T, mistypedIncrement.CallAll(ctx, tx, []fencetx.Call[increment]{{At: f.booking, Input: input}})[0].Err, fencetx.ErrInternal)
+		_, err = incrementProcedure.Call(ctx, tx, f.payment, increment{f.payment, 1})
+		return err
+	}},
+	"undecodable output that a sibling has used": {expected: fencetx.ErrInternal, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		call := fencetx.Call[increment]{At: f.payment, Input: increment{f.payment, 1}}
+		mistypedIncrement.CallAll(ctx, tx, []fencetx.Call[increment]{call, call})
+		return nil
+	}},
+	"unread failure of a batch": {expected: fencetx.ErrNotFound, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		batch := tx.NewBatch()
+		batch.QueueGet(f.booking)
+		batch.QueueAdd(f.payment, -1, 0, math.MaxInt64)
+		batch.Run(ctx)
+		return batch.GetError(0)
+	}},
+	"goroutine that outlives the body": {expected: fencetx.ErrInvalidArgument, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		written := make(chan error, 1)
+		go func() {
+			_ = callAt(ctx, tx, f.payment, func(ctx context.Context, tx *fencetx.Tx) error {
+				written <- f.payInTx(ctx, tx)
+				return blockUntilDone(ctx, tx)
+			})
+		}()
+		return <-written
+	}},
+	"nil pointer as an error": {expected: fencetx.ErrInvalidArgument, body: func(ctx context.Context, tx *fencetx.Tx, f outcomeFixture) error {
+		checkError(f.T, tx.RunChild(ctx, func(context.Context, *fencetx.Tx) error { return (*fencetx.Error)(nil) }), fencetx.ErrInvalidArgument)
+		return (*fencetx.Error)(nil)
+	}},
+}
+
+func TestWhatCallerIsToldAgreesWithWhatCommits(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	client := cluster.GetClient(0)
+	runners := map[string]func(txFunc) error{
+		"root":    func(body txFunc) error { return runRoot(ctx, client, body) },
+		"session": func(body txFunc) error { return client.RunTransaction(ctx, body) },
+		"callee": func(body txFunc) error {
+			return runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
+				return callAt(ctx, tx, fencetx.Key{Site: "site-01", Name: "host"}, body)
+			})
+		},
+	}
+	for runnerName, run := range runners {
+		for name, test := range outcomeCases {
+			t.Run(runnerName+"/"+name, func(t *testing.T) {
+				f := outcomeFixture{T: t}
+				_, f.booking, f.payment = newKeys(t)
+				checkError(t, run(func(ctx context.Context, tx *fencetx.Tx) error {
+					if err := tx.PutCounter(ctx, f.booking, 1); err != nil {
+						return err
+					}
+					return test.body(ctx, tx, f)
+				}), test.expected)
+				expected := map[fencetx.Key]int64{f.booking: absent, f.payment: absent}
+				if test.expected == nil {
+					expected[f.booking] = 1
+				}
+				if test.isPaid {
+					expected[f.payment] = 1
+				}
+				checkCounters(ctx, t, client, expected)
+			})
+		}
+	}
+}
+
+func TestHandleOfAbortedChildStaysAborted(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	client := cluster.GetClient(0)
+	root, err := client.Begin(ctx)
+	requireNoError(t, err)
+	beginChild := func(parent *fencetx.Session) *fencetx.Session {
+		child, err := parent.BeginChild(ctx)
+		requireNoError(t, err)
+		return child
+	}
+	aborted, committed := beginChild(root), beginChild(root)
+	grandchild := beginChild(aborted)
+	for _, session := range []*fencetx.Session{grandchild, committed} {
+		_, err = session.Commit(ctx)
+		requireNoError(t, err)
+	}
+	requireNoError(t, aborted.Abort(ctx))
+	_, err = root.Commit(ctx)
+	requireNoError(t, err)
+	for session, expected := range map[*fencetx.Session]error{aborted: fencetx.ErrAborted, grandchild: fencetx.ErrAborted, committed: nil} {
+		resumed, err := client.Resume(session.GetHandle())
+		requireNoError(t, err)
+		_, err = resumed.Commit(ctx)
+		checkError(t, err, expected)
+	}
+}
+
+func TestSiblingDeadlockNeedsOneRetry(t *testing.T) {
+	const siblingCount = 8
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	client := cluster.GetClient(0)
+	_, host, key := newKeys(t)
+	readThenWrite := func(ctx context.Context, tx *fencetx.Tx) error {
+		value, err := tx.GetCounter(ctx, key)
+		if err != nil && !errors.Is(err, fencetx.ErrNotFound) {
+			return err
+		}
+		return tx.PutCounter(ctx, key, value+1)
+	}
+	runSiblings := func(ctx context.Context, tx *fencetx.Tx) error {
+		for range siblingCount / 2 {
+			tx.StartChild(ctx, readThenWrite)
+			closureProcedure.Start(ctx, tx, host, storeClosure(readThenWrite))
+		}
+		return nil
+	}
+	requireNoError(t, runRoot(ctx, client, runSiblings, fencetx.WithMaxAttempts(2)))
+	requireNoError(t, client.RunTransaction(ctx, runSiblings, fencetx.WithMaxAttempts(2)))
+	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 2 * siblingCount})
+}

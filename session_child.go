@@ -1,0 +1,227 @@
+package fencetx
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// sessionChild is a call or subtransaction of a Session that the coordinator keeps tentative.
+type sessionChild struct {
+	parent *Session
+	// id is the child's Request.ChildID.
+	id uint64
+	// caller started the child, which matters to a resumed Session.
+	caller *auth.Caller
+	// interrupt ends the context of the child's goroutine. hasBody reports that this runs user code.
+	interrupt context.CancelFunc
+	hasBody   bool
+	// done is closed after result and runErr are set.
+	done   chan struct{}
+	result []byte
+	runErr error
+
+	// mutex is held while the coordinator decides a cancellation.
+	mutex       sync.Mutex
+	outcome     nesting.Outcome
+	err         error
+	waiterCount int
+}
+
+// childRunner sends the requests of the child with the given ID.
+type childRunner func(ctx context.Context, id uint64) ([]byte, error)
+
+// addChild returns a child that the caller finishes.
+func (s *Session) addChild(interrupt context.CancelFunc) *sessionChild {
+	c := &sessionChild{parent: s, id: rand.Uint64() | 1, interrupt: interrupt, done: make(chan struct{})}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.children = append(s.children, c)
+	return c
+}
+
+// startChild runs run on a new goroutine. The caller cannot recover its panic, so that fails the child, as in a procedure.
+func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild {
+	ctx, cancel := context.WithCancel(ctx)
+	c := s.addChild(cancel)
+	c.caller = auth.GetCaller(ctx)
+	go func() {
+		hasReturned := false
+		defer func() {
+			if !hasReturned {
+				c.runErr = txerror.New(CodeInternal, "subtransaction panicked: %v", cmp.Or(recover(), any("runtime.Goexit")))
+			}
+			cancel()
+			close(c.done)
+		}()
+		c.result, c.runErr = run(ctx, c.id)
+		hasReturned = true
+	}()
+	return c
+}
+
+// waitUntilDone also waits after ctx has ended, because only the result tells whether the child has succeeded.
+func (c *sessionChild) waitUntilDone(ctx context.Context) {
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		c.interrupt()
+		<-c.done
+	}
+}
+
+// lockOutcome takes c.mutex, and applies the end of the child's goroutine to its outcome.
+func (c *sessionChild) lockOutcome() {
+	c.mutex.Lock()
+	select {
+	case <-c.done:
+	default:
+		return
+	}
+	if c.runErr != nil && c.err == nil {
+		c.outcome.MarkFailed()
+		c.err = c.runErr
+	} else if c.outcome.IsRunning() {
+		c.outcome.MarkTentative()
+	}
+}
+
+func (c *sessionChild) unlockOutcome() {
+	isKnown := c.outcome.IsKnown()
+	c.mutex.Unlock()
+	select {
+	case <-c.done:
+		if isKnown {
+			c.parent.forgetChild(c)
+		}
+	default:
+	}
+}
+
+func (s *Session) forgetChild(c *sessionChild) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.Index(s.children, c); index >= 0 {
+		s.children = slices.Delete(s.children, index, index+1)
+		s.receivedIDs = append(s.receivedIDs, c.id)
+	}
+}
+
+// Wait implements hosting.Child.
+func (c *sessionChild) Wait(ctx context.Context) ([]byte, error) { return c.WaitAndDecode(ctx, nil) }
+
+// WaitAndDecode implements hosting.Child.
+func (c *sessionChild) WaitAndDecode(ctx context.Context, decoder hosting.Decoder) ([]byte, error) {
+	c.mutex.Lock()
+	c.waiterCount++
+	c.mutex.Unlock()
+	c.waitUntilDone(ctx)
+	c.lockOutcome()
+	defer c.unlockOutcome()
+	if decoder != nil && c.err == nil {
+		c.rejectOutput(decoder.DecodeOutput(c.result))
+	}
+	c.waiterCount--
+	c.outcome.MarkReported()
+	if c.outcome.IsTentative() {
+		c.outcome.MarkAccepted()
+	}
+	if _, isFencetxError := c.err.(*Error); isFencetxError {
+		return nil, addContextError(ctx, c.err)
+	}
+	return c.result, c.err
+}
+
+// rejectOutput does nothing if err is nil.
+func (c *sessionChild) rejectOutput(err error) {
+	if err == nil {
+		return
+	}
+	c.undoChild(err)
+	if c.outcome.IsAccepted() {
+		// A relative has used the child's writes, so they can be undone only with the parent's.
+		c.parent.recordFailure(err)
+		c.err = err
+	}
+}
+
+// Cancel implements hosting.Child.
+func (c *sessionChild) Cancel() {
+	c.lockOutcome()
+	defer c.unlockOutcome()
+	c.outcome.MarkCanceled()
+	c.undoChild(nesting.ErrCanceled)
+}
+
+// undoChild fails c with cause, unless the coordinator has accepted it. It waits for that answer, so that no
+// later operation overtakes the request.
+func (c *sessionChild) undoChild(cause error) {
+	if !c.outcome.IsRunning() && !c.outcome.IsTentative() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.parent.ctx, commitTimeout)
+	defer cancel()
+	response, err := c.parent.sendOperation(auth.WithCaller(ctx, c.caller), protocol.Request{Kind: protocol.RequestCancelChild, ChildID: c.id})
+	if err != nil {
+		c.parent.recordFailure(err)
+	} else if response.Outcome == protocol.OutcomeCommitted {
+		c.outcome.MarkAccepted()
+		return
+	}
+	c.outcome.MarkFailed()
+	c.err = cause
+	if c.hasBody {
+		c.interrupt()
+	}
+}
+
+// checkPendingOperations fails if another goroutine waits for a result that may belong to s.
+func (s *Session) checkPendingOperations() error {
+	hasWaiter := func(c *sessionChild) bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.waiterCount > 0 && !c.outcome.IsCanceled()
+	}
+	if s.blockedCount.Load() > 0 || slices.ContainsFunc(s.listChildren(), hasWaiter) {
+		return nesting.ErrPendingOperation
+	}
+	return nil
+}
+
+func (s *Session) listChildren() []*sessionChild {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.children)
+}
+
+// awaitChildren waits for the children whose outcome the caller's code does not know. One about which it is
+// mistaken prevents the commit.
+func (s *Session) awaitChildren(ctx context.Context) {
+	for _, c := range s.listChildren() {
+		c.waitUntilDone(ctx)
+		c.lockOutcome()
+		err := c.outcome.GetParentError(c.err)
+		c.unlockOutcome()
+		if err != nil {
+			s.recordFailure(err)
+		}
+	}
+}
+
+// takeReceivedIDs returns the Request.ReceivedIDs of the next request. If that is lost, the coordinator accepts
+// those children when a relative needs their locks, or at the commit.
+func (s *Session) takeReceivedIDs() []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ids := s.receivedIDs
+	s.receivedIDs = nil
+	return ids
+}
