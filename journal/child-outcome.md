@@ -33,6 +33,11 @@ The second commits a booking without a payment whose error nobody could act on. 
 function has returned. The body fails. A goroutine that waits for a cancelled future does not count, so "wait for the first of three in
 goroutines, cancel the others" works.
 
+## A local child's context
+
+The first version only refused operations whose own context had ended. The independent checker then found 90 children in 40 s that saw their
+context end, went on with another one and succeeded. A child's context now ends exactly when the child is aborted.
+
 ## Batches
 
 The manual said that a failed step does not fail its transaction. That is the unpaid booking again, with a documented caveat. A failure that
@@ -57,4 +62,4 @@ Phase 2 now goes from each caller to its callee. The caller always knows the hig
 extended up to its timeout, and `lazy` needs no rounds at all. The cost is one message per running call and period, where a round carried one
 number for it. Idle holds, which are the 100,000 of the brief, have no running call. A call that starts with its transaction gets no message.
 
-A call with a timeout of a whole deadline would still have expired together with its root. The root gives it up 150 ms earlier.
+A call that lasts a whole deadline would still have expired together with its root. The root gives it up 150 ms earlier.

@@ -33,8 +33,10 @@ var errParentFailed = txerror.New(txerror.Aborted, "the parent activity failed")
 type Activity struct {
 	parentState
 	// self is how the parent sees a local child. It is nil for the top activity of a tree.
-	self      *Child
-	procedure Procedure
+	self *Child
+	// boundContext is nil except in a local child whose context may end before its parent does.
+	boundContext context.Context
+	procedure    Procedure
 	// payload has the arguments, and once the activity is ending its result.
 	payload []byte
 	// err is the returned error, or the cause if isFenced.
@@ -145,7 +147,11 @@ func (a *Activity) runBody() {
 		a.handleReturn(result, failure)
 	}()
 	result, err := a.procedure(a, arguments)
-	failure, hasReturned = txerror.Convert(err), true
+	failure = txerror.Convert(err)
+	if failure == nil {
+		a.checkBoundContext()
+	}
+	hasReturned = true
 }
 
 func (a *Activity) describePanic(value any) *txerror.Error {

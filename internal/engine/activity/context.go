@@ -82,6 +82,7 @@ type callerContext struct {
 }
 
 func (a *Activity) inspectContext(ctx context.Context) callerContext {
+	a.checkBoundContext()
 	if owner, isActivity := ctx.(*activityContext); isActivity && owner.tree == a.tree && owner.path.Contains(a.path) {
 		return callerContext{}
 	}
@@ -116,9 +117,16 @@ func (a *Activity) startFuture(ctx context.Context, start func(c *Child, caller 
 	r.mutex.Lock()
 	defer r.unlockEngine()
 	start(c, caller)
-	if caller.ctx == nil || !c.isRunning() {
-		return c
+	c.bindContext(caller.ctx)
+	return c
+}
+
+// bindContext makes the end of ctx, which may be nil, interrupt c.
+func (c *Child) bindContext(ctx context.Context) {
+	if ctx == nil || !c.isRunning() {
+		return
 	}
+	r := c.parent.tree.runtime
 	var unbind func() bool
 	r.runUnlocked(func() { unbind = r.watchContext(ctx, c.interruptChild) })
 	if c.isRunning() {
@@ -126,5 +134,18 @@ func (a *Activity) startFuture(ctx context.Context, start func(c *Child, caller 
 	} else {
 		unbind()
 	}
-	return c
+}
+
+// checkBoundContext fences a if the context of its body has ended, so that the body cannot see that end
+// before the interruption. The caller does not hold the mutex.
+func (a *Activity) checkBoundContext() {
+	if a.boundContext == nil {
+		return
+	}
+	if cause := txerror.ConvertContext(a.boundContext); cause != nil {
+		r := a.tree.runtime
+		r.mutex.Lock()
+		defer r.unlockEngine()
+		a.self.interruptChild(cause)
+	}
 }

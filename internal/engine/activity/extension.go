@@ -79,7 +79,7 @@ func (p *participant) needsExtension() bool {
 // into the root's view, and that no round extends before then.
 func (t *root) inspectCalls() (lowestRelease clock.Timestamp) {
 	env := t.runtime.env
-	// A call that may fail alone is given up just before it would make its root expire.
+	// A call is given up just before it would make its root expire.
 	horizon := env.Clock.GetNow().Add(env.Settings.CohortPeriod * 3 / (2 * urgentDivisor))
 	lowestRelease, hasShortCalls := clock.Never, false
 	t.top.visitCalls(func(c *Child) {
@@ -92,7 +92,7 @@ func (t *root) inspectCalls() (lowestRelease clock.Timestamp) {
 		hasShortCalls = true
 		switch {
 		case c.isQuiescing() || !env.Policy.ExpiresLocks:
-		case c.mayFail && c.release < horizon:
+		case c.release < horizon:
 			c.cancelCall(c.newTimeoutError())
 		default:
 			lowestRelease = min(lowestRelease, c.release)

@@ -39,7 +39,12 @@ func (a *Activity) StartChild(body Body) *Child { return a.StartChildContext(a.G
 
 // StartChildContext is StartChild for a child that fails when ctx ends.
 func (a *Activity) StartChildContext(ctx context.Context, body Body) *Child {
-	return a.startFuture(ctx, func(c *Child, caller callerContext) { a.startLocal(c, wrapBody(body), nil, caller.err) })
+	return a.startFuture(ctx, func(c *Child, caller callerContext) {
+		a.startLocal(c, wrapBody(body), nil, caller.err)
+		if c.local != nil {
+			c.local.boundContext = caller.ctx
+		}
+	})
 }
 
 // RunChild runs body as a local subtransaction on the calling goroutine.
@@ -47,18 +52,18 @@ func (a *Activity) RunChild(body Body) ([]byte, error) {
 	return a.RunChildContext(a.GetContext(), body)
 }
 
-// RunChildContext is RunChild for a child that does not start if ctx has ended, and that fails if ctx ends
-// while the child waits for its own children.
+// RunChildContext is RunChild for a child that fails when ctx ends.
 func (a *Activity) RunChildContext(ctx context.Context, body Body) ([]byte, error) {
 	r, caller, c := a.tree.runtime, a.inspectContext(ctx), &Child{}
 	r.mutex.Lock()
 	defer r.unlockEngine()
 	a.openLocal(c, caller.err)
 	if c.local != nil {
-		c.local.procedure = wrapBody(body)
+		c.local.procedure, c.local.boundContext = wrapBody(body), caller.ctx
 		a.blockedCount++
+		c.bindContext(caller.ctx)
 		r.runUnlocked(c.local.runBody)
-		a.parkForChildren(&caller, c.getRange())
+		a.parkForChildren(&callerContext{}, c.getRange())
 		a.blockedCount--
 	}
 	result, err := c.reportResult()
