@@ -34,6 +34,8 @@ type scenarioDetails struct {
 	// Recovery is that of the bookings that need the orphans' windows or the failed site, or of the service level.
 	Recovery *float64 `json:"recovery_s"`
 
+	// TimelyRecovery, in congestion, is Recovery for answers within the latency limit.
+	TimelyRecovery *float64 `json:"timely_recovery_s,omitempty"`
 	// Entering describes the bookings whose home is a disturbed site.
 	Entering *enteringBookings `json:"entering,omitempty"`
 	// Slowest has the slowest requests that arrived during the disturbance, at most one of each 100 ms.

@@ -72,6 +72,9 @@ func convertToMilliseconds(duration time.Duration) float64 {
 }
 
 func (d *scenarioDetails) addDisturbanceLines(text *textBuilder) {
+	if d.TimelyRecovery != nil {
+		text.addLine("90%% of bookings timely\t%s after the fault", formatSeconds(d.TimelyRecovery))
+	}
 	if e := d.Entering; e != nil {
 		text.addLine("entering at the site\t%.0f/s before, %.0f/s disturbed; recovery %s", e.BaselineGoodput, e.DisturbedGoodput, formatSeconds(e.Recovery))
 	}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
 )
@@ -55,12 +56,12 @@ func (r *run) measureResources(ctx context.Context) error {
 		return err
 	}
 	generatorStart, startErr := getProcessCPUTime()
-	nodesStart := r.readNodeResources(ctx)
+	nodesStart, loadsStart := r.readNodeResources(ctx)
 	if err := r.waitUntil(ctx, r.getTime(1)); err != nil {
 		return err
 	}
 	generatorEnd, endErr := getProcessCPUTime()
-	nodesEnd := r.readNodeResources(ctx)
+	nodesEnd, loadsEnd := r.readNodeResources(ctx)
 	nodes := nodesEnd.Subtract(nodesStart.Totals)
 	r.report.Resources = resources{
 		NodeCores:       measure.Divide(nodes.CPU.Seconds(), r.duration.Seconds()),
@@ -71,16 +72,19 @@ func (r *run) measureResources(ctx context.Context) error {
 		MaxConnections:  nodesEnd.MaxNodeConnections,
 		IsComplete:      nodesStart.IsComplete && nodesEnd.IsComplete,
 	}
+	r.report.attribution = newAttribution(r.bed.Nodes, loadsStart, loadsEnd)
 	r.report.Traffic = newTraffic(nodes)
 	return errors.Join(startErr, endErr)
 }
 
 // readNodeResources leaves the nodes' figures to the primary.
-func (r *run) readNodeResources(ctx context.Context) testbed.Reading {
+func (r *run) readNodeResources(ctx context.Context) (testbed.Reading, []*adminv1.GetLoadResponse) {
 	if r.generator != nil {
-		return testbed.Reading{}
+		return testbed.Reading{}, nil
 	}
-	return r.bed.TakeReading(ctx)
+	loads := make(chan []*adminv1.GetLoadResponse, 1)
+	go func() { loads <- r.bed.GetLoads(ctx) }()
+	return r.bed.TakeReading(ctx), <-loads
 }
 
 func getProcessCPUTime() (time.Duration, error) {

@@ -30,11 +30,14 @@ const (
 	defaultScenarioDuration = time.Minute
 	defaultWarmUp           = 10 * time.Second
 	maxDuration             = 24 * time.Hour
+	minLinkHeadroom         = 0.1
 	maxScale                = 100
 )
 
 // options are the flags of the command. NewCommand describes each.
 type options struct {
+	linkHeadroom                       float64
+	faultDuration                      time.Duration
 	workload                           string
 	rankSeed                           uint64
 	omitsExhaustedRecords, printsRanks bool
@@ -78,13 +81,22 @@ func (o *options) applyDefaults(isSet func(flag string) bool) {
 	if !isSet("warm-up") && o.replayPath == "" {
 		o.warmUp = min(defaultWarmUp, o.duration/4).Truncate(measure.Resolution)
 	}
-	if o.url != "" {
+	if faults := scenarios[o.scenario].faults; len(faults) > 0 {
+		o.fault = cmp.Or(o.fault, faults[0])
+	} else if o.url != "" {
 		o.fault = cmp.Or(o.fault, faultCutOff)
 	}
 	o.fault = cmp.Or(o.fault, faultKill)
 }
 
 func listScenarios() string { return strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ") }
+
+func (o *options) listFaults() []string {
+	if faults := scenarios[o.scenario].faults; len(faults) > 0 {
+		return faults
+	}
+	return []string{faultKill, faultCutOff, faultCutOffSite}
+}
 
 func (o *options) validateFlags() error {
 	switch _, isKnown := scenarios[o.scenario]; {
@@ -116,8 +128,12 @@ func (o *options) validateFlags() error {
 		return fmt.Errorf("--replay cannot be combined with --stored-bookings %d", o.storedBookingCount)
 	case o.maxInFlight < 1:
 		return fmt.Errorf("--max-in-flight %d is below the minimum 1", o.maxInFlight)
-	case o.fault != faultKill && o.fault != faultCutOff && o.fault != faultCutOffSite:
-		return fmt.Errorf("--fault %q is not %s, %s or %s", o.fault, faultKill, faultCutOff, faultCutOffSite)
+	case !slices.Contains(o.listFaults(), o.fault):
+		return fmt.Errorf("--fault %q is not one of %s", o.fault, strings.Join(o.listFaults(), ", "))
+	case o.faultDuration != 0 && (o.faultDuration < measure.Resolution || o.faultDuration > maxCongestionFault):
+		return fmt.Errorf("--fault-duration %v is outside %v to %v", o.faultDuration, measure.Resolution, maxCongestionFault)
+	case o.linkHeadroom != 0 && !(o.linkHeadroom >= minLinkHeadroom && o.linkHeadroom <= maxScale):
+		return fmt.Errorf("--link-headroom %v is neither 0 nor from %v to %d", o.linkHeadroom, minLinkHeadroom, maxScale)
 	case o.fault == faultKill && o.url != "":
 		return fmt.Errorf("--fault %s needs the command's own cluster; with --url, use --fault %s", faultKill, faultCutOff)
 	case o.orphans != orphansIdle && o.orphans != orphansRunning:

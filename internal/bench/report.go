@@ -52,14 +52,17 @@ type report struct {
 	Stored       *storeReport      `json:"stored,omitempty"`
 	Idle         *idleReport       `json:"idle,omitempty"`
 	Timeline     []timelineRow     `json:"timeline"`
+	attribution
 }
 
 type resources struct {
 	NodeCores      float64 `json:"node_cores"`
 	GeneratorCores float64 `json:"generator_cores"`
-	// The CPU times are for each committed booking, and include its share of the other operations.
+	// The CPU times and byte counts are for each committed booking, and include its share of the other operations.
 	NodeCPU         float64 `json:"node_cpu_ms_per_booking"`
 	GeneratorCPU    float64 `json:"generator_cpu_ms_per_booking"`
+	PeerBytes       float64 `json:"peer_bytes_per_booking"`
+	DiskBytes       float64 `json:"disk_bytes_per_booking"`
 	MaxNodeMemory   uint64  `json:"max_node_memory_bytes"`
 	MeanLiveHeap    uint64  `json:"mean_node_live_heap_bytes"`
 	MeanConnections float64 `json:"mean_node_connections"`
@@ -148,6 +151,10 @@ func (r *run) summarizeLoad(timelines measure.Timelines, elapsed time.Duration) 
 	}
 	result.Resources.NodeCPU = measure.Divide(1000*result.Resources.NodeCores, result.Goodput)
 	result.Resources.GeneratorCPU = measure.Divide(1000*result.Resources.GeneratorCores, result.Goodput)
+	for _, node := range result.Nodes {
+		result.Resources.PeerBytes += measure.Divide(float64(node.PeerBytes), result.Goodput*result.Duration)
+		result.Resources.DiskBytes += measure.Divide(float64(node.DiskBytes), result.Goodput*result.Duration)
+	}
 	for at := time.Duration(0); at < time.Duration(max(len(timelines.Bookings), len(timelines.Probes)))*measure.Resolution; at += time.Second {
 		all, probes := timelines.Bookings.SumCounts(at, at+time.Second), timelines.Probes.SumCounts(at, at+time.Second)
 		slowest, lag := timelines.Peaks.FindSlowest(at, at+time.Second)
@@ -220,6 +227,7 @@ func (r *report) formatText() string {
 	if !r.Resources.IsComplete {
 		text.addLine("warning\ta node did not answer a status request, so the nodes' CPU and traffic figures are wrong")
 	}
+	text.addLine("bytes per booking\t%.0f between nodes, %.0f to disks", r.Resources.PeerBytes, r.Resources.DiskBytes)
 	text.addLine("largest node\t%d MiB", r.Resources.MaxNodeMemory>>20)
 	text.addLine("traffic\t%s", r.Traffic.formatText())
 	checked := r.Verification
@@ -239,6 +247,7 @@ func (r *report) formatText() string {
 			text.addLine("history\t%s", line)
 		}
 	}
+	r.addAttributionLines(&text)
 	if r.Details != nil {
 		r.Details.addLines(&text, r.Timeline)
 	}

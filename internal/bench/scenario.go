@@ -33,6 +33,8 @@ type plan struct {
 type scenario struct {
 	adjustPlan  func(*run) error
 	needsFaults bool
+	// faults, unless empty, has the values of --fault in place of those of an outage. The first is the default.
+	faults []string
 	// workload, unless empty, is the only value of --workload that the scenario accepts.
 	workload string
 	// isSaturating means that local nodes would take the processors that the generator needs for its schedule.
@@ -45,6 +47,8 @@ var scenarios = addWorkloadScenarios(map[string]scenario{
 	"coordinator-crash": {adjustPlan: planCoordinatorCrash, needsFaults: true, faultSiteProcessorCount: orphanProcessorCount},
 	"clock-skew":        {adjustPlan: planClockSkew, needsFaults: true, faultSiteProcessorCount: orphanProcessorCount},
 	"site-outage":       {adjustPlan: planSiteOutage, needsFaults: true},
+	"slow-node":         {adjustPlan: planSlowNode, needsFaults: true, faults: []string{faultSlowProcessor, faultLinkDelay, faultSlowDisk, faultCutLink}},
+	"congestion":        {adjustPlan: planCongestion, needsFaults: true, faults: []string{faultStall, faultCutOffSite, faultSpike}},
 	"long-bookings":     {adjustPlan: planLongBookings},
 	scenarioFaults:      {adjustPlan: planFaults, needsFaults: true},
 	"node-rebuild":      {adjustPlan: planNodeRebuild},

@@ -116,6 +116,14 @@ func (r *run) planSpike(start, end time.Duration) {
 	r.plan.maxLag = maxGeneratorLag
 }
 
+func (r *run) announceSpike(ctx context.Context, start, end time.Duration) error {
+	if err := r.waitUntil(ctx, start); err != nil {
+		return err
+	}
+	r.recordEvent("%d times the rate until %.1f s", overloadFactor, end.Seconds())
+	return nil
+}
+
 // compareGoodput returns the goodput from start to end as a share of that before start. Exhausted records lower
 // the goodput of any system during a run, so with them it compares the answers to the other bookings.
 func (r *run) compareGoodput(timeline measure.Timeline, start, end time.Duration) float64 {
@@ -135,10 +143,9 @@ func planOverload(r *run) error {
 	r.planSpike(start, end)
 	var peakMemory [2]uint64
 	r.plan.runScript = func(ctx context.Context) error {
-		if err := r.waitUntil(ctx, start); err != nil {
+		if err := r.announceSpike(ctx, start, end); err != nil {
 			return err
 		}
-		r.recordEvent("%d times the rate until %.1f s", overloadFactor, end.Seconds())
 		for at := start; at < end; at = max(at+memoryPollInterval, time.Since(r.driver.GetStart())) {
 			if err := r.waitUntil(ctx, at); err != nil {
 				return err

@@ -19,7 +19,8 @@ const (
 	// parallelStepBudget is about 1 ms of input. An executor with a backlog then publishes output all the time, and not only at its end.
 	parallelStepBudget = 64
 	// utilizationInterval is the period over which the executors' utilization is measured.
-	utilizationInterval = 50 * time.Millisecond
+	utilizationInterval  = 50 * time.Millisecond
+	saturatedUtilization = 0.9
 )
 
 // executorPool runs the engine's executors. Under light load the loop's goroutine runs them in turn, which wakes no
@@ -33,6 +34,8 @@ type executorPool struct {
 	isParallel       bool
 	measuredAt       time.Duration
 	goroutines       sync.WaitGroup
+	// loop has the loop's iterations without the steps of executors.
+	loop utilization
 }
 
 type executorRunner struct {
@@ -44,8 +47,25 @@ type executorRunner struct {
 	requests chan struct{}
 	stall    stallDetector
 	isClosed atomic.Bool
-	// busyTime is the duration of the steps since the last measurement.
-	busyTime atomic.Int64
+	utilization
+}
+
+// utilization accumulates the time of one goroutine's steps.
+type utilization struct {
+	busyTime, saturatedTime atomic.Int64
+	// measuredBusyTime is busyTime at the last endInterval.
+	measuredBusyTime int64
+}
+
+// endInterval returns the busy time of the interval that ends now.
+func (u *utilization) endInterval(interval time.Duration) int64 {
+	busyTime := u.busyTime.Load() - u.measuredBusyTime
+	u.measuredBusyTime += busyTime
+	if float64(busyTime) > saturatedUtilization*float64(interval) {
+		// A step counts when it ends, so it may cover earlier intervals.
+		u.saturatedTime.Add(max(busyTime, int64(interval)))
+	}
+	return busyTime
 }
 
 func newExecutorPool(parallelUtilization float64) (pool *executorPool, schedulers [engine.ExecutorCount]activity.Scheduler) {
@@ -91,9 +111,10 @@ func (p *executorPool) updateMode(now time.Duration) {
 	if interval < utilizationInterval {
 		return
 	}
+	p.loop.endInterval(interval)
 	var busyTime int64
 	for _, r := range p.runners {
-		busyTime += r.busyTime.Swap(0)
+		busyTime += r.endInterval(interval)
 	}
 	p.measuredAt, p.isParallel = now, float64(busyTime) > p.parallelUtilization*float64(interval) && p.isMultiprocessor
 }

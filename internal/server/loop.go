@@ -46,6 +46,7 @@ func (s *Server) runLoop() error {
 			s.logger.Warn("loop iteration was slow", "wait", start-previousEnd, "input", pollEnd-start, "executors", executorsEnd-pollEnd, "output", end-executorsEnd)
 		}
 		previousEnd = end
+		s.executors.loop.busyTime.Add(int64(pollEnd - start + end - executorsEnd))
 		if delay := limiter.takeToken(end); delay > 0 {
 			delay = roundUpSleep(delay)
 			time.Sleep(delay)

@@ -64,9 +64,10 @@ func (t *Transport) Flush() (next time.Duration) {
 		return IdleInterval
 	}
 	now := t.getElapsed()
-	for len(t.schedule) > 0 && t.schedule[0].dueTime <= now {
+	for len(t.schedule) > 0 && t.egress.getStartTime(t.schedule[0].dueTime) <= now {
 		l := t.schedule[0]
 		chunk := l.queue.peekChunk()
+		t.egress.recordChunk(t.egress.getStartTime(l.dueTime), len(chunk))
 		if t.writeChunk(l, chunk) {
 			l.connection.isAwaitingInput = true
 			l.queue.consumeBytes(len(chunk))
@@ -76,7 +77,7 @@ func (t *Transport) Flush() (next time.Duration) {
 	if len(t.schedule) == 0 {
 		return IdleInterval
 	}
-	return max(t.schedule[0].dueTime-t.getElapsed(), 0)
+	return max(t.egress.getStartTime(t.schedule[0].dueTime)-t.getElapsed(), 0)
 }
 
 // scheduleLink keeps l in t.schedule exactly while it has a frame and a connection that accepts output.

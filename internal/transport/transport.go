@@ -60,6 +60,8 @@ type Transport struct {
 	writeBuffer []byte
 	checkTicker timer.Ticker
 
+	egress egress
+
 	waitState        atomic.Int32
 	versions         atomic.Pointer[version.Range]
 	isIssuerCheckDue atomic.Bool

@@ -44,6 +44,8 @@ const (
 	// AdminServiceGetOverviewProcedure is the fully-qualified name of the AdminService's GetOverview
 	// RPC.
 	AdminServiceGetOverviewProcedure = "/fencetx.admin.v1.AdminService/GetOverview"
+	// AdminServiceGetLoadProcedure is the fully-qualified name of the AdminService's GetLoad RPC.
+	AdminServiceGetLoadProcedure = "/fencetx.admin.v1.AdminService/GetLoad"
 	// AdminServiceListTransactionsProcedure is the fully-qualified name of the AdminService's
 	// ListTransactions RPC.
 	AdminServiceListTransactionsProcedure = "/fencetx.admin.v1.AdminService/ListTransactions"
@@ -64,6 +66,9 @@ const (
 	// AdminServiceInjectDiskFaultProcedure is the fully-qualified name of the AdminService's
 	// InjectDiskFault RPC.
 	AdminServiceInjectDiskFaultProcedure = "/fencetx.admin.v1.AdminService/InjectDiskFault"
+	// AdminServiceInjectResourceFaultProcedure is the fully-qualified name of the AdminService's
+	// InjectResourceFault RPC.
+	AdminServiceInjectResourceFaultProcedure = "/fencetx.admin.v1.AdminService/InjectResourceFault"
 	// AdminServiceInjectSiteFaultProcedure is the fully-qualified name of the AdminService's
 	// InjectSiteFault RPC.
 	AdminServiceInjectSiteFaultProcedure = "/fencetx.admin.v1.AdminService/InjectSiteFault"
@@ -97,6 +102,8 @@ type AdminServiceClient interface {
 	GetSiteStatus(context.Context, *connect.Request[GetSiteStatusRequest]) (*connect.Response[GetSiteStatusResponse], error)
 	// GetOverview returns the data of the dashboard.
 	GetOverview(context.Context, *connect.Request[GetOverviewRequest]) (*connect.Response[GetOverviewResponse], error)
+	// GetLoad returns the called node's use of its executors, links and disk, and its transactions' latency by stage.
+	GetLoad(context.Context, *connect.Request[GetLoadRequest]) (*connect.Response[GetLoadResponse], error)
 	// ListTransactions returns the oldest open, orphaned and in-doubt read-write transactions.
 	ListTransactions(context.Context, *connect.Request[ListTransactionsRequest]) (*connect.Response[ListTransactionsResponse], error)
 	// GetTransaction returns the activities, locks and deadlines of one transaction on all nodes.
@@ -112,6 +119,8 @@ type AdminServiceClient interface {
 	InjectLinkFault(context.Context, *connect.Request[InjectLinkFaultRequest]) (*connect.Response[InjectLinkFaultResponse], error)
 	// InjectDiskFault stalls the called node's disk.
 	InjectDiskFault(context.Context, *connect.Request[InjectDiskFaultRequest]) (*connect.Response[InjectDiskFaultResponse], error)
+	// InjectResourceFault slows the called node's processors, disk or network interface.
+	InjectResourceFault(context.Context, *connect.Request[InjectResourceFaultRequest]) (*connect.Response[InjectResourceFaultResponse], error)
 	// InjectSiteFault passes a fault to every node of a site. The called node must enable fault injection too.
 	InjectSiteFault(context.Context, *connect.Request[InjectSiteFaultRequest]) (*connect.Response[InjectSiteFaultResponse], error)
 	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
@@ -168,6 +177,13 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getLoad: connect.NewClient[GetLoadRequest, GetLoadResponse](
+			httpClient,
+			baseURL+AdminServiceGetLoadProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetLoad")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listTransactions: connect.NewClient[ListTransactionsRequest, ListTransactionsResponse](
 			httpClient,
 			baseURL+AdminServiceListTransactionsProcedure,
@@ -211,6 +227,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceInjectDiskFaultProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("InjectDiskFault")),
+			connect.WithClientOptions(opts...),
+		),
+		injectResourceFault: connect.NewClient[InjectResourceFaultRequest, InjectResourceFaultResponse](
+			httpClient,
+			baseURL+AdminServiceInjectResourceFaultProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("InjectResourceFault")),
 			connect.WithClientOptions(opts...),
 		),
 		injectSiteFault: connect.NewClient[InjectSiteFaultRequest, InjectSiteFaultResponse](
@@ -261,24 +283,26 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	getNodeStatus    *connect.Client[GetNodeStatusRequest, GetNodeStatusResponse]
-	getClusterStatus *connect.Client[GetClusterStatusRequest, GetClusterStatusResponse]
-	getSiteStatus    *connect.Client[GetSiteStatusRequest, GetSiteStatusResponse]
-	getOverview      *connect.Client[GetOverviewRequest, GetOverviewResponse]
-	listTransactions *connect.Client[ListTransactionsRequest, ListTransactionsResponse]
-	getTransaction   *connect.Client[GetTransactionRequest, GetTransactionResponse]
-	getLocks         *connect.Client[GetLocksRequest, GetLocksResponse]
-	abortTransaction *connect.Client[AbortTransactionRequest, AbortTransactionResponse]
-	injectClockFault *connect.Client[InjectClockFaultRequest, InjectClockFaultResponse]
-	injectLinkFault  *connect.Client[InjectLinkFaultRequest, InjectLinkFaultResponse]
-	injectDiskFault  *connect.Client[InjectDiskFaultRequest, InjectDiskFaultResponse]
-	injectSiteFault  *connect.Client[InjectSiteFaultRequest, InjectSiteFaultResponse]
-	declareCurrent   *connect.Client[DeclareCurrentRequest, DeclareCurrentResponse]
-	finalizeUpgrade  *connect.Client[FinalizeUpgradeRequest, FinalizeUpgradeResponse]
-	storeVersion     *connect.Client[StoreVersionRequest, StoreVersionResponse]
-	getTopology      *connect.Client[GetTopologyRequest, GetTopologyResponse]
-	changeTopology   *connect.Client[ChangeTopologyRequest, ChangeTopologyResponse]
-	yieldLeadership  *connect.Client[YieldLeadershipRequest, YieldLeadershipResponse]
+	getNodeStatus       *connect.Client[GetNodeStatusRequest, GetNodeStatusResponse]
+	getClusterStatus    *connect.Client[GetClusterStatusRequest, GetClusterStatusResponse]
+	getSiteStatus       *connect.Client[GetSiteStatusRequest, GetSiteStatusResponse]
+	getOverview         *connect.Client[GetOverviewRequest, GetOverviewResponse]
+	getLoad             *connect.Client[GetLoadRequest, GetLoadResponse]
+	listTransactions    *connect.Client[ListTransactionsRequest, ListTransactionsResponse]
+	getTransaction      *connect.Client[GetTransactionRequest, GetTransactionResponse]
+	getLocks            *connect.Client[GetLocksRequest, GetLocksResponse]
+	abortTransaction    *connect.Client[AbortTransactionRequest, AbortTransactionResponse]
+	injectClockFault    *connect.Client[InjectClockFaultRequest, InjectClockFaultResponse]
+	injectLinkFault     *connect.Client[InjectLinkFaultRequest, InjectLinkFaultResponse]
+	injectDiskFault     *connect.Client[InjectDiskFaultRequest, InjectDiskFaultResponse]
+	injectResourceFault *connect.Client[InjectResourceFaultRequest, InjectResourceFaultResponse]
+	injectSiteFault     *connect.Client[InjectSiteFaultRequest, InjectSiteFaultResponse]
+	declareCurrent      *connect.Client[DeclareCurrentRequest, DeclareCurrentResponse]
+	finalizeUpgrade     *connect.Client[FinalizeUpgradeRequest, FinalizeUpgradeResponse]
+	storeVersion        *connect.Client[StoreVersionRequest, StoreVersionResponse]
+	getTopology         *connect.Client[GetTopologyRequest, GetTopologyResponse]
+	changeTopology      *connect.Client[ChangeTopologyRequest, ChangeTopologyResponse]
+	yieldLeadership     *connect.Client[YieldLeadershipRequest, YieldLeadershipResponse]
 }
 
 // GetNodeStatus calls fencetx.admin.v1.AdminService.GetNodeStatus.
@@ -299,6 +323,11 @@ func (c *adminServiceClient) GetSiteStatus(ctx context.Context, req *connect.Req
 // GetOverview calls fencetx.admin.v1.AdminService.GetOverview.
 func (c *adminServiceClient) GetOverview(ctx context.Context, req *connect.Request[GetOverviewRequest]) (*connect.Response[GetOverviewResponse], error) {
 	return c.getOverview.CallUnary(ctx, req)
+}
+
+// GetLoad calls fencetx.admin.v1.AdminService.GetLoad.
+func (c *adminServiceClient) GetLoad(ctx context.Context, req *connect.Request[GetLoadRequest]) (*connect.Response[GetLoadResponse], error) {
+	return c.getLoad.CallUnary(ctx, req)
 }
 
 // ListTransactions calls fencetx.admin.v1.AdminService.ListTransactions.
@@ -334,6 +363,11 @@ func (c *adminServiceClient) InjectLinkFault(ctx context.Context, req *connect.R
 // InjectDiskFault calls fencetx.admin.v1.AdminService.InjectDiskFault.
 func (c *adminServiceClient) InjectDiskFault(ctx context.Context, req *connect.Request[InjectDiskFaultRequest]) (*connect.Response[InjectDiskFaultResponse], error) {
 	return c.injectDiskFault.CallUnary(ctx, req)
+}
+
+// InjectResourceFault calls fencetx.admin.v1.AdminService.InjectResourceFault.
+func (c *adminServiceClient) InjectResourceFault(ctx context.Context, req *connect.Request[InjectResourceFaultRequest]) (*connect.Response[InjectResourceFaultResponse], error) {
+	return c.injectResourceFault.CallUnary(ctx, req)
 }
 
 // InjectSiteFault calls fencetx.admin.v1.AdminService.InjectSiteFault.
@@ -381,6 +415,8 @@ type AdminServiceHandler interface {
 	GetSiteStatus(context.Context, *connect.Request[GetSiteStatusRequest]) (*connect.Response[GetSiteStatusResponse], error)
 	// GetOverview returns the data of the dashboard.
 	GetOverview(context.Context, *connect.Request[GetOverviewRequest]) (*connect.Response[GetOverviewResponse], error)
+	// GetLoad returns the called node's use of its executors, links and disk, and its transactions' latency by stage.
+	GetLoad(context.Context, *connect.Request[GetLoadRequest]) (*connect.Response[GetLoadResponse], error)
 	// ListTransactions returns the oldest open, orphaned and in-doubt read-write transactions.
 	ListTransactions(context.Context, *connect.Request[ListTransactionsRequest]) (*connect.Response[ListTransactionsResponse], error)
 	// GetTransaction returns the activities, locks and deadlines of one transaction on all nodes.
@@ -396,6 +432,8 @@ type AdminServiceHandler interface {
 	InjectLinkFault(context.Context, *connect.Request[InjectLinkFaultRequest]) (*connect.Response[InjectLinkFaultResponse], error)
 	// InjectDiskFault stalls the called node's disk.
 	InjectDiskFault(context.Context, *connect.Request[InjectDiskFaultRequest]) (*connect.Response[InjectDiskFaultResponse], error)
+	// InjectResourceFault slows the called node's processors, disk or network interface.
+	InjectResourceFault(context.Context, *connect.Request[InjectResourceFaultRequest]) (*connect.Response[InjectResourceFaultResponse], error)
 	// InjectSiteFault passes a fault to every node of a site. The called node must enable fault injection too.
 	InjectSiteFault(context.Context, *connect.Request[InjectSiteFaultRequest]) (*connect.Response[InjectSiteFaultResponse], error)
 	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
@@ -448,6 +486,13 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceGetLoadHandler := connect.NewUnaryHandler(
+		AdminServiceGetLoadProcedure,
+		svc.GetLoad,
+		connect.WithSchema(adminServiceMethods.ByName("GetLoad")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceListTransactionsHandler := connect.NewUnaryHandler(
 		AdminServiceListTransactionsProcedure,
 		svc.ListTransactions,
@@ -491,6 +536,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceInjectDiskFaultProcedure,
 		svc.InjectDiskFault,
 		connect.WithSchema(adminServiceMethods.ByName("InjectDiskFault")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceInjectResourceFaultHandler := connect.NewUnaryHandler(
+		AdminServiceInjectResourceFaultProcedure,
+		svc.InjectResourceFault,
+		connect.WithSchema(adminServiceMethods.ByName("InjectResourceFault")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceInjectSiteFaultHandler := connect.NewUnaryHandler(
@@ -546,6 +597,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetSiteStatusHandler.ServeHTTP(w, r)
 		case AdminServiceGetOverviewProcedure:
 			adminServiceGetOverviewHandler.ServeHTTP(w, r)
+		case AdminServiceGetLoadProcedure:
+			adminServiceGetLoadHandler.ServeHTTP(w, r)
 		case AdminServiceListTransactionsProcedure:
 			adminServiceListTransactionsHandler.ServeHTTP(w, r)
 		case AdminServiceGetTransactionProcedure:
@@ -560,6 +613,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceInjectLinkFaultHandler.ServeHTTP(w, r)
 		case AdminServiceInjectDiskFaultProcedure:
 			adminServiceInjectDiskFaultHandler.ServeHTTP(w, r)
+		case AdminServiceInjectResourceFaultProcedure:
+			adminServiceInjectResourceFaultHandler.ServeHTTP(w, r)
 		case AdminServiceInjectSiteFaultProcedure:
 			adminServiceInjectSiteFaultHandler.ServeHTTP(w, r)
 		case AdminServiceDeclareCurrentProcedure:
@@ -599,6 +654,10 @@ func (UnimplementedAdminServiceHandler) GetOverview(context.Context, *connect.Re
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.GetOverview is not implemented"))
 }
 
+func (UnimplementedAdminServiceHandler) GetLoad(context.Context, *connect.Request[GetLoadRequest]) (*connect.Response[GetLoadResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.GetLoad is not implemented"))
+}
+
 func (UnimplementedAdminServiceHandler) ListTransactions(context.Context, *connect.Request[ListTransactionsRequest]) (*connect.Response[ListTransactionsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.ListTransactions is not implemented"))
 }
@@ -625,6 +684,10 @@ func (UnimplementedAdminServiceHandler) InjectLinkFault(context.Context, *connec
 
 func (UnimplementedAdminServiceHandler) InjectDiskFault(context.Context, *connect.Request[InjectDiskFaultRequest]) (*connect.Response[InjectDiskFaultResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.InjectDiskFault is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) InjectResourceFault(context.Context, *connect.Request[InjectResourceFaultRequest]) (*connect.Response[InjectResourceFaultResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.InjectResourceFault is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) InjectSiteFault(context.Context, *connect.Request[InjectSiteFaultRequest]) (*connect.Response[InjectSiteFaultResponse], error) {

@@ -2708,7 +2708,7 @@ var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
+	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"M\n" +
 	"\x15GetNodeStatusResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.fencetx.admin.v1.NodeStatusR\x06status\"\x19\n" +
@@ -2935,19 +2935,21 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\trequested\x18\x05 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\trequested\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
-	"\x17YieldLeadershipResponse2\xc7\x0e\n" +
+	"\x17YieldLeadershipResponse2\x90\x10\n" +
 	"\fAdminService\x12e\n" +
 	"\rGetNodeStatus\x12&.fencetx.admin.v1.GetNodeStatusRequest\x1a'.fencetx.admin.v1.GetNodeStatusResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10GetClusterStatus\x12).fencetx.admin.v1.GetClusterStatusRequest\x1a*.fencetx.admin.v1.GetClusterStatusResponse\"\x03\x90\x02\x01\x12e\n" +
 	"\rGetSiteStatus\x12&.fencetx.admin.v1.GetSiteStatusRequest\x1a'.fencetx.admin.v1.GetSiteStatusResponse\"\x03\x90\x02\x01\x12_\n" +
-	"\vGetOverview\x12$.fencetx.admin.v1.GetOverviewRequest\x1a%.fencetx.admin.v1.GetOverviewResponse\"\x03\x90\x02\x01\x12n\n" +
+	"\vGetOverview\x12$.fencetx.admin.v1.GetOverviewRequest\x1a%.fencetx.admin.v1.GetOverviewResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\aGetLoad\x12 .fencetx.admin.v1.GetLoadRequest\x1a!.fencetx.admin.v1.GetLoadResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10ListTransactions\x12).fencetx.admin.v1.ListTransactionsRequest\x1a*.fencetx.admin.v1.ListTransactionsResponse\"\x03\x90\x02\x01\x12h\n" +
 	"\x0eGetTransaction\x12'.fencetx.admin.v1.GetTransactionRequest\x1a(.fencetx.admin.v1.GetTransactionResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\bGetLocks\x12!.fencetx.admin.v1.GetLocksRequest\x1a\".fencetx.admin.v1.GetLocksResponse\"\x03\x90\x02\x01\x12i\n" +
 	"\x10AbortTransaction\x12).fencetx.admin.v1.AbortTransactionRequest\x1a*.fencetx.admin.v1.AbortTransactionResponse\x12i\n" +
 	"\x10InjectClockFault\x12).fencetx.admin.v1.InjectClockFaultRequest\x1a*.fencetx.admin.v1.InjectClockFaultResponse\x12f\n" +
 	"\x0fInjectLinkFault\x12(.fencetx.admin.v1.InjectLinkFaultRequest\x1a).fencetx.admin.v1.InjectLinkFaultResponse\x12f\n" +
-	"\x0fInjectDiskFault\x12(.fencetx.admin.v1.InjectDiskFaultRequest\x1a).fencetx.admin.v1.InjectDiskFaultResponse\x12f\n" +
+	"\x0fInjectDiskFault\x12(.fencetx.admin.v1.InjectDiskFaultRequest\x1a).fencetx.admin.v1.InjectDiskFaultResponse\x12r\n" +
+	"\x13InjectResourceFault\x12,.fencetx.admin.v1.InjectResourceFaultRequest\x1a-.fencetx.admin.v1.InjectResourceFaultResponse\x12f\n" +
 	"\x0fInjectSiteFault\x12(.fencetx.admin.v1.InjectSiteFaultRequest\x1a).fencetx.admin.v1.InjectSiteFaultResponse\x12c\n" +
 	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12f\n" +
 	"\x0fFinalizeUpgrade\x12(.fencetx.admin.v1.FinalizeUpgradeRequest\x1a).fencetx.admin.v1.FinalizeUpgradeResponse\x12]\n" +
@@ -2970,58 +2972,62 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 
 var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
-	(*GetNodeStatusRequest)(nil),     // 0: fencetx.admin.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),    // 1: fencetx.admin.v1.GetNodeStatusResponse
-	(*GetClusterStatusRequest)(nil),  // 2: fencetx.admin.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 3: fencetx.admin.v1.GetClusterStatusResponse
-	(*GetSiteStatusRequest)(nil),     // 4: fencetx.admin.v1.GetSiteStatusRequest
-	(*GetSiteStatusResponse)(nil),    // 5: fencetx.admin.v1.GetSiteStatusResponse
-	(*ClusterStatus)(nil),            // 6: fencetx.admin.v1.ClusterStatus
-	(*UnreachableNode)(nil),          // 7: fencetx.admin.v1.UnreachableNode
-	(*RecoveringReplica)(nil),        // 8: fencetx.admin.v1.RecoveringReplica
-	(*NodeStatus)(nil),               // 9: fencetx.admin.v1.NodeStatus
-	(*CertificateStatus)(nil),        // 10: fencetx.admin.v1.CertificateStatus
-	(*ReplicaStatus)(nil),            // 11: fencetx.admin.v1.ReplicaStatus
-	(*Usage)(nil),                    // 12: fencetx.admin.v1.Usage
-	(*Counters)(nil),                 // 13: fencetx.admin.v1.Counters
-	(*ProcessStatus)(nil),            // 14: fencetx.admin.v1.ProcessStatus
-	(*InjectClockFaultRequest)(nil),  // 15: fencetx.admin.v1.InjectClockFaultRequest
-	(*InjectClockFaultResponse)(nil), // 16: fencetx.admin.v1.InjectClockFaultResponse
-	(*InjectLinkFaultRequest)(nil),   // 17: fencetx.admin.v1.InjectLinkFaultRequest
-	(*InjectLinkFaultResponse)(nil),  // 18: fencetx.admin.v1.InjectLinkFaultResponse
-	(*InjectDiskFaultRequest)(nil),   // 19: fencetx.admin.v1.InjectDiskFaultRequest
-	(*InjectDiskFaultResponse)(nil),  // 20: fencetx.admin.v1.InjectDiskFaultResponse
-	(*InjectSiteFaultRequest)(nil),   // 21: fencetx.admin.v1.InjectSiteFaultRequest
-	(*InjectSiteFaultResponse)(nil),  // 22: fencetx.admin.v1.InjectSiteFaultResponse
-	(*DeclareCurrentRequest)(nil),    // 23: fencetx.admin.v1.DeclareCurrentRequest
-	(*DeclareCurrentResponse)(nil),   // 24: fencetx.admin.v1.DeclareCurrentResponse
-	(*FinalizeUpgradeRequest)(nil),   // 25: fencetx.admin.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),  // 26: fencetx.admin.v1.FinalizeUpgradeResponse
-	(*StoreVersionRequest)(nil),      // 27: fencetx.admin.v1.StoreVersionRequest
-	(*StoreVersionResponse)(nil),     // 28: fencetx.admin.v1.StoreVersionResponse
-	(*TopologyChange)(nil),           // 29: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),           // 30: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),       // 31: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 32: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),    // 33: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),   // 34: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),   // 35: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),  // 36: fencetx.admin.v1.YieldLeadershipResponse
-	(*Target)(nil),                   // 37: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),      // 38: google.protobuf.Duration
-	(*Histogram)(nil),                // 39: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                // 40: fencetx.admin.v1.HotRecord
-	(*timestamppb.Timestamp)(nil),    // 41: google.protobuf.Timestamp
-	(*GetOverviewRequest)(nil),       // 42: fencetx.admin.v1.GetOverviewRequest
-	(*ListTransactionsRequest)(nil),  // 43: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),    // 44: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),          // 45: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),  // 46: fencetx.admin.v1.AbortTransactionRequest
-	(*GetOverviewResponse)(nil),      // 47: fencetx.admin.v1.GetOverviewResponse
-	(*ListTransactionsResponse)(nil), // 48: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),   // 49: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),         // 50: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil), // 51: fencetx.admin.v1.AbortTransactionResponse
+	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
+	(*GetClusterStatusRequest)(nil),     // 2: fencetx.admin.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),    // 3: fencetx.admin.v1.GetClusterStatusResponse
+	(*GetSiteStatusRequest)(nil),        // 4: fencetx.admin.v1.GetSiteStatusRequest
+	(*GetSiteStatusResponse)(nil),       // 5: fencetx.admin.v1.GetSiteStatusResponse
+	(*ClusterStatus)(nil),               // 6: fencetx.admin.v1.ClusterStatus
+	(*UnreachableNode)(nil),             // 7: fencetx.admin.v1.UnreachableNode
+	(*RecoveringReplica)(nil),           // 8: fencetx.admin.v1.RecoveringReplica
+	(*NodeStatus)(nil),                  // 9: fencetx.admin.v1.NodeStatus
+	(*CertificateStatus)(nil),           // 10: fencetx.admin.v1.CertificateStatus
+	(*ReplicaStatus)(nil),               // 11: fencetx.admin.v1.ReplicaStatus
+	(*Usage)(nil),                       // 12: fencetx.admin.v1.Usage
+	(*Counters)(nil),                    // 13: fencetx.admin.v1.Counters
+	(*ProcessStatus)(nil),               // 14: fencetx.admin.v1.ProcessStatus
+	(*InjectClockFaultRequest)(nil),     // 15: fencetx.admin.v1.InjectClockFaultRequest
+	(*InjectClockFaultResponse)(nil),    // 16: fencetx.admin.v1.InjectClockFaultResponse
+	(*InjectLinkFaultRequest)(nil),      // 17: fencetx.admin.v1.InjectLinkFaultRequest
+	(*InjectLinkFaultResponse)(nil),     // 18: fencetx.admin.v1.InjectLinkFaultResponse
+	(*InjectDiskFaultRequest)(nil),      // 19: fencetx.admin.v1.InjectDiskFaultRequest
+	(*InjectDiskFaultResponse)(nil),     // 20: fencetx.admin.v1.InjectDiskFaultResponse
+	(*InjectSiteFaultRequest)(nil),      // 21: fencetx.admin.v1.InjectSiteFaultRequest
+	(*InjectSiteFaultResponse)(nil),     // 22: fencetx.admin.v1.InjectSiteFaultResponse
+	(*DeclareCurrentRequest)(nil),       // 23: fencetx.admin.v1.DeclareCurrentRequest
+	(*DeclareCurrentResponse)(nil),      // 24: fencetx.admin.v1.DeclareCurrentResponse
+	(*FinalizeUpgradeRequest)(nil),      // 25: fencetx.admin.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),     // 26: fencetx.admin.v1.FinalizeUpgradeResponse
+	(*StoreVersionRequest)(nil),         // 27: fencetx.admin.v1.StoreVersionRequest
+	(*StoreVersionResponse)(nil),        // 28: fencetx.admin.v1.StoreVersionResponse
+	(*TopologyChange)(nil),              // 29: fencetx.admin.v1.TopologyChange
+	(*GroupPlacement)(nil),              // 30: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 31: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 32: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 33: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 34: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 35: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 36: fencetx.admin.v1.YieldLeadershipResponse
+	(*Target)(nil),                      // 37: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 38: google.protobuf.Duration
+	(*Histogram)(nil),                   // 39: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 40: fencetx.admin.v1.HotRecord
+	(*timestamppb.Timestamp)(nil),       // 41: google.protobuf.Timestamp
+	(*GetOverviewRequest)(nil),          // 42: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 43: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 44: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 45: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 46: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 47: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 48: fencetx.admin.v1.InjectResourceFaultRequest
+	(*GetOverviewResponse)(nil),         // 49: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 50: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 51: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 52: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 53: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 54: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 55: fencetx.admin.v1.InjectResourceFaultResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
@@ -3068,40 +3074,44 @@ var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	2,  // 41: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
 	4,  // 42: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
 	42, // 43: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	43, // 44: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	44, // 45: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	45, // 46: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	46, // 47: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	15, // 48: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	17, // 49: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	19, // 50: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	21, // 51: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	23, // 52: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	25, // 53: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
-	27, // 54: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
-	31, // 55: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	33, // 56: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	35, // 57: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 58: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 59: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 60: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	47, // 61: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	48, // 62: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	49, // 63: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	50, // 64: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	51, // 65: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	16, // 66: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	18, // 67: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	20, // 68: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	22, // 69: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	24, // 70: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	26, // 71: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
-	28, // 72: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
-	32, // 73: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	34, // 74: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	36, // 75: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	58, // [58:76] is the sub-list for method output_type
-	40, // [40:58] is the sub-list for method input_type
+	43, // 44: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	44, // 45: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	45, // 46: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	46, // 47: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	47, // 48: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	15, // 49: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	17, // 50: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	19, // 51: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	48, // 52: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	21, // 53: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	23, // 54: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	25, // 55: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
+	27, // 56: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
+	31, // 57: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	33, // 58: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	35, // 59: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 60: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 61: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 62: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	49, // 63: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	50, // 64: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	51, // 65: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	52, // 66: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	53, // 67: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	54, // 68: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	16, // 69: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	18, // 70: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	20, // 71: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	55, // 72: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	22, // 73: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	24, // 74: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	26, // 75: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
+	28, // 76: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
+	32, // 77: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	34, // 78: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	36, // 79: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	60, // [60:80] is the sub-list for method output_type
+	40, // [40:60] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -3113,6 +3123,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 		return
 	}
 	file_fencetx_admin_v1_inspect_proto_init()
+	file_fencetx_admin_v1_load_proto_init()
 	file_fencetx_admin_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	file_fencetx_admin_v1_admin_proto_msgTypes[21].OneofWrappers = []any{
 		(*InjectSiteFaultRequest_Clock)(nil),

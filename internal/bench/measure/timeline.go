@@ -133,6 +133,15 @@ func (t Timeline) GetGoodput(start, end time.Duration) float64 {
 	return Divide(float64(t.SumCounts(start, end).Commits), max(end-start, 0).Seconds())
 }
 
+// IgnoreLatency returns a copy in which every answered arrival counts as timely.
+func (t Timeline) IgnoreLatency() Timeline {
+	t = slices.Clone(t)
+	for index := range t {
+		t[index].Timely = t[index].Arrivals - t[index].Failures
+	}
+	return t
+}
+
 // FindRecovery finds the first time from which at least ratio of the arrivals are timely, in every
 // window of the next 2 s or up to end. It returns the delay from start until the answers to that time's
 // arrivals are due, which is 0 if no window misses the ratio, or false if there is no such time. Counting

@@ -232,17 +232,22 @@ const statusTimeout = 2 * time.Second
 
 // getStatuses returns each node's status, or nil, and whether every node that was not killed answered.
 func (t *Testbed) getStatuses(ctx context.Context) (statuses []*adminv1.NodeStatus, isComplete bool) {
+	return queryNodes(ctx, t, (*admin.Client).GetNodeStatus)
+}
+
+func queryNodes[Response any](ctx context.Context, t *Testbed,
+	query func(*admin.Client, context.Context) (*Response, error)) (responses []*Response, isComplete bool) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	statuses, failures := make([]*adminv1.NodeStatus, len(t.Nodes)), make([]error, len(t.Nodes))
+	responses, failures := make([]*Response, len(t.Nodes)), make([]error, len(t.Nodes))
 	var requests sync.WaitGroup
 	for index, node := range t.Nodes {
 		if !t.isNodeKilled(index) {
-			requests.Go(func() { statuses[index], failures[index] = node.admin.GetNodeStatus(ctx) })
+			requests.Go(func() { responses[index], failures[index] = query(node.admin, ctx) })
 		}
 	}
 	requests.Wait()
-	return statuses, errors.Join(failures...) == nil
+	return responses, errors.Join(failures...) == nil
 }
 
 // SaveProfile records a CPU profile of a node for duration, and writes it to directory.

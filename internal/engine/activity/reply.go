@@ -29,6 +29,7 @@ func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
 		}
 	default:
 		c.observeDelay(reply)
+		c.observeLastReply(reply)
 		c.applyReply(reply)
 		c.freeIfUnused()
 	}

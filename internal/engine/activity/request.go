@@ -25,7 +25,7 @@ func (r *Runtime) Execute(leader *coordinator.Leader, request *protocol.Request,
 	switch request.Kind {
 	case protocol.RequestRun, protocol.RequestRunSnapshot, protocol.RequestBegin:
 		if r.env.Gate.TryAcquire() {
-			return r.startTransaction(leader, request, done)
+			return r.startTransaction(leader, request, done, 0)
 		}
 		return r.enqueueRequest(leader, request, done)
 	case protocol.RequestAwaitRelease:
@@ -47,13 +47,14 @@ type queuedRequest struct {
 
 func (r *Runtime) enqueueRequest(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
 	queued := &queuedRequest{done: done}
-	start := func() { queued.ticket = r.startTransaction(leader, request, done) }
+	queuedAt := r.env.Clock.GetElapsed()
+	start := func() { queued.ticket = r.startTransaction(leader, request, done, r.env.Clock.GetElapsed()-queuedAt) }
 	queued.Admit = func() { r.queueFunction(start) }
 	queued.Refuse = func(retryAfter time.Duration) {
 		limit, delay := r.env.Gate.GetState()
 		done(protocol.Response{Age: request.Age, Err: r.refuseRequest(retryAfter, "admits %d active transactions while they queue for %s", limit, delay.Round(time.Millisecond))})
 	}
-	r.env.Gate.Enqueue(r.env.Clock.GetElapsed(), &queued.Waiter)
+	r.env.Gate.Enqueue(queuedAt, &queued.Waiter)
 	return queued
 }
 
@@ -73,7 +74,8 @@ func (r *Runtime) refuseRequest(retryAfter time.Duration, format string, argumen
 }
 
 // startTransaction begins a transaction, which takes over the admission slot that the caller has acquired.
-func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
+func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response),
+	admissionDelay time.Duration) Ticket {
 	procedure, err := r.checkStart(leader, request)
 	if err != nil {
 		r.env.Gate.Release()
@@ -91,6 +93,7 @@ func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol
 		t = r.beginSnapshot(request, timeout)
 	}
 	r.oneShotCount++
+	t.stages.AdmissionDelay = admissionDelay
 	t.observeStart(request.GetProcedureName())
 	t.listeners = append(t.listeners, done)
 	t.top.spawnBody(procedure, request.Arguments)

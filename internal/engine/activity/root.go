@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
+	"github.com/galloway-freight/fencetx/internal/engine/stage"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -70,9 +71,9 @@ type root struct {
 	final *FinalAnswer
 	// writers is nil except in a fresh snapshot.
 	writers *ident.GroupSet
-	// procedureName and startedAt, a local time, are for operators.
+	// procedureName and stages are for operators.
 	procedureName string
-	startedAt     time.Duration
+	stages        stage.Trace
 }
 
 // newRoot returns a root whose timeout is set, and that is otherwise ready for start.
@@ -187,6 +188,7 @@ func (t *root) finishTransaction() {
 		}
 	}
 	t.state = rootCommitting
+	t.stages.DecidedAt = r.env.Clock.GetElapsed()
 	t.timer.Stop()
 	// The timestamp is fixed, so a stalled log must not extend the locks.
 	t.leaveCohorts()

@@ -1,6 +1,8 @@
 package activity
 
 import (
+	"time"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -23,7 +25,7 @@ func (t *tree) isTraced() bool { return t.flags&protocol.CallSampled != 0 && t.r
 // observeStart follows the registration of a root. procedureName is empty in an interactive transaction.
 func (t *root) observeStart(procedureName string) {
 	r := t.runtime
-	t.procedureName, t.startedAt = procedureName, r.env.Clock.GetElapsed()
+	t.procedureName, t.stages.StartedAt = procedureName, r.env.Clock.GetElapsed()
 	if r.tracer == nil || !r.tracer.IsSampled(t.id) {
 		return
 	}
@@ -37,7 +39,7 @@ func (t *root) observeStart(procedureName string) {
 // observeOutcome accounts for the outcome that the client receives.
 func (t *root) observeOutcome(response *protocol.Response) {
 	env := t.runtime.env
-	switch duration := env.Clock.GetElapsed() - t.startedAt; {
+	switch duration := env.Clock.GetElapsed() - t.stages.StartedAt; {
 	case response.Outcome == protocol.OutcomeAborted || response.Outcome == protocol.OutcomeRecorded:
 		env.Counters.AbortsByCode[min(int(response.Err.Code), len(env.Counters.AbortsByCode)-1)]++
 	case response.Outcome != protocol.OutcomeCommitted:
@@ -48,7 +50,27 @@ func (t *root) observeOutcome(response *protocol.Response) {
 	default:
 		env.Counters.OneShotDuration.Observe(duration)
 	}
+	if response.Outcome == protocol.OutcomeCommitted && t.session == nil {
+		t.recordStages()
+	}
 	t.top.endSpan(response.Err)
+}
+
+// observeLastReply skips a reply whose siblings still run, so that it writes to the root once for each round.
+func (c *Child) observeLastReply(reply *protocol.Reply) {
+	if t := c.parent.tree.root; t != nil && c.parent.runningCount == 1 {
+		t.stages.SentAt, t.stages.RepliedAt = c.delivery.ChangedAt, t.runtime.env.Clock.GetElapsed()
+		t.stages.CalleeTime, t.stages.Node = reply.BusyTime, c.delivery.Node
+	}
+}
+
+func (t *root) recordStages() {
+	env := t.runtime.env
+	var roundTrip time.Duration
+	if callee := env.Topology.GetNode(t.stages.Node); callee != nil {
+		roundTrip = env.Topology.GetRoundTrip(env.Topology.GetNode(env.Self).Site, callee.Site)
+	}
+	env.Stages.RecordCommit(t.procedureName, &t.stages, env.Clock.GetElapsed(), env.Self, roundTrip)
 }
 
 func (a *Activity) endSpan(err *txerror.Error) {

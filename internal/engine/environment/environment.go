@@ -13,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/engine/route"
+	"github.com/galloway-freight/fencetx/internal/engine/stage"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -42,6 +43,7 @@ type Environment struct {
 	Fail func(err error)
 	// Accesses finds the hot records of the shards that the node leads.
 	Accesses inspection.AccessLog
+	Stages   stage.Table
 }
 
 // SendToLeader sends message to the last known leader of group.

@@ -114,6 +114,7 @@ func (d *Directory) SetStall(duration time.Duration) { d.stall.setDuration(durat
 // first close its iterators and stop using Log and Store. A second call does nothing.
 func (d *Directory) Close() error {
 	d.SetStall(0)
+	d.SetWriteDelay(0)
 	var err error
 	for index := len(d.closers) - 1; index >= 0; index-- {
 		err = errors.Join(err, d.closers[index].Close())

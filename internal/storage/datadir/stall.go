@@ -10,7 +10,8 @@ const stallPollInterval = 5 * time.Millisecond
 
 // stallGate blocks writers during an injected stall. The zero value does not block.
 type stallGate struct {
-	deadline atomic.Pointer[time.Time]
+	deadline   atomic.Pointer[time.Time]
+	writeDelay atomic.Int64
 }
 
 func (g *stallGate) setDuration(duration time.Duration) {
@@ -18,7 +19,11 @@ func (g *stallGate) setDuration(duration time.Duration) {
 }
 
 func (g *stallGate) waitForRelease() {
+	time.Sleep(time.Duration(g.writeDelay.Load()))
 	for deadline := g.deadline.Load(); deadline != nil && time.Now().Before(*deadline); deadline = g.deadline.Load() {
 		time.Sleep(stallPollInterval)
 	}
 }
+
+// SetWriteDelay injects a fault: each write of the log and the store starts after delay. Any goroutine may call it.
+func (d *Directory) SetWriteDelay(delay time.Duration) { d.stall.writeDelay.Store(int64(delay)) }
