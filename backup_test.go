@@ -3,6 +3,7 @@ package fencetx_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -23,6 +24,24 @@ func writeBackup(ctx context.Context, t *testing.T, client *fencetx.Client) []by
 func restoreBackup(ctx context.Context, client *fencetx.Client, backup []byte, onProgress fencetx.ProgressFunc) error {
 	_, err := client.Restore(ctx, bytes.NewReader(backup), onProgress)
 	return err
+}
+
+var errRestoreUnfinished = &fencetx.Error{Code: fencetx.CodeUnavailable, Reason: "restore_unfinished"}
+
+// checkRefusedDuringRestore retries while a restarted node refuses for another reason.
+func checkRefusedDuringRestore(ctx context.Context, t *testing.T, client *fencetx.Client) {
+	t.Helper()
+	for _, site := range []string{"", "site-01", "site-02", "site-03"} {
+		var err error
+		for isRefused := false; !isRefused; isRefused = errors.Is(err, errRestoreUnfinished) {
+			_, err = incrementProcedure.Run(ctx, client, increment{Key: fencetx.Key{Site: site, Name: "counter"}, Delta: 1}, fencetx.WithMaxAttempts(1))
+			if err == nil || ctx.Err() != nil {
+				t.Fatalf("a write at site %q returned %v, expected a refusal", site, err)
+			}
+		}
+		_, err = collectRecords(client.Scan(ctx, fencetx.Key{Site: site}))
+		checkError(t, err, fencetx.ErrInvalidArgument)
+	}
 }
 
 func TestBackupAndRestore(t *testing.T) {
@@ -57,7 +76,7 @@ func TestBackupAndRestore(t *testing.T) {
 	})
 
 	t.Run("repeat after an interruption, with other shard counts", func(t *testing.T) {
-		ctx, target := startCluster(t, fencetxtest.Options{NodesPerSite: 2, StableLeaders: true})
+		ctx, target := startCluster(t, fencetxtest.Options{NodesPerSite: 2})
 		client := target.Dial()
 		interruptedContext, interrupt := context.WithCancel(ctx)
 		defer interrupt()
@@ -70,6 +89,10 @@ func TestBackupAndRestore(t *testing.T) {
 		}
 		_, err := client.WriteBackup(ctx, io.Discard, nil)
 		checkError(t, err, fencetx.ErrInvalidArgument)
+		target.RestartNode(0)
+		for index := range 6 {
+			checkRefusedDuringRestore(ctx, t, target.GetClient(index))
+		}
 		checkError(t, restoreBackup(ctx, client, otherBackup, nil), fencetx.ErrTargetNotEmpty)
 		requireNoError(t, restoreBackup(ctx, client, backup, nil))
 		for site, records := range model {
@@ -84,13 +107,16 @@ func TestBackupAndRestore(t *testing.T) {
 		}
 	})
 
-	t.Run("write during the restore", func(t *testing.T) {
+	t.Run("transaction from before the restore", func(t *testing.T) {
 		ctx, target := startCluster(t, fencetxtest.Options{StableLeaders: true})
-		checkError(t, restoreBackup(ctx, target.Dial(), backup, func(phase string, recordCount, totalCount int64) {
+		tx, err := target.GetClient(0).Begin(ctx)
+		requireNoError(t, err)
+		requireNoError(t, tx.Put(ctx, fencetx.Key{Site: "site-03", Name: "early"}, []byte("value")))
+		requireNoError(t, restoreBackup(ctx, target.Dial(), backup, func(phase string, recordCount, totalCount int64) {
 			if phase == "writing" && recordCount == totalCount {
-				putRecords(ctx, t, target.GetClient(0), generateRecords("site-03")[:1])
+				checkError(t, tx.Commit(ctx), errRestoreUnfinished)
 			}
-		}), fencetx.ErrTargetNotEmpty)
+		}))
 	})
 
 	t.Run("failover during the backup", func(t *testing.T) {

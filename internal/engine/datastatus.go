@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -13,6 +15,8 @@ type DataStatus struct {
 	AwaitedPeers []ident.NodeID
 	// Progress has an element for each replica.
 	Progress map[ident.GroupID]progress.Status
+	// UnfinishedRestore is the ID of the backup whose restore one of the node's shards waits for, or "".
+	UnfinishedRestore string
 }
 
 func (e *Engine) addDataStatus(status *Status) {
@@ -25,6 +29,16 @@ func (e *Engine) addDataStatus(status *Status) {
 		status.Progress[m.group] = replica
 		status.IsReady = status.IsReady && !replica.IsRefusing
 		status.IsSettled = status.IsSettled && !replica.NeedsEvidence
+	}
+}
+
+// addRestoreStatus skips a replica that cannot read its marker, which fails at its next call.
+func (e *Executor) addRestoreStatus(status *Status) {
+	for _, replica := range e.shards {
+		marker, err := replica.GetRestoreMarker()
+		if err == nil && marker.IsUnfinished() && slices.Contains(e.env.Topology.GetGroup(replica.GetGroup()).Replicas, e.env.Self) {
+			status.IsReady, status.IsSettled, status.UnfinishedRestore = false, false, marker.BackupID
+		}
 	}
 }
 

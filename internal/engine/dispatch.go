@@ -91,11 +91,7 @@ func (e *Executor) isValid(message protocol.Message) bool {
 func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 	switch m := message.(type) {
 	case *protocol.Call:
-		if leader := e.requireShardLeader(from, m.Shard); leader != nil && leader.IsAccepting() {
-			e.runtime.HandleCall(from, leader, m)
-		} else {
-			e.env.Links.Send(from, &protocol.Reply{Activity: m.Activity, Status: protocol.ReplyRefused})
-		}
+		e.handleCall(from, m)
 	case *protocol.Reply:
 		e.runtime.HandleReply(from, m)
 	case *protocol.Quiesce:
@@ -153,6 +149,20 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 	case *protocol.LastCommit:
 		e.handleLastCommit(m)
 	}
+}
+
+func (e *Executor) handleCall(from ident.NodeID, call *protocol.Call) {
+	leader := e.requireShardLeader(from, call.Shard)
+	if leader == nil || !leader.IsAccepting() {
+		e.env.Links.Send(from, &protocol.Reply{Activity: call.Activity, Status: protocol.ReplyRefused})
+		return
+	}
+	refusal := leader.CheckRestoreGate(call)
+	if refusal != nil {
+		e.env.Links.Send(from, &protocol.Reply{Activity: call.Activity, Status: protocol.ReplyAborted, Err: refusal})
+		return
+	}
+	e.runtime.HandleCall(from, leader, call)
 }
 
 func (e *Executor) handleInquiry(from ident.NodeID, inquiry *protocol.Inquiry) {

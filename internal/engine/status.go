@@ -94,6 +94,7 @@ func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*pro
 			status.PendingDecisions += replica.GetUndeliveredCount()
 		}
 	}
+	e.addRestoreStatus(status)
 	e.addUsage(byTerm)
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // Phase names a pass over the records.
@@ -35,23 +34,6 @@ type Cluster struct {
 	OnProgress ProgressFunc
 }
 
-// openSnapshot pins every record, and returns the snapshot and its restore marker.
-func (c Cluster) openSnapshot(ctx context.Context) (*scan.Snapshot, marker, error) {
-	snapshot, err := scan.OpenCluster(ctx, c.Run, c.Layout)
-	if err != nil {
-		return nil, marker{}, err
-	}
-	var current marker
-	for record, err := range snapshot.Iterate(ctx, scan.Range{Shards: []ident.GroupID{locateMarker(c.Layout)}, Prefix: protocol.NewPrefix(markerKey.Space, markerKey.Name)}) {
-		if err != nil {
-			snapshot.Close()
-			return nil, marker{}, err
-		}
-		current = decodeMarker(record.Value)
-	}
-	return snapshot, current, nil
-}
-
 // visitRecords calls visit for the records of snapshot that belong in a backup, with the site of their shard.
 func (c Cluster) visitRecords(ctx context.Context, snapshot *scan.Snapshot, visit func(site string, records []protocol.Record) error) error {
 	return snapshot.VisitPages(ctx, func(shard ident.GroupID, records []protocol.Record) error {
@@ -65,14 +47,11 @@ func (c Cluster) visitRecords(ctx context.Context, snapshot *scan.Snapshot, visi
 
 // Write writes every record of the cluster at one timestamp. After an error, output has no trailer.
 func (c Cluster) Write(ctx context.Context, output io.Writer) (Summary, error) {
-	snapshot, current, err := c.openSnapshot(ctx)
+	snapshot, err := scan.OpenCluster(ctx, c.Run, c.Layout)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer snapshot.Close()
-	if current.state == restoreStarted {
-		return Summary{}, txerror.New(txerror.InvalidArgument, "the cluster has an unfinished restore of backup %s, so its records are incomplete", current.backupID)
-	}
 	e, err := newEncoder(output, header{ID: rand.Text(), Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: time.Now().UTC().Truncate(time.Second)})
 	if err != nil {
 		return Summary{}, err

@@ -69,7 +69,7 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 func TestErrorNamesTheDamage(t *testing.T) {
 	stream, offsets := encodePages(t, samplePages)
 	start, first, second, trailer := stream[:offsets[0]], stream[offsets[0]:offsets[1]], stream[offsets[1]:offsets[2]], stream[offsets[2]:]
-	marker, _ := encodePages(t, [][]protocol.Record{{{Key: markerKey, Value: protocol.Value{Kind: protocol.ValueCounter}}}})
+	marker, _ := encodePages(t, [][]protocol.Record{{{Key: protocol.RestoreKey, Value: protocol.Value{Kind: protocol.ValueCounter}}}})
 	for name, test := range map[string]struct {
 		stream   []byte
 		expected string

@@ -3,7 +3,9 @@ package backup
 import (
 	"bytes"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -12,7 +14,7 @@ import (
 )
 
 // ProcedureName is the name of RunProcedure.
-const ProcedureName = protocol.OperatorPrefix + "restore"
+const ProcedureName = protocol.RestoreProcedure
 
 // The first byte of the arguments of RunProcedure.
 const (
@@ -24,52 +26,40 @@ const (
 	requestShard
 )
 
-// markerKey names the record that says which backup a cluster was restored from.
-var markerKey = protocol.Key{Space: protocol.SpaceMetadata, Name: "restore"}
-
-// restoreState is part of the disk format.
-type restoreState uint8
-
-const (
-	restoreAbsent restoreState = iota
-	restoreStarted
-	restoreFinished
-)
-
-// marker is stored as its state and then the ID.
-type marker struct {
-	state    restoreState
-	backupID string
-}
-
+// locateMarker returns the shard whose marker orders the transactions of a restore. The others have copies.
 func locateMarker(layout *topology.Topology) ident.GroupID {
-	return layout.LocateKey("", markerKey.Name)
+	return layout.LocateKey("", protocol.RestoreKey.Name)
 }
 
-func decodeMarker(value protocol.Value) marker {
-	if len(value.Bytes) == 0 {
-		return marker{}
-	}
-	return marker{restoreState(value.Bytes[0]), string(value.Bytes[1:])}
-}
-
-// checkStarted returns an error unless the restore of backupID has started and has not finished.
-func (m marker) checkStarted(backupID string) error {
-	switch m.state {
-	case restoreAbsent:
+// checkUnfinished returns an error unless m is that of an unfinished restore of backupID.
+func checkUnfinished(m protocol.RestoreMarker, backupID string) error {
+	switch {
+	case m.State == protocol.RestoreAbsent:
 		return txerror.New(txerror.InvalidArgument, "the restore of backup %.64s has not started", backupID)
-	case restoreStarted:
-		if m.backupID == backupID {
-			return nil
-		}
-		return newTargetNotEmpty("the cluster is not empty: it has an unfinished restore of backup %s, and this is backup %.64s", m.backupID, backupID)
+	case !m.IsUnfinished():
+		return newTargetNotEmpty("the cluster is not empty: its restore of backup %s has finished, and this is backup %.64s", m.BackupID, backupID)
+	case m.BackupID != backupID:
+		return newTargetNotEmpty("the cluster is not empty: it has an unfinished restore of backup %s, and this is backup %.64s", m.BackupID, backupID)
 	default:
-		return newTargetNotEmpty("the cluster is not empty: its restore of backup %s has finished, and this is backup %.64s", m.backupID, backupID)
+		return nil
 	}
 }
 
-func encodeMarkerRequest(next marker) []byte {
-	return append([]byte{requestMarker, byte(next.state)}, next.backupID...)
+// selectMarker returns the marker that follows current on a request for next. A delayed request takes no restore back.
+func selectMarker(current, next protocol.RestoreMarker) (protocol.RestoreMarker, error) {
+	isBeforeStart := next.State == protocol.RestorePrepared || next.State == protocol.RestoreAbsent
+	switch {
+	case current == next || current.State == protocol.RestoreAbsent && isBeforeStart:
+		return next, nil
+	case current.State == protocol.RestoreStarted && isBeforeStart:
+		return current, checkUnfinished(current, next.BackupID)
+	default:
+		return next, checkUnfinished(current, next.BackupID)
+	}
+}
+
+func encodeMarkerRequest(next protocol.RestoreMarker) []byte {
+	return append([]byte{requestMarker}, next.EncodeValue().Bytes...)
 }
 
 func encodeBatchRequest(backupID, site string, records []protocol.Record) []byte {
@@ -85,7 +75,7 @@ func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byt
 	switch r.GetByte() {
 	case requestMarker:
 		if r.HasMore() {
-			return advanceMarker(a, layout, protocol.Value{Kind: protocol.ValueBytes, Bytes: bytes.Clone(r.Data)})
+			return advanceMarker(a, layout, protocol.DecodeRestoreMarker(protocol.Value{Bytes: r.Data}))
 		}
 	case requestBatch:
 		backupID := r.GetString()
@@ -100,18 +90,22 @@ func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byt
 	return txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ProcedureName)
 }
 
-// advanceMarker starts or finishes a restore. A repeat changes nothing.
-func advanceMarker(a hosting.Activity, layout *topology.Topology, next protocol.Value) error {
-	stored, err := a.Access(a.GetContext(), locateMarker(layout), protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: markerKey})
-	if err != nil || bytes.Equal(stored.Bytes, next.Bytes) {
+// advanceMarker writes the marker of every shard.
+func advanceMarker(a hosting.Activity, layout *topology.Topology, next protocol.RestoreMarker) error {
+	operation := protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: protocol.RestoreKey}
+	stored, err := a.Access(a.GetContext(), locateMarker(layout), operation)
+	if err != nil {
 		return err
 	}
-	if current := decodeMarker(stored); current.state != restoreAbsent {
-		if err := current.checkStarted(decodeMarker(next).backupID); err != nil {
-			return err
-		}
+	next, err = selectMarker(protocol.DecodeRestoreMarker(stored), next)
+	if err != nil {
+		return err
 	}
-	_, err = a.Access(a.GetContext(), locateMarker(layout), protocol.Operation{Kind: protocol.OperationPut, Key: markerKey, Value: next})
+	var w wire.Writer
+	protocol.PutOperation(&w, &protocol.Operation{Kind: protocol.OperationPut, Key: protocol.RestoreKey, Value: next.EncodeValue()})
+	_, err = scan.RunCalls(a, container.ConvertSlice(layout.GetShards(""), func(shard ident.GroupID) hosting.Call {
+		return hosting.Call{Shard: shard, IsOperation: true, Arguments: w.Data}
+	}))
 	return err
 }
 
@@ -135,18 +129,20 @@ func writeBatch(a hosting.Activity, layout *topology.Topology, backupID, site st
 	}
 	// A child that fails without a wait fails a, so the calls need none.
 	a.StartCalls(calls)
-	stored, err := a.Access(a.GetContext(), locateMarker(layout), protocol.Operation{Kind: protocol.OperationGet, Key: markerKey})
+	stored, err := a.Access(a.GetContext(), locateMarker(layout), protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})
 	if err != nil {
 		return err
 	}
-	return decodeMarker(stored).checkStarted(backupID)
+	return checkUnfinished(protocol.DecodeRestoreMarker(stored), backupID)
 }
 
+// writeAtShard replaces no record, because release 0.1.0 let applications write during an unfinished restore.
 func writeAtShard(a hosting.Activity, records []protocol.Record) error {
 	for _, record := range records {
 		// The stored value would otherwise keep the whole frame in memory.
-		record.Value.Bytes = bytes.Clone(record.Value.Bytes)
-		if _, err := a.Access(a.GetContext(), a.GetShard(), protocol.Operation{Kind: protocol.OperationPut, Key: record.Key, Value: record.Value}); err != nil {
+		value := protocol.Value{Kind: record.Value.Kind, Counter: record.Value.Counter, Bytes: bytes.Clone(record.Value.Bytes)}
+		_, err := a.Access(a.GetContext(), a.GetShard(), protocol.Operation{Kind: protocol.OperationInsert, Key: record.Key, Value: value})
+		if err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -69,7 +72,7 @@ func (c Cluster) Restore(ctx context.Context, input io.ReadSeeker) (Summary, err
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing was changed", err)
 	}
-	err = c.setMarker(ctx, marker{restoreStarted, summary.ID})
+	err = c.startRestore(ctx, summary.ID)
 	if err == nil {
 		err = c.writeRecords(ctx, input, summary)
 	}
@@ -77,7 +80,7 @@ func (c Cluster) Restore(ctx context.Context, input io.ReadSeeker) (Summary, err
 		err = c.compareRecords(ctx, expected)
 	}
 	if err == nil {
-		err = c.setMarker(ctx, marker{restoreFinished, summary.ID})
+		err = c.setMarker(ctx, protocol.RestoreFinished, summary.ID)
 	}
 	if err != nil && !errors.Is(err, ErrTargetNotEmpty) {
 		err = fmt.Errorf("%w; the restore is unfinished, so repeat it before the cluster is used", err)
@@ -97,23 +100,66 @@ func (c Cluster) checkInput(ctx context.Context, input io.Reader) (summary Summa
 	return summary, content, err
 }
 
+// openSnapshot pins every record, and returns the snapshot and its restore marker.
+func (c Cluster) openSnapshot(ctx context.Context) (*scan.Snapshot, protocol.RestoreMarker, error) {
+	snapshot, err := scan.OpenIncompleteCluster(ctx, c.Run, c.Layout)
+	if err != nil {
+		return nil, protocol.RestoreMarker{}, err
+	}
+	var current protocol.RestoreMarker
+	prefix := protocol.NewPrefix(protocol.RestoreKey.Space, protocol.RestoreKey.Name)
+	for record, err := range snapshot.Iterate(ctx, scan.Range{Shards: []ident.GroupID{locateMarker(c.Layout)}, Prefix: prefix}) {
+		if err != nil {
+			snapshot.Close()
+			return nil, protocol.RestoreMarker{}, err
+		}
+		current = protocol.DecodeRestoreMarker(record.Value)
+	}
+	return snapshot, current, nil
+}
+
+// checkTarget withdraws a prepared restore if an application wrote before the cluster was closed to it.
 func (c Cluster) checkTarget(ctx context.Context, backupID string) error {
 	snapshot, current, err := c.openSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	if current.state != restoreAbsent {
-		return current.checkStarted(backupID)
+	if current.State != protocol.RestoreAbsent {
+		if err := checkUnfinished(current, backupID); err != nil || current.State == protocol.RestoreStarted {
+			return err
+		}
 	}
-	return c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
+	err = c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
 		return newTargetNotEmpty("the cluster is not empty: a shard of site %s has the record %.64q", site, records[0].Key.Name)
 	})
+	if current.State == protocol.RestorePrepared && errors.Is(err, ErrTargetNotEmpty) {
+		return cmp.Or(c.setMarker(ctx, protocol.RestoreAbsent, backupID), err)
+	}
+	return err
 }
 
-func (c Cluster) setMarker(ctx context.Context, next marker) error {
-	_, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, encodeMarkerRequest(next))
-	return err
+// startRestore closes the cluster to applications, and checks that it is still empty.
+func (c Cluster) startRestore(ctx context.Context, backupID string) error {
+	if err := c.setMarker(ctx, protocol.RestorePrepared, backupID); err != nil {
+		return err
+	}
+	if err := c.checkTarget(ctx, backupID); err != nil {
+		return err
+	}
+	return c.setMarker(ctx, protocol.RestoreStarted, backupID)
+}
+
+// setMarker returns once every shard has applied the marker. A commit is acknowledged before the shards learn
+// of it, so the second transaction waits for the locks of the first.
+func (c Cluster) setMarker(ctx context.Context, state protocol.RestoreState, backupID string) error {
+	arguments := encodeMarkerRequest(protocol.RestoreMarker{State: state, BackupID: backupID})
+	for range 2 {
+		if _, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, arguments); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c Cluster) writeRecords(ctx context.Context, input io.Reader, summary Summary) error {
@@ -136,7 +182,7 @@ func (c Cluster) writeRecords(ctx context.Context, input io.Reader, summary Summ
 	return readErr
 }
 
-// compareRecords reads the cluster back. It detects a client that wrote during the restore.
+// compareRecords reads the cluster back.
 func (c Cluster) compareRecords(ctx context.Context, expected digest) error {
 	snapshot, _, err := c.openSnapshot(ctx)
 	if err != nil {

@@ -34,7 +34,7 @@ func IterateInActivity(a hosting.Activity, keyRange Range) iter.Seq2[protocol.Re
 				}
 				calls[index] = hosting.Call{Shard: c.shard, Procedure: ProcedureName, Arguments: q.encodeArguments()}
 			}
-			pages, err := runCalls(a, calls)
+			pages, err := RunCalls(a, calls)
 			if errors.Is(err, protocol.ErrViewLost) {
 				// Another attempt of the transaction pins new views.
 				return txerror.New(txerror.Unavailable, "%v", err)

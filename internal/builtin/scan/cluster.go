@@ -13,7 +13,16 @@ import (
 // OpenCluster pins every record of the cluster. It fails if layout lacks a site that exists at the
 // snapshot's timestamp, because the snapshot would omit that site's records.
 func OpenCluster(ctx context.Context, run Runner, layout *topology.Topology) (*Snapshot, error) {
-	snapshot, err := Open(ctx, run, Range{Shards: layout.GetShards("")})
+	return pinCluster(ctx, run, layout, actionPin)
+}
+
+// OpenIncompleteCluster is OpenCluster for a cluster that may have an unfinished restore.
+func OpenIncompleteCluster(ctx context.Context, run Runner, layout *topology.Topology) (*Snapshot, error) {
+	return pinCluster(ctx, run, layout, actionPinIncomplete)
+}
+
+func pinCluster(ctx context.Context, run Runner, layout *topology.Topology, pin action) (*Snapshot, error) {
+	snapshot, err := pinViews(ctx, run, Range{Shards: layout.GetShards("")}, pin)
 	if err != nil {
 		return nil, err
 	}

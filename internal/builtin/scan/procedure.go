@@ -18,7 +18,7 @@ import (
 )
 
 // ProcedureName is the name of RunProcedure.
-const ProcedureName = protocol.OperatorPrefix + "scan"
+const ProcedureName = protocol.ScanProcedure
 
 const (
 	// MaxPageBytes bounds a page, apart from its last record. A page delays the other messages on its link.
@@ -42,6 +42,8 @@ const (
 	// it after the last page.
 	actionScanFirst
 	actionScanNext
+	// actionPinIncomplete is actionPin for a restore, which reads back what it has written.
+	actionPinIncomplete
 	actionCount
 )
 
@@ -89,10 +91,12 @@ func RunProcedure(a hosting.Activity, arguments []byte) ([]byte, error) {
 		return broadcastRequest(a, q)
 	case q.action == actionClose:
 		return nil, a.CloseView(q.view.Token)
-	case q.action == actionPin:
+	case q.action == actionPinIncomplete:
 		return nil, a.PinView(q.view.Token, q.prefix, idleTimeout)
+	case q.action == actionPin:
+		return nil, pinCompleteView(a, q, idleTimeout)
 	case q.action == actionScanFirst:
-		if err := a.PinView(q.view.Token, q.prefix, 0); err != nil {
+		if err := pinCompleteView(a, q, 0); err != nil {
 			return nil, err
 		}
 	}
@@ -114,6 +118,18 @@ func RunProcedure(a hosting.Activity, arguments []byte) ([]byte, error) {
 	return page.Data, err
 }
 
+// pinCompleteView fails if the shard has an unfinished restore at the snapshot's timestamp.
+func pinCompleteView(a hosting.Activity, q request, timeout time.Duration) error {
+	if err := a.PinView(q.view.Token, q.prefix, timeout); err != nil {
+		return err
+	}
+	stored, err := a.Access(a.GetContext(), a.GetShard(), protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})
+	if marker := protocol.DecodeRestoreMarker(stored); marker.IsUnfinished() {
+		return marker.NewRefusal(txerror.InvalidArgument)
+	}
+	return err
+}
+
 // broadcastRequest runs q at each of its shards and returns the result of the last. A renewal or a close
 // ignores a shard that fails, whose view is then lost or expires.
 func broadcastRequest(a hosting.Activity, q request) (result []byte, err error) {
@@ -128,15 +144,15 @@ func broadcastRequest(a hosting.Activity, q request) (result []byte, err error) 
 		call.Shard = group
 		calls[index] = call
 	}
-	results, err := runCalls(a, calls)
+	results, err := RunCalls(a, calls)
 	if isMaintenance {
 		return nil, nil
 	}
 	return results[len(results)-1], err
 }
 
-// runCalls waits for every call, and returns their results and the first error.
-func runCalls(a hosting.Activity, calls []hosting.Call) (results [][]byte, firstErr error) {
+// RunCalls waits for every call, and returns their results and the first error.
+func RunCalls(a hosting.Activity, calls []hosting.Call) (results [][]byte, firstErr error) {
 	for chunk := range slices.Chunk(calls, protocol.MaxRunningChildren) {
 		for _, child := range a.StartCalls(chunk) {
 			result, err := child.Wait(a.GetContext())

@@ -34,10 +34,14 @@ type Snapshot struct {
 
 // Open pins keyRange and renews its views until Close.
 func Open(ctx context.Context, run Runner, keyRange Range) (*Snapshot, error) {
+	return pinViews(ctx, run, keyRange, actionPin)
+}
+
+func pinViews(ctx context.Context, run Runner, keyRange Range, pin action) (*Snapshot, error) {
 	s := &Snapshot{run: run, view: protocol.ViewID{Token: rand.Uint64()}, shards: keyRange.Shards}
 	renewalContext, stopRenewals := context.WithCancel(context.Background())
 	s.stopRenewals = stopRenewals
-	_, timestamp, err := s.runRequest(ctx, request{action: actionPin, prefix: keyRange.Prefix, shards: s.shards})
+	_, timestamp, err := s.runRequest(ctx, request{action: pin, prefix: keyRange.Prefix, shards: s.shards})
 	if err != nil {
 		s.Close()
 		return nil, err

@@ -30,6 +30,7 @@ type recordStore struct {
 	// leader's cache of recently written records that the collector need not scan.
 	flushed      []writeSet
 	flushedBytes int
+	gate         restoreGate
 }
 
 func appendStoredKey(buffer []byte, key protocol.Key) []byte {
@@ -58,6 +59,9 @@ func (s *recordStore) prefetchKey(hash uint32) {
 func (s *recordStore) stageWrite(key, value []byte) {
 	if len(value) > 0 && protocol.ValueKind(value[0]) == protocol.ValueAbsent {
 		value = nil
+	}
+	if len(key) > 0 && protocol.Space(key[0]) == protocol.SpaceMetadata {
+		s.gate.isOpen, s.gate.isLoaded = false, false
 	}
 	s.staged = append(s.staged, write{})
 	w := &s.staged[len(s.staged)-1]

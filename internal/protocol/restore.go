@@ -1,0 +1,58 @@
+package protocol
+
+import "github.com/galloway-freight/fencetx/txerror"
+
+const (
+	// RestoreProcedure and ScanProcedure are the only procedures that a shard with an unfinished restore runs.
+	RestoreProcedure = OperatorPrefix + "restore"
+	ScanProcedure    = OperatorPrefix + "scan"
+	// ReasonRestoreUnfinished is the reason with which such a shard refuses other work.
+	ReasonRestoreUnfinished = "restore_unfinished"
+)
+
+// RestoreKey names the record, in each shard, that holds its RestoreMarker.
+var RestoreKey = Key{Space: SpaceMetadata, Name: "restore"}
+
+// RestoreState is the progress of a restore. Its values are part of the disk format.
+type RestoreState uint8
+
+// A restore passes through RestorePrepared, RestoreStarted and RestoreFinished.
+const (
+	RestoreAbsent RestoreState = iota
+	// RestoreStarted means that the cluster may have some of the backup's records.
+	RestoreStarted
+	RestoreFinished
+	// RestorePrepared means that applications are refused, and that no record has been restored.
+	RestorePrepared
+)
+
+// RestoreMarker says which backup a cluster is restored from. It is stored as its state and then the ID.
+type RestoreMarker struct {
+	State    RestoreState
+	BackupID string
+}
+
+// DecodeRestoreMarker is the inverse of EncodeValue.
+func DecodeRestoreMarker(value Value) RestoreMarker {
+	if len(value.Bytes) == 0 {
+		return RestoreMarker{}
+	}
+	return RestoreMarker{RestoreState(value.Bytes[0]), string(value.Bytes[1:])}
+}
+
+// EncodeValue returns the value of the record RestoreKey.
+func (m RestoreMarker) EncodeValue() Value {
+	return Value{Kind: ValueBytes, Bytes: append([]byte{byte(m.State)}, m.BackupID...)}
+}
+
+// IsUnfinished reports whether the marker keeps applications from its shard.
+func (m RestoreMarker) IsUnfinished() bool {
+	return m.State == RestorePrepared || m.State == RestoreStarted
+}
+
+// NewRefusal returns the error for work that an unfinished restore excludes.
+func (m RestoreMarker) NewRefusal(code txerror.Code) *txerror.Error {
+	err := txerror.New(code, "the cluster has an unfinished restore of backup %s; repeat the restore unless it is running", m.BackupID)
+	err.Reason = ReasonRestoreUnfinished
+	return err
+}
