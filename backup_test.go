@@ -114,7 +114,8 @@ func TestBackupAndRestore(t *testing.T) {
 		requireNoError(t, tx.Put(ctx, fencetx.Key{Site: "site-03", Name: "early"}, []byte("value")))
 		requireNoError(t, restoreBackup(ctx, target.Dial(), backup, func(phase string, recordCount, totalCount int64) {
 			if phase == "writing" && recordCount == totalCount {
-				checkError(t, tx.Commit(ctx), errRestoreUnfinished)
+				_, err := tx.Commit(ctx)
+				checkError(t, err, errRestoreUnfinished)
 			}
 		}))
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
 )
@@ -92,7 +93,14 @@ func ignoreAfterSignal(ctx context.Context, err error) error {
 
 // announceCluster seeds the cluster, writes cluster.json, prints the addresses and runs the demonstration.
 func (d *devCommand) announceCluster(command *cobra.Command, cluster *devcluster.Cluster) error {
-	if d.options.Seed != nil && !d.isEmpty {
+	status, err := admin.NewClient(cluster.GetURLs()[0]).GetClusterStatus(command.Context())
+	if err != nil {
+		return err
+	}
+	for _, problem := range status.DataProblems {
+		command.PrintErrln("Data problem:", problem)
+	}
+	if d.options.Seed != nil && !d.isEmpty && len(status.DataProblems) == 0 {
 		if err := runHook(command, cluster, d.options.Seed); err != nil {
 			return fmt.Errorf("load sample data: %w", err)
 		}

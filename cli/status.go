@@ -63,6 +63,9 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 			summary = append(summary, []any{label, strings.Join(names, ", ")})
 		}
 	}
+	for _, problem := range status.DataProblems {
+		summary = append(summary, []any{"Data problem", problem})
+	}
 	appendList("Clock doubt", status.ClockDoubtNodes)
 	appendList("Unreachable sites", status.UnreachableSites)
 	appendList("Without a leader", status.LeaderlessGroups)

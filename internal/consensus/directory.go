@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -27,7 +28,9 @@ type directory struct {
 	// changed has the entries that the next tick stores and announces, and unsettled those whose replica it may
 	// have to start or delete.
 	changed, unsettled []*directoryEntry
-	revision           uint64
+	// forced has the entries with a pending ForceRecovery.
+	forced   []*directoryEntry
+	revision uint64
 }
 
 type directoryEntry struct {
@@ -39,6 +42,10 @@ type directoryEntry struct {
 	ticket storage.Ticket
 	// resetPosition is the log record that precedes a replica which is about to start, or 0.
 	resetPosition storage.Position
+	// forced, unless nil, is the descriptor of a ForceRecovery that is not durable yet.
+	forced *topology.Descriptor
+	// isForcedHere reports a ForceRecovery by this process.
+	isForcedHere bool
 }
 
 func getDirectoryKey(id ident.GroupID) []byte {
@@ -48,7 +55,7 @@ func getDirectoryKey(id ident.GroupID) []byte {
 func (e *directoryEntry) encodeWrite() storage.Write {
 	w := wire.Writer{Data: []byte{directoryVersion}}
 	w.PutBool(e.hasReplica)
-	topology.PutDescriptor(&w, &e.descriptor)
+	topology.PutDescriptor(&w, cmp.Or(e.forced, &e.descriptor))
 	return storage.Write{Key: getDirectoryKey(e.id), Value: w.Data}
 }
 
@@ -122,8 +129,12 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 	switch {
 	case e == nil:
 		e = h.directory.addEntry(id, next)
-	case next.GetVersion() <= e.descriptor.GetVersion():
+	case next.GetVersion() <= e.descriptor.GetVersion() || e.forced != nil:
 		return
+	case next.Generation != e.descriptor.Generation && e.hasReplica:
+		// One batch stores next and deletes the replica.
+		e.descriptor = next
+		h.deleteReplica(e)
 	case g != nil && g.leader == h.config.Self:
 		// Another leader committed next, so this one's quorums may be several entries out of date.
 		g.resignLeadership()
@@ -175,6 +186,7 @@ func (h *Host) HasUnstartedVoter() bool {
 
 func (h *Host) advanceDirectory() {
 	d := &h.directory
+	h.adoptForcedDescriptors()
 	for _, e := range d.unsettled {
 		switch {
 		case h.isEntrySettled(e):

@@ -72,7 +72,7 @@ func (g *group) mayVoteFor(last entryID) bool {
 
 func (g *group) advanceRecovery() {
 	h, state := g.host, &g.recovery
-	hasAllReports := true
+	hasAllReports := !g.isUnconfirmedSoleVoter()
 	for _, m := range g.members {
 		hasAllReports = hasAllReports && m.hasReported()
 	}

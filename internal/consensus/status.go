@@ -34,6 +34,8 @@ type GroupStatus struct {
 	Leader ident.NodeID
 	// CheckpointIndex is the last entry that the durable checkpoint includes.
 	CheckpointIndex, AppliedIndex, CommitIndex, LastIndex uint64
+	// LastTerm is the term of the entry at LastIndex.
+	LastTerm uint64
 	// IsRecovered reports that the replica has caught up since its restart, and counts in quorums.
 	IsRecovered bool
 	// WaitingFor lists the members that a recovering replica without a leader needs to hear, and does not.
@@ -49,7 +51,7 @@ func (h *Host) GetStatus() []GroupStatus {
 		statuses[index] = GroupStatus{
 			Group: g.id, Role: g.getRole(), Term: g.term, Epoch: g.descriptor.Epoch, Leader: g.leader,
 			CheckpointIndex: g.manifest.last.index, AppliedIndex: g.appliedIndex,
-			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(),
+			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(), LastTerm: g.log.getLastID().term,
 			IsRecovered: g.recovery.isComplete, WaitingFor: g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
 		}
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
@@ -27,7 +28,8 @@ func (e *Engine) addDataStatus(status *Status) {
 	for _, m := range e.machines {
 		replica := e.progress.GetStatus(m.group)
 		status.Progress[m.group] = replica
-		status.IsReady = status.IsReady && !replica.IsRefusing
+		// A learner passes through a loss that was accepted later in the log.
+		status.IsReady = status.IsReady && (!replica.IsRefusing || !e.host.GetDescriptor(m.group).HasVoter(e.self))
 		status.IsSettled = status.IsSettled && !replica.NeedsEvidence
 	}
 }
@@ -42,13 +44,21 @@ func (e *Executor) addRestoreStatus(status *Status) {
 	}
 }
 
-// AcceptLoss is the operator's decision that group, which this node leads, serves again without its lost entries.
-func (e *Engine) AcceptLoss(group ident.GroupID) error {
+// ForceRecovery is the operator's decision that a known group continues from this node's replica, or from an
+// empty one, whatever that lacks. It refuses a group that has a leader and no loss.
+func (e *Engine) ForceRecovery(group ident.GroupID) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isClosed {
-		return e.ports[coordinatorIndex].executor.newStopped()
+	name := e.topology.GetGroup(group).Name
+	leader, _ := e.host.GetLeader(group)
+	switch {
+	case e.isClosed || e.err != nil || !e.instance.Own.IsValid():
+		return fmt.Errorf("node %s has stopped or has not joined the cluster", e.topology.GetNode(e.self).Name)
+	case leader != 0 && e.progress.GetStatus(group).Loss.Witness == 0:
+		return fmt.Errorf("group %s has a leader and no known loss", name)
 	}
-	defer e.wakeDriver()
-	return e.progress.AcceptLoss(group)
+	e.logger.Warn("an operator forced the recovery of a group from this node", "group", name)
+	e.host.ForceRecovery(group)
+	e.wakeDriver()
+	return nil
 }

@@ -47,9 +47,14 @@ func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 
 // serveReadiness answers a load balancer. With the query "strict" it requires every replica, as a restart of another node does.
 func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	writeChecks(writer,
-		healthCheck{"replicas", s.hasEnoughReplicas(request.URL.Query().Has("strict"))},
-		healthCheck{"shutdown", !s.isDraining.Load()})
+	checks := []healthCheck{
+		{"replicas", s.hasEnoughReplicas(request.URL.Query().Has("strict"))},
+		{"shutdown", !s.isDraining.Load()},
+	}
+	if !checks[0].isPassing && s.engine.GetStatus().UnfinishedRestore != "" {
+		checks = append(checks, healthCheck{"restore", false})
+	}
+	writeChecks(writer, checks...)
 }
 
 // observeEngine returns the engine's status, and records its first readiness.
@@ -64,6 +69,9 @@ func (s *Server) observeEngine() engine.Status {
 // hasEnoughReplicas is strict until the node has been ready once, so that a rolling restart waits for its recovery.
 func (s *Server) hasEnoughReplicas(isStrict bool) bool {
 	status := s.observeEngine()
+	if status.UnfinishedRestore != "" {
+		return false
+	}
 	return status.IsReady || !isStrict && s.hasBeenReady.Load() && isOutageConfined(status.Groups)
 }
 

@@ -54,6 +54,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	for _, usage := range status.Coordinators {
 		result.Coordinators = append(result.Coordinators, s.convertUsage(usage))
 	}
+	addDataStatus(result, &status)
 	s.addVersions(result)
 	s.addCertificates(result)
 	return result

@@ -28,6 +28,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// minCommitCount is the number of random transactions that must commit after the faults stop.
 	minCommitCount = 20
+	// The shares of the seeds that end with a restore, and with the loss of two or three disks.
+	restoreProbability, disasterProbability = 1, 1
 )
 
 // Result describes one simulation.
@@ -59,6 +61,8 @@ type simulation struct {
 	faults     *injector
 	workload   *workload
 	statistics *Statistics
+	// hasLostDisks reports a loss beyond the promise.
+	hasLostDisks bool
 }
 
 func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simulation, error) {
@@ -72,7 +76,8 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 		transactionByID: map[ident.TransactionID]*transaction{}}
 	s.cluster = harness.New(harness.Config{
 		Seed: seed, Topology: layout, Settings: c.Settings, Procedures: map[string]activity.Procedure{procedureName: w.runProcedure, scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure),
-			membership.ProcedureName: w.runTopologyProcedure},
+			membership.ProcedureName: w.runTopologyProcedure, protocol.RestoreProcedure: w.runRestoreProcedure,
+			scriptProcedureName: w.runScriptProcedure},
 		GetRoundTrip: c.getRoundTrip, DiskLatency: c.DiskLatency, TaskLatency: c.TaskLatency, OnCommit: w.recordLoggedCommit, Trace: trace,
 		OnTopology: func(node ident.NodeID, adopted *topology.Topology) { s.faults.mergeTopology(node, adopted) },
 	})
@@ -140,6 +145,15 @@ func (s *simulation) runPhases() error {
 		s.startCluster()
 		s.checkFinalState(cluster.GetNodes())
 	}
+	// The bound is known only for the transactions of the history.
+	w.cleanup.isEnabled = false
+	if w.drawBool(restoreProbability) {
+		s.runRestore()
+	}
+	// Evidence must survive on a node outside the group.
+	if len(s.faults.topology.ListMembers()) > topology.ReplicaCount && w.drawBool(disasterProbability) {
+		s.runDisaster()
+	}
 	return s.checkHistory()
 }
 
@@ -193,6 +207,7 @@ func (s *simulation) startCluster() {
 // waitUntilSettled waits until every replica has recovered and every group is led by its home site.
 func (s *simulation) waitUntilSettled() {
 	s.waitUntilAbsent(func() string {
+		s.checkNoAlarm()
 		for _, node := range s.cluster.GetNodes() {
 			if node.IsStopped() {
 				return fmt.Sprintf("node %d is stopped", node.GetID())

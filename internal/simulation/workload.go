@@ -88,6 +88,7 @@ func drawWorkloadConfig(g generator) workloadConfig {
 // workload runs clients and procedures and records their history.
 type workload struct {
 	generator
+	scripts  []script
 	config   *workloadConfig
 	settings *protocol.Settings
 	cluster  *harness.Cluster

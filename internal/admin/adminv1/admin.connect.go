@@ -75,6 +75,9 @@ const (
 	// AdminServiceDeclareCurrentProcedure is the fully-qualified name of the AdminService's
 	// DeclareCurrent RPC.
 	AdminServiceDeclareCurrentProcedure = "/fencetx.admin.v1.AdminService/DeclareCurrent"
+	// AdminServiceRecoverGroupProcedure is the fully-qualified name of the AdminService's RecoverGroup
+	// RPC.
+	AdminServiceRecoverGroupProcedure = "/fencetx.admin.v1.AdminService/RecoverGroup"
 	// AdminServiceFinalizeUpgradeProcedure is the fully-qualified name of the AdminService's
 	// FinalizeUpgrade RPC.
 	AdminServiceFinalizeUpgradeProcedure = "/fencetx.admin.v1.AdminService/FinalizeUpgrade"
@@ -126,6 +129,9 @@ type AdminServiceClient interface {
 	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
 	// recovering replica stops waiting for unreachable members. A false assertion can lose commits.
 	DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error)
+	// RecoverGroup makes one node's replica, or an empty one, the only replica of a group that has a loss or no
+	// leader. The commits that it lacks are lost, and the group's other replicas are deleted.
+	RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error)
 	// FinalizeUpgrade raises the cluster version to the highest one of the nodes' binaries. It needs every node.
 	FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error)
 	// StoreVersion makes the called node record a step of another node's FinalizeUpgrade.
@@ -247,6 +253,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("DeclareCurrent")),
 			connect.WithClientOptions(opts...),
 		),
+		recoverGroup: connect.NewClient[RecoverGroupRequest, RecoverGroupResponse](
+			httpClient,
+			baseURL+AdminServiceRecoverGroupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RecoverGroup")),
+			connect.WithClientOptions(opts...),
+		),
 		finalizeUpgrade: connect.NewClient[FinalizeUpgradeRequest, FinalizeUpgradeResponse](
 			httpClient,
 			baseURL+AdminServiceFinalizeUpgradeProcedure,
@@ -298,6 +310,7 @@ type adminServiceClient struct {
 	injectResourceFault *connect.Client[InjectResourceFaultRequest, InjectResourceFaultResponse]
 	injectSiteFault     *connect.Client[InjectSiteFaultRequest, InjectSiteFaultResponse]
 	declareCurrent      *connect.Client[DeclareCurrentRequest, DeclareCurrentResponse]
+	recoverGroup        *connect.Client[RecoverGroupRequest, RecoverGroupResponse]
 	finalizeUpgrade     *connect.Client[FinalizeUpgradeRequest, FinalizeUpgradeResponse]
 	storeVersion        *connect.Client[StoreVersionRequest, StoreVersionResponse]
 	getTopology         *connect.Client[GetTopologyRequest, GetTopologyResponse]
@@ -380,6 +393,11 @@ func (c *adminServiceClient) DeclareCurrent(ctx context.Context, req *connect.Re
 	return c.declareCurrent.CallUnary(ctx, req)
 }
 
+// RecoverGroup calls fencetx.admin.v1.AdminService.RecoverGroup.
+func (c *adminServiceClient) RecoverGroup(ctx context.Context, req *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error) {
+	return c.recoverGroup.CallUnary(ctx, req)
+}
+
 // FinalizeUpgrade calls fencetx.admin.v1.AdminService.FinalizeUpgrade.
 func (c *adminServiceClient) FinalizeUpgrade(ctx context.Context, req *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error) {
 	return c.finalizeUpgrade.CallUnary(ctx, req)
@@ -439,6 +457,9 @@ type AdminServiceHandler interface {
 	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
 	// recovering replica stops waiting for unreachable members. A false assertion can lose commits.
 	DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error)
+	// RecoverGroup makes one node's replica, or an empty one, the only replica of a group that has a loss or no
+	// leader. The commits that it lacks are lost, and the group's other replicas are deleted.
+	RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error)
 	// FinalizeUpgrade raises the cluster version to the highest one of the nodes' binaries. It needs every node.
 	FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error)
 	// StoreVersion makes the called node record a step of another node's FinalizeUpgrade.
@@ -556,6 +577,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("DeclareCurrent")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceRecoverGroupHandler := connect.NewUnaryHandler(
+		AdminServiceRecoverGroupProcedure,
+		svc.RecoverGroup,
+		connect.WithSchema(adminServiceMethods.ByName("RecoverGroup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceFinalizeUpgradeHandler := connect.NewUnaryHandler(
 		AdminServiceFinalizeUpgradeProcedure,
 		svc.FinalizeUpgrade,
@@ -619,6 +646,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceInjectSiteFaultHandler.ServeHTTP(w, r)
 		case AdminServiceDeclareCurrentProcedure:
 			adminServiceDeclareCurrentHandler.ServeHTTP(w, r)
+		case AdminServiceRecoverGroupProcedure:
+			adminServiceRecoverGroupHandler.ServeHTTP(w, r)
 		case AdminServiceFinalizeUpgradeProcedure:
 			adminServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
 		case AdminServiceStoreVersionProcedure:
@@ -696,6 +725,10 @@ func (UnimplementedAdminServiceHandler) InjectSiteFault(context.Context, *connec
 
 func (UnimplementedAdminServiceHandler) DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.DeclareCurrent is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.RecoverGroup is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error) {

@@ -310,8 +310,10 @@ type ClusterStatus struct {
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The groups whose members differ from their placement, or that cannot replace a voter.
 	ChangingGroups []*GroupPlacement `protobuf:"bytes,50,rep,name=changing_groups,json=changingGroups,proto3" json:"changing_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Describes each loss of commits, unfinished restore and conflict between instances of the cluster.
+	DataProblems  []string `protobuf:"bytes,60,rep,name=data_problems,json=dataProblems,proto3" json:"data_problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -466,6 +468,13 @@ func (x *ClusterStatus) GetClusterVersion() uint32 {
 func (x *ClusterStatus) GetChangingGroups() []*GroupPlacement {
 	if x != nil {
 		return x.ChangingGroups
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetDataProblems() []string {
+	if x != nil {
+		return x.DataProblems
 	}
 	return nil
 }
@@ -642,8 +651,14 @@ type NodeStatus struct {
 	Certificates   []*CertificateStatus `protobuf:"bytes,44,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// Empty unless a certificate in use has expired, or the files have changed and are invalid.
 	CertificateError string `protobuf:"bytes,45,opt,name=certificate_error,json=certificateError,proto3" json:"certificate_error,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The instance of the cluster that the data directory belongs to; empty until a new directory has joined one.
+	Instance string `protobuf:"bytes,60,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The nodes that a node without an instance has not heard.
+	AwaitedPeers []string `protobuf:"bytes,61,rep,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
+	// The ID of the backup whose unfinished restore keeps applications from the node's shards.
+	UnfinishedRestore string `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -865,6 +880,27 @@ func (x *NodeStatus) GetCertificateError() string {
 	return ""
 }
 
+func (x *NodeStatus) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetAwaitedPeers() []string {
+	if x != nil {
+		return x.AwaitedPeers
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnfinishedRestore() string {
+	if x != nil {
+		return x.UnfinishedRestore
+	}
+	return ""
+}
+
 type CertificateStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "node", "ca" or "server".
@@ -951,6 +987,16 @@ type ReplicaStatus struct {
 	WaitReason string `protobuf:"bytes,51,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The leader hands over because its replica is to go.
 	IsHandingOver bool `protobuf:"varint,52,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
+	// The term of the last entry or, with a loss, of the last leader that served.
+	LastTerm uint64 `protobuf:"varint,60,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The last wall clock reading in the applied log; absent if there is none.
+	LogTime *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
+	// Present while the group refuses service because it has lost committed entries.
+	Loss *LossEvidence `protobuf:"bytes,62,opt,name=loss,proto3" json:"loss,omitempty"`
+	// What loss was at the group's last forced recovery.
+	AcceptedLoss *LossEvidence `protobuf:"bytes,63,opt,name=accepted_loss,json=acceptedLoss,proto3" json:"accepted_loss,omitempty"`
+	// The group has a loss, or the replica is a leader that waits for evidence.
+	IsRefusing    bool `protobuf:"varint,64,opt,name=is_refusing,json=isRefusing,proto3" json:"is_refusing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1136,331 @@ func (x *ReplicaStatus) GetIsHandingOver() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLogTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LogTime
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLoss() *LossEvidence {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetAcceptedLoss() *LossEvidence {
+	if x != nil {
+		return x.AcceptedLoss
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetIsRefusing() bool {
+	if x != nil {
+		return x.IsRefusing
+	}
+	return false
+}
+
+// LossEvidence is a node's proof that a group had committed entries which its log lacks.
+type LossEvidence struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Witness string                 `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The witness's wall clock when it received the evidence.
+	ReceiveTime   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=receive_time,json=receiveTime,proto3" json:"receive_time,omitempty"`
+	MinEntryCount uint64                 `protobuf:"varint,3,opt,name=min_entry_count,json=minEntryCount,proto3" json:"min_entry_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossEvidence) Reset() {
+	*x = LossEvidence{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossEvidence) ProtoMessage() {}
+
+func (x *LossEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossEvidence.ProtoReflect.Descriptor instead.
+func (*LossEvidence) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LossEvidence) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
+func (x *LossEvidence) GetReceiveTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReceiveTime
+	}
+	return nil
+}
+
+func (x *LossEvidence) GetMinEntryCount() uint64 {
+	if x != nil {
+		return x.MinEntryCount
+	}
+	return 0
+}
+
+type RecoverGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Node          string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverGroupRequest) Reset() {
+	*x = RecoverGroupRequest{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverGroupRequest) ProtoMessage() {}
+
+func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
+func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecoverGroupRequest) GetTarget() *Target {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *RecoverGroupRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *RecoverGroupRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type RecoverGroupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverGroupResponse) Reset() {
+	*x = RecoverGroupResponse{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverGroupResponse) ProtoMessage() {}
+
+func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
+func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+// RecoveryReport is the result of the recover command.
+type RecoveryReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []*GroupRecovery       `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryReport) Reset() {
+	*x = RecoveryReport{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryReport) ProtoMessage() {}
+
+func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
+func (*RecoveryReport) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecoveryReport) GetGroups() []*GroupRecovery {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GroupRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The node with the best reachable replica, or the one that starts an empty replica.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// No reachable node has an entry of the group.
+	IsEmpty bool `protobuf:"varint,3,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	// Commits after this time may be lost, or all if it is absent.
+	LogTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
+	Loss          *LossEvidence          `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
+	IsRecovered   bool                   `protobuf:"varint,6,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRecovery) Reset() {
+	*x = GroupRecovery{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRecovery) ProtoMessage() {}
+
+func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRecovery.ProtoReflect.Descriptor instead.
+func (*GroupRecovery) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GroupRecovery) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupRecovery) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *GroupRecovery) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
+}
+
+func (x *GroupRecovery) GetLogTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LogTime
+	}
+	return nil
+}
+
+func (x *GroupRecovery) GetLoss() *LossEvidence {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *GroupRecovery) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
+}
+
 // Usage is what transactions hold.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1113,7 +1484,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1496,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1509,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Usage) GetCoordinator() string {
@@ -1229,7 +1600,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1612,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1625,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counters) GetCommits() uint64 {
@@ -1407,7 +1778,7 @@ type ProcessStatus struct {
 
 func (x *ProcessStatus) Reset() {
 	*x = ProcessStatus{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1790,7 @@ func (x *ProcessStatus) String() string {
 func (*ProcessStatus) ProtoMessage() {}
 
 func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1803,7 @@ func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStatus.ProtoReflect.Descriptor instead.
 func (*ProcessStatus) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProcessStatus) GetPid() int32 {
@@ -1491,7 +1862,7 @@ type InjectClockFaultRequest struct {
 
 func (x *InjectClockFaultRequest) Reset() {
 	*x = InjectClockFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1874,7 @@ func (x *InjectClockFaultRequest) String() string {
 func (*InjectClockFaultRequest) ProtoMessage() {}
 
 func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1887,7 @@ func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InjectClockFaultRequest) GetStep() *durationpb.Duration {
@@ -1548,7 +1919,7 @@ type InjectClockFaultResponse struct {
 
 func (x *InjectClockFaultResponse) Reset() {
 	*x = InjectClockFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1931,7 @@ func (x *InjectClockFaultResponse) String() string {
 func (*InjectClockFaultResponse) ProtoMessage() {}
 
 func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1944,7 @@ func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 // InjectLinkFaultRequest replaces the fault of each selected link. A request that sets no fault heals them.
@@ -1591,7 +1962,7 @@ type InjectLinkFaultRequest struct {
 
 func (x *InjectLinkFaultRequest) Reset() {
 	*x = InjectLinkFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1974,7 @@ func (x *InjectLinkFaultRequest) String() string {
 func (*InjectLinkFaultRequest) ProtoMessage() {}
 
 func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1987,7 @@ func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InjectLinkFaultRequest) GetPeers() []string {
@@ -1655,7 +2026,7 @@ type InjectLinkFaultResponse struct {
 
 func (x *InjectLinkFaultResponse) Reset() {
 	*x = InjectLinkFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +2038,7 @@ func (x *InjectLinkFaultResponse) String() string {
 func (*InjectLinkFaultResponse) ProtoMessage() {}
 
 func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +2051,7 @@ func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type InjectDiskFaultRequest struct {
@@ -1693,7 +2064,7 @@ type InjectDiskFaultRequest struct {
 
 func (x *InjectDiskFaultRequest) Reset() {
 	*x = InjectDiskFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +2076,7 @@ func (x *InjectDiskFaultRequest) String() string {
 func (*InjectDiskFaultRequest) ProtoMessage() {}
 
 func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +2089,7 @@ func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InjectDiskFaultRequest) GetStall() *durationpb.Duration {
@@ -1736,7 +2107,7 @@ type InjectDiskFaultResponse struct {
 
 func (x *InjectDiskFaultResponse) Reset() {
 	*x = InjectDiskFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +2119,7 @@ func (x *InjectDiskFaultResponse) String() string {
 func (*InjectDiskFaultResponse) ProtoMessage() {}
 
 func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +2132,7 @@ func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type InjectSiteFaultRequest struct {
@@ -1779,7 +2150,7 @@ type InjectSiteFaultRequest struct {
 
 func (x *InjectSiteFaultRequest) Reset() {
 	*x = InjectSiteFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2162,7 @@ func (x *InjectSiteFaultRequest) String() string {
 func (*InjectSiteFaultRequest) ProtoMessage() {}
 
 func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2175,7 @@ func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InjectSiteFaultRequest) GetSite() string {
@@ -1878,7 +2249,7 @@ type InjectSiteFaultResponse struct {
 
 func (x *InjectSiteFaultResponse) Reset() {
 	*x = InjectSiteFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2261,7 @@ func (x *InjectSiteFaultResponse) String() string {
 func (*InjectSiteFaultResponse) ProtoMessage() {}
 
 func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2274,7 @@ func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type DeclareCurrentRequest struct {
@@ -1916,7 +2287,7 @@ type DeclareCurrentRequest struct {
 
 func (x *DeclareCurrentRequest) Reset() {
 	*x = DeclareCurrentRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2299,7 @@ func (x *DeclareCurrentRequest) String() string {
 func (*DeclareCurrentRequest) ProtoMessage() {}
 
 func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2312,7 @@ func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentRequest.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeclareCurrentRequest) GetGroup() string {
@@ -1960,7 +2331,7 @@ type DeclareCurrentResponse struct {
 
 func (x *DeclareCurrentResponse) Reset() {
 	*x = DeclareCurrentResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2343,7 @@ func (x *DeclareCurrentResponse) String() string {
 func (*DeclareCurrentResponse) ProtoMessage() {}
 
 func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2356,7 @@ func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentResponse.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeclareCurrentResponse) GetGroups() []string {
@@ -2003,7 +2374,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2386,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2399,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -2040,7 +2411,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2423,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2436,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -2088,7 +2459,7 @@ type StoreVersionRequest struct {
 
 func (x *StoreVersionRequest) Reset() {
 	*x = StoreVersionRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2471,7 @@ func (x *StoreVersionRequest) String() string {
 func (*StoreVersionRequest) ProtoMessage() {}
 
 func (x *StoreVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2484,7 @@ func (x *StoreVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreVersionRequest.ProtoReflect.Descriptor instead.
 func (*StoreVersionRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoreVersionRequest) GetTarget() *Target {
@@ -2145,7 +2516,7 @@ type StoreVersionResponse struct {
 
 func (x *StoreVersionResponse) Reset() {
 	*x = StoreVersionResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2528,7 @@ func (x *StoreVersionResponse) String() string {
 func (*StoreVersionResponse) ProtoMessage() {}
 
 func (x *StoreVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2541,7 @@ func (x *StoreVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreVersionResponse.ProtoReflect.Descriptor instead.
 func (*StoreVersionResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 // TopologyChange is the difference between two successive versions of the topology.
@@ -2196,7 +2567,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2579,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2592,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TopologyChange) GetKind() string {
@@ -2313,7 +2684,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2696,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2709,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -2391,7 +2762,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2774,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2787,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type GetTopologyResponse struct {
@@ -2432,7 +2803,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2815,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2828,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -2496,7 +2867,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2879,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2892,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -2561,7 +2932,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2944,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2957,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -2633,7 +3004,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +3016,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +3029,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -2676,7 +3047,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +3059,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +3072,7 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
@@ -2719,7 +3090,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\"\x9b\x01\n" +
 	"\x15GetSiteStatusResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12N\n" +
-	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\xbb\a\n" +
+	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\xe0\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -2742,7 +3113,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\bcounters\x18\x0f \x01(\v2\x1a.fencetx.admin.v1.CountersR\bcounters\x122\n" +
 	"\x05nodes\x18\x10 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12I\n" +
-	"\x0fchanging_groups\x182 \x03(\v2 .fencetx.admin.v1.GroupPlacementR\x0echangingGroups\"a\n" +
+	"\x0fchanging_groups\x182 \x03(\v2 .fencetx.admin.v1.GroupPlacementR\x0echangingGroups\x12#\n" +
+	"\rdata_problems\x18< \x03(\tR\fdataProblems\"a\n" +
 	"\x0fUnreachableNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
@@ -2752,7 +3124,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xf4\b\n" +
+	"waitingFor\"\xe4\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2791,12 +3163,15 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"maxVersion\x12'\n" +
 	"\x0fcluster_version\x18+ \x01(\rR\x0eclusterVersion\x12G\n" +
 	"\fcertificates\x18, \x03(\v2#.fencetx.admin.v1.CertificateStatusR\fcertificates\x12+\n" +
-	"\x11certificate_error\x18- \x01(\tR\x10certificateError\"~\n" +
+	"\x11certificate_error\x18- \x01(\tR\x10certificateError\x12\x1a\n" +
+	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
+	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
+	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\"~\n" +
 	"\x11CertificateStatus\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xe9\x03\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xd7\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -2816,7 +3191,31 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vwait_reason\x183 \x01(\tR\n" +
 	"waitReason\x12&\n" +
-	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\"\x92\x02\n" +
+	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\x12\x1b\n" +
+	"\tlast_term\x18< \x01(\x04R\blastTerm\x125\n" +
+	"\blog_time\x18= \x01(\v2\x1a.google.protobuf.TimestampR\alogTime\x122\n" +
+	"\x04loss\x18> \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12C\n" +
+	"\raccepted_loss\x18? \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\facceptedLoss\x12\x1f\n" +
+	"\vis_refusing\x18@ \x01(\bR\n" +
+	"isRefusing\"\x8f\x01\n" +
+	"\fLossEvidence\x12\x18\n" +
+	"\awitness\x18\x01 \x01(\tR\awitness\x12=\n" +
+	"\freceive_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vreceiveTime\x12&\n" +
+	"\x0fmin_entry_count\x18\x03 \x01(\x04R\rminEntryCount\"q\n" +
+	"\x13RecoverGroupRequest\x120\n" +
+	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\"\x16\n" +
+	"\x14RecoverGroupResponse\"I\n" +
+	"\x0eRecoveryReport\x127\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xe2\x01\n" +
+	"\rGroupRecovery\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x19\n" +
+	"\bis_empty\x18\x03 \x01(\bR\aisEmpty\x125\n" +
+	"\blog_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\alogTime\x122\n" +
+	"\x04loss\x18\x05 \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12!\n" +
+	"\fis_recovered\x18\x06 \x01(\bR\visRecovered\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +
@@ -2935,7 +3334,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\trequested\x18\x05 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\trequested\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
-	"\x17YieldLeadershipResponse2\x90\x10\n" +
+	"\x17YieldLeadershipResponse2\xef\x10\n" +
 	"\fAdminService\x12e\n" +
 	"\rGetNodeStatus\x12&.fencetx.admin.v1.GetNodeStatusRequest\x1a'.fencetx.admin.v1.GetNodeStatusResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10GetClusterStatus\x12).fencetx.admin.v1.GetClusterStatusRequest\x1a*.fencetx.admin.v1.GetClusterStatusResponse\"\x03\x90\x02\x01\x12e\n" +
@@ -2951,7 +3350,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fInjectDiskFault\x12(.fencetx.admin.v1.InjectDiskFaultRequest\x1a).fencetx.admin.v1.InjectDiskFaultResponse\x12r\n" +
 	"\x13InjectResourceFault\x12,.fencetx.admin.v1.InjectResourceFaultRequest\x1a-.fencetx.admin.v1.InjectResourceFaultResponse\x12f\n" +
 	"\x0fInjectSiteFault\x12(.fencetx.admin.v1.InjectSiteFaultRequest\x1a).fencetx.admin.v1.InjectSiteFaultResponse\x12c\n" +
-	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12f\n" +
+	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12]\n" +
+	"\fRecoverGroup\x12%.fencetx.admin.v1.RecoverGroupRequest\x1a&.fencetx.admin.v1.RecoverGroupResponse\x12f\n" +
 	"\x0fFinalizeUpgrade\x12(.fencetx.admin.v1.FinalizeUpgradeRequest\x1a).fencetx.admin.v1.FinalizeUpgradeResponse\x12]\n" +
 	"\fStoreVersion\x12%.fencetx.admin.v1.StoreVersionRequest\x1a&.fencetx.admin.v1.StoreVersionResponse\x12_\n" +
 	"\vGetTopology\x12$.fencetx.admin.v1.GetTopologyRequest\x1a%.fencetx.admin.v1.GetTopologyResponse\"\x03\x90\x02\x01\x12c\n" +
@@ -2970,7 +3370,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -2984,137 +3384,152 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),                  // 9: fencetx.admin.v1.NodeStatus
 	(*CertificateStatus)(nil),           // 10: fencetx.admin.v1.CertificateStatus
 	(*ReplicaStatus)(nil),               // 11: fencetx.admin.v1.ReplicaStatus
-	(*Usage)(nil),                       // 12: fencetx.admin.v1.Usage
-	(*Counters)(nil),                    // 13: fencetx.admin.v1.Counters
-	(*ProcessStatus)(nil),               // 14: fencetx.admin.v1.ProcessStatus
-	(*InjectClockFaultRequest)(nil),     // 15: fencetx.admin.v1.InjectClockFaultRequest
-	(*InjectClockFaultResponse)(nil),    // 16: fencetx.admin.v1.InjectClockFaultResponse
-	(*InjectLinkFaultRequest)(nil),      // 17: fencetx.admin.v1.InjectLinkFaultRequest
-	(*InjectLinkFaultResponse)(nil),     // 18: fencetx.admin.v1.InjectLinkFaultResponse
-	(*InjectDiskFaultRequest)(nil),      // 19: fencetx.admin.v1.InjectDiskFaultRequest
-	(*InjectDiskFaultResponse)(nil),     // 20: fencetx.admin.v1.InjectDiskFaultResponse
-	(*InjectSiteFaultRequest)(nil),      // 21: fencetx.admin.v1.InjectSiteFaultRequest
-	(*InjectSiteFaultResponse)(nil),     // 22: fencetx.admin.v1.InjectSiteFaultResponse
-	(*DeclareCurrentRequest)(nil),       // 23: fencetx.admin.v1.DeclareCurrentRequest
-	(*DeclareCurrentResponse)(nil),      // 24: fencetx.admin.v1.DeclareCurrentResponse
-	(*FinalizeUpgradeRequest)(nil),      // 25: fencetx.admin.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),     // 26: fencetx.admin.v1.FinalizeUpgradeResponse
-	(*StoreVersionRequest)(nil),         // 27: fencetx.admin.v1.StoreVersionRequest
-	(*StoreVersionResponse)(nil),        // 28: fencetx.admin.v1.StoreVersionResponse
-	(*TopologyChange)(nil),              // 29: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),              // 30: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),          // 31: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),         // 32: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),       // 33: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),      // 34: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),      // 35: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),     // 36: fencetx.admin.v1.YieldLeadershipResponse
-	(*Target)(nil),                      // 37: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),         // 38: google.protobuf.Duration
-	(*Histogram)(nil),                   // 39: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 40: fencetx.admin.v1.HotRecord
-	(*timestamppb.Timestamp)(nil),       // 41: google.protobuf.Timestamp
-	(*GetOverviewRequest)(nil),          // 42: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 43: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 44: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 45: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 46: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 47: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 48: fencetx.admin.v1.InjectResourceFaultRequest
-	(*GetOverviewResponse)(nil),         // 49: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 50: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 51: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 52: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 53: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 54: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 55: fencetx.admin.v1.InjectResourceFaultResponse
+	(*LossEvidence)(nil),                // 12: fencetx.admin.v1.LossEvidence
+	(*RecoverGroupRequest)(nil),         // 13: fencetx.admin.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),        // 14: fencetx.admin.v1.RecoverGroupResponse
+	(*RecoveryReport)(nil),              // 15: fencetx.admin.v1.RecoveryReport
+	(*GroupRecovery)(nil),               // 16: fencetx.admin.v1.GroupRecovery
+	(*Usage)(nil),                       // 17: fencetx.admin.v1.Usage
+	(*Counters)(nil),                    // 18: fencetx.admin.v1.Counters
+	(*ProcessStatus)(nil),               // 19: fencetx.admin.v1.ProcessStatus
+	(*InjectClockFaultRequest)(nil),     // 20: fencetx.admin.v1.InjectClockFaultRequest
+	(*InjectClockFaultResponse)(nil),    // 21: fencetx.admin.v1.InjectClockFaultResponse
+	(*InjectLinkFaultRequest)(nil),      // 22: fencetx.admin.v1.InjectLinkFaultRequest
+	(*InjectLinkFaultResponse)(nil),     // 23: fencetx.admin.v1.InjectLinkFaultResponse
+	(*InjectDiskFaultRequest)(nil),      // 24: fencetx.admin.v1.InjectDiskFaultRequest
+	(*InjectDiskFaultResponse)(nil),     // 25: fencetx.admin.v1.InjectDiskFaultResponse
+	(*InjectSiteFaultRequest)(nil),      // 26: fencetx.admin.v1.InjectSiteFaultRequest
+	(*InjectSiteFaultResponse)(nil),     // 27: fencetx.admin.v1.InjectSiteFaultResponse
+	(*DeclareCurrentRequest)(nil),       // 28: fencetx.admin.v1.DeclareCurrentRequest
+	(*DeclareCurrentResponse)(nil),      // 29: fencetx.admin.v1.DeclareCurrentResponse
+	(*FinalizeUpgradeRequest)(nil),      // 30: fencetx.admin.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),     // 31: fencetx.admin.v1.FinalizeUpgradeResponse
+	(*StoreVersionRequest)(nil),         // 32: fencetx.admin.v1.StoreVersionRequest
+	(*StoreVersionResponse)(nil),        // 33: fencetx.admin.v1.StoreVersionResponse
+	(*TopologyChange)(nil),              // 34: fencetx.admin.v1.TopologyChange
+	(*GroupPlacement)(nil),              // 35: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 36: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 37: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 38: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 39: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 40: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 41: fencetx.admin.v1.YieldLeadershipResponse
+	(*Target)(nil),                      // 42: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 43: google.protobuf.Duration
+	(*Histogram)(nil),                   // 44: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 45: fencetx.admin.v1.HotRecord
+	(*timestamppb.Timestamp)(nil),       // 46: google.protobuf.Timestamp
+	(*GetOverviewRequest)(nil),          // 47: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 48: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 49: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 50: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 51: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 52: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 53: fencetx.admin.v1.InjectResourceFaultRequest
+	(*GetOverviewResponse)(nil),         // 54: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 55: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 56: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 57: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 58: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 59: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 60: fencetx.admin.v1.InjectResourceFaultResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	37, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	42, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	38, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	38, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	43, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	43, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	38, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
-	12, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
-	12, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
-	13, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
+	43, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	17, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
+	17, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
+	18, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	30, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	38, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	35, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	43, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
 	11, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
-	12, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
-	13, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
-	14, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	39, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	40, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	17, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
+	18, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
+	19, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
+	44, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	45, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	10, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
-	41, // 23: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	38, // 24: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	38, // 25: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	38, // 26: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	38, // 27: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	38, // 28: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	38, // 29: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	38, // 30: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	15, // 31: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	17, // 32: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	19, // 33: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	37, // 34: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
-	29, // 35: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	30, // 36: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	29, // 37: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	29, // 38: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	29, // 39: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 40: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 41: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 42: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	42, // 43: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	43, // 44: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	44, // 45: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	45, // 46: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	46, // 47: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	47, // 48: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	15, // 49: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	17, // 50: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	19, // 51: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	48, // 52: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	21, // 53: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	23, // 54: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	25, // 55: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
-	27, // 56: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
-	31, // 57: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	33, // 58: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	35, // 59: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 60: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 61: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 62: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	49, // 63: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	50, // 64: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	51, // 65: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	52, // 66: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	53, // 67: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	54, // 68: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	16, // 69: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	18, // 70: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	20, // 71: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	55, // 72: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	22, // 73: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	24, // 74: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	26, // 75: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
-	28, // 76: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
-	32, // 77: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	34, // 78: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	36, // 79: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	60, // [60:80] is the sub-list for method output_type
-	40, // [40:60] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	46, // 23: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	46, // 24: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	12, // 25: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	12, // 26: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	46, // 27: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
+	42, // 28: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
+	16, // 29: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
+	46, // 30: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
+	12, // 31: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
+	43, // 32: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	43, // 33: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	43, // 34: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	43, // 35: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	43, // 36: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	43, // 37: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	43, // 38: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	20, // 39: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	22, // 40: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	24, // 41: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	42, // 42: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
+	34, // 43: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	35, // 44: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	34, // 45: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	34, // 46: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	34, // 47: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 48: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 49: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 50: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	47, // 51: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	48, // 52: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	49, // 53: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	50, // 54: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	51, // 55: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	52, // 56: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	20, // 57: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	22, // 58: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	24, // 59: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	53, // 60: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	26, // 61: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	28, // 62: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	13, // 63: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
+	30, // 64: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
+	32, // 65: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
+	36, // 66: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	38, // 67: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	40, // 68: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 69: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 70: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 71: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	54, // 72: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	55, // 73: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	56, // 74: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	57, // 75: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	58, // 76: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	59, // 77: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	21, // 78: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	23, // 79: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	25, // 80: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	60, // 81: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	27, // 82: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	29, // 83: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	14, // 84: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
+	31, // 85: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
+	33, // 86: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
+	37, // 87: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	39, // 88: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	41, // 89: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	69, // [69:90] is the sub-list for method output_type
+	48, // [48:69] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -3124,8 +3539,8 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	}
 	file_fencetx_admin_v1_inspect_proto_init()
 	file_fencetx_admin_v1_load_proto_init()
-	file_fencetx_admin_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
-	file_fencetx_admin_v1_admin_proto_msgTypes[21].OneofWrappers = []any{
+	file_fencetx_admin_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
+	file_fencetx_admin_v1_admin_proto_msgTypes[26].OneofWrappers = []any{
 		(*InjectSiteFaultRequest_Clock)(nil),
 		(*InjectSiteFaultRequest_Link)(nil),
 		(*InjectSiteFaultRequest_Disk)(nil),
@@ -3136,7 +3551,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

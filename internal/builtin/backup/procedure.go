@@ -58,11 +58,13 @@ func selectMarker(current, next protocol.RestoreMarker) (protocol.RestoreMarker,
 	}
 }
 
-func encodeMarkerRequest(next protocol.RestoreMarker) []byte {
+// EncodeMarkerRequest returns the arguments of the transaction that advances a restore to next.
+func EncodeMarkerRequest(next protocol.RestoreMarker) []byte {
 	return append([]byte{requestMarker}, next.EncodeValue().Bytes...)
 }
 
-func encodeBatchRequest(backupID, site string, records []protocol.Record) []byte {
+// EncodeBatchRequest returns the arguments of the transaction that restores records from a page of site.
+func EncodeBatchRequest(backupID, site string, records []protocol.Record) []byte {
 	w := wire.Writer{Data: []byte{requestBatch}}
 	w.PutString(backupID)
 	putRecords(&w, site, records)

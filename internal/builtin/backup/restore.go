@@ -153,7 +153,7 @@ func (c Cluster) startRestore(ctx context.Context, backupID string) error {
 // setMarker returns once every shard has applied the marker. A commit is acknowledged before the shards learn
 // of it, so the second transaction waits for the locks of the first.
 func (c Cluster) setMarker(ctx context.Context, state protocol.RestoreState, backupID string) error {
-	arguments := encodeMarkerRequest(protocol.RestoreMarker{State: state, BackupID: backupID})
+	arguments := EncodeMarkerRequest(protocol.RestoreMarker{State: state, BackupID: backupID})
 	for range 2 {
 		if _, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, arguments); err != nil {
 			return err
@@ -169,7 +169,7 @@ func (c Cluster) writeRecords(ctx context.Context, input io.Reader, summary Summ
 		for batch := range slices.Chunk(records, batchLength) {
 			group.Go(func() error {
 				// The ID is the one just read, so the marker refuses an input that was replaced after the check.
-				_, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, encodeBatchRequest(done.ID, site, batch))
+				_, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, EncodeBatchRequest(done.ID, site, batch))
 				return err
 			})
 		}

@@ -3,9 +3,11 @@ package devcluster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 )
 
 const (
@@ -14,7 +16,8 @@ const (
 )
 
 // WaitNodesReady blocks until the nodes at indexes are ready. If those are all nodes, it also waits
-// until every group is served at its home. If ctx ends first, the error wraps its cause.
+// until every group is served at its home. A node that waits for an operator's command counts as ready.
+// If ctx ends first, the error wraps its cause.
 func (l *Layout) WaitNodesReady(ctx context.Context, indexes []int) error {
 	for _, index := range indexes {
 		for {
@@ -37,8 +40,13 @@ func checkReady(ctx context.Context, node Node, requireSettled bool) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)
 	defer cancel()
 	status, err := admin.NewClient(node.URL).GetNodeStatus(ctx)
-	if err != nil || status.IsReady && (status.IsSettled || !requireSettled) {
+	if err != nil || needsOperator(status) || status.IsReady && (status.IsSettled || !requireSettled) {
 		return err
 	}
 	return fmt.Errorf("is_ready=%t is_settled=%t replicas=%v", status.IsReady, status.IsSettled, status.Replicas)
+}
+
+func needsOperator(status *adminv1.NodeStatus) bool {
+	hasLoss := func(replica *adminv1.ReplicaStatus) bool { return replica.Loss != nil }
+	return status.UnfinishedRestore != "" || slices.ContainsFunc(status.Replicas, hasLoss)
 }

@@ -27,6 +27,8 @@ type Descriptor struct {
 	Epoch uint64
 	// Origin is, in epoch 0, the version of the topology that last changed the voters. It is 0 in later epochs.
 	Origin uint64
+	// Generation is the epoch of the last forced recovery, or 0. Logs of different generations may conflict.
+	Generation uint64
 	// Voters are in order of preference for the leadership.
 	Voters []ident.NodeID
 	// Learners receive the log and count in no quorum.
@@ -133,6 +135,7 @@ func GetNodes(r *wire.Reader) []ident.NodeID {
 func PutDescriptor(w *wire.Writer, d *Descriptor) {
 	w.PutUint(d.Epoch)
 	w.PutUint(d.Origin)
+	w.PutUint(d.Generation)
 	PutNodes(w, d.Voters)
 	PutNodes(w, d.Learners)
 	PutNodes(w, d.Placement)
@@ -142,7 +145,7 @@ func PutDescriptor(w *wire.Writer, d *Descriptor) {
 
 // GetDescriptor decodes the result of PutDescriptor, and fails r unless it is valid.
 func GetDescriptor(r *wire.Reader) Descriptor {
-	d := Descriptor{Epoch: r.GetUint(), Origin: r.GetUint(), Voters: GetNodes(r), Learners: GetNodes(r),
+	d := Descriptor{Epoch: r.GetUint(), Origin: r.GetUint(), Generation: r.GetUint(), Voters: GetNodes(r), Learners: GetNodes(r),
 		Placement: GetNodes(r), HashRange: HashRange{Lower: r.GetUint(), Upper: r.GetUint()}}
 	if d.Validate() != nil {
 		r.Fail()

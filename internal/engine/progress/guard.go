@@ -57,8 +57,9 @@ type leadership struct {
 	// proposedEvidence is the latest mark that the leader has proposed as evidence.
 	proposedEvidence Mark
 	// timedMark was the last mark at timedAt, when the leader last proposed its wall clock.
-	timedMark Mark
-	timedAt   time.Duration
+	timedMark             Mark
+	timedAt               time.Duration
+	hasProposedAcceptance bool
 }
 
 // Restore implements consensus.Machine.
@@ -96,7 +97,7 @@ func (g *Guard) BeginCheckpoint() ([]byte, iter.Seq[storage.Write]) {
 func (g *Guard) BecomeLeader(term uint64) {
 	t := g.tracker
 	g.leadership = leadership{state: stateWaiting, term: term, nonce: t.config.Random.Uint32() | 1, electedAt: t.config.Clock.GetElapsed()}
-	if g.needsEvidence || g.history.hasLoss() {
+	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() {
 		g.unanswered = t.listWitnesses(g.group)
 		g.witnessCount = len(g.unanswered)
 	}
@@ -128,7 +129,10 @@ func (g *Guard) hasHeardWitnesses() bool {
 }
 
 func (g *Guard) startServingIfAllowed() {
-	if g.state != stateWaiting || g.history.hasLoss() || g.term < g.history.minTerm || !g.hasHeardWitnesses() {
+	if g.state != stateWaiting || !g.hasHeardWitnesses() {
+		return
+	}
+	if g.history.hasLoss() || g.needsAcceptance() || g.term < g.history.minTerm {
 		return
 	}
 	g.state, g.timedAt = stateServing, g.tracker.config.Clock.GetElapsed()
@@ -166,7 +170,7 @@ func (g *Guard) getPublishedMark() Mark {
 // checkEvidence reports whether the leader's history has the evidence of witness. Otherwise the leader is
 // deposed or the group has lost entries, and only a commit tells which.
 func (g *Guard) checkEvidence(witness ident.NodeID, evidence Evidence) bool {
-	if g.history.containsMark(evidence.Mark) {
+	if g.history.countMissing(evidence.Mark) == 0 {
 		return true
 	}
 	g.stopServing()
@@ -204,12 +208,31 @@ func (g *Guard) runTimers() {
 	switch {
 	case g.term < g.history.minTerm:
 		g.tracker.host.RaiseTerm(g.group, g.history.minTerm)
+	case g.needsAcceptance() && g.hasHeardWitnesses():
+		g.proposeAcceptance()
 	case g.state == stateServing:
 		g.proposeDueTime()
 	default:
 		g.sendQueries()
 		g.startServingIfAllowed()
 	}
+}
+
+// needsAcceptance reports that an operator has forced the current descriptor, and that the log does not record that yet.
+func (g *Guard) needsAcceptance() bool {
+	d := g.tracker.host.GetDescriptor(g.group)
+	return d.Epoch == d.Generation && d.Generation > g.history.generation
+}
+
+func (g *Guard) proposeAcceptance() {
+	g.stopServing()
+	if g.hasProposedAcceptance {
+		return
+	}
+	g.hasProposedAcceptance = true
+	w := beginEntry(entryAcceptance)
+	w.PutUint(g.tracker.host.GetDescriptor(g.group).Generation)
+	g.proposeEntry(w)
 }
 
 func (g *Guard) proposeDueTime() {

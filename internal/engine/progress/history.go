@@ -1,5 +1,5 @@
 // Package progress detects that a group has lost committed entries, which takes more than one old or
-// empty disk, and keeps such a group from serving until an operator accepts the loss.
+// empty disk, and keeps such a group from serving until an operator forces its recovery.
 //
 // Each group replicates a history of its own leaderships. A leader publishes its position in that
 // history, a Mark, and other nodes store the last one as evidence. Raft keeps every committed entry
@@ -36,7 +36,7 @@ const (
 	entryTime
 	// entryEvidence is a node and its Evidence.
 	entryEvidence
-	// entryAcceptance has no fields.
+	// entryAcceptance is the generation of a forced recovery.
 	entryAcceptance
 )
 
@@ -87,15 +87,18 @@ func readEvidence(r *wire.Reader) Evidence {
 type Loss struct {
 	Witness ident.NodeID
 	Evidence
+	// MinEntryCount is the number of missing entries in the leadership of the evidence.
+	MinEntryCount uint64
 }
 
 func putLoss(w *wire.Writer, l Loss) {
 	w.PutUint32(uint32(l.Witness))
 	putEvidence(w, l.Evidence)
+	w.PutUint(l.MinEntryCount)
 }
 
 func readLoss(r *wire.Reader) Loss {
-	return Loss{Witness: ident.NodeID(r.GetUint32()), Evidence: readEvidence(r)}
+	return Loss{Witness: ident.NodeID(r.GetUint32()), Evidence: readEvidence(r), MinEntryCount: r.GetUint()}
 }
 
 // history is the replicated state of one group.
@@ -106,7 +109,9 @@ type history struct {
 	minTerm uint64
 	// loggedAt is the last wall clock reading in the log, in Unix seconds, or 0.
 	loggedAt int64
-	loss     Loss
+	// generation is that of the last forced recovery, which accepted acceptedLoss.
+	generation         uint64
+	loss, acceptedLoss Loss
 }
 
 func (h *history) hasLoss() bool { return h.loss.Witness != 0 }
@@ -118,12 +123,16 @@ func (h *history) getLastMark() Mark {
 	return h.leaderships[len(h.leaderships)-1]
 }
 
-func (h *history) containsMark(m Mark) bool {
+// countMissing returns the number of entries of the leadership of m, up to m, that the history lacks.
+func (h *history) countMissing(m Mark) uint64 {
 	if m == (Mark{}) || m.Term < h.minTerm {
-		return true
+		return 0
 	}
 	index := slices.IndexFunc(h.leaderships, m.isSameLeadership)
-	return index >= 0 && h.leaderships[index].EntryCount >= m.EntryCount
+	if index < 0 {
+		return m.EntryCount + 1
+	}
+	return m.EntryCount - min(m.EntryCount, h.leaderships[index].EntryCount)
 }
 
 // countEntry ignores the entries of a log that was written before the first history.
@@ -144,11 +153,13 @@ func (h *history) applyEntry(term uint64, data []byte) error {
 		h.loggedAt = r.GetInt()
 	case entryEvidence:
 		quoted := readLoss(r)
-		if !h.containsMark(quoted.Mark) && quoted.isAfter(h.loss.Mark) {
+		quoted.MinEntryCount = h.countMissing(quoted.Mark)
+		if quoted.MinEntryCount > 0 && quoted.isAfter(h.loss.Mark) {
 			h.loss = quoted
 		}
 	case entryAcceptance:
-		*h = history{minTerm: max(term, h.loss.Term, h.minTerm) + termMargin, loggedAt: h.loggedAt}
+		*h = history{minTerm: max(term, h.loss.Term, h.minTerm) + termMargin, loggedAt: h.loggedAt,
+			generation: r.GetUint(), acceptedLoss: h.loss}
 	default:
 		r.Fail()
 	}
@@ -169,7 +180,9 @@ func (h *history) encodeCheckpoint(machineState []byte) []byte {
 	wire.PutList(w, h.leaderships, putMark)
 	w.PutUint(h.minTerm)
 	w.PutInt(h.loggedAt)
+	w.PutUint(h.generation)
 	putLoss(w, h.loss)
+	putLoss(w, h.acceptedLoss)
 	return append(w.Data, machineState...)
 }
 
@@ -179,6 +192,7 @@ func decodeCheckpoint(state []byte) (h history, machineState []byte, err error) 
 		return history{}, state, nil
 	}
 	r := &wire.Reader{Data: state[1:]}
-	h = history{leaderships: wire.GetList(r, readMark), minTerm: r.GetUint(), loggedAt: r.GetInt(), loss: readLoss(r)}
+	h = history{leaderships: wire.GetList(r, readMark), minTerm: r.GetUint(), loggedAt: r.GetInt(),
+		generation: r.GetUint(), loss: readLoss(r), acceptedLoss: readLoss(r)}
 	return h, r.Data, r.Err
 }

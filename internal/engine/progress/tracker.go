@@ -1,7 +1,6 @@
 package progress
 
 import (
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -147,22 +146,14 @@ func (t *Tracker) updateOwnEvidence(g *Guard, current Mark) {
 	}
 }
 
-// AcceptLoss proposes that group, which this node leads, continues from the entries that it has.
-func (t *Tracker) AcceptLoss(group ident.GroupID) error {
-	g := t.findGuard(group)
-	if g == nil || g.state == stateFollowing || !g.history.hasLoss() {
-		return fmt.Errorf("node %d does not lead group %d, or the group has no loss", t.config.Self, group)
-	}
-	t.config.Logger.Warn("an operator accepted the loss of committed entries", "group", group)
-	g.proposeEntry(beginEntry(entryAcceptance))
-	return nil
-}
-
 // Status describes the history that one replica has applied.
 type Status struct {
 	// LoggedAt is the last wall clock reading in the log, in Unix seconds, or 0.
 	LoggedAt int64
-	Loss     Loss
+	// LastServedTerm is the term of the last leader that served, or 0.
+	LastServedTerm uint64
+	// AcceptedLoss was Loss at the last forced recovery.
+	Loss, AcceptedLoss Loss
 	// IsRefusing reports that the group has a loss, or that the replica is Raft's leader and does not serve.
 	IsRefusing bool
 	// NeedsEvidence reports that the replica, if it were elected, would wait for other nodes' evidence.
@@ -175,7 +166,8 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	if g == nil {
 		return Status{}
 	}
-	isRefusing := g.history.hasLoss() || g.state == stateWaiting || g.state == stateRefusing
-	return Status{LoggedAt: g.history.loggedAt, Loss: g.history.loss, IsRefusing: isRefusing,
+	isRefusing := g.history.hasLoss() || g.needsAcceptance() || g.state == stateWaiting || g.state == stateRefusing
+	return Status{LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
+		Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
 		NeedsEvidence: g.needsEvidence && g.state != stateServing}
 }

@@ -40,6 +40,7 @@ type Node struct {
 	storeStalledUntil time.Duration
 	process           *process
 	startCount        int
+	wasSuperseded     bool
 }
 
 // process is one lifetime of an engine.
@@ -82,6 +83,9 @@ func (n *Node) IsRunning() bool { return n.process != nil && !n.process.isPaused
 
 // GetStartCount returns the number of processes that the node has started.
 func (n *Node) GetStartCount() int { return n.startCount }
+
+// WasSuperseded reports whether a process of the node has stopped because its disk is of an earlier instance.
+func (n *Node) WasSuperseded() bool { return n.wasSuperseded }
 
 // GetEngine returns the engine of a node that is not stopped.
 func (n *Node) GetEngine() *engine.Engine { return n.process.engine }
@@ -242,6 +246,7 @@ func (p *process) runLoop() {
 	hasMore := p.runExecutors()
 	next, err := p.engine.Flush()
 	if errors.Is(err, errInjected) || errors.Is(err, instance.ErrSuperseded) {
+		p.node.wasSuperseded = p.node.wasSuperseded || errors.Is(err, instance.ErrSuperseded)
 		p.node.Crash(false)
 		return
 	} else if err != nil {

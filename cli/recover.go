@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+)
+
+const (
+	// outageConfirmationDelay is how long a group must lack a leader, so that an election is not taken for a loss.
+	outageConfirmationDelay = 4 * time.Second
+	recoveryPollInterval    = 200 * time.Millisecond
+	recoveryTimeout         = 2 * time.Minute
+)
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover [GROUP...]",
+		Short: "Continue groups that have lost two or three replicas from the best remaining one",
+		Long: "List each group, or each GROUP, that has lost commits or has no leader, with its best reachable replica and what\n" +
+			"may be lost. With --accept-loss the group continues from that replica, and its other replicas are deleted, also\n" +
+			"on nodes that return later. First start every node that still has its data. A group of which no reachable node\n" +
+			"has data is recovered only if it is named, and is then empty.",
+	}
+	remote := AddRemoteFlags(command, recoveryTimeout)
+	acceptsLoss := command.Flags().Bool("accept-loss", false, "recover the groups; without it nothing changes")
+	command.RunE = func(command *cobra.Command, groups []string) error {
+		ctx, cancel := remote.NewContext(command)
+		defer cancel()
+		r := recovery{client: remote.newAdminClient(), groups: groups, report: &adminv1.RecoveryReport{}}
+		err := r.planGroups(ctx)
+		if err != nil {
+			return err
+		}
+		if *acceptsLoss {
+			err = r.recoverGroups(ctx)
+		}
+		return errors.Join(PrintResult(command, r.report, r.formatReport(*acceptsLoss)), err)
+	}
+	return command
+}
+
+// recovery is one run of the recover command.
+type recovery struct {
+	client *admin.Client
+	// groups has the arguments.
+	groups []string
+	// instance is that of the node at --url.
+	instance string
+	report   *adminv1.RecoveryReport
+}
+
+// fetchNodes returns the reachable nodes of r.instance, and the names of all groups.
+func (r *recovery) fetchNodes(ctx context.Context) (nodes []*adminv1.NodeStatus, groups []string, err error) {
+	status, err := r.client.GetClusterStatus(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	groups = status.LeaderlessGroups
+	for _, node := range status.Nodes {
+		for _, replica := range node.Replicas {
+			groups = append(groups, replica.Group)
+		}
+		if node.Instance == r.instance && r.instance != "" {
+			nodes = append(nodes, node)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, nil, errors.New("the node at --url has not joined the cluster; use a node that has data")
+	}
+	return nodes, slices.Compact(slices.Sorted(slices.Values(groups))), nil
+}
+
+// planGroups reports the groups that need a recovery throughout outageConfirmationDelay.
+func (r *recovery) planGroups(ctx context.Context) error {
+	gateway, err := r.client.GetNodeStatus(ctx)
+	if err != nil {
+		return err
+	}
+	r.instance = gateway.Instance
+	_, candidates, err := r.fetchNodes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, group := range r.groups {
+		if !slices.Contains(candidates, group) {
+			return WithExitCode(fmt.Errorf("group %q is unknown", group), ExitUsage)
+		}
+	}
+	candidates = slices.DeleteFunc(candidates, func(group string) bool { return len(r.groups) > 0 && !slices.Contains(r.groups, group) })
+	confirmationTime := time.Now().Add(outageConfirmationDelay)
+	return r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
+		r.report.Groups, candidates = admin.PlanRecovery(candidates, nodes), nil
+		isProven := true
+		for _, group := range r.report.Groups {
+			candidates = append(candidates, group.Group)
+			isProven = isProven && group.Loss != nil
+		}
+		return isProven || time.Now().After(confirmationTime)
+	})
+}
+
+// pollNodes passes the nodes' status to check until that returns true.
+func (r *recovery) pollNodes(ctx context.Context, check func([]*adminv1.NodeStatus) (isDone bool)) error {
+	for {
+		nodes, _, err := r.fetchNodes(ctx)
+		if err != nil || check(nodes) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(recoveryPollInterval):
+		}
+	}
+}
+
+func (r *recovery) recoverGroups(ctx context.Context) (err error) {
+	pending := map[string]*adminv1.GroupRecovery{}
+	for _, group := range r.report.Groups {
+		if group.IsEmpty && len(r.groups) == 0 {
+			err = errors.Join(err, fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group))
+			continue
+		}
+		callErr := r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node})
+		if callErr == nil {
+			pending[group.Group] = group
+		}
+		err = errors.Join(err, callErr)
+	}
+	return errors.Join(err, r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
+		for _, node := range nodes {
+			for _, replica := range node.Replicas {
+				if group := pending[replica.Group]; group != nil && replica.Leader == node.Name && replica.IsRecovered && !replica.IsRefusing {
+					group.IsRecovered, group.Loss = true, replica.AcceptedLoss
+					delete(pending, replica.Group)
+				}
+			}
+		}
+		return len(pending) == 0
+	}))
+}
+
+func (r *recovery) formatReport(acceptsLoss bool) string {
+	if len(r.report.Groups) == 0 {
+		return "No group needs a recovery."
+	}
+	rows := [][]any{{"GROUP", "STATE", "BEST REPLICA", "LOSS"}}
+	for _, group := range r.report.Groups {
+		state, source := "not serving", group.Node
+		if group.IsRecovered {
+			state = "recovered"
+		}
+		if group.IsEmpty {
+			source = "none"
+		}
+		rows = append(rows, []any{group.Group, state, source, admin.DescribeLoss(group.LogTime, group.Loss)})
+	}
+	if !acceptsLoss {
+		return formatTable(rows) + "\nNothing was changed. Start every node that still has its data, or repeat with --accept-loss."
+	}
+	return formatTable(rows) + "\nOther groups keep their parts of the lost transactions. Reconcile the records that those changed."
+}

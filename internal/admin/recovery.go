@@ -1,0 +1,108 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+)
+
+// RecoverGroup starts the forced recovery of a group.
+func (c *Client) RecoverGroup(ctx context.Context, request *adminv1.RecoverGroupRequest) error {
+	_, err := callMethod(ctx, c, c.service.RecoverGroup, request)
+	return err
+}
+
+// DescribeLoss says which commits a log that ends at logTime lacks, according to evidence. Either may be nil.
+func DescribeLoss(logTime *timestamppb.Timestamp, evidence *adminv1.LossEvidence) string {
+	commits := "all commits"
+	if logTime != nil {
+		commits = "commits after " + logTime.AsTime().Format(time.RFC3339)
+	}
+	if evidence == nil {
+		return commits + " may be lost"
+	}
+	return fmt.Sprintf("%s may be lost: the log lacks %d or more entries that node %s knew at %s",
+		commits, evidence.MinEntryCount, evidence.Witness, evidence.ReceiveTime.AsTime().Format(time.RFC3339))
+}
+
+// listDataProblems describes each reason for which nodes refuse service although they work.
+func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
+	bySubject, nodesByInstance := map[string]string{}, map[string][]string{}
+	for _, node := range nodes {
+		if node.Instance != "" {
+			nodesByInstance[node.Instance] = append(nodesByInstance[node.Instance], node.Name)
+		} else if len(node.AwaitedPeers) > 0 {
+			problems = append(problems, fmt.Sprintf("node %s has a new data directory, and waits for %s to learn the cluster's instance",
+				node.Name, strings.Join(node.AwaitedPeers, ", ")))
+		}
+		if node.UnfinishedRestore != "" {
+			bySubject[""] = fmt.Sprintf("the restore of backup %s is unfinished, so applications are refused; repeat it unless it is running",
+				node.UnfinishedRestore)
+		}
+		for _, replica := range node.Replicas {
+			if replica.Loss != nil {
+				bySubject[replica.Group] = fmt.Sprintf("%s refuses service until the recover command accepts that %s",
+					replica.Group, DescribeLoss(replica.LogTime, replica.Loss))
+			}
+		}
+	}
+	for _, subject := range slices.Sorted(maps.Keys(bySubject)) {
+		problems = append(problems, bySubject[subject])
+	}
+	if len(nodesByInstance) > 1 {
+		for _, instance := range slices.Sorted(maps.Keys(nodesByInstance)) {
+			problems = append(problems, fmt.Sprintf("data directories belong to different instances of the cluster: %s has %s",
+				instance, strings.Join(nodesByInstance[instance], ", ")))
+		}
+	}
+	return problems
+}
+
+type locatedReplica struct {
+	node string
+	*adminv1.ReplicaStatus
+}
+
+// PlanRecovery returns an element for each group that has a loss or no leader on nodes, which must not be empty.
+func PlanRecovery(groups []string, nodes []*adminv1.NodeStatus) (plan []*adminv1.GroupRecovery) {
+	replicasByGroup, replicaCounts := map[string][]locatedReplica{}, map[string]int{}
+	for _, node := range nodes {
+		replicaCounts[node.Name] = len(node.Replicas)
+		for _, replica := range node.Replicas {
+			replicasByGroup[replica.Group] = append(replicasByGroup[replica.Group], locatedReplica{node.Name, replica})
+		}
+	}
+	for _, group := range groups {
+		replicas := replicasByGroup[group]
+		if slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.Leader != "" }) &&
+			!slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.Leader == r.node && r.Loss != nil }) {
+			continue
+		}
+		if len(replicas) > 0 {
+			plan = append(plan, selectReplica(replicas))
+			continue
+		}
+		host := slices.MinFunc(nodes, func(left, right *adminv1.NodeStatus) int {
+			return cmp.Compare(replicaCounts[left.Name], replicaCounts[right.Name])
+		})
+		replicaCounts[host.Name]++
+		plan = append(plan, &adminv1.GroupRecovery{Group: group, Node: host.Name, IsEmpty: true})
+	}
+	return plan
+}
+
+// selectReplica takes the most recent log, as an election would.
+func selectReplica(replicas []locatedReplica) *adminv1.GroupRecovery {
+	best := slices.MaxFunc(replicas, func(left, right locatedReplica) int {
+		return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex))
+	})
+	return &adminv1.GroupRecovery{Group: best.Group, Node: best.node, IsEmpty: best.LastIndex == 0, LogTime: best.LogTime, Loss: best.Loss}
+}

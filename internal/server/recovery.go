@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+func (a adminService) RecoverGroup(ctx context.Context,
+	request *connect.Request[adminv1.RecoverGroupRequest]) (*connect.Response[adminv1.RecoverGroupResponse], error) {
+	s, layout := a.server, a.server.GetTopology()
+	if err := s.checkTarget(request.Msg.Target); err != nil {
+		return nil, err
+	}
+	group := layout.FindGroup(request.Msg.Group)
+	node, err := layout.FindMember(request.Msg.Node)
+	switch {
+	case err != nil:
+		return nil, newArgumentError("%w", err)
+	case group == nil:
+		return nil, newArgumentError("group %.64q is unknown", request.Msg.Group)
+	case node.ID == s.config.ID:
+		err = s.engine.ForceRecovery(group.ID)
+	default:
+		target := &adminv1.Target{ClusterId: s.config.Cluster.ID, Node: node.Name}
+		err = s.newAdminClient(node.ID).RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Target: target, Group: group.Name, Node: node.Name})
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return connect.NewResponse(&adminv1.RecoverGroupResponse{}), nil
+}
+
+func addDataStatus(result *adminv1.NodeStatus, status *engine.Status) {
+	result.Instance, result.UnfinishedRestore = status.Instance.String(), status.UnfinishedRestore
+	result.AwaitedPeers = status.Topology.GetNodeNames(status.AwaitedPeers)
+	convertLoss := func(loss progress.Loss) *adminv1.LossEvidence {
+		if loss.Witness == 0 {
+			return nil
+		}
+		witness := status.Topology.GetNodeNames([]ident.NodeID{loss.Witness})[0]
+		return &adminv1.LossEvidence{Witness: witness, ReceiveTime: convertUnixTime(loss.ReceivedAt), MinEntryCount: loss.MinEntryCount}
+	}
+	for _, replica := range result.Replicas {
+		history := status.Progress[ident.GroupID(replica.GroupId)]
+		replica.IsRefusing, replica.LogTime = history.IsRefusing, convertUnixTime(history.LoggedAt)
+		replica.Loss, replica.AcceptedLoss = convertLoss(history.Loss), convertLoss(history.AcceptedLoss)
+		if replica.Loss != nil {
+			replica.LastTerm = history.LastServedTerm
+		}
+	}
+}
+
+func convertUnixTime(seconds int64) *timestamppb.Timestamp {
+	if seconds == 0 {
+		return nil
+	}
+	return timestamppb.New(time.Unix(seconds, 0))
+}

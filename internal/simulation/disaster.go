@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
+)
+
+const (
+	// durableName names one counter in each shard, which is 1 before the disks are lost.
+	durableName = "durable"
+	// evidenceDelay lets every fixed witness receive and store its evidence.
+	evidenceDelay = 2 * time.Second
+	// operatorDelay is how long the operator watches the cluster before a forced recovery.
+	operatorDelay = 5 * time.Second
+)
+
+// checkNoAlarm fails if a node reports a loss or another instance, which no fault within the promise may cause.
+func (s *simulation) checkNoAlarm() {
+	for _, node := range s.cluster.GetNodes() {
+		if node.WasSuperseded() {
+			s.cluster.Failf("false alarm: node %d took its disk for that of an earlier instance", node.GetID())
+		}
+		if node.IsStopped() || s.hasLostDisks {
+			continue
+		}
+		status := node.GetEngine().GetStatus()
+		for _, group := range status.Groups {
+			if loss := status.Progress[group.Group].Loss; loss.Witness != 0 {
+				s.cluster.Failf("false alarm: node %d reports the loss %+v in group %d", node.GetID(), loss, group.Group)
+			}
+		}
+	}
+}
+
+// runDisaster takes two or three disks of one group, or their machines. No read may then miss a commit until the
+// operator has forced a recovery. Afterwards every group must work, also once the lost disks are back.
+func (s *simulation) runDisaster() {
+	w := s.workload
+	voters := slices.Clone(drawElement(w.generator, s.faults.topology.Groups...).Replicas)
+	w.Shuffle(len(voters), func(left, right int) { voters[left], voters[right] = voters[right], voters[left] })
+	victims, endOutage := voters[:w.drawInt(2, 3)], func() {}
+	s.faults.counts[map[int]string{2: "two_lost_disks", 3: "three_lost_disks"}[len(victims)]]++
+	disks := make([]*memdisk.Disk, len(victims))
+	for index, id := range victims {
+		// With nil the machine stays down.
+		disks[index] = drawElement(w.generator, s.cluster.GetNode(id).CloneDisk(), s.cluster.GetNode(id).CloneDisk(), memdisk.New(), nil)
+	}
+	if len(victims) == 2 && w.drawBool(0.7) {
+		s.runEvent(func() { endOutage = s.faults.startOutage(s.cluster.GetNode(voters[2])) })
+	}
+	s.writeDurableCounters(1)
+	s.cluster.RunFor(evidenceDelay)
+
+	s.hasLostDisks = true
+	s.runEvent(func() { s.replaceDisks(victims, disks) })
+	s.runEvent(endOutage)
+	s.readDurableCounters(1, false)
+	s.runEvent(s.forceRecoveries)
+	s.writeDurableCounters(2)
+	s.startCluster()
+	s.readDurableCounters(2, true)
+	s.waitUntilAbsent(func() string { return findLeak(s.cluster.GetNodes()) })
+}
+
+// replaceDisks sometimes restarts the other nodes too, which then have only their stored evidence.
+func (s *simulation) replaceDisks(victims []ident.NodeID, disks []*memdisk.Disk) {
+	isPowerLoss := s.workload.drawBool(0.3)
+	for _, node := range s.cluster.GetNodes() {
+		index := slices.Index(victims, node.GetID())
+		if index >= 0 || isPowerLoss {
+			node.Crash(s.workload.drawBool(0.5))
+		}
+		if index >= 0 && disks[index] != nil {
+			node.ReplaceDisk(disks[index])
+		}
+		if index < 0 || disks[index] != nil {
+			s.faults.startNode(node)
+		}
+	}
+}
+
+// runAtShards runs one task for each shard, and waits for all.
+func (s *simulation) runAtShards(description string, run func(shard ident.GroupID)) {
+	var tasks []*harness.ClientTask
+	for _, shard := range s.faults.topology.GetShards("") {
+		tasks = append(tasks, s.cluster.Spawn(func() { run(shard) }))
+	}
+	for _, task := range tasks {
+		s.waitUntil(description, task.IsDone)
+	}
+}
+
+func (s *simulation) writeDurableCounters(value int64) {
+	s.runAtShards("the write of the durable counters", func(shard ident.GroupID) {
+		s.workload.repeatRequest(s.workload.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
+			return writeCounters(a, []ident.GroupID{shard}, durableName, value)
+		}))
+	})
+}
+
+// readDurableCounters reads each counter once if isAvailable, and otherwise tries to throughout operatorDelay.
+func (s *simulation) readDurableCounters(expected int64, isAvailable bool) {
+	w, end := s.workload, s.cluster.GetTime()+operatorDelay
+	s.runAtShards("the read of the durable counters", func(shard ident.GroupID) {
+		// Only the last run of a snapshot is fresh.
+		var value int64
+		kind := drawElement(w.generator, protocol.RequestRun, protocol.RequestRunSnapshot)
+		request := w.newScriptRequest(kind, func(a *activity.Activity) error {
+			read, err := readCounter(a, shard, durableName)
+			if err == nil {
+				value = read
+			}
+			return err
+		})
+		for hasRead := false; isAvailable && !hasRead || !isAvailable && s.cluster.GetTime() < end; {
+			hasRead = w.tryRequest(request)
+			if hasRead && value != expected {
+				s.cluster.Failf("shard %d serves the durable counter %d, expected %d", shard, value, expected)
+			}
+		}
+	})
+}
+
+// forceRecoveries does what the recover command does.
+func (s *simulation) forceRecoveries() {
+	running := slices.DeleteFunc(slices.Clone(s.cluster.GetNodes()), func(node *harness.Node) bool {
+		return node.IsStopped() || s.faults.topology.GetNode(node.GetID()).IsRemoved
+	})
+	for _, group := range s.faults.topology.Groups {
+		source, best, isServing := running[0], consensus.GroupStatus{}, false
+		for _, node := range running {
+			status := node.GetEngine().GetStatus()
+			index := slices.IndexFunc(status.Groups, func(replica consensus.GroupStatus) bool { return replica.Group == group.ID })
+			if index < 0 {
+				continue
+			}
+			replica := status.Groups[index]
+			isServing = isServing || replica.Leader != 0 && status.Progress[group.ID].Loss.Witness == 0
+			if cmp.Or(cmp.Compare(replica.LastTerm, best.LastTerm), cmp.Compare(replica.LastIndex, best.LastIndex)) > 0 {
+				source, best = node, replica
+			}
+		}
+		if isServing {
+			continue
+		}
+		s.faults.counts["forced_recovery"]++
+		if err := source.GetEngine().ForceRecovery(group.ID); err != nil {
+			s.cluster.Failf("the forced recovery of group %d failed: %v", group.ID, err)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// scriptProcedureName runs the element of workload.scripts whose index is its argument.
+const scriptProcedureName = "script"
+
+// script is the body of a transaction that is not part of the history.
+type script func(a *activity.Activity) error
+
+func (w *workload) runScriptProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
+	defer w.cluster.CatchPanic()
+	w.cleanup.topologyTransactions[a.GetTransactionID()] = true
+	return nil, w.scripts[binary.LittleEndian.Uint32(arguments)](a)
+}
+
+func (w *workload) newScriptRequest(kind protocol.RequestKind, body script) protocol.Request {
+	w.scripts = append(w.scripts, body)
+	arguments := binary.LittleEndian.AppendUint32(nil, uint32(len(w.scripts)-1))
+	return protocol.Request{Kind: kind, Procedure: scriptProcedureName, Arguments: arguments}
+}
+
+// tryRequest sends request to a random node after a pause, and reports whether it succeeded.
+func (w *workload) tryRequest(request protocol.Request) bool {
+	w.cluster.Sleep(w.drawDuration(time.Millisecond, 200*time.Millisecond))
+	response := w.drawNode().Submit(&request).WaitForResponse()
+	w.cluster.Tracef("procedure %s responds %v", request.Procedure, response.Err)
+	return response.Err == nil
+}
+
+func (w *workload) repeatRequest(request protocol.Request) {
+	for hasSucceeded := false; !hasSucceeded; {
+		hasSucceeded = w.tryRequest(request)
+	}
+}
+
+func readCounter(a *activity.Activity, shard ident.GroupID, name string) (int64, error) {
+	value, err := a.Access(a.GetContext(), shard, protocol.Operation{Kind: protocol.OperationGet, Key: protocol.Key{Name: name}})
+	return value.Counter, err
+}
+
+func writeCounters(a *activity.Activity, shards []ident.GroupID, name string, counter int64) error {
+	operation := protocol.Operation{Kind: protocol.OperationPut, Key: protocol.Key{Name: name}}
+	operation.Value = protocol.Value{Kind: protocol.ValueCounter, Counter: counter}
+	for _, shard := range shards {
+		if _, err := a.Access(a.GetContext(), shard, operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
