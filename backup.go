@@ -46,7 +46,7 @@ func CheckBackup(ctx context.Context, input io.Reader, onProgress ProgressFunc) 
 
 // Restore writes a backup into an empty cluster that has its sites, with any number of shards. It needs
 // operator rights. It checks the input and the cluster before it changes anything, and reads the records
-// back afterwards. Repeat it after an interruption. No application may use the cluster until it succeeds.
+// back afterwards. Repeat it after an interruption. The cluster refuses applications until it succeeds.
 func (c *Client) Restore(ctx context.Context, input io.ReadSeeker, onProgress ProgressFunc) (BackupSummary, error) {
 	return c.getBackupCluster(onProgress).Restore(ctx, input)
 }

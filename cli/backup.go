@@ -50,6 +50,19 @@ func printSummary(command *cobra.Command, action string, summary fencetx.BackupS
 		action, summary.ID, summary.CreatedAt.Format(time.RFC3339), summary.RecordCount, summary.ByteCount, summary.Timestamp))
 }
 
+// checkNoLoss names the cause for which a backup would time out. It ignores a failure to get the status.
+func checkNoLoss(ctx context.Context, remote *Remote) error {
+	status, _ := remote.newAdminClient().GetClusterStatus(ctx)
+	for _, node := range status.GetNodes() {
+		for _, replica := range node.Replicas {
+			if replica.Loss != nil && replica.Leader == node.Name {
+				return fmt.Errorf("group %s has lost commits and refuses service; see the status and recover commands", replica.Group)
+			}
+		}
+	}
+	return nil
+}
+
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FILE",
@@ -69,6 +82,9 @@ func newBackupCommand() *cobra.Command {
 		}
 		var summary fencetx.BackupSummary
 		err := remote.runWithClient(command, func(ctx context.Context, client *fencetx.Client) error {
+			if err := checkNoLoss(ctx, remote); err != nil {
+				return err
+			}
 			return RetryLostSnapshot(command, func() error {
 				progress := NewProgress(command)
 				defer progress.Clear()
@@ -91,8 +107,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Restore a backup into a new, empty cluster",
 		Long: "Restore a backup into an empty cluster that has the same site names, with any number of nodes and shards.\n" +
-			"A damaged file or a cluster with records changes nothing. Repeat the command after an interruption, and\n" +
-			"let no application use the cluster until it has succeeded.",
+			"A damaged file or a cluster with records changes nothing. Repeat the command after an interruption.\n" +
+			"The cluster refuses applications until it has succeeded.",
 		Args: cobra.ExactArgs(1),
 	}
 	remote := AddRemoteFlags(command, 0)

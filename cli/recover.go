@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,10 @@ import (
 const (
 	// outageConfirmationDelay is how long a group must lack a leader, so that an election is not taken for a loss.
 	outageConfirmationDelay = 4 * time.Second
-	recoveryPollInterval    = 200 * time.Millisecond
-	recoveryTimeout         = 2 * time.Minute
+	// minObservationTime lets a leader that has just lost its followers step down.
+	minObservationTime   = 1500 * time.Millisecond
+	recoveryPollInterval = 200 * time.Millisecond
+	recoveryTimeout      = 2 * time.Minute
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -78,7 +81,7 @@ func (r *recovery) fetchNodes(ctx context.Context) (nodes []*adminv1.NodeStatus,
 	return nodes, slices.Compact(slices.Sorted(slices.Values(groups))), nil
 }
 
-// planGroups reports the groups that need a recovery throughout outageConfirmationDelay.
+// planGroups reports the groups that have a loss, or no leader throughout outageConfirmationDelay.
 func (r *recovery) planGroups(ctx context.Context) error {
 	gateway, err := r.client.GetNodeStatus(ctx)
 	if err != nil {
@@ -95,15 +98,17 @@ func (r *recovery) planGroups(ctx context.Context) error {
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(group string) bool { return len(r.groups) > 0 && !slices.Contains(r.groups, group) })
-	confirmationTime := time.Now().Add(outageConfirmationDelay)
+	start, outageStarts := time.Now(), map[string]time.Time{}
 	return r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
-		r.report.Groups, candidates = admin.PlanRecovery(candidates, nodes), nil
-		isProven := true
+		r.report.Groups = admin.PlanRecovery(candidates, nodes)
+		isDone = time.Since(start) >= minObservationTime
+		previous := outageStarts
+		outageStarts = map[string]time.Time{}
 		for _, group := range r.report.Groups {
-			candidates = append(candidates, group.Group)
-			isProven = isProven && group.Loss != nil
+			outageStarts[group.Group] = cmp.Or(previous[group.Group], time.Now())
+			isDone = isDone && (group.Loss != nil || time.Since(outageStarts[group.Group]) >= outageConfirmationDelay)
 		}
-		return isProven || time.Now().After(confirmationTime)
+		return isDone
 	})
 }
 

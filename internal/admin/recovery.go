@@ -14,6 +14,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 )
 
+// roleLearner is consensus.RoleLearner. A learner passes through a loss that a later entry accepted.
+const roleLearner = "learner"
+
 // RecoverGroup starts the forced recovery of a group.
 func (c *Client) RecoverGroup(ctx context.Context, request *adminv1.RecoverGroupRequest) error {
 	_, err := callMethod(ctx, c, c.service.RecoverGroup, request)
@@ -48,7 +51,7 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 				node.UnfinishedRestore)
 		}
 		for _, replica := range node.Replicas {
-			if replica.Loss != nil {
+			if replica.Loss != nil && replica.Role != roleLearner {
 				bySubject[replica.Group] = fmt.Sprintf("%s refuses service until the recover command accepts that %s",
 					replica.Group, DescribeLoss(replica.LogTime, replica.Loss))
 			}

@@ -45,17 +45,18 @@ func (e *Executor) addRestoreStatus(status *Status) {
 }
 
 // ForceRecovery is the operator's decision that a known group continues from this node's replica, or from an
-// empty one, whatever that lacks. It refuses a group that has a leader and no loss.
+// empty one, whatever that lacks. It refuses a group whose leader is known to serve.
 func (e *Engine) ForceRecovery(group ident.GroupID) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	name := e.topology.GetGroup(group).Name
 	leader, _ := e.host.GetLeader(group)
+	replica := e.progress.GetStatus(group)
 	switch {
 	case e.isClosed || e.err != nil || !e.instance.Own.IsValid():
 		return fmt.Errorf("node %s has stopped or has not joined the cluster", e.topology.GetNode(e.self).Name)
-	case leader != 0 && e.progress.GetStatus(group).Loss.Witness == 0:
-		return fmt.Errorf("group %s has a leader and no known loss", name)
+	case leader != 0 && replica.Loss.Witness == 0 && !replica.NeedsEvidence:
+		return fmt.Errorf("group %s has a leader that serves", name)
 	}
 	e.logger.Warn("an operator forced the recovery of a group from this node", "group", name)
 	e.host.ForceRecovery(group)

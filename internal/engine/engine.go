@@ -148,7 +148,7 @@ func New(config Config) (*Engine, error) {
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger})
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
-		Changes: config.Topology.Changes, HasNoReplica: len(config.Topology.ListHostedGroups(config.Self)) == 0,
+		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval,
 		Instance: config.Instance, OnInstance: e.handleInstance, Section: e.progress,
 		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send})
@@ -306,7 +306,8 @@ func (e *Engine) advanceHost(elapsed time.Duration) {
 // coordinators. It does not wait for the shards' data, whose copy may take minutes.
 func (e *Engine) hasClockCaughtUp() bool {
 	isRecovering := func(m *machine) bool { return m.port == e.ports[coordinatorIndex] && e.host.IsRecoveringVoter(m.group) }
-	return e.links.HasHeardPeer() && e.host.HasJoinedAll() && !slices.ContainsFunc(e.machines, isRecovering)
+	isSoleVoter := len(e.machines) > 0 && !hasRaftPeer(e.topology, e.self)
+	return (e.links.HasHeardPeer() || isSoleVoter) && e.host.HasJoinedAll() && !slices.ContainsFunc(e.machines, isRecovering)
 }
 
 // rewindClock requires that the node leads no group.

@@ -93,10 +93,15 @@ func (e *Engine) setTopology(next *topology.Topology) {
 	e.router.SetTopology(next)
 	e.progress.SetTopology(next)
 	e.overlayPeers = next.ListOverlayPeers(e.self)
-	e.links.SetTopology(len(next.Nodes), next.Changes, len(next.ListHostedGroups(e.self)) == 0)
+	e.links.SetTopology(len(next.Nodes), next.Changes, !hasRaftPeer(next, e.self))
 	if e.onTopology != nil {
 		e.onTopology(next)
 	}
+}
+
+// hasRaftPeer is false for a node without replicas, and for one that forced recoveries have left alone in its groups.
+func hasRaftPeer(layout *topology.Topology, node ident.NodeID) bool {
+	return slices.ContainsFunc(layout.ListHostedGroups(node), func(group *topology.Group) bool { return len(group.Replicas) > 1 })
 }
 
 func (e *Executor) setTopology(next *topology.Topology) {

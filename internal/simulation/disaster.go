@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -28,7 +29,7 @@ func (s *simulation) checkNoAlarm() {
 		if node.WasSuperseded() {
 			s.cluster.Failf("false alarm: node %d took its disk for that of an earlier instance", node.GetID())
 		}
-		if node.IsStopped() || s.hasLostDisks {
+		if node.IsStopped() || s.faults.hasLostDisks {
 			continue
 		}
 		status := node.GetEngine().GetStatus()
@@ -59,15 +60,23 @@ func (s *simulation) runDisaster() {
 	s.writeDurableCounters(1)
 	s.cluster.RunFor(evidenceDelay)
 
-	s.hasLostDisks = true
+	s.faults.hasLostDisks = true
 	s.runEvent(func() { s.replaceDisks(victims, disks) })
 	s.runEvent(endOutage)
 	s.readDurableCounters(1, false)
-	s.runEvent(s.forceRecoveries)
+	isOver := false
+	s.cluster.Spawn(func() {
+		// A slow disk delays the report of a loss, so the operator looks again.
+		var leaderless []ident.GroupID
+		for ; !isOver; s.cluster.Sleep(operatorDelay) {
+			leaderless = s.forceRecoveries(leaderless)
+		}
+	})
 	s.writeDurableCounters(2)
 	s.startCluster()
 	s.readDurableCounters(2, true)
 	s.waitUntilAbsent(func() string { return findLeak(s.cluster.GetNodes()) })
+	isOver = true
 }
 
 // replaceDisks sometimes restarts the other nodes too, which then have only their stored evidence.
@@ -129,31 +138,44 @@ func (s *simulation) readDurableCounters(expected int64, isAvailable bool) {
 	})
 }
 
-// forceRecoveries does what the recover command does.
-func (s *simulation) forceRecoveries() {
-	running := slices.DeleteFunc(slices.Clone(s.cluster.GetNodes()), func(node *harness.Node) bool {
-		return node.IsStopped() || s.faults.topology.GetNode(node.GetID()).IsRemoved
-	})
+// forceRecoveries recovers each group that has a loss, or is in wasLeaderless and still has no leader. It returns
+// the other groups without a leader.
+func (s *simulation) forceRecoveries(wasLeaderless []ident.GroupID) (leaderless []ident.GroupID) {
 	for _, group := range s.faults.topology.Groups {
-		source, best, isServing := running[0], consensus.GroupStatus{}, false
-		for _, node := range running {
-			status := node.GetEngine().GetStatus()
-			index := slices.IndexFunc(status.Groups, func(replica consensus.GroupStatus) bool { return replica.Group == group.ID })
-			if index < 0 {
-				continue
+		source, hasLeader, hasLoss := s.findBestReplica(group.ID)
+		switch {
+		case hasLoss || !hasLeader && slices.Contains(wasLeaderless, group.ID):
+			s.faults.counts["forced_recovery"]++
+			if err := source.ForceRecovery(group.ID); err != nil {
+				s.cluster.Failf("the forced recovery of group %d failed: %v", group.ID, err)
 			}
-			replica := status.Groups[index]
-			isServing = isServing || replica.Leader != 0 && status.Progress[group.ID].Loss.Witness == 0
-			if cmp.Or(cmp.Compare(replica.LastTerm, best.LastTerm), cmp.Compare(replica.LastIndex, best.LastIndex)) > 0 {
-				source, best = node, replica
-			}
-		}
-		if isServing {
-			continue
-		}
-		s.faults.counts["forced_recovery"]++
-		if err := source.GetEngine().ForceRecovery(group.ID); err != nil {
-			s.cluster.Failf("the forced recovery of group %d failed: %v", group.ID, err)
+		case !hasLeader:
+			leaderless = append(leaderless, group.ID)
 		}
 	}
+	return leaderless
+}
+
+// findBestReplica returns the running member with the most recent log of group, or any if none has a log.
+func (s *simulation) findBestReplica(group ident.GroupID) (source *engine.Engine, hasLeader, hasLoss bool) {
+	var best consensus.GroupStatus
+	for _, member := range s.faults.topology.ListMembers() {
+		node := s.cluster.GetNode(member.ID)
+		if node.IsStopped() {
+			continue
+		}
+		source = cmp.Or(source, node.GetEngine())
+		status := node.GetEngine().GetStatus()
+		for _, replica := range status.Groups {
+			if replica.Group != group {
+				continue
+			}
+			hasLeader = hasLeader || replica.Leader != 0
+			hasLoss = hasLoss || replica.Leader == member.ID && status.Progress[group].Loss.Witness != 0
+			if cmp.Or(cmp.Compare(replica.LastTerm, best.LastTerm), cmp.Compare(replica.LastIndex, best.LastIndex)) > 0 {
+				source, best = node.GetEngine(), replica
+			}
+		}
+	}
+	return source, hasLeader, hasLoss
 }

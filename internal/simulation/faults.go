@@ -102,6 +102,8 @@ type injector struct {
 	memberships map[groupMember]bool
 	counts      map[string]uint64
 	isActive    bool
+	// hasLostDisks reports a loss beyond the promise, after which a group may repeat an epoch.
+	hasLostDisks bool
 	// undoFunctions has one idempotent function for each injected fault.
 	undoFunctions []func()
 	nodes         map[*harness.Node]*nodeFaults

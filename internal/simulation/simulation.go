@@ -29,7 +29,7 @@ const (
 	// minCommitCount is the number of random transactions that must commit after the faults stop.
 	minCommitCount = 20
 	// The shares of the seeds that end with a restore, and with the loss of two or three disks.
-	restoreProbability, disasterProbability = 1, 1
+	restoreProbability, disasterProbability = 0.15, 0.25
 )
 
 // Result describes one simulation.
@@ -61,8 +61,6 @@ type simulation struct {
 	faults     *injector
 	workload   *workload
 	statistics *Statistics
-	// hasLostDisks reports a loss beyond the promise.
-	hasLostDisks bool
 }
 
 func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simulation, error) {

@@ -54,6 +54,11 @@ func TestFixedSeeds(t *testing.T) {
 	if len(totals.TopologyChanges) != 6 || totals.Faults["restart_after_replacement"] == 0 {
 		t.Errorf("topology changes are %v, expected all 6 kinds and a replacement", totals.TopologyChanges)
 	}
+	for _, name := range []string{"restore", "two_lost_disks", "three_lost_disks", "forced_recovery"} {
+		if totals.Faults[name] == 0 {
+			t.Errorf("no seed has the event %s", name)
+		}
+	}
 	if totals.RecordedErrors == 0 {
 		t.Error("no seed recorded an error as a final answer")
 	}

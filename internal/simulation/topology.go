@@ -211,7 +211,7 @@ func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) 
 	}
 	for _, group := range adopted.Groups {
 		d, known := &group.Descriptor, next.FindDescriptor(group.ID)
-		if d.GetVersion() == known.GetVersion() && fmt.Sprint(*d) != fmt.Sprint(*known) {
+		if d.GetVersion() == known.GetVersion() && fmt.Sprint(*d) != fmt.Sprint(*known) && !i.hasLostDisks {
 			i.cluster.Failf("node %d has descriptor %+v of group %d, and another node %+v", node, *d, group.ID, *known)
 		}
 		for _, member := range d.ListMembers() {

@@ -56,8 +56,8 @@ type Config struct {
 	NodeCount   int
 	// Changes are those of the node's topology.
 	Changes []topology.Change
-	// HasNoReplica reports that the node receives no heartbeats, so that silence says nothing about its links.
-	HasNoReplica bool
+	// HasNoRaftPeer reports that the node receives no heartbeats, so that silence says nothing about its links.
+	HasNoRaftPeer bool
 	// GetFrameInterval returns the mean interval between frames to peer under load. It may be nil.
 	GetFrameInterval func(peer ident.NodeID) time.Duration
 	// CommitInterval is the mean interval between the commits of a loaded leader.
@@ -229,7 +229,7 @@ func (s *Set) HasHeardPeer() bool { return s.hasHeard }
 
 // GetLastHeard returns the local time of the last frame from any peer, or the current one if the node has no Raft peers.
 func (s *Set) GetLastHeard() time.Duration {
-	if s.config.HasNoReplica {
+	if s.config.HasNoRaftPeer {
 		return s.config.Clock.GetElapsed()
 	}
 	return s.lastHeard

@@ -6,13 +6,13 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// SetTopology replaces Config.NodeCount, Config.Changes and Config.HasNoReplica with those of a later
+// SetTopology replaces Config.NodeCount, Config.Changes and Config.HasNoRaftPeer with those of a later
 // version, and sends the new changes to every connected peer.
-func (s *Set) SetTopology(nodeCount int, changes []topology.Change, hasNoReplica bool) {
-	if s.config.HasNoReplica {
+func (s *Set) SetTopology(nodeCount int, changes []topology.Change, hasNoRaftPeer bool) {
+	if s.config.HasNoRaftPeer {
 		s.lastHeard = s.config.Clock.GetElapsed()
 	}
-	s.config.NodeCount, s.config.Changes, s.config.HasNoReplica = nodeCount, changes, hasNoReplica
+	s.config.NodeCount, s.config.Changes, s.config.HasNoRaftPeer = nodeCount, changes, hasNoRaftPeer
 	s.links = container.Extend(s.links, nodeCount+1)
 	s.hasOutdatedPeer = true
 	s.RepeatChanges()

@@ -1,0 +1,178 @@
+package cluster_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+)
+
+// bookSites commits one booking for each site through the node at index.
+func (c *testCluster) bookSites(index int, prefix string) (committed []booking) {
+	c.t.Helper()
+	for _, site := range c.GetSites() {
+		item := booking{id: prefix + "-" + site, voyage: "ample", sites: []string{site}}
+		if status := callUntilAnswered(c.t, c.Nodes[index].URL, "Book", item.newRequest()).Status; status != statusCommitted {
+			c.t.Fatalf("booking %s has status %q; expected %s", item.id, status, statusCommitted)
+		}
+		committed = append(committed, item)
+	}
+	return committed
+}
+
+// copyDirectory requires a stopped node. The result replaces its data directory with the copy.
+func (c *testCluster) copyDirectory(index int) (rollBack func()) {
+	directory, copied := c.Nodes[index].DataDirectory, c.t.TempDir()
+	checkNoError(c.t, os.CopyFS(copied, os.DirFS(directory)))
+	return func() {
+		checkNoError(c.t, c.Wipe(index))
+		checkNoError(c.t, os.CopyFS(directory, os.DirFS(copied)))
+	}
+}
+
+func (c *testCluster) wipeNodes(indexes ...int) {
+	c.killNodes(indexes...)
+	for _, index := range indexes {
+		checkNoError(c.t, c.Wipe(index))
+	}
+	c.restartNodes(indexes...)
+}
+
+func (c *testCluster) waitUntilHealthy(index int) {
+	c.t.Helper()
+	c.waitForStatusText(index, ": healthy")
+}
+
+func TestTwoOldDisksAreReportedAndRecovered(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{SiteCount: 4})
+	url, kept := c.Nodes[3].URL, c.bookSites(3, "kept")
+	c.checkInventory(3, kept)
+	c.killNodes(0, 1)
+	rollBacks := []func(){c.copyDirectory(0), c.copyDirectory(1)}
+	c.restartNodes(0, 1)
+	// The groups of site-02 are on the first three nodes.
+	c.killNodes(2)
+	c.bookSites(3, "lost")
+	c.killNodes(0, 1)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	c.restartNodes(0, 1, 2)
+	c.waitForStatusText(3, "site-02/shard-1 refuses service")
+	runCommand(t, 1, "status", "--check", "--url", url)
+	path := filepath.Join(t.TempDir(), "cluster.backup")
+	if err := newCommand(t, t.Context(), "backup", path, "--url", url, "--timeout", "2s").Run(); err == nil {
+		t.Error("the backup of a cluster with a loss succeeded")
+	}
+
+	stdout, _ := runCommand(t, 0, "recover", "--url", url)
+	checkContains(t, stdout, "site-02/shard-1", "commits after", "Nothing was changed")
+	stdout, _ = runCommand(t, 0, "recover", "--accept-loss", "--url", url)
+	checkContains(t, stdout, "site-02/shard-1", "recovered", "or more entries that node")
+	c.waitUntilHealthy(3)
+	c.bookSites(1, "later")
+	quote := callUntilAnswered(t, url, "Quote", object{"voyages": []object{{"site": "site-02", "voyage": "ample"}}})
+	if expected := []quantity{{initialQuantity - 2}}; !slices.Equal(quote.Voyages, expected) {
+		t.Errorf("site-02 has %v slots; expected %v, without the lost booking", quote.Voyages, expected)
+	}
+}
+
+func TestRecoverContinuesOnTheLastMachine(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{SiteCount: 3, Tuning: frequentCheckpoints})
+	bookings := c.startLoad()
+	bookings.checkBookings(0)
+	c.killNodes(1, 2)
+	stdout, _ := runCommand(t, 0, "recover", "--accept-loss", "--url", c.Nodes[0].URL)
+	checkContains(t, stdout, "site-03/coordinator-1", "recovered", c.Nodes[0].Name)
+	bookings.acknowledged = append(bookings.acknowledged, c.bookSites(0, "alone")...)
+	checkNoError(t, c.Wipe(1))
+	c.restartNodes(1, 2)
+	c.waitUntilHealthy(0)
+	c.killNodes(0)
+	bookings.checkBookings(1)
+}
+
+func TestGroupWithoutDataIsRecoveredOnlyByName(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{SiteCount: 4})
+	url := c.Nodes[3].URL
+	c.wipeNodes(0, 1, 2)
+	c.waitForStatusText(3, "site-02/shard-1 refuses service until the recover command accepts that all commits may be lost")
+	c.killNodes(0, 1, 2)
+	runCommand(t, 2, "recover", "site-02/shard-9", "--url", url)
+	_, stderr := runCommand(t, 1, "recover", "--accept-loss", "--url", url)
+	checkContains(t, stderr, "no reachable node has data of group site-02/shard-1")
+	runCommand(t, 0, "recover", "--accept-loss", "site-02/shard-1", "site-02/coordinator-1", "--url", url)
+	loadInventory(t, url, c.GetSites())
+	c.checkInventory(3, c.bookSites(3, "later"))
+}
+
+func TestDirectoryFromBeforeARestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{SiteCount: 3})
+	url, path := c.Nodes[0].URL, filepath.Join(t.TempDir(), "cluster.backup")
+	committed := c.bookSites(0, "saved")
+	runCommand(t, 0, "backup", path, "--url", url)
+	c.bookSites(0, "unsaved")
+	c.killNodes(2)
+	rollBack := c.copyDirectory(2)
+	c.restartNodes(2)
+	c.wipeNodes(0, 1, 2)
+	c.interruptRestore(path)
+	c.killNodes(0, 1, 2)
+	c.restartNodes(0, 1, 2)
+	c.checkRestoreIsUnfinished()
+	runCommand(t, 0, "restore", path, "--url", url)
+	committed = append(committed, c.bookSites(0, "later")...)
+
+	c.killNodes(2)
+	rollBack()
+	_, stderr := runCommand(t, 1, "node", "--config", c.Nodes[2].ConfigPath)
+	checkContains(t, stderr, c.Nodes[2].DataDirectory, "earlier instance of the cluster")
+	c.checkInventory(0, committed)
+	checkNoError(t, c.Wipe(2))
+	c.restartNodes(2)
+	c.checkInventory(2, committed)
+}
+
+func (c *testCluster) interruptRestore(path string) {
+	c.t.Helper()
+	ctx, interrupt := context.WithCancel(newWaitContext(c.t))
+	defer interrupt()
+	client, err := fencetx.Dial(ctx, fencetx.ClientConfig{URLs: c.GetURLs()})
+	checkNoError(c.t, err)
+	_, err = client.Restore(ctx, strings.NewReader(readFile(c.t, path)), func(phase string, _, _ int64) {
+		if phase == "writing" {
+			interrupt()
+		}
+	})
+	checkContains(c.t, fmt.Sprint(err), "the restore is unfinished")
+	checkNoError(c.t, client.Close())
+}
+
+func (c *testCluster) checkRestoreIsUnfinished() {
+	c.t.Helper()
+	for index, node := range c.Nodes {
+		c.waitForStatusText(index, "is unfinished, so applications are refused")
+		runCommand(c.t, 1, "status", "--check", "--url", node.URL)
+		_, stderr := runCommand(c.t, 2, "export", "--inventory", "-", "--url", node.URL)
+		checkContains(c.t, stderr, "unfinished restore")
+		_, err := callMethod(node.URL, "Cancel", object{"bookingId": "saved-site-01"})
+		checkContains(c.t, fmt.Sprint(err), "unfinished restore")
+		reply, err := httpClient.Get(node.URL + "/readyz")
+		checkNoError(c.t, err)
+		checkNoError(c.t, reply.Body.Close())
+		if reply.StatusCode != http.StatusServiceUnavailable {
+			c.t.Errorf("/readyz of %s has status %d; expected 503", node.Name, reply.StatusCode)
+		}
+	}
+}

@@ -1,0 +1,355 @@
+package hazards
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
+)
+
+// In these tests one group has its replicas on lossMembers, and lossWitnesses are the other nodes.
+var (
+	lossMembers   = []ident.NodeID{nodeX, nodeY, nodeZ}
+	lossWitnesses = []ident.NodeID{nodeA, nodeB, nodeP, nodeQ}
+)
+
+// evidenceDelay lets every witness receive and store its evidence, and a lease end.
+const evidenceDelay = 2 * time.Second
+
+func newLossScenario(t *testing.T) *scenario {
+	return newScenario(t, withReplicas(shardX, lossMembers...))
+}
+
+// cloneDisks returns a function that restarts nodes with their present disks.
+func (s *scenario) cloneDisks(nodes ...ident.NodeID) (rollBack func()) {
+	var disks []*memdisk.Disk
+	for _, node := range nodes {
+		disks = append(disks, s.cluster.GetNode(node).CloneDisk())
+	}
+	return func() {
+		for index, node := range nodes {
+			s.restartOnDisk(node, disks[index])
+		}
+	}
+}
+
+func (s *scenario) restartOnDisk(node ident.NodeID, disk *memdisk.Disk) {
+	s.crashNode(node)
+	s.cluster.GetNode(node).ReplaceDisk(disk)
+	s.cluster.GetNode(node).Start()
+}
+
+func (s *scenario) wipeDisks(nodes ...ident.NodeID) {
+	for _, node := range nodes {
+		s.restartOnDisk(node, memdisk.New())
+	}
+}
+
+// commitWithoutZ sets x to 1 while Z is isolated. The result rolls X and Y back to before that, and restores all links.
+func (s *scenario) commitWithoutZ() (loseCommit func()) {
+	s.t.Helper()
+	rollBack := s.cloneDisks(nodeX, nodeY)
+	// Z then has the longest remaining log, and leads although it has not restarted.
+	s.runFor(time.Second)
+	s.partitionNode(nodeZ, nodeX, nodeY)
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x)
+	writer.commitTransaction()
+	return func() {
+		rollBack()
+		s.restoreLinks()
+	}
+}
+
+func (s *scenario) isolateLossMembers() {
+	for _, member := range lossMembers {
+		s.partitionNode(member, lossWitnesses...)
+	}
+}
+
+func (s *scenario) hasLoss(node ident.NodeID, group ident.GroupID) bool {
+	return s.getStatus(node).Progress[group].Loss.Witness != 0
+}
+
+func (s *scenario) requireLossReported(group ident.GroupID) {
+	s.t.Helper()
+	for _, node := range lossMembers {
+		isReported := s.runUntil(progressTimeout, func() bool { return s.hasLoss(node, group) })
+		if !isReported || s.getStatus(node).IsReady {
+			s.t.Fatalf("node %d is ready or reports no loss in group %d", node, group)
+		}
+	}
+}
+
+// requireNoStaleRead fails if a read of x through B within timeout returns another value than 1.
+func (s *scenario) requireNoStaleRead(timeout time.Duration) {
+	s.t.Helper()
+	for end := s.cluster.GetTime() + timeout; s.cluster.GetTime() < end && !s.t.Failed(); s.runFor(retryInterval) {
+		s.submitBody(nodeB, protocol.Request{Kind: protocol.RequestRun}, func(a *activity.Activity) error {
+			value, err := a.Access(a.GetContext(), x.shard, x.newGet())
+			if err == nil && value.Counter != 1 {
+				s.t.Errorf("the shard serves x=%d after it lost the commit of 1", value.Counter)
+			}
+			return err
+		})
+	}
+}
+
+func (s *scenario) forceRecovery(node ident.NodeID, group ident.GroupID) {
+	s.t.Helper()
+	err := s.cluster.GetNode(node).GetEngine().ForceRecovery(group)
+	s.requireSetup(err == nil, "the forced recovery failed: %v", err)
+}
+
+func TestLostEntriesServed(t *testing.T) {
+	s := newLossScenario(t)
+	loseCommit := s.commitWithoutZ()
+	s.runFor(evidenceDelay)
+	loseCommit()
+	s.requireNoStaleRead(stepTimeout)
+	s.requireLossReported(shardX)
+	// The refusal is part of the group's state, so it needs no witness after a restart.
+	s.wipeDisks(nodeB)
+	for _, member := range lossMembers {
+		s.partitionNode(member, nodeA, nodeP, nodeQ)
+		s.restartNode(member)
+	}
+	s.requireNoStaleRead(progressTimeout)
+}
+
+// Only A hears X, and only in the frames of the transaction.
+func TestReplyWithoutEvidence(t *testing.T) {
+	s := newLossScenario(t)
+	rollBack := s.cloneDisks(lossMembers...)
+	s.partitionNode(nodeX, nodeB, nodeP, nodeQ)
+	call := s.submitBody(nodeA, protocol.Request{Kind: protocol.RequestRun}, func(a *activity.Activity) error {
+		return putRecords(a, false, 1, []record{x})
+	})
+	s.requireSetup(s.waitForResponse(call).Err == nil, "the write of x failed")
+	rollBack()
+	s.restoreLinks()
+	s.requireLossReported(shardX)
+}
+
+func TestEvidenceNotStored(t *testing.T) {
+	s := newLossScenario(t)
+	loseCommit := s.commitWithoutZ()
+	s.runFor(evidenceDelay)
+	for _, witness := range lossWitnesses {
+		s.restartNode(witness)
+	}
+	loseCommit()
+	s.requireLossReported(shardX)
+}
+
+// B has no evidence of the lost commit, and the answers of the nodes that have are delayed.
+func TestLeaderServesBeforeEvidence(t *testing.T) {
+	s := newLossScenario(t)
+	s.partitionNode(nodeB, nodeX)
+	loseCommit := s.commitWithoutZ()
+	s.runFor(evidenceDelay)
+	releaseLinks := s.holdLinks(nodeZ, nodeA, nodeP, nodeQ)
+	loseCommit()
+	s.requireNoStaleRead(550 * time.Millisecond)
+	releaseLinks()
+	s.requireLossReported(shardX)
+}
+
+// The group hears no witness for so long that it serves, and publishes the marks of a later term.
+func TestEvidenceReplacedUnchecked(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWithoutZ()()
+	s.isolateLossMembers()
+	s.runFor(progressTimeout)
+	s.restoreLinks()
+	s.requireLossReported(shardX)
+}
+
+// The group starts again from an empty log, in its first term, and gets further than before.
+func TestRepeatedTermHidesLoss(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWriter(x)
+	for _, member := range lossMembers {
+		disk := memdisk.New()
+		s.requireSetup(disk.SaveInstance(s.getStatus(member).Instance) == nil, "the instance is not saved")
+		s.restartOnDisk(member, disk)
+	}
+	s.isolateLossMembers()
+	s.runFor(2 * progressTimeout)
+	s.restoreLinks()
+	s.requireLossReported(shardX)
+}
+
+// X takes itself for the leader, and receives evidence of its successor's entries.
+func TestDeposedLeaderReportsLoss(t *testing.T) {
+	s := newLossScenario(t)
+	s.partitionNode(nodeX, nodeY, nodeZ)
+	s.setClockRate(nodeX, 0.1)
+	if s.runUntil(progressTimeout, func() bool { return s.hasLoss(nodeX, shardX) }) {
+		t.Fatal("a deposed leader reports a loss")
+	}
+}
+
+// X and Y return with committed entries that the recovered log lacks.
+func TestEarlierGenerationRejoins(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWriter(x2)
+	s.commitWithoutZ()
+	for range 20 {
+		s.commitWriter(x)
+	}
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.restoreLinks()
+	s.runFor(time.Second)
+	s.forceRecovery(nodeZ, shardX)
+	for range 40 {
+		s.commitWriter(x2)
+	}
+	s.requireCommittedValue(0, x)
+	s.restartNode(nodeX)
+	s.restartNode(nodeY)
+	s.runFor(progressTimeout)
+	if !s.getStatus(nodeX).IsSettled {
+		t.Fatal("X does not lead the recovered shard")
+	}
+	s.requireCommittedValue(0, x)
+	s.requireCommittedValue(1, x2)
+}
+
+// The operator wrongly declares an empty disk current, and the machine with the newest log then returns.
+func TestNewestReplicaRefusesRecovery(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWithoutZ()
+	s.runFor(evidenceDelay)
+	s.crashNode(nodeX)
+	s.wipeDisks(nodeY)
+	s.restoreLinks()
+	s.runFor(time.Second)
+	s.requireSetup(s.cluster.GetNode(nodeY).GetEngine().DeclareCurrent(shardX) == nil, "the declaration failed")
+	s.requireNoStaleRead(stepTimeout)
+	s.requireSetup(s.hasLoss(nodeZ, shardX), "Z reports no loss")
+	s.restartNode(nodeX)
+	s.requireNoStaleRead(stepTimeout)
+	if err := s.cluster.GetNode(nodeX).GetEngine().ForceRecovery(shardX); err != nil {
+		t.Fatalf("the group cannot continue from the only log with the commit: %v", err)
+	}
+	s.requireCommittedValue(1, x)
+}
+
+func TestForcedDescriptorAnnouncedEarly(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWriter(x)
+	s.runFor(time.Second)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.runFor(time.Second)
+	survivor := s.cluster.GetNode(nodeZ)
+	survivor.StallStore(progressTimeout)
+	s.forceRecovery(nodeZ, shardX)
+	s.runFor(time.Second)
+	s.cloneDisks(nodeZ)()
+	survivor.StallStore(0)
+	s.runFor(time.Second)
+	s.forceRecovery(nodeZ, shardX)
+	s.requireCommittedValue(1, x)
+}
+
+func TestRecoveryAcceptsLaterLoss(t *testing.T) {
+	s := newLossScenario(t)
+	for range 2 {
+		s.commitWriter(x)
+		s.wipeDisks(lossMembers...)
+		s.runFor(progressTimeout)
+		s.requireLossReported(shardX)
+		s.forceRecovery(nodeX, shardX)
+		s.runFor(stepTimeout)
+		s.waitUntilSettled()
+	}
+}
+
+func TestRecoveredCoordinatorRepeatsTerm(t *testing.T) {
+	s := newScenario(t, withReplicas(coordinatorA, nodeA, nodeY, nodeZ))
+	for range 3 {
+		s.restartNode(nodeA)
+		s.waitUntilSettled()
+	}
+	earlier := s.beginRoot(nodeA)
+	earlierID := earlier.activity.GetTransactionID()
+	earlier.writeRecords(1, x)
+	earlier.commitTransaction()
+	s.wipeDisks(nodeA, nodeY, nodeZ)
+	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.hasLoss(nodeA, coordinatorA) }), "A reports no loss")
+	s.forceRecovery(nodeA, coordinatorA)
+	s.runFor(stepTimeout)
+	if term := s.getStatus(nodeA).Progress[coordinatorA].LastServedTerm; term <= uint64(earlierID.Term) {
+		t.Fatalf("the coordinator serves in term %d after transaction %s", term, earlierID)
+	}
+	later := s.beginRoot(nodeA)
+	later.writeRecords(2, x)
+	later.commitTransaction()
+	s.requireCommittedValue(2, x)
+}
+
+// rebuildCluster commits x=1, and then x=2 in a new cluster with the same configuration. The result restarts P with its earlier disk.
+func (s *scenario) rebuildCluster() (startEarlierDisk func()) {
+	s.t.Helper()
+	// The earlier log gets the higher term.
+	s.restartNode(nodeX)
+	s.waitUntilSettled()
+	s.commitWriter(x)
+	s.runFor(time.Second)
+	startEarlierDisk = s.cloneDisks(nodeP)
+	s.wipeDisks(slices.Concat(lossMembers, lossWitnesses)...)
+	s.waitUntilSettled()
+	s.requireSetup(s.tryWriter(progressTimeout, 2, x).Err == nil, "the write of x failed")
+	return startEarlierDisk
+}
+
+func TestEarlierInstanceRejoins(t *testing.T) {
+	s := newScenario(t)
+	s.rebuildCluster()()
+	s.runFor(progressTimeout)
+	if !s.cluster.GetNode(nodeP).WasSuperseded() || !s.getStatus(nodeX).IsReady {
+		t.Fatal("P has not stopped, or has disturbed X")
+	}
+	s.requireCommittedValue(2, x)
+}
+
+// For half a second X, with an empty disk, hears only P, which has a disk of the earlier instance.
+func TestNewDirectoryJoinsFirstPeer(t *testing.T) {
+	s := newScenario(t)
+	startEarlierDisk := s.rebuildCluster()
+	others := []ident.NodeID{nodeA, nodeB, nodeY, nodeZ, nodeQ}
+	s.partitionNode(nodeP, others...)
+	s.partitionNode(nodeX, others...)
+	startEarlierDisk()
+	s.wipeDisks(nodeX)
+	s.runFor(500 * time.Millisecond)
+	s.requireSameInstance(nodeX, nodeB)
+}
+
+// A creates the instances. It and most other nodes have empty disks, and do not hear B.
+func TestInstanceCreatedBesideExisting(t *testing.T) {
+	s := newScenario(t)
+	wiped := []ident.NodeID{nodeA, nodeX, nodeY, nodeZ, nodeP, nodeQ}
+	s.partitionNode(nodeB, wiped...)
+	s.wipeDisks(wiped...)
+	s.runFor(progressTimeout)
+	s.requireSameInstance(nodeA, nodeB)
+}
+
+// requireSameInstance restores the links, and fails unless node then has the present instance of reference.
+func (s *scenario) requireSameInstance(node, reference ident.NodeID) {
+	s.t.Helper()
+	expected := s.getStatus(reference).Instance
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	if actual := s.cluster.GetNode(node).CloneDisk().GetInstance(); actual != expected {
+		s.t.Fatalf("node %d has instance %q, expected %q", node, actual, expected)
+	}
+}

@@ -1,0 +1,31 @@
+package main
+
+func listLossMutants() []mutant {
+	const guard, history, evidence = "engine/progress/guard.go", "engine/progress/history.go", "engine/progress/evidence.go"
+	return []mutant{
+		newMutant("lost-entries-served", replaceText(history, "if m == (Mark{}) ||", "if true ||")),
+		newMutant("reply-without-evidence",
+			insertAfter("engine/progress/message.go", "current != (Mark{})", " && t.host.GetDescriptor(g.group).HasMember(to)")),
+		newMutant("evidence-not-stored", replaceText(evidence, "t.host.WriteNodeRecord(w.Data)", "")),
+		newMutant("leader-serves-before-evidence", replaceText("engine/progress/tracker.go", "g.needsEvidence = true", "_ = g")),
+		newMutant("evidence-replaced-unchecked",
+			replaceText(evidence, "t.sendEvidence(leader, group, current.Nonce)", "t.setEvidence(group, current)")),
+		newMutant("repeated-term-hides-loss", replaceText(history, " && m.Nonce == other.Nonce", "")),
+		newMutant("deposed-leader-reports-loss",
+			insertBefore(guard, "w := beginEntry(entryEvidence)", "g.history.loss = Loss{Witness: witness, Evidence: evidence}; ")),
+		newMutant("earlier-generation-rejoins", disableCondition("consensus/directory.go", "next.Generation != e.descriptor.Generation")),
+		newMutant("newest-replica-refuses-recovery", replaceText("engine/datastatus.go", " == 0 && !replica.NeedsEvidence", " == 0")),
+		newMutant("forced-descriptor-announced-early", replaceText("consensus/forced.go", "e.ticket <= h.durableTicket", "true")),
+		newMutant("recovery-accepts-later-loss", replaceText(guard, "d.Epoch == d.Generation && ", "")),
+		newMutant("recovered-coordinator-repeats-term",
+			replaceText(guard, "case g.term < g.history.minTerm:", "case false:"), replaceText(guard, " || g.term < g.history.minTerm", "")),
+		newMutant("earlier-instance-rejoins", replaceText("engine/link/instance.go", "id == s.config.Instance\n\tif !isSame", "s.config.Instance.IsValid()\n\tif !isSame"),
+			replaceText("engine/instance.go", "e.reportFailure(e.instance.CheckCurrent())", "")),
+		newMutant("new-directory-joins-first-peer", replaceText("engine/instance/resolver.go", "2*count > len(peers)", "count > 0")),
+		newMutant("instance-created-beside-existing",
+			replaceText("engine/instance/resolver.go", "!r.hasCandidate && len(r.ListSilent(peers)) == 0", "!r.hasCandidate && len(r.ListSilent(peers)) <= 1")),
+		newMutant("call-during-restore", replaceText("engine/shard/gate.go", "!isAllowedDuringRestore(call)", "false")),
+		newMutant("transaction-outlasts-restore-start", replaceText("engine/shard/gate.go", "gate.drainedTerm != l.term", "false")),
+		newMutant("snapshot-precedes-restore-end", disableCondition("engine/shard/gate.go", "call.Age < gate.incompleteUntil")),
+	}
+}
