@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/bench/application"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
@@ -131,7 +132,7 @@ func (a *attribution) addAttributionLines(text *textBuilder) {
 		a.Stages[name].All.addLine(text, name)
 		a.Stages[name].Late.addLine(text, fmt.Sprintf("  over %v", stage.LateLatency))
 	}
-	bookings := cmp.Or(a.Stages["freight.book"], &procedureStages{})
+	bookings := cmp.Or(a.Stages[application.BookProcedureName], a.Stages["freight.book"], &procedureStages{})
 	nodes := slices.Clone(a.Nodes)
 	slices.SortStableFunc(nodes, func(left, right nodeLoad) int {
 		return cmp.Or(bookings.Late.LastNodes[right.Name]-bookings.Late.LastNodes[left.Name], compareUtilization(left, right))

@@ -18,6 +18,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/cli"
+	"github.com/galloway-freight/fencetx/internal/bench/application"
 	"github.com/galloway-freight/fencetx/internal/bench/archive"
 	"github.com/galloway-freight/fencetx/internal/bench/faults"
 	"github.com/galloway-freight/fencetx/internal/bench/orphan"
@@ -30,9 +31,10 @@ import (
 // clusterFlags configure the command's own cluster.
 var clusterFlags = []string{"sites", "nodes-per-site", "rtt", "orphan-elimination", "deadline", "tuning", "data-dir", "keep-data"}
 
-// RegisterProcedures adds the procedures that become running orphans or store past bookings. They hold locks
-// without limit or overwrite records, so they belong only on nodes that enable fault injection.
+// RegisterProcedures adds the procedures that become running orphans, store past bookings or book as an application would.
+// They hold locks without limit or overwrite records, so they belong only on nodes that enable fault injection.
 func RegisterProcedures(registry *fencetx.Registry, configDirectory string) {
+	application.Register(registry)
 	archive.Register(registry)
 	orphan.Register(registry)
 	probe.Register(registry, configDirectory)
@@ -53,6 +55,7 @@ func NewCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&o.scenario, "scenario", "mix", "one of "+listScenarios())
 	flags.StringVar(&o.workload, "workload", "", "traffic beside a fault scenario: "+strings.Join(listWorkloads(), ", ")+" (default mix)")
+	flags.StringVar(&o.protocol, "protocol", protocolGo, "client of the bookings, quotes and cancels: go, grpc or json")
 	flags.Uint64Var(&o.rankSeed, "rank-seed", 1, "seed of the sites' ranks in the workload uneven")
 	flags.BoolVar(&o.printsRanks, "print-ranks", false, "print the rank and load of each of --sites sites in the workload uneven, and exit")
 	flags.BoolVar(&o.omitsExhaustedRecords, "no-exhausted-records", false, "omit the account and the two voyages that run out in the workload uneven")
@@ -63,6 +66,7 @@ func NewCommand() *cobra.Command {
 	flags.Uint64Var(&o.seed, "seed", 0, "seed of the workload (default random)")
 	flags.StringVar(&o.replayPath, "replay", "", "JSON Lines `file` of operations to send instead of generated ones")
 	flags.StringVar(&o.historyPath, "history", "", "`file` to which every client operation is written as JSON Lines")
+	flags.StringVar(&o.reportPath, "report", "", "`file` to which the report is also written, as JSON")
 	flags.StringVar(&o.url, "url", "", "client `URL` of a node of a running cluster")
 	o.credentials.AddFlags(flags)
 	flags.IntVar(&o.entryNodeCount, "entry-nodes", 0, "the most nodes of each site through which this process sends (default all that host one of its coordinators)")
@@ -139,7 +143,7 @@ func executeCommand(command *cobra.Command, o *options) error {
 	}
 	report, err := runBenchmark(command.Context(), o, command.ErrOrStderr())
 	if report != nil {
-		err = errors.Join(err, cli.PrintResult(command, report, report.formatText()))
+		err = errors.Join(err, cli.PrintResult(command, report, report.formatText()), report.writeFile(o.reportPath))
 	}
 	return err
 }

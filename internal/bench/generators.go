@@ -41,7 +41,7 @@ func (r *run) acceptGenerators(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	r.primary, err = fleet.AcceptGenerators(ctx, r.endpoint, fleet.Assignment{
-		Partition: fleet.Partition{Count: r.generatorCount}, Cluster: r.bed.Description, Scenario: r.scenario, Spec: r.plan.spec,
+		Partition: fleet.Partition{Count: r.generatorCount}, Cluster: r.bed.Description, Scenario: r.scenario, Protocol: r.protocol, Spec: r.plan.spec,
 		WarmUp: r.warmUp, Duration: r.duration, Timeout: r.timeout, MaxInFlight: max(r.maxInFlight/r.generatorCount, 1),
 		AffectedSites: r.plan.affectedSites, DivertedSites: r.plan.divertedSites, MaxLag: r.plan.maxLag,
 	})
@@ -89,7 +89,7 @@ func runGenerator(ctx context.Context, o *options, progress io.Writer) (err erro
 	}
 	defer generator.Close()
 	o.scenario, o.seed, o.maxInFlight = generator.Scenario, generator.Spec.Seed, generator.MaxInFlight
-	o.warmUp, o.duration, o.timeout = generator.WarmUp, generator.Duration, generator.Timeout
+	o.warmUp, o.duration, o.timeout, o.protocol = generator.WarmUp, generator.Duration, generator.Timeout, generator.Protocol
 	r := &run{options: o, progress: log.New(progress, "", 0), generator: generator, partition: generator.Partition,
 		plan: plan{spec: generator.Spec, affectedSites: generator.AffectedSites, divertedSites: generator.DivertedSites, maxLag: generator.MaxLag}}
 	defer func() { err = errors.Join(err, r.releaseResources(ctx.Err() != nil)) }()

@@ -38,6 +38,7 @@ const (
 type options struct {
 	linkHeadroom                       float64
 	faultDuration                      time.Duration
+	protocol, reportPath               string
 	workload                           string
 	rankSeed                           uint64
 	omitsExhaustedRecords, printsRanks bool
@@ -112,6 +113,12 @@ func (o *options) validateFlags() error {
 		return fmt.Errorf("--no-exhausted-records needs the workload %s, not %s", workloadUneven, o.workload)
 	case o.isOverloadTargeted && o.scenario != "overload":
 		return fmt.Errorf("--few-voyages needs --scenario overload, not %s", o.scenario)
+	case o.protocol != protocolGo && o.protocol != protocolGRPC && o.protocol != protocolJSON:
+		return fmt.Errorf("--protocol %q is not %s, %s or %s", o.protocol, protocolGo, protocolGRPC, protocolJSON)
+	case o.protocol != protocolGo && (o.historyPath != "" || o.scenario == scenarioFaults):
+		return fmt.Errorf("--protocol %s does not identify repeats, so it cannot write a history", o.protocol)
+	case o.scenario == scenarioApplication && (o.protocol != protocolGo || o.historyPath != ""):
+		return fmt.Errorf("--scenario %s cannot be combined with --protocol or --history", o.scenario)
 	case !(o.rate > 0) || math.IsInf(o.rate, 0):
 		return fmt.Errorf("--rate %v is not a positive number", o.rate)
 	case o.duration < time.Second || o.duration > maxDuration:

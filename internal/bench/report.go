@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -18,6 +20,7 @@ import (
 type report struct {
 	Scenario    string  `json:"scenario"`
 	Workload    string  `json:"workload"`
+	Protocol    string  `json:"protocol"`
 	RankSeed    uint64  `json:"rank_seed"`
 	Seed        uint64  `json:"seed"`
 	SiteCount   int     `json:"sites"`
@@ -132,6 +135,7 @@ func (r *run) summarizeLoad(timelines measure.Timelines, elapsed time.Duration) 
 		result.Goodput = measure.Divide(float64(bookings.SuccessCount), max(elapsed-r.warmUp, 0).Seconds())
 	}
 	result.Workload, result.RankSeed, result.Lag = r.workload, r.rankSeed, r.recorder.GetLag()
+	result.Protocol = r.protocol
 	result.IsVoid = result.Lag.P99 > convertToMilliseconds(measure.MaxLag)
 	if r.workload == workloadUneven {
 		bookings = r.recorder.GetSummary(measure.Book, measure.Repeat)
@@ -171,6 +175,18 @@ func (r *run) summarizeLoad(timelines measure.Timelines, elapsed time.Duration) 
 	}
 }
 
+// writeFile does nothing if path is empty.
+func (r *report) writeFile(path string) error {
+	if path == "" {
+		return nil
+	}
+	content, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(content, '\n'), 0o644)
+}
+
 func formatRatio(ratio float64) string { return fmt.Sprintf("%.2f%%", 100*ratio) }
 
 func formatResult(isMet bool) string {
@@ -198,8 +214,8 @@ func (b *textBuilder) buildText() string {
 
 func (r *report) formatText() string {
 	var text textBuilder
-	text.addLine("%s, seed %d: %d nodes on %d sites, %d records, %s elimination, %.1f s measured after %.1f s of warm-up\n",
-		r.Scenario, r.Seed, r.NodeCount, r.SiteCount, r.RecordCount, r.Elimination, r.Duration, r.WarmUp)
+	text.addLine("%s (workload %s, protocol %s), seed %d: %d nodes on %d sites, %d records, %s elimination, %.1f s measured after %.1f s of warm-up\n",
+		r.Scenario, r.Workload, r.Protocol, r.Seed, r.NodeCount, r.SiteCount, r.RecordCount, r.Elimination, r.Duration, r.WarmUp)
 	text.addLine("operation\tcount\tp50 ms\tp99 ms\tmax ms\tretried\trejected\tsystem aborts")
 	for _, operation := range r.Operations {
 		failures := formatRatio(operation.SystemAbortRatio)

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +23,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/history"
 	"github.com/galloway-freight/fencetx/internal/bench/ledger"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
+	"github.com/galloway-freight/fencetx/internal/bench/publicapi"
 	"github.com/galloway-freight/fencetx/internal/bench/replay"
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
@@ -45,6 +45,9 @@ type run struct {
 	// siteClients has the clients of each site of bed, and clients has all of them.
 	siteClients [][]*fencetx.Client
 	clients     []*freight.Client
+	// senders is nil, or has an element for each of siteClients. connections has theirs, by node.
+	senders     [][]driver.Sender
+	connections map[int]publicapi.Connection
 	history     *history.Writer
 	// historyDirectory, unless empty, holds a history that only the run's own check needs.
 	historyDirectory string
@@ -144,6 +147,9 @@ func (r *run) connectCluster(ctx context.Context) (err error) {
 	if err := r.dialEntryNodes(ctx); err != nil {
 		return err
 	}
+	if err := r.createSenders(); err != nil {
+		return err
+	}
 	if scenarios[r.scenario].needsFaults && r.generator == nil {
 		// Healing changes nothing, but a cluster without fault injection refuses it before any data is loaded.
 		return r.bed.HealNodes(ctx, r.bed.GetSiteNodes(r.faultSite))
@@ -155,9 +161,9 @@ func (r *run) dialEntryNodes(ctx context.Context) error {
 	r.siteClients = make([][]*fencetx.Client, len(r.bed.Sites))
 	var dials errgroup.Group
 	for site := range r.siteClients {
-		nodes := r.partition.SelectNodes(r.bed.GetEntryNodes(site))
+		nodes := r.selectEntryNodes(site)
 		dials.Go(func() error {
-			for _, index := range nodes[:min(len(nodes), cmp.Or(r.entryNodeCount, len(nodes)))] {
+			for _, index := range nodes {
 				client, err := r.bed.DialNode(ctx, index)
 				if err != nil {
 					return err
@@ -236,6 +242,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	for _, site := range r.source.GetSites() {
 		config.Clients = append(config.Clients, r.siteClients[slices.Index(r.bed.Sites, site)])
+		if r.senders != nil {
+			config.Senders = append(config.Senders, r.senders[slices.Index(r.bed.Sites, site)])
+		}
 	}
 	if len(r.plan.affectedSites) > 0 {
 		config.IsAffected, config.AffectedSites = r.isAffected, r.plan.affectedSites
@@ -322,6 +331,7 @@ func (r *run) verifyState(ctx context.Context) error {
 	r.progress.Print("verifying")
 	start := time.Now()
 	verification := &r.report.Verification
+	r.ledger.BookingReaders = r.listBookingReaders()
 	resolvedCount, err := r.driver.ResolveOutcomes(ctx)
 	if verification.ResolvedCount += resolvedCount; err == nil {
 		verification.Verdict, err = r.ledger.Verify(ctx, r.clients, r.history)
@@ -351,6 +361,9 @@ func (r *run) releaseResources(isInterrupted bool) (err error) {
 	}
 	for _, client := range slices.Concat(r.siteClients...) {
 		err = errors.Join(err, client.Close())
+	}
+	for _, connection := range r.connections {
+		err = errors.Join(err, connection.Close())
 	}
 	if r.history != nil {
 		err = errors.Join(err, r.history.Close())

@@ -47,6 +47,7 @@ var scenarios = addWorkloadScenarios(map[string]scenario{
 	"coordinator-crash": {adjustPlan: planCoordinatorCrash, needsFaults: true, faultSiteProcessorCount: orphanProcessorCount},
 	"clock-skew":        {adjustPlan: planClockSkew, needsFaults: true, faultSiteProcessorCount: orphanProcessorCount},
 	"site-outage":       {adjustPlan: planSiteOutage, needsFaults: true},
+	scenarioApplication: {adjustPlan: func(*run) error { return nil }, needsFaults: true, workload: workloadPlain},
 	"slow-node":         {adjustPlan: planSlowNode, needsFaults: true, faults: []string{faultSlowProcessor, faultLinkDelay, faultSlowDisk, faultCutLink}},
 	"congestion":        {adjustPlan: planCongestion, needsFaults: true, faults: []string{faultStall, faultCutOffSite, faultSpike}},
 	"long-bookings":     {adjustPlan: planLongBookings},

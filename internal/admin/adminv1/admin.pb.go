@@ -642,6 +642,8 @@ type NodeStatus struct {
 	// The version of the topology that the node's replicas use.
 	TopologyVersion uint32 `protobuf:"varint,20,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	PeerConnections uint32 `protobuf:"varint,21,opt,name=peer_connections,json=peerConnections,proto3" json:"peer_connections,omitempty"`
+	// Empty unless a port other than that of url serves gRPC.
+	GrpcUrl string `protobuf:"bytes,70,opt,name=grpc_url,json=grpcUrl,proto3" json:"grpc_url,omitempty"`
 	// The binary's release, and the cluster versions that it supports.
 	Release    string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
 	MinVersion uint32 `protobuf:"varint,41,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
@@ -836,6 +838,13 @@ func (x *NodeStatus) GetPeerConnections() uint32 {
 		return x.PeerConnections
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetGrpcUrl() string {
+	if x != nil {
+		return x.GrpcUrl
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetRelease() string {
@@ -3124,7 +3133,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xe4\t\n" +
+	"waitingFor\"\xff\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3155,7 +3164,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\vhot_records\x18\x13 \x03(\v2\x1b.fencetx.admin.v1.HotRecordR\n" +
 	"hotRecords\x12)\n" +
 	"\x10topology_version\x18\x14 \x01(\rR\x0ftopologyVersion\x12)\n" +
-	"\x10peer_connections\x18\x15 \x01(\rR\x0fpeerConnections\x12\x18\n" +
+	"\x10peer_connections\x18\x15 \x01(\rR\x0fpeerConnections\x12\x19\n" +
+	"\bgrpc_url\x18F \x01(\tR\agrpcUrl\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12\x1f\n" +
 	"\vmin_version\x18) \x01(\rR\n" +
 	"minVersion\x12\x1f\n" +

@@ -29,11 +29,20 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+// Sender sends the requests that need no open transaction.
+type Sender interface {
+	Book(ctx context.Context, booking freight.Booking) (freight.Result, error)
+	Cancel(ctx context.Context, bookingID string) (freight.Result, error)
+	Quote(ctx context.Context, query freight.Query) (freight.Quote, error)
+}
+
 // Config is the input of a Driver.
 type Config struct {
 	Source workload.Workload
 	// Clients has the clients of each site of Source.
-	Clients  [][]*fencetx.Client
+	Clients [][]*fencetx.Client
+	// Senders, unless nil, has a Sender for each of Clients. The default is its freight.Client.
+	Senders  [][]Sender
 	Ledger   *ledger.Ledger
 	Recorder *measure.Recorder
 	// History may be nil.
@@ -76,6 +85,7 @@ type home struct {
 	index   int
 	cluster *fencetx.Client
 	freight *freight.Client
+	sender  Sender
 
 	mutex sync.Mutex
 	// holdIDs are the open long bookings. While there is one, a goroutine renews them.
@@ -89,8 +99,12 @@ func New(config Config) *Driver {
 	d.diversion, d.startDiversion = context.WithCancel(context.Background())
 	for site, clients := range config.Clients {
 		for index, client := range clients {
-			d.homes[site] = append(d.homes[site],
-				&home{site: config.Source.GetSites()[site], index: index, cluster: client, freight: freight.NewClient(client), holdIDs: map[string]struct{}{}})
+			from := &home{site: config.Source.GetSites()[site], index: index, cluster: client, freight: freight.NewClient(client), holdIDs: map[string]struct{}{}}
+			from.sender = from.freight
+			if config.Senders != nil {
+				from.sender = config.Senders[site][index]
+			}
+			d.homes[site] = append(d.homes[site], from)
 		}
 		if !slices.Contains(config.DivertedSites, site) {
 			d.otherSites = append(d.otherSites, site)
@@ -213,7 +227,7 @@ func (d *Driver) sendBook(ctx context.Context, from *home, index int, booking fr
 
 // exchangeBook is sendBook without the ledger, for a request that was issued at start.
 func (d *Driver) exchangeBook(ctx context.Context, from *home, booking freight.Booking, start time.Time) (freight.Result, error) {
-	result, err := from.freight.Book(ctx, booking)
+	result, err := from.sender.Book(ctx, booking)
 	if d.History != nil {
 		d.writeEntry(history.Entry{Operation: history.OperationBook, Booking: request.DescribeBooking(booking), Response: request.DescribeResult(result)}, from, start, err)
 	}
@@ -230,7 +244,7 @@ func (d *Driver) sendCancel(ctx context.Context, from *home, id string) (freight
 // exchangeCancel is sendCancel without the ledger.
 func (d *Driver) exchangeCancel(ctx context.Context, from *home, id string) (freight.Result, error) {
 	start := time.Now()
-	result, err := from.freight.Cancel(ctx, id)
+	result, err := from.sender.Cancel(ctx, id)
 	if d.History != nil {
 		d.writeEntry(history.Entry{Operation: history.OperationCancel, BookingID: id, Response: request.DescribeResult(result)}, from, start, err)
 	}
@@ -239,7 +253,7 @@ func (d *Driver) exchangeCancel(ctx context.Context, from *home, id string) (fre
 
 func (d *Driver) sendQuote(ctx context.Context, from *home, query freight.Query) error {
 	start := time.Now()
-	quote, err := from.freight.Quote(ctx, query)
+	quote, err := from.sender.Quote(ctx, query)
 	if d.History != nil {
 		d.writeEntry(history.Entry{Operation: history.OperationQuote, Query: request.DescribeQuery(query), Response: request.DescribeQuote(quote)}, from, start, err)
 	}

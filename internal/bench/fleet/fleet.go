@@ -46,7 +46,7 @@ func (p Partition) SelectNodes(nodes []int) (selected []int) {
 type Assignment struct {
 	Partition                    Partition
 	Cluster                      testbed.Description
-	Scenario                     string
+	Scenario, Protocol           string
 	Spec                         workload.Spec
 	WarmUp, Duration, Timeout    time.Duration
 	MaxLag                       time.Duration

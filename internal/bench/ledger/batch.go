@@ -102,7 +102,8 @@ func (l *Ledger) readHolders(ctx context.Context, client *freight.Client, window
 }
 
 // readBookings returns the stored booking for the ID of each index of work.
-func readBookings(ctx context.Context, source workload.Workload, work batch, minTimestamp fencetx.Timestamp) ([]freight.StoredBooking, error) {
+func readBookings(ctx context.Context, source workload.Workload, work batch, reader BookingReader,
+	minTimestamp fencetx.Timestamp) ([]freight.StoredBooking, error) {
 	ids := make([]string, 0, work.end-work.start)
 	for index := work.start; index < work.end; index++ {
 		ids = append(ids, source.GetBookingID(index))
@@ -111,7 +112,7 @@ func readBookings(ctx context.Context, source workload.Workload, work batch, min
 	_, err := work.client.Quote(ctx, freight.Query{MinTimestamp: minTimestamp})
 	var stored []freight.StoredBooking
 	if err == nil {
-		stored, err = work.client.ReadBookings(ctx, ids)
+		stored, err = reader.ReadBookings(ctx, ids)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the bookings %q to %q: %w", ids[0], ids[len(ids)-1], err)

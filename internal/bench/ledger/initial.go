@@ -18,7 +18,7 @@ func FindStoredBookings(ctx context.Context, clients []*freight.Client, source w
 	var mutex sync.Mutex
 	var found []freight.StoredBooking
 	err := runBatches(ctx, clients, source.GetBookingCount(), func(ctx context.Context, work batch) error {
-		storedBookings, err := readBookings(ctx, source, work, 0)
+		storedBookings, err := readBookings(ctx, source, work, work.client, 0)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for offset, stored := range storedBookings {

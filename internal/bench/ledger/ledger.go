@@ -6,6 +6,7 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,9 @@ const maxReportedDiscrepancies = 10
 
 // Ledger is the acknowledged state of one workload. Its Record methods are safe for concurrent use.
 type Ledger struct {
+	// BookingReaders, unless empty, read the bookings in Verify in place of its clients. They report no rejections.
+	BookingReaders []BookingReader
+
 	source  workload.Workload
 	entries []atomic.Uint32
 	// latestTimestamp is the highest acknowledged commit timestamp.
@@ -50,6 +54,11 @@ type Ledger struct {
 
 	mutex   sync.Mutex
 	verdict Verdict
+}
+
+// BookingReader reads bookings that have records other than those of package freight.
+type BookingReader interface {
+	ReadBookings(ctx context.Context, bookingIDs []string) ([]freight.StoredBooking, error)
 }
 
 // Verdict is the result of Verify.

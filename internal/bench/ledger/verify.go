@@ -44,7 +44,11 @@ func (l *Ledger) Verify(ctx context.Context, clients []*freight.Client, log *his
 // verifyBookings checks the bookings of work and their windows, subtracts those in effect from
 // expectedQuantities, and returns the number of windows.
 func (l *Ledger) verifyBookings(ctx context.Context, work batch, expectedQuantities []int64) (int, error) {
-	storedBookings, err := readBookings(ctx, l.source, work, fencetx.Timestamp(l.latestTimestamp.Load()))
+	var reader BookingReader = work.client
+	if len(l.BookingReaders) > 0 {
+		reader = l.BookingReaders[work.start/batchSize%len(l.BookingReaders)]
+	}
+	storedBookings, err := readBookings(ctx, l.source, work, reader, fencetx.Timestamp(l.latestTimestamp.Load()))
 	if err != nil {
 		return 0, err
 	}
@@ -86,7 +90,7 @@ func (l *Ledger) verifyBookings(ctx context.Context, work batch, expectedQuantit
 
 func (l *Ledger) checkStoredBooking(index int, booking freight.Booking, stored freight.StoredBooking, expected freight.Status) {
 	entry := l.entries[index].Load()
-	if entry&flagRejected != 0 && stored.Rejection == "" {
+	if entry&flagRejected != 0 && stored.Rejection == "" && len(l.BookingReaders) == 0 {
 		l.reportDiscrepancy("booking %q was rejected, but is %v with no recorded rejection", booking.ID, stored.Status)
 	}
 	if expected == freight.StatusAbsent && (stored.Status != freight.StatusAbsent || entry&flagCanceled != 0) {

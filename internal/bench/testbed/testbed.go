@@ -29,6 +29,8 @@ import (
 // Node is one node of a Testbed.
 type Node struct {
 	Name, URL string
+	// GRPCURL is empty unless another port than that of URL serves gRPC.
+	GRPCURL string
 	// Site is an index into Testbed.Sites.
 	Site  int
 	admin *admin.Client
@@ -121,7 +123,7 @@ func (t *Testbed) discoverNodes(ctx context.Context, url string) error {
 		for _, replica := range node.Replicas {
 			d.Replicas[replica.Group] = append(d.Replicas[replica.Group], len(d.Nodes))
 		}
-		d.Nodes = append(d.Nodes, Node{Name: node.Name, URL: node.Url, Site: slices.Index(d.Sites, node.Site)})
+		d.Nodes = append(d.Nodes, Node{Name: node.Name, URL: node.Url, GRPCURL: node.GrpcUrl, Site: slices.Index(d.Sites, node.Site)})
 	}
 	for _, node := range status.UnreachableNodes {
 		d.UnreachableNodes = append(d.UnreachableNodes, len(d.Nodes))

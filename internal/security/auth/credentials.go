@@ -71,7 +71,7 @@ func (e CredentialsError) Unwrap() error { return e.Failure }
 func (c Credentials) NewTransport() *Transport {
 	t := &Transport{plain: newBaseTransport(), secure: newBaseTransport(), credentials: c}
 	t.configureTLS = sync.OnceValue(func() (err error) {
-		t.secure.TLSClientConfig, err = c.loadTLSConfig()
+		t.secure.TLSClientConfig, err = c.LoadTLSConfig()
 		return err
 	})
 	return t
@@ -113,7 +113,8 @@ func (c Credentials) LoadToken() (string, error) {
 	return token, nil
 }
 
-func (c Credentials) loadTLSConfig() (*tls.Config, error) {
+// LoadTLSConfig returns a new configuration that trusts the CAs from c or the environment.
+func (c Credentials) LoadTLSConfig() (*tls.Config, error) {
 	tlsConfig, path := cmp.Or(c.TLS, &tls.Config{}).Clone(), c.CAFile
 	if tlsConfig.RootCAs == nil {
 		path = cmp.Or(path, os.Getenv(caFileVariable))
