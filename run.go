@@ -68,6 +68,11 @@ func (c *Client) newRunRequest(procedure string, arguments []byte, settings *run
 }
 
 func (c *Client) runRequest(ctx context.Context, request protocol.Request, settings *runSettings) ([]byte, error) {
+	if request.Kind == protocol.RequestRun {
+		if err := CheckOutsideTransaction(ctx); err != nil {
+			return nil, err
+		}
+	}
 	retries := newRetrier(settings)
 	for {
 		if deadline, ok := ctx.Deadline(); ok && settings.timeout == 0 {
@@ -114,7 +119,7 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 		session, err := c.beginSession(ctx, &settings, &age)
 		if err == nil {
 			session.bodyDeadline, _ = ctx.Deadline()
-			timestamp, err = session.runBody(ctx, body)
+			timestamp, err = session.runBody(context.WithValue(ctx, hosting.TransactionKey{}, true), body)
 		}
 		settings.recordAttempt(retries.failureCount+1, timestamp, err == nil)
 		if err == nil {

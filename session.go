@@ -86,6 +86,9 @@ func (c *Client) Begin(ctx context.Context, options ...RunOption) (*Session, err
 
 // beginSession makes one attempt. age is 0 before the first attempt, which sets it.
 func (c *Client) beginSession(ctx context.Context, settings *runSettings, age *clock.Timestamp) (*Session, error) {
+	if err := CheckOutsideTransaction(ctx); err != nil {
+		return nil, err
+	}
 	principal := auth.GetCaller(ctx)
 	response := c.dispatcher.Dispatch(ctx, protocol.Request{Kind: protocol.RequestBegin, Timeout: settings.timeout, Age: *age, Principal: principal.Name})
 	if response.Err != nil {

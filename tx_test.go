@@ -348,7 +348,7 @@ func testInvalidOperations(ctx context.Context, t *testing.T, f txFixture) {
 			`key name ""`:    tx.Delete(ctx, fencetx.Key{Site: "site-01"}),
 			"1025 bytes":     tx.Delete(ctx, fencetx.Key{Name: strings.Repeat("k", fencetx.MaxKeyBytes+1)}),
 			"1048577 bytes":  tx.Put(ctx, unused, make([]byte, fencetx.MaxValueBytes+1)),
-			"4194305 bytes":  inputErr,
+			"4194273 bytes":  inputErr,
 			"floor 2":        tx.Add(ctx, counter, 1, 2, 1),
 			"counter":        tx.Add(ctx, data, 1, 0, 10),
 			"GetCounter":     getErr,
@@ -362,7 +362,7 @@ func testInvalidOperations(ctx context.Context, t *testing.T, f txFixture) {
 			}
 		}
 		_, err := fencetx.NewProcedure[int, int]("unregistered").Call(ctx, tx, unused, 0)
-		checkError(t, err, fencetx.ErrNotFound)
+		checkError(t, err, fencetx.ErrUnknownProcedure)
 		return nil
 	}))
 	checkCounters(ctx, t, f.client, map[fencetx.Key]int64{counter: 1, unused: absent})

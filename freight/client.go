@@ -27,7 +27,8 @@ const retryInterval = 25 * time.Millisecond
 // retry conflicts for ConflictTimeout, brief overloads, and outages and unknown outcomes until ctx ends. An
 // error that does not match fencetx.ErrOutcomeUnknown means that the call changed nothing.
 type Client struct {
-	cluster *fencetx.Client
+	cluster   *fencetx.Client
+	spellings spellingCache
 }
 
 // NewClient returns a Client for a cluster whose nodes called Register. The caller closes cluster.
@@ -36,7 +37,8 @@ func NewClient(cluster *fencetx.Client) *Client { return &Client{cluster: cluste
 // Book commits or rejects a booking. Either answer is final for the ID: a repeat returns its current status,
 // or ErrIDReused if the content differs. After fencetx.ErrOutcomeUnknown, call Book again.
 func (c *Client) Book(ctx context.Context, booking Booking) (Result, error) {
-	if err := booking.Validate(); err != nil {
+	booking, err := c.prepareBooking(ctx, booking)
+	if err != nil {
 		return Result{}, err
 	}
 	return c.runBook(ctx, bookRequest{booking: booking}, Result{})
@@ -102,6 +104,10 @@ func getRejectionReason(err error) string {
 // every commit that any node has acknowledged, and the ID of an open hold is a conflict. ErrBookingNotFound
 // does not resolve an unknown outcome, because the booking may commit later.
 func (c *Client) GetBooking(ctx context.Context, bookingID string) (Result, error) {
+	bookingID, err := c.resolveBookingID(ctx, bookingID)
+	if err != nil {
+		return Result{}, err
+	}
 	var result Result
 	output, err := runProcedure(ctx, c, readProcedure, stringList{bookingID}, &result, fencetx.WithIdempotent())
 	if err != nil {
@@ -123,12 +129,16 @@ func (c *Client) ReadBookings(ctx context.Context, bookingIDs []string) ([]Store
 	if err := validateBookingIDs(bookingIDs); err != nil {
 		return nil, err
 	}
-	output, err := readProcedure.Run(ctx, c.cluster, bookingIDs, fencetx.WithSnapshot())
+	ids := idSet{bookingIDs: bookingIDs}
+	if err := c.resolveIDs(ctx, &ids); err != nil {
+		return nil, err
+	}
+	output, err := readProcedure.Run(ctx, c.cluster, ids.bookingIDs, fencetx.WithSnapshot())
 	if err != nil {
 		return nil, err
 	}
 	bookings := make([]StoredBooking, len(bookingIDs))
-	for index, bookingID := range bookingIDs {
+	for index, bookingID := range ids.bookingIDs {
 		if bookings[index], err = decodeStoredBooking(bookingID, output[2*index], output[2*index+1]); err != nil {
 			return nil, err
 		}
@@ -151,8 +161,12 @@ func decodeStoredBooking(bookingID, record, choices string) (StoredBooking, erro
 // Cancel returns a booking's slots, windows and money, exactly once. It returns StatusCancelled, also for
 // a repeat, or ErrBookingNotFound.
 func (c *Client) Cancel(ctx context.Context, bookingID string) (Result, error) {
+	bookingID, err := c.resolveBookingID(ctx, bookingID)
+	if err != nil {
+		return Result{}, err
+	}
 	var result Result
-	err := repeatWhileUnknown(ctx, func() error {
+	err = repeatWhileUnknown(ctx, func() error {
 		cancelCount, err := runProcedure(ctx, c, cancelProcedure, rawString(bookingID), &result)
 		if err == nil {
 			result.Status, result.IsRepeat = StatusCancelled, cancelCount == 0
@@ -168,8 +182,12 @@ func (c *Client) Quote(ctx context.Context, query Query) (Quote, error) {
 	if err := query.validateFields(); err != nil {
 		return Quote{}, err
 	}
+	ids := idSet{query: query}
+	if err := c.resolveIDs(ctx, &ids); err != nil {
+		return Quote{}, err
+	}
 	var info fencetx.RunInfo
-	response, err := quoteProcedure.Run(ctx, c.cluster, quoteRequest(query), fencetx.WithInfo(&info), fencetx.WithMaxRetryAfter(maxRetryAfter),
+	response, err := quoteProcedure.Run(ctx, c.cluster, quoteRequest(ids.query), fencetx.WithInfo(&info), fencetx.WithMaxRetryAfter(maxRetryAfter),
 		fencetx.WithMinTimestamp(query.MinTimestamp), fencetx.WithMaxStaleness(query.MaxStaleness))
 	response.Timestamp = info.Timestamp
 	return Quote(response), err
@@ -183,9 +201,13 @@ func (c *Client) AdjustInventory(ctx context.Context, adjustmentID string, chang
 	if err := request.validateAdjustment(); err != nil {
 		return Result{}, err
 	}
+	ids := idSet{inventory: request}
+	if err := c.resolveIDs(ctx, &ids); err != nil {
+		return Result{}, err
+	}
 	var result Result
 	err := repeatWhileUnknown(ctx, func() error {
-		_, err := runProcedure(ctx, c, adjustProcedure, request, &result)
+		_, err := runProcedure(ctx, c, adjustProcedure, ids.inventory, &result)
 		if errors.Is(err, errAlreadyCommitted) {
 			// The aborted attempt has no timestamp. Its node's clock has passed the commit, so an empty quote's does too.
 			var quote Quote

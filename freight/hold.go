@@ -16,11 +16,12 @@ const retryReleaseTimeout = 250 * time.Millisecond
 // StatusHeld with a HoldID, a final rejection, or the current status of an ID that has one. The hold keeps
 // its locks until CommitHold or AbortHold, or until one deadline passes without KeepAlive.
 func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
-	if err := booking.Validate(); err != nil {
+	booking, err := c.prepareBooking(ctx, booking)
+	if err != nil {
 		return Result{}, err
 	}
 	var result Result
-	err := c.resolveBooking(ctx, bookRequest{booking: booking}, &result, func(request bookRequest) (bookingState, error) {
+	err = c.resolveBooking(ctx, bookRequest{booking: booking}, &result, func(request bookRequest) (bookingState, error) {
 		if request.rejection != "" {
 			return bookingState{}, newError(errRejected, "%s", request.rejection)
 		}
@@ -87,6 +88,9 @@ var outcomeStatuses = map[fencetx.Outcome]Status{
 // CommitHold commits a hold through any node, and returns StatusCommitted, also for a repeat. A hold that
 // was aborted or has expired is an error with the retry class fencetx.RetryTransaction.
 func (c *Client) CommitHold(ctx context.Context, holdID string) (Result, error) {
+	if err := fencetx.CheckOutsideTransaction(ctx); err != nil {
+		return Result{}, err
+	}
 	session, err := c.resumeHold(holdID)
 	if err != nil {
 		return Result{}, err

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/galloway-freight/fencetx"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/galloway-freight/fencetx"
 )
 
 const (
@@ -37,7 +38,11 @@ func (c *Client) Load(ctx context.Context, items []Item, onProgress func(itemCou
 			for position, index := range indexes {
 				request.items[position] = items[index]
 			}
-			count, err := loadProcedure.Run(ctx, c.cluster, request, fencetx.WithIdempotent())
+			ids := idSet{inventory: request}
+			if err := c.resolveIDs(ctx, &ids); err != nil {
+				return err
+			}
+			count, err := loadProcedure.Run(ctx, c.cluster, ids.inventory, fencetx.WithIdempotent())
 			if err != nil {
 				return err
 			}
@@ -67,6 +72,9 @@ func (c *Client) splitIntoBatches(items []Item) ([][]int, error) {
 	}
 	pending := make([][]int, len(sites))
 	for index, item := range items {
+		if err := validateName("id", NormalizeID(item.ID)); err != nil {
+			return nil, fmt.Errorf("items[%d].%w", index, err)
+		}
 		siteIndex, exists := siteIndexes[item.Site]
 		if !exists {
 			return nil, newUnknownRecordError(fmt.Sprintf("items[%d]", index), "id", fencetx.Key{Site: item.Site}, outcomeUnknownSite)

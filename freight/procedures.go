@@ -4,13 +4,14 @@ import "github.com/galloway-freight/fencetx"
 
 // The procedures that a Client runs.
 var (
-	bookProcedure    = fencetx.NewProcedure[bookRequest, bookingState]("freight.book")
-	inspectProcedure = fencetx.NewProcedure[bookRequest, bookingState]("freight.inspect")
-	readProcedure    = fencetx.NewProcedure[stringList, stringList]("freight.read")
-	cancelProcedure  = fencetx.NewProcedure[rawString, recordCount]("freight.cancel")
-	quoteProcedure   = fencetx.NewProcedure[quoteRequest, quoteResponse]("freight.quote")
-	adjustProcedure  = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.adjust")
-	loadProcedure    = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.load")
+	bookProcedure          = fencetx.NewProcedure[bookRequest, bookingState]("freight.book")
+	inspectProcedure       = fencetx.NewProcedure[bookRequest, bookingState]("freight.inspect")
+	readProcedure          = fencetx.NewProcedure[stringList, stringList]("freight.read")
+	cancelProcedure        = fencetx.NewProcedure[rawString, recordCount]("freight.cancel")
+	quoteProcedure         = fencetx.NewProcedure[quoteRequest, quoteResponse]("freight.quote")
+	adjustProcedure        = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.adjust")
+	loadProcedure          = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.load")
+	findSpellingsProcedure = fencetx.NewProcedure[stringList, stringList]("freight.find_spellings")
 )
 
 // The procedures that only other procedures call.
@@ -30,6 +31,7 @@ func Register(registry *fencetx.Registry) {
 	quoteProcedure.RegisterPublic(registry, readQuote)
 	adjustProcedure.RegisterPublic(registry, adjustInventory)
 	loadProcedure.RegisterPublic(registry, loadInventory)
+	findSpellingsProcedure.RegisterPublic(registry, findSpellings)
 	executeProcedure.Register(registry, executeAtShard)
 	cancelAtShardProcedure.Register(registry, cancelAtShard)
 }

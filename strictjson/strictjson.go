@@ -14,14 +14,21 @@ import (
 )
 
 // WithCodec replaces a handler's JSON codecs. An unknown field then fails with connect.CodeInvalidArgument.
-func WithCodec() connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(codec("json")), connect.WithCodec(codec("json; charset=utf-8")))
+// So does an error of one of checks.
+func WithCodec(checks ...Check) connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithCodec(&codec{"json", checks}), connect.WithCodec(&codec{"json; charset=utf-8", checks}))
 }
 
-// codec is a connect.Codec. Its value is the content subtype.
-type codec string
+// Check validates a decoded request together with its text, in which an omitted field differs from a zero.
+type Check func(data []byte, request proto.Message) error
 
-func (c codec) Name() string { return string(c) }
+// codec is a connect.Codec.
+type codec struct {
+	subtype string
+	checks  []Check
+}
+
+func (c codec) Name() string { return c.subtype }
 
 func (codec) Marshal(value any) ([]byte, error) {
 	message, err := convertMessage(value)
@@ -31,7 +38,7 @@ func (codec) Marshal(value any) ([]byte, error) {
 	return protojson.Marshal(message)
 }
 
-func (codec) Unmarshal(data []byte, value any) error {
+func (c codec) Unmarshal(data []byte, value any) error {
 	message, err := convertMessage(value)
 	if err != nil {
 		return err
@@ -39,7 +46,11 @@ func (codec) Unmarshal(data []byte, value any) error {
 	if len(data) == 0 {
 		return errors.New("the request body is empty; expected a JSON object")
 	}
-	return protojson.Unmarshal(data, message)
+	err = protojson.Unmarshal(data, message)
+	for index := 0; index < len(c.checks) && err == nil; index++ {
+		err = c.checks[index](data, message)
+	}
+	return err
 }
 
 func convertMessage(value any) (proto.Message, error) {

@@ -4,18 +4,57 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
+
+	"github.com/spf13/cobra"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/freight/freightv1"
-	"github.com/spf13/cobra"
 )
 
 type bookFlags struct {
-	id, payment   string
+	id, payment   singleValue
 	slots, berths []string
 	skipLocked    bool
+}
+
+// singleValue is a pflag.Value that refuses to be empty or repeated, because either would drop a value.
+type singleValue string
+
+func (v *singleValue) String() string { return string(*v) }
+
+func (v *singleValue) Type() string { return "string" }
+
+func (v *singleValue) Set(text string) error {
+	switch {
+	case *v != "":
+		return errors.New("the flag is repeated")
+	case strings.TrimSpace(text) == "":
+		return errors.New("the value is empty")
+	}
+	*v = singleValue(text)
+	return nil
+}
+
+// choiceEndPattern matches a window and the comma after it. Its group has the backslashes that escape the comma.
+var choiceEndPattern = regexp.MustCompile(`:\s*[+-]?\d+\s*(\\*),`)
+
+// splitChoices splits the value of --berth at each comma that ends a complete SITE:BERTH:WINDOW.
+func splitChoices(text string) (choices []string) {
+	current, start := "", 0
+	for _, match := range choiceEndPattern.FindAllStringSubmatchIndex(text, -1) {
+		escapeIndex, commaIndex := match[2], match[3]
+		current += text[start:commaIndex]
+		start = commaIndex + 1
+		if escapeIndex < commaIndex || strings.Count(current, ":") < 2 {
+			current = strings.TrimSuffix(current, `\`) + ","
+			continue
+		}
+		choices, current = append(choices, current), ""
+	}
+	return append(choices, current+text[start:])
 }
 
 func newBookCommand() *cobra.Command {
@@ -24,7 +63,8 @@ func newBookCommand() *cobra.Command {
 		Short: "Book slots and berth windows and debit an account",
 		Long: `Book slots and berth windows and debit an account: all of them or none.
 
-FILE ("-" for standard input) has the JSON request of the Book method. Flags add to it or replace its fields.
+FILE ("-" for standard input) has the JSON request of the Book method. Flags add to it, and --id replaces its ID.
+An ID may contain colons and commas. In --berth, write a comma that follows a colon and a number in an ID as \,.
 A rejection exits with code 6. After exit code 5, repeat the command with the same --id.`,
 		Example: `  fencetx book --id bk-1 --slot site-02:V1:2 --berth site-02:B1:480,site-03:B7:480 --payment site-01:C9:125000
   fencetx book booking.json`,
@@ -32,10 +72,10 @@ A rejection exits with code 6. After exit code 5, repeat the command with the sa
 	}
 	remote := cli.AddRemoteFlags(command, requestTimeout)
 	var flags bookFlags
-	command.Flags().StringVar(&flags.id, "id", "", "booking `ID`, which takes effect at most once (default: random)")
+	command.Flags().Var(&flags.id, "id", "booking `ID`, which takes effect at most once (default: random)")
 	command.Flags().StringArrayVar(&flags.slots, "slot", nil, "reserve `SITE:VOYAGE:COUNT`; repeatable")
 	command.Flags().StringArrayVar(&flags.berths, "berth", nil, "take the first free window of `SITE:BERTH:WINDOW[,...]`; repeatable")
-	command.Flags().StringVar(&flags.payment, "payment", "", "debit `SITE:ACCOUNT:AMOUNT`")
+	command.Flags().Var(&flags.payment, "payment", "debit `SITE:ACCOUNT:AMOUNT`")
 	command.Flags().BoolVar(&flags.skipLocked, "skip-locked", false, "treat a window under a hold as taken, not as a conflict")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := &freightv1.BookRequest{Booking: &freightv1.Booking{}}
@@ -57,7 +97,7 @@ A rejection exits with code 6. After exit code 5, repeat the command with the sa
 
 func (f *bookFlags) applyTo(booking *freightv1.Booking) error {
 	if f.id != "" {
-		booking.Id = f.id
+		booking.Id = string(f.id)
 	} else if booking.Id == "" {
 		booking.Id = "bk-" + rand.Text()
 	}
@@ -71,7 +111,7 @@ func (f *bookFlags) applyTo(booking *freightv1.Booking) error {
 	}
 	for _, choices := range f.berths {
 		request := &freightv1.BerthRequest{}
-		for value := range strings.SplitSeq(choices, ",") {
+		for _, value := range splitChoices(choices) {
 			site, berth, window, err := parseEntry("berth", value)
 			if err != nil {
 				return err
@@ -81,7 +121,10 @@ func (f *bookFlags) applyTo(booking *freightv1.Booking) error {
 		booking.Berths = append(booking.Berths, request)
 	}
 	if f.payment != "" {
-		site, account, amount, err := parseEntry("payment", f.payment)
+		if booking.Payment != nil {
+			return newUsageError("--payment would replace the payment of the file; a booking has at most one")
+		}
+		site, account, amount, err := parseEntry("payment", string(f.payment))
 		if err != nil {
 			return err
 		}

@@ -66,7 +66,7 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 	return file, cli.WithExitCode(err, cli.ExitUsage)
 }
 
-// readRequest decodes the JSON file at path into request. Unlike the service, it refuses an unknown field.
+// readRequest decodes the JSON file at path into request. It refuses what the service would.
 func readRequest(command *cobra.Command, path string, request proto.Message) error {
 	input, err := openInput(command, path)
 	if err != nil {
@@ -80,7 +80,11 @@ func readRequest(command *cobra.Command, path string, request proto.Message) err
 	if len(content) > freightservice.MaxRequestBytes {
 		return newUsageError("%s is longer than the maximum of %d bytes", path, freightservice.MaxRequestBytes)
 	}
-	if err := protojson.Unmarshal(content, request); err != nil {
+	err = protojson.Unmarshal(content, request)
+	if err == nil {
+		err = freightservice.CheckRequiredFields(content, request)
+	}
+	if err != nil {
 		return newUsageError("%s: %w", path, err)
 	}
 	return nil

@@ -7,11 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight/freightcli"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
-	"github.com/spf13/cobra"
 )
 
 func TestCommands(t *testing.T) {
@@ -36,7 +37,7 @@ func TestCommands(t *testing.T) {
 		{"load -", "kind,site,id\nberth,site-02,Pier\u00a01\n", 0, `1 created.*\nwarning: id "Pier\\u00a01"`},
 		{"book --id bk-1 --slot site-02:V:1:2 --berth site-02:B1:480,site-03:B7:480 --payment site-01:C9:30", "", 0,
 			`^booking bk-1: committed\n  berth B1 window 480 at site-02\n$`},
-		{"book --json -", "\ufeff" + `{"booking": {"id": "bk-2", "berths": [{"choices": [{"site": "site-03", "berth": "B7"}]}]}}`, 0,
+		{"book --json -", "\ufeff" + `{"booking": {"id": "bk-2", "berths": [{"choices": [{"site": "site-03", "berth": "B7", "window": 0}]}]}}`, 0,
 			`"status": ?"BOOKING_STATUS_COMMITTED".*"commitTimestamp"`},
 		{"book --payment site-01:C9:1", "", 0, `^booking bk-\w{26}: committed\n$`},
 		{"book --id bk-3 --slot site-02:V:1:4", "", cli.ExitRejected, `^booking bk-3: rejected\n.*voyage "V:1"`},
@@ -51,6 +52,14 @@ func TestCommands(t *testing.T) {
 		{"book --slot site-02:V:1:0", "", cli.ExitUsage, `slots\[0\].count 0`},
 		{"book -", `{"booking": {"id": "bk-4", "payments": {}}}`, cli.ExitUsage, `unknown field "payments"`},
 		{"book -", `{}`, cli.ExitUsage, `no field "booking"`},
+		{"book --payment site-01:C9:1 --payment site-01:C9:2", "", cli.ExitUsage, `--payment.* is repeated`},
+		{"book --slot site-02:V:1:1 --payment=", "", cli.ExitUsage, `--payment.* is empty`},
+		{"book --slot site-02:V:1:1 --id=", "", cli.ExitUsage, `--id.* is empty`},
+		{"book - --payment site-01:C9:1", `{"booking": {"payment": {"amount": 1}}}`, cli.ExitUsage, `at most one`},
+		{"book -", `{"booking": {"payment": {"site": "site-01", "account": "C9"}}}`, cli.ExitUsage, `payment.amount is missing`},
+		{"load -", "kind;site;id\nberth;site-02;Pier,East\nberth;site-02;1,2\nberth;site-02;A:1,B\n", 0, `3 created`},
+		{`book --berth site-02:Pier,East:5 --berth site-02:Pier,East:5,site-02:1,2:5 --berth site-02:A:1\,B:5`, "", 0,
+			`berth Pier,East window 5.*\n.*berth 1,2 window 5.*\n.*berth A:1,B window 5`},
 		{"quote --account C9", "", cli.ExitUsage, `--account "C9" does not have the form`},
 		{"quote", "", cli.ExitUsage, `names no record`},
 	} {

@@ -15,7 +15,7 @@ func NewRecordFlags() []cli.RecordFlag {
 		newRecordFlag("voyage", "show the slots of `SITE:VOYAGE`", freight.GetVoyageKey),
 		newRecordFlag("account", "show the balance of `SITE:ACCOUNT`", freight.GetAccountKey),
 		{Name: "booking", Usage: "show the record of the booking `ID`", Parse: func(id string) (fencetx.Key, bool, error) {
-			return freight.GetBookingKey(id), false, nil
+			return freight.GetBookingKey(freight.NormalizeID(id)), false, nil
 		}},
 	}
 }
@@ -23,18 +23,17 @@ func NewRecordFlags() []cli.RecordFlag {
 func newRecordFlag(name, usage string, buildKey func(site, id string) fencetx.Key) cli.RecordFlag {
 	return cli.RecordFlag{Name: name, Usage: usage, Parse: func(value string) (fencetx.Key, bool, error) {
 		site, id, err := parseRecord(name, value)
-		return buildKey(site, id), false, err
+		return buildKey(site, freight.NormalizeID(id)), false, err
 	}}
 }
 
 func parseBerthFlag(value string) (key fencetx.Key, isPrefix bool, err error) {
-	if strings.Count(value, ":") > 1 {
-		site, berth, window, err := parseEntry("berth", value)
-		return freight.GetWindowKey(freight.BerthWindow{Site: site, Berth: berth, Window: window}), false, err
+	if site, berth, window, err := parseEntry("berth", value); err == nil {
+		return freight.GetWindowKey(freight.BerthWindow{Site: site, Berth: freight.NormalizeID(berth), Window: window}), false, nil
 	}
 	site, berth, err := parseRecord("berth", value)
 	// A window's name ends with its number, which is 0 here.
-	key = freight.GetWindowKey(freight.BerthWindow{Site: site, Berth: berth})
+	key = freight.GetWindowKey(freight.BerthWindow{Site: site, Berth: freight.NormalizeID(berth)})
 	key.Name = strings.TrimSuffix(key.Name, "0")
 	return key, true, err
 }

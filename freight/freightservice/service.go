@@ -7,6 +7,7 @@ package freightservice
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -52,7 +53,7 @@ func Mount(mux *http.ServeMux, client *fencetx.Client) {
 	// Compressing a response of a few hundred bytes costs more CPU than the booking.
 	mux.Handle(freightv1.NewFreightServiceHandler(service{freight.NewClient(client)},
 		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithCompressMinBytes(math.MaxInt32),
-		strictjson.WithCodec(), connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptRequest))))
+		strictjson.WithCodec(CheckRequiredFields), connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptRequest))))
 }
 
 // interceptRequest applies DefaultTimeout and gives each error its code and retry class.
@@ -63,9 +64,26 @@ func interceptRequest(next connect.UnaryFunc) connect.UnaryFunc {
 			ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
 			defer cancel()
 		}
+		if err := checkPayment(request.Any()); err != nil {
+			return nil, connecterror.Encode(err)
+		}
 		response, err := next(ctx, request)
+		if err != nil && isUndecided(request.Any(), err) {
+			return nil, connecterror.EncodeUndecided(ctx, err)
+		}
 		return response, connecterror.Encode(err)
 	}
+}
+
+// isUndecided reports whether an earlier attempt of request may commit although this one has failed with err.
+func isUndecided(request any, err error) bool {
+	switch request.(type) {
+	case *freightv1.BookRequest, *freightv1.CancelRequest, *freightv1.AdjustInventoryRequest:
+		return !errors.Is(err, freight.ErrIDReused) && !errors.Is(err, freight.ErrInvalidField)
+	case *freightv1.CommitHoldRequest:
+		return !errors.Is(err, fencetx.ErrAborted) && !errors.Is(err, fencetx.ErrExpired)
+	}
+	return false
 }
 
 // service implements freightv1.FreightServiceHandler. Connect discards the response of a method that fails.

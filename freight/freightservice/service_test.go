@@ -11,13 +11,14 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
 	"github.com/galloway-freight/fencetx/freight/freightv1"
-	"google.golang.org/protobuf/encoding/protojson"
 )
 
 const inventoryRequest = `{"id": "stock", "changes": [
@@ -111,10 +112,15 @@ func TestBookingOverJSON(t *testing.T) {
 	c.expectError("Cancel", `{"bookingId": "bk-3"}`, "not_found", "never", "bk-3")
 	c.expectError("Book", strings.Replace(formatBookRequest("bk-1", ""), "125000", "1", 1), "invalid_argument", "never", "other content")
 	c.expectError("Book", strings.Replace(formatBookRequest("bk-4", ""), "V1", "V404", 1), "invalid_argument", "never", `slots[0].voyage: voyage "V404"`)
+	c.expectError("Book", `{"booking": {"payment": {"amount": 0}}}`, "invalid_argument", "never", "payment.site is empty")
 	c.expectError("Book", `{}`, "invalid_argument", "never", "id is empty")
-	c.expectError("AdjustInventory", `{"id": "x", "changes": [{"kind": "ship"}]}`, "invalid_argument", "never", `changes[0].kind "ship"`)
+	c.expectError("AdjustInventory", `{"id": "x", "changes": [{"kind": "ship", "quantity": 1}]}`, "invalid_argument", "never", `changes[0].kind "ship"`)
 	// Connect refuses these before the service runs, so they have no retry class.
 	c.expectError("Book", strings.Replace(formatBookRequest("bk-4", ""), "125000", "9223372036854775808", 1), "invalid_argument", "", "amount")
+	c.expectError("Book", strings.Replace(formatBookRequest("bk-4", ""), "125000", "null", 1), "invalid_argument", "", "payment.amount is missing")
+	c.expectError("Hold", strings.Replace(formatBookRequest("bk-4", ""), `, "window": "480"`, "", 1), "invalid_argument", "", "choices[0].window is missing")
+	c.expectError("Quote", `{"berths": [{"site": "site-02", "berth": "B1"}]}`, "invalid_argument", "", "berths[0].window is missing")
+	c.expectError("AdjustInventory", `{"id": "x", "changes": [{"kind": "account"}]}`, "invalid_argument", "", "changes[0].quantity is missing")
 	c.expectError("Book", `{"booking": `, "invalid_argument", "", "unmarshal")
 	c.expectError("Book", formatBookRequest(strings.Repeat("x", fencetx.MaxPayloadBytes), ""), "resource_exhausted", "", "4194304")
 }

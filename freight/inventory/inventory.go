@@ -16,9 +16,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/galloway-freight/fencetx/freight"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/galloway-freight/fencetx/freight"
 )
 
 // MaxLineBytes is the maximum length of a line.
@@ -94,7 +95,7 @@ func (c *collector) addRow(line int, fields row) error {
 	if err != nil {
 		return &LineError{line, err}
 	}
-	record := freight.Item{Kind: item.Kind, Site: item.Site, ID: item.ID}
+	record := freight.Item{Kind: item.Kind, Site: item.Site, ID: freight.NormalizeID(item.ID)}
 	first, isRepeated := c.occurrences[record]
 	if !isRepeated {
 		c.occurrences[record] = occurrence{line, item.Quantity}

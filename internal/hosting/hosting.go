@@ -37,6 +37,9 @@ type Canonicalizer func(arguments []byte) (canonical []byte, zeroMembers []strin
 // Handler is a procedure with encoded input and output.
 type Handler[Tx any] func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error)
 
+// TransactionKey is the key of a context value that is true in the code of a transaction.
+type TransactionKey struct{}
+
 // Dispatcher delivers one request to a node, at most once. Package dispatch states the contract.
 type Dispatcher interface {
 	Dispatch(ctx context.Context, request protocol.Request) protocol.Response

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -68,7 +69,12 @@ func (c *activityContext) Err() error {
 	return err
 }
 
-func (c *activityContext) Value(key any) any { return c.getCancelContext().Value(key) }
+func (c *activityContext) Value(key any) any {
+	if key == (hosting.TransactionKey{}) {
+		return true
+	}
+	return c.getCancelContext().Value(key)
+}
 
 // callerContext is what an operation needs of the context that user code has passed to it. A context's
 // methods may be user code or take the mutex, so they are called before it is taken.
