@@ -4,6 +4,7 @@ import type { UnaryResponse } from "@connectrpc/connect";
 import { loadCredentials, type CredentialOptions } from "./credentials.js";
 import { Endpoint, type Attempt } from "./endpoint.js";
 import { FencetxError, isFencetxError } from "./errors.js";
+import { checkMessage } from "./validation.js";
 
 /** ClientOptions describe how to reach a cluster. */
 export interface ClientOptions extends CredentialOptions {
@@ -16,7 +17,7 @@ export interface ClientOptions extends CredentialOptions {
 /** Other nodes are preferred for this long after a node's failure. */
 const endpointBackoffMs = 5000;
 
-/** Channel sends each request to the most preferred node that works. It never sends a request twice. */
+/** Channel sends each request to the most preferred node that works. No node receives a request twice. */
 export class Channel {
   readonly #endpoints: Endpoint[];
   #isClosed = false;
@@ -38,6 +39,7 @@ export class Channel {
     input: MessageInitShape<I>,
     attempt: Attempt,
   ): Promise<UnaryResponse<I, O>> {
+    checkMessage("request", method.input, input, attempt.checkFields);
     const now = performance.now();
     const endpoints = this.#endpoints.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
     let lastError: unknown;

@@ -5,10 +5,11 @@ import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
 import { FencetxError } from "./errors.js";
 import { Outcome, SnapshotSchema, TransactionService, type DescribeClusterResponse } from "./gen/fencetx/v1/transaction_pb.js";
-import type { Procedure } from "./procedure.js";
+import { decodeOutput, type Procedure } from "./procedure.js";
 import { Renewer } from "./renewer.js";
 import { runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { runBody, Transaction } from "./transaction.js";
+import type { MessageCheck } from "./validation.js";
 
 /** SnapshotOptions bound the timestamp of a read. By default it includes every commit that any node has acknowledged. */
 export interface SnapshotOptions {
@@ -68,7 +69,8 @@ export class Client {
       }),
     );
     this.#channel.observeTimestamp(message.timestamp);
-    return procedure.output.decodeValue(message.result);
+    // Every other code would tell the caller that nothing has committed.
+    return decodeOutput(procedure, message.result, snapshot ? "internal" : "outcome_unknown");
   }
 
   /**
@@ -112,14 +114,16 @@ export class Client {
   /**
    * createServiceClient returns the generated client of an application's unary Connect service, with this client's
    * credentials, failover, retries and errors. The service must encode its errors with the Go package connecterror.
+   * checkFields receives each message of a request before it is sent.
    */
   createServiceClient<Service extends DescService>(
     service: Service,
     getPolicy: (method: DescMethod) => RetryPolicy = () => ({ effect: "non_idempotent" }),
+    checkFields?: MessageCheck,
   ): ServiceClient<Service> {
     const transport: Transport = {
       unary: (serviceMethod, signal, timeoutMs, headers, input) =>
-        runWithRetries(getPolicy(serviceMethod), { signal, timeoutMs }, (attempt) => this.#channel.sendRequest(serviceMethod, input, { ...attempt, headers })),
+        runWithRetries(getPolicy(serviceMethod), { signal, timeoutMs }, (attempt) => this.#channel.sendRequest(serviceMethod, input, { ...attempt, headers, checkFields })),
       stream: ({ name }) => Promise.reject(new FencetxError("invalid_argument", `method ${name} is streaming; expected a unary method`)),
     };
     return createClient(service, transport);

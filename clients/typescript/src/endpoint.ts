@@ -8,15 +8,22 @@ import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect
 import type { Credentials } from "./credentials.js";
 import { decodeDetail, FencetxError } from "./errors.js";
 import { ErrorSchema } from "./gen/fencetx/v1/error_pb.js";
+import type { MessageCheck } from "./validation.js";
 
 /** The client outwaits the node's timeout by this much, so that a timeout usually has a known outcome. */
 export const responseGraceMs = 250;
+
+/** Node.js resets streams once a session buffers more than this, by default 10. The node's budget is the real limit. */
+const maxSessionMegabytes = 1 << 20;
+/** After this many immediate repeats of a refused stream, the caller's retries apply a backoff. */
+const maxResendCount = 3;
 
 /** Attempt limits one request. */
 export interface Attempt {
   timeoutMs: number;
   signal?: AbortSignal;
   headers?: ConstructorParameters<typeof Headers>[0];
+  checkFields?: MessageCheck;
 }
 
 interface Connection {
@@ -67,7 +74,7 @@ export class Endpoint {
     this.#connection = undefined;
   }
 
-  /** sendRequest sends input once on transport, which openConnection returned. */
+  /** sendRequest sends input on transport, which openConnection returned. It repeats only a stream that the server has not processed. */
   async sendRequest<I extends DescMessage, O extends DescMessage>(
     transport: Transport,
     method: DescMethodUnary<I, O>,
@@ -83,7 +90,7 @@ export class Endpoint {
     const timer = setTimeout(() => timeout.abort(`no response in ${attempt.timeoutMs} ms`), attempt.timeoutMs + responseGraceMs);
     try {
       const signal = attempt.signal ? AbortSignal.any([attempt.signal, timeout.signal]) : timeout.signal;
-      return await transport.unary(method, signal, undefined, headers, input);
+      return await resendWhileRefused(() => transport.unary(method, signal, undefined, headers, input));
     } catch (error) {
       throw findEncodingError(method, input) ?? decodeError(ConnectError.from(error), `${method.name} at ${this.url}`);
     } finally {
@@ -93,8 +100,25 @@ export class Endpoint {
 
   #createConnection(): Connection {
     const pingOptions = { pingIntervalMs: this.#pingIntervalMs, pingTimeoutMs: this.#pingTimeoutMs };
-    const manager = new Http2SessionManager(this.url, pingOptions, { ca: this.#credentials.ca });
+    const manager = new Http2SessionManager(this.url, pingOptions, { ca: this.#credentials.ca, maxSessionMemory: maxSessionMegabytes });
     return { manager, transport: createConnectTransport({ httpVersion: "2", baseUrl: this.url, sessionManager: manager }) };
+  }
+}
+
+/** isRefusedStream recognizes REFUSED_STREAM, which Node.js also reports for a stream beyond the last of a GOAWAY (RFC 9113, 8.7). */
+function isRefusedStream(error: unknown): boolean {
+  return error instanceof ConnectError && !error.metadata.has("Content-Type") && /stream closed with error code (NGHTTP2_)?REFUSED_STREAM/i.test(error.rawMessage);
+}
+
+async function resendWhileRefused<Response>(send: () => Promise<Response>): Promise<Response> {
+  for (let resendCount = 0; ; resendCount++) {
+    try {
+      return await send();
+    } catch (error) {
+      if (!isRefusedStream(error) || resendCount === maxResendCount) {
+        throw error;
+      }
+    }
   }
 }
 
@@ -120,6 +144,9 @@ function decodeError(error: ConnectError, description: string): FencetxError {
   }
   const message = `${description}: ${error.rawMessage}`;
   const options = { metadata: error.metadata, cause: error };
+  if (isRefusedStream(error)) {
+    return new FencetxError("overloaded", message, options);
+  }
   if (error.metadata.has("Content-Type")) {
     switch (error.code) {
       case Code.Unauthenticated:

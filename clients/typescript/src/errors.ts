@@ -20,6 +20,7 @@ const retryClasses = {
   internal: "never",
   unauthenticated: "never",
   permission_denied: "never",
+  unimplemented: "never",
 } as const satisfies Record<string, RetryClass>;
 
 /** ErrorCode is the stable classification of an error. */

@@ -5,6 +5,7 @@ import type { Client as ServiceClient } from "@connectrpc/connect";
 import type { Client } from "./client.js";
 import { FreightService } from "./gen/fencetx/freight/v1/freight_pb.js";
 import type { RetryPolicy } from "./retry.js";
+import { newFieldError, type MessageCheck } from "./validation.js";
 
 export * from "./gen/fencetx/freight/v1/freight_pb.js";
 
@@ -26,9 +27,19 @@ const policies: Record<MethodName, RetryPolicy> = {
   adjustInventory: { effect: "idempotent" },
 };
 
+/** The field of each message for which 0 is valid, so that a node cannot tell an omitted value. */
+const requiredNumbers: Record<string, string> = { Payment: "amount", BerthWindow: "window", BerthQuote: "window", InventoryChange: "quantity" };
+
+const checkRequiredNumber: MessageCheck = (path, schema, fields) => {
+  const name = requiredNumbers[schema.name];
+  if (name !== undefined && (fields[name] ?? undefined) === undefined && fields["kind"] !== "berth") {
+    throw newFieldError(`${path}.${name}`, "is missing");
+  }
+};
+
 /** createFreightClient returns a client of the freight service whose quotes have no timestamp below one that client has returned. */
 export function createFreightClient(client: Client): FreightClient {
-  const service = client.createServiceClient(FreightService, ({ localName }) => policies[localName as MethodName]);
+  const service = client.createServiceClient(FreightService, ({ localName }) => policies[localName as MethodName], checkRequiredNumber);
   const observeCommit = <Response extends { commitTimestamp: bigint }>(response: Response): Response => {
     client.observeTimestamp(response.commitTimestamp);
     return response;

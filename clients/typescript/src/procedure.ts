@@ -1,5 +1,8 @@
 import { create, fromBinary, toBinary, type DescMessage, type MessageShape } from "@bufbuild/protobuf";
 
+import { FencetxError } from "./errors.js";
+import { checkMessage, checkString, newFieldError } from "./validation.js";
+
 /** Codec converts a procedure's input or output. It must match the encoding that the Go type selects. */
 export interface Codec<Value> {
   encodeValue(value: Value): Uint8Array;
@@ -16,17 +19,57 @@ export interface Procedure<Input, Output> {
 /** bytesCodec matches Go's []byte. */
 export const bytesCodec: Codec<Uint8Array> = { encodeValue: (value) => value, decodeValue: (bytes) => bytes };
 
-/** createJsonCodec matches encoding/json, and Go's struct{} if Value is void. It does not validate what it decodes. */
+/** createJsonCodec matches encoding/json, and Go's struct{} if Value is void. It does not validate the shape of what it decodes. */
 export function createJsonCodec<Value>(): Codec<Value> {
   return {
-    encodeValue: (value) => Buffer.from(JSON.stringify(value) ?? ""),
-    decodeValue: (bytes) => (bytes.length === 0 ? undefined : JSON.parse(new TextDecoder().decode(bytes))) as Value,
+    encodeValue: (value) => Buffer.from(JSON.stringify(value, checkJsonMember) ?? ""),
+    decodeValue: (bytes) => (bytes.length === 0 ? undefined : JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(bytes), checkJsonMember)) as Value,
   };
 }
 
 /** createProtobufCodec matches a Go proto.Message. */
 export function createProtobufCodec<Schema extends DescMessage>(schema: Schema): Codec<MessageShape<Schema>> {
-  return { encodeValue: (value) => toBinary(schema, create(schema, value)), decodeValue: (bytes) => fromBinary(schema, bytes) };
+  return {
+    encodeValue: (value) => {
+      checkMessage("input", schema, value);
+      return toBinary(schema, create(schema, value));
+    },
+    decodeValue: (bytes) => {
+      const message = fromBinary(schema, bytes);
+      checkMessage("output", schema, message, (path, _, fields) => {
+        const [unknownField] = (fields as MessageShape<DescMessage>).$unknown ?? [];
+        if (unknownField !== undefined) {
+          throw newFieldError(path, `has the unknown field ${unknownField.no}`);
+        }
+      });
+      return message;
+    },
+  };
+}
+
+/** checkJsonMember returns value, unless JSON drops or changes it. */
+function checkJsonMember(name: string, value: unknown): unknown {
+  const path = `field ${JSON.stringify(name)}`;
+  checkString(path, name);
+  checkString(path, value);
+  // Beyond 2^64 a number is no Go integer.
+  if (typeof value === "number" && (!Number.isFinite(value) || (Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) <= 2 ** 64))) {
+    throw newFieldError(path, `has the number ${value}, which is not exact`);
+  }
+  if (["bigint", "function", "symbol"].includes(typeof value) || [Map, Set, Promise].some((type) => value instanceof type)) {
+    throw newFieldError(path, "has a type that JSON cannot encode");
+  }
+  return value;
+}
+
+/** decodeOutput throws a FencetxError with code if the output of procedure does not decode. */
+export function decodeOutput<Input, Output>(procedure: Procedure<Input, Output>, bytes: Uint8Array, code: "internal" | "outcome_unknown"): Output {
+  try {
+    return procedure.output.decodeValue(bytes);
+  } catch (cause) {
+    const message = `procedure "${procedure.name}" succeeded, but its output cannot be decoded: ${String(cause)}`;
+    throw new FencetxError(code, message, { reason: "output_undecodable", cause });
+  }
 }
 
 /** defineProcedure declares the procedure called name. Both codecs are JSON by default. */

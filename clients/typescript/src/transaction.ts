@@ -1,12 +1,14 @@
 // Invariant: a transaction whose content is no longer known, because the result of an operation or of
 // a child's commit or abort was lost, never sends a commit. That makes the lost result a definite failure.
+// A transaction commits without a failed operation only if the application's code received that error.
 
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
 import type { Channel } from "./channel.js";
 import { FencetxError, hasAbortedOutcome, isFencetxError } from "./errors.js";
 import { Outcome, TransactionService, type Value } from "./gen/fencetx/v1/transaction_pb.js";
-import type { Procedure } from "./procedure.js";
+import { ObservedPromise, type Observation } from "./operation.js";
+import { decodeOutput, type Procedure } from "./procedure.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
 import { convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 
@@ -62,7 +64,10 @@ export class Transaction {
   readonly #renewer: Renewer;
   readonly #parent: Transaction | undefined;
   readonly #controller = new AbortController();
-  readonly #pendingOperations = new Set<Promise<unknown>>();
+  readonly #pendingOperations = new Map<Promise<unknown>, Observation>();
+  /** The errors of the operations that had no error handler when they failed. */
+  readonly #unhandledErrors = new Map<Observation, unknown>();
+  #activeCommitCount = 0;
   #commitTimestamp: bigint | undefined;
   #isAborted = false;
   /** Set while a commit has been sent and its outcome is not known. */
@@ -81,70 +86,114 @@ export class Transaction {
   }
 
   /** getBytes returns undefined for an absent record, which the lock also covers. */
-  async getBytes(key: Key, options: ReadOptions = {}): Promise<Uint8Array | undefined> {
-    const kind = await this.#getValue(key, options);
-    if (kind?.case === "counter") {
-      throw new FencetxError("invalid_argument", `record ${JSON.stringify(key)} is a counter; expected bytes`);
-    }
-    return kind?.value;
+  getBytes(key: Key, options: ReadOptions = {}): Promise<Uint8Array | undefined> {
+    return this.#trackOperation(async () => {
+      const kind = await this.#getValue(key, options);
+      if (kind?.case === "counter") {
+        throw new FencetxError("invalid_argument", `record ${JSON.stringify(key)} is a counter; expected bytes`);
+      }
+      return kind?.value;
+    });
   }
 
   /** getCounter returns undefined for an absent record, which the lock also covers. */
-  async getCounter(key: Key, options: ReadOptions = {}): Promise<bigint | undefined> {
-    const kind = await this.#getValue(key, options);
-    if (kind?.case === "data") {
-      throw new FencetxError("invalid_argument", `record ${JSON.stringify(key)} has bytes; expected a counter`);
-    }
-    return kind?.value;
+  getCounter(key: Key, options: ReadOptions = {}): Promise<bigint | undefined> {
+    return this.#trackOperation(async () => {
+      const kind = await this.#getValue(key, options);
+      if (kind?.case === "data") {
+        throw new FencetxError("invalid_argument", `record ${JSON.stringify(key)} has bytes; expected a counter`);
+      }
+      return kind?.value;
+    });
   }
 
   /** putBytes creates or replaces a record. */
-  async putBytes(key: Key, value: Uint8Array, options: LockOptions = {}): Promise<void> {
-    await this.#sendOperation(method.put, { handle: this.handle, key, value: { kind: { case: "data", value } }, noWait: options.noWait }, options);
+  putBytes(key: Key, value: Uint8Array, options: LockOptions = {}): Promise<void> {
+    return this.#trackOperation(async () => {
+      await this.#sendOperation(method.put, { handle: this.handle, key, value: { kind: { case: "data", value } }, noWait: options.noWait }, options);
+    });
   }
 
   /** putCounter creates or replaces a counter. */
-  async putCounter(key: Key, value: bigint, options: LockOptions = {}): Promise<void> {
-    await this.#sendOperation(method.put, { handle: this.handle, key, value: { kind: { case: "counter", value } }, noWait: options.noWait }, options);
+  putCounter(key: Key, value: bigint, options: LockOptions = {}): Promise<void> {
+    return this.#trackOperation(async () => {
+      await this.#sendOperation(method.put, { handle: this.handle, key, value: { kind: { case: "counter", value } }, noWait: options.noWait }, options);
+    });
   }
 
   /** deleteRecord removes a record, if it exists. */
-  async deleteRecord(key: Key, options: LockOptions = {}): Promise<void> {
-    await this.#sendOperation(method.delete, { handle: this.handle, key, noWait: options.noWait }, options);
+  deleteRecord(key: Key, options: LockOptions = {}): Promise<void> {
+    return this.#trackOperation(async () => {
+      await this.#sendOperation(method.delete, { handle: this.handle, key, noWait: options.noWait }, options);
+    });
   }
 
   /** addToCounter adds delta under an escrow lock. It fails with "out_of_bounds" if the result would leave its bounds. */
-  async addToCounter(key: Key, delta: bigint, options: AddOptions = {}): Promise<void> {
-    const { floor, ceiling, noWait } = options;
-    await this.#sendOperation(method.add, { handle: this.handle, key, delta, floor, ceiling, noWait }, options);
+  addToCounter(key: Key, delta: bigint, options: AddOptions = {}): Promise<void> {
+    return this.#trackOperation(async () => {
+      const { floor, ceiling, noWait } = options;
+      await this.#sendOperation(method.add, { handle: this.handle, key, delta, floor, ceiling, noWait }, options);
+    });
   }
 
   /** callProcedure runs procedure as a subtransaction. If it fails, its writes are undone and this transaction may continue. */
-  async callProcedure<Input, Output>(procedure: Procedure<Input, Output>, input: Input, options: CallOptions = {}): Promise<Output> {
-    const { at, callTimeoutMs: timeoutMs, longRunning } = options;
-    const request = { handle: this.handle, procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
-    return procedure.output.decodeValue((await this.#sendOperation(method.call, request, options)).result);
+  callProcedure<Input, Output>(procedure: Procedure<Input, Output>, input: Input, options: CallOptions = {}): Promise<Output> {
+    return this.#trackOperation(async () => {
+      const { at, callTimeoutMs: timeoutMs, longRunning } = options;
+      const request = { handle: this.handle, procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
+      const { result } = await this.#sendOperation(method.call, request, options);
+      try {
+        return decodeOutput(procedure, result, "internal");
+      } catch (error) {
+        // The call's writes already belong to this transaction, which another holder of the handle could commit.
+        this.#recordEnd(error);
+        return this.#resolveEnd();
+      }
+    });
   }
 
   /** beginChild opens a subtransaction, which must end before this transaction commits. */
-  async beginChild(options: RetryOptions = {}): Promise<Transaction> {
+  beginChild(options: RetryOptions = {}): Promise<Transaction> {
+    return this.#trackOperation(() => this.#sendBeginChild(options));
+  }
+
+  async #sendBeginChild(options: RetryOptions): Promise<Transaction> {
     const { handle } = await this.#sendOperation(method.beginChild, { handle: this.handle }, options);
     return new Transaction(this.#channel, this.#renewer, handle, { parent: this });
   }
 
   /** runChild runs body in a subtransaction. If body throws, only its writes are undone, and runChild rethrows. */
   runChild<Result>(body: (child: Transaction) => Promise<Result>): Promise<Result> {
-    return this.#trackOperation(this.beginChild().then((child) => runBody(child, body)));
+    return this.#trackOperation(async () => runBody(await this.#sendBeginChild({}), body));
   }
 
   /**
    * commit waits for pending operations, and returns the commit timestamp, which is 0 for a subtransaction. If a
    * response is lost, it asks again, for 10 s by default. After "outcome_unknown", call it again.
+   *
+   * It aborts instead if an operation has failed without an error handler, or if other code still waits for one.
    */
   async commit(options: RetryOptions = {}): Promise<bigint> {
-    while (this.#pendingOperations.size > 0) {
-      await Promise.allSettled(this.#pendingOperations);
+    // An await attaches its continuation one microtask later.
+    await Promise.resolve();
+    if ([...this.#pendingOperations.values()].some(({ hasContinuation }) => hasContinuation) && this.#activeCommitCount === 0) {
+      this.#recordEnd(new FencetxError("invalid_argument", "the commit began while other code was waiting for an operation; await that code first"));
     }
+    this.#activeCommitCount++;
+    try {
+      await Promise.allSettled(this.#pendingOperations.keys());
+      for (const [{ hasErrorHandler }, error] of this.#unhandledErrors) {
+        if (!hasErrorHandler) {
+          this.#recordEnd(error);
+        }
+      }
+      return await this.#sendCommit(options);
+    } finally {
+      this.#activeCommitCount--;
+    }
+  }
+
+  async #sendCommit(options: RetryOptions): Promise<bigint> {
     if (this.#commitTimestamp !== undefined) {
       return this.#commitTimestamp;
     }
@@ -222,31 +271,43 @@ export class Transaction {
     return (await this.#sendOperation(method.get, { handle: this.handle, key, forUpdate, noWait }, options)).value?.kind;
   }
 
-  #sendOperation<I extends DescMessage, O extends DescMessage>(
+  async #sendOperation<I extends DescMessage, O extends DescMessage>(
     operation: DescMethodUnary<I, O>,
     input: MessageInitShape<I>,
     options: RetryOptions,
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
-    const response = runWithRetries(operationPolicy, options, (attempt) => this.#channel.sendRequest(operation, input, attempt));
-    return this.#trackOperation(
-      response.then(
-        ({ message }) => message,
-        (error: FencetxError) => {
-          if (hasAbortedOutcome(error)) {
-            this.#recordAbort(error);
-          } else if (error.code === "outcome_unknown") {
-            throw this.#recordLostResult(error, options.signal);
-          }
-          throw error;
-        },
-      ),
-    );
+    try {
+      return (await runWithRetries(operationPolicy, options, (attempt) => this.#channel.sendRequest(operation, input, attempt))).message;
+    } catch (error) {
+      if (error instanceof FencetxError && hasAbortedOutcome(error)) {
+        this.#recordAbort(error);
+      } else if (isFencetxError(error, "outcome_unknown")) {
+        throw this.#recordLostResult(error, options.signal);
+      }
+      throw error;
+    }
   }
 
-  #trackOperation<Result>(operation: Promise<Result>): Promise<Result> {
-    this.#pendingOperations.add(operation);
-    return operation.finally(() => this.#pendingOperations.delete(operation));
+  #trackOperation<Result>(runOperation: () => Promise<Result>): Promise<Result> {
+    // No commit will report these two errors, so an unhandled one stays an unhandled rejection.
+    if (this.#commitTimestamp !== undefined) {
+      return Promise.reject(newAlreadyCommittedError());
+    }
+    if (this.#activeCommitCount > 0) {
+      return Promise.reject(new FencetxError("invalid_argument", "the operation began after the commit of its transaction"));
+    }
+    const observation = { hasContinuation: false, hasErrorHandler: false };
+    const operation: Promise<Result> = runOperation()
+      .catch((error: unknown) => {
+        if (!observation.hasErrorHandler) {
+          this.#unhandledErrors.set(observation, error);
+        }
+        throw error;
+      })
+      .finally(() => this.#pendingOperations.delete(operation));
+    this.#pendingOperations.set(operation, observation);
+    return new ObservedPromise(operation, observation).suppressUnhandledRejection();
   }
 
   #recordLostResult(error: FencetxError, signal: AbortSignal | undefined): FencetxError {
@@ -262,7 +323,7 @@ export class Transaction {
   }
 
   /** #recordEnd prevents further operations and a first commit, and stops the renewal. */
-  #recordEnd(cause: FencetxError): void {
+  #recordEnd(cause: unknown): void {
     this.#renewer.removeHandle(this.handle);
     this.#controller.abort(cause);
   }

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
 
 import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema } from "../src/gen/fencetx/v1/transaction_pb.js";
-import { bytesCodec, Client, createProtobufCodec, defineProcedure, FencetxError, type Key } from "../src/index.js";
+import { bytesCodec, Client, createProtobufCodec, defineProcedure, FencetxError, type Key, type Transaction } from "../src/index.js";
 import { Cluster, findFreePorts, sites, waitUntil } from "./cluster.js";
 import { FaultProxy } from "./proxy.js";
 
@@ -53,7 +53,7 @@ test("a procedure runs alone, as a snapshot and as a subtransaction", async (t) 
   await client.runTransaction(async (transaction) => {
     const oversizedJob = { ...job, id: "job-2", gpuCount: 99 };
     await assert.rejects(transaction.callProcedure(submitJob, oversizedJob), { code: "application", reason: "no_capacity", retryClass: "never" });
-    assert.equal(await transaction.callProcedure(finishJob, job.id, { at: { name: "job/job-1" } }), undefined);
+    assert.deepEqual(await transaction.callProcedure(finishJob, job.id, { at: { name: "job/job-1" } }), {});
   });
   assert.deepEqual(await client.runProcedure(getPool, "site-02", { snapshot: true }), { site: "site-02", cpuCount: 64, gpuCount: 4 });
   await assert.rejects(client.runProcedure(defineProcedure<void, void>("scheduler.change_pool"), undefined), { code: "permission_denied" });
@@ -208,4 +208,74 @@ test("a request that was never sent has a known outcome", async (t) => {
   await assert.rejects(createClient(t).runProcedure(finishJob, "absent-job", { signal: AbortSignal.abort() }), { code: "canceled" });
   await assert.rejects(createClient(t).describeCluster({ timeoutMs: 0 }), { code: "invalid_argument" });
   assert.throws(() => new Client({ urls: ["localhost:7400"] }), { code: "invalid_argument" });
+});
+
+test("a call whose output does not decode cannot commit", async (t) => {
+  const client = createClient(t);
+  const mismatched = { ...submitJob, output: createProtobufCodec(KeySchema) };
+  const job = { id: "job-3", sites: ["site-02"], cpuCount: 1, gpuCount: 0 };
+  const initialPool = await client.runProcedure(getPool, "site-02");
+  const transaction = await client.beginTransaction();
+  await assert.rejects(transaction.callProcedure(mismatched, job), { code: "internal", reason: "output_undecodable" });
+  await assert.rejects(client.resumeTransaction(transaction.handle).commit(), { code: "aborted" });
+  await client.runTransaction((parent) => assert.rejects(parent.runChild((child) => child.callProcedure(mismatched, job))));
+  assert.deepEqual(await client.runProcedure(getPool, "site-02"), initialPool);
+  await assert.rejects(client.runProcedure(mismatched, job), { code: "outcome_unknown", reason: "output_undecodable" });
+});
+
+test("an input arrives unchanged or is refused", async (t) => {
+  const client = createClient(t);
+  const job = { id: "job-4", sites, cpuCount: 1, gpuCount: 0 };
+  for (const [name, value] of Object.entries({ gpuCuont: 1, gpuCount: NaN, cpuCount: 2 ** 53, id: "\ud83d" })) {
+    await assert.rejects(client.runProcedure(submitJob, { ...job, [name]: value }), { code: "invalid_argument", message: new RegExp(name) });
+  }
+  await assert.rejects(client.runProcedure({ ...submitJob, name: "absent" }, job), { code: "unimplemented" });
+});
+
+test("a transaction commits without an operation only if its code received the error", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const client = createClient(t);
+  const runAfterAdd = (body: (transaction: Transaction) => unknown) =>
+    client.runTransaction(async (transaction) => {
+      await transaction.addToCounter(key, 1n);
+      await body(transaction);
+    });
+  const overdraw = (transaction: Transaction) => transaction.addToCounter(key, -100n);
+  await assert.rejects(runAfterAdd((transaction) => void overdraw(transaction)), { code: "out_of_bounds" });
+  await assert.rejects(runAfterAdd((transaction) => void transaction.runChild(overdraw)), { code: "out_of_bounds" });
+  const failEarly = async (transaction: Transaction) => {
+    void transaction.putCounter(key, 2n ** 63n);
+    await transaction.getCounter(key);
+  };
+  await assert.rejects(runAfterAdd(failEarly), { code: "invalid_argument" });
+  const abandoned = { code: "invalid_argument", message: /other code was waiting/ };
+  await assert.rejects(runAfterAdd((transaction) => Promise.race([transaction.addToCounter(key, 1n), "timeout"])), abandoned);
+  await assert.rejects(runAfterAdd((transaction) => void overdraw(transaction).catch(() => undefined)), abandoned);
+  assert.equal(await readCounter(), 0n);
+
+  await runAfterAdd((transaction) => overdraw(transaction).then(String).finally(Date.now).catch(String));
+  await runAfterAdd((transaction) => void transaction.addToCounter(key, 10n));
+  assert.equal(await readCounter(), 12n);
+});
+
+test("a client has 32 MiB of requests in flight", async (t) => {
+  const client = createClient(t);
+  const paddedInput = Buffer.from('"site-01"'.padEnd(1 << 20));
+  const readPool = () => client.runProcedure({ ...getPool, input: bytesCodec }, paddedInput, { snapshot: true, maxAttempts: 1 });
+  const pools = await Promise.all(Array.from({ length: 32 }, readPool));
+  assert.ok(pools.every(({ site }) => site === "site-01"));
+});
+
+test("a refused stream is sent again and runs once", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  const transaction = await client.beginTransaction();
+  proxy.refusals.push("reset", "goaway");
+  await transaction.addToCounter(key, 1n, { maxAttempts: 1 });
+  proxy.refusals.push(...Array<"reset">(6).fill("reset"));
+  await transaction.addToCounter(key, 1n);
+  proxy.refusals.push("goaway");
+  await Promise.all(Array.from({ length: 20 }, () => transaction.addToCounter(key, 1n)));
+  await transaction.commit();
+  assert.equal(await readCounter(), 22n);
 });

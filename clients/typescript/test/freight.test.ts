@@ -32,6 +32,21 @@ async function createVoyage(t: TestContext, voyage: string) {
 before(() => cluster.startDeployment("./cmd/fencetx", ["first", "second"]));
 after(() => cluster.stopCluster());
 
+test("a request from plain JavaScript loses no field", async (t) => {
+  const { freight, createRequest, getFreeSlotCount } = await createVoyage(t, "plain");
+  const payment = { site: "site-01", account: "C1", amount: 1n };
+  for (const [fields, message] of [
+    [{ payments: payment }, /booking.payments is an unknown field/],
+    [{ payment: [payment] }, /payment is an array/],
+    [{ payment: { ...payment, amount: undefined } }, /payment.amount is missing/],
+    [{ payment: { ...payment, amount: "" } }, /payment.amount has/],
+    [{ berths: [{ choices: [{ site: "site-02", berth: "B1" }] }] }, /window is missing/],
+  ] as [object, RegExp][]) {
+    await assert.rejects(freight.book({ booking: { ...createRequest("plain").booking, ...fields } }), { code: "invalid_argument", message });
+  }
+  assert.equal(await getFreeSlotCount(), initialSlotCount);
+});
+
 test("the example of the manual runs with credentials from the environment", async (t) => {
   await createVoyage(t, "V1");
   const env = { ...process.env, FENCETX_CA_FILE: cluster.getDeploymentPath("ca.pem"), FENCETX_TOKEN_FILE: cluster.getDeploymentPath("tokens/first.token"), FORCE_COLOR: "0" };

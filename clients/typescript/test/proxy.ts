@@ -9,6 +9,9 @@ export class FaultProxy {
   readonly requests: { methodName: string; headers: Http2ServerRequest["headers"]; body: Buffer }[] = [];
   /** The number of responses that remain to be discarded, by method name. */
   readonly dropCounts = new Map<string, number>();
+  /** How the next streams are refused without being forwarded. */
+  readonly refusals: ("reset" | "goaway")[] = [];
+  readonly #drainingSessions = new WeakSet<object>();
   readonly #server = createServer((request, response) => void this.#forwardRequest(request, response).catch(() => response.destroy()));
   #targetUrl = "";
 
@@ -28,6 +31,17 @@ export class FaultProxy {
   }
 
   async #forwardRequest(request: Http2ServerRequest, response: Http2ServerResponse): Promise<void> {
+    const { id = 0, session } = request.stream;
+    if (session === undefined || this.#drainingSessions.has(session)) {
+      return;
+    }
+    switch (this.refusals.shift()) {
+      case "reset":
+        return request.stream.close(constants.NGHTTP2_REFUSED_STREAM);
+      case "goaway":
+        this.#drainingSessions.add(session);
+        return session.goaway(constants.NGHTTP2_NO_ERROR, id - 2);
+    }
     const methodName = basename(request.url);
     const body = await buffer(request);
     this.requests.push({ methodName, headers: request.headers, body });

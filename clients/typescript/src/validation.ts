@@ -1,0 +1,83 @@
+// Plain JavaScript has no type checker, and the encoders drop or convert what does not fit.
+
+import { ScalarType, type DescField, type DescMessage } from "@bufbuild/protobuf";
+
+import { FencetxError } from "./errors.js";
+
+/** checkString refuses a lone surrogate, which an encoder would replace with U+FFFD. */
+export function checkString(path: string, value: unknown): void {
+  if (typeof value === "string" && /\p{Surrogate}/u.test(value)) {
+    throw newFieldError(path, "is not valid Unicode");
+  }
+}
+
+/** newFieldError returns the error for the field at path. */
+export function newFieldError(path: string, problem: string): FencetxError {
+  return new FencetxError("invalid_argument", `${path} ${problem}`);
+}
+
+/** MessageCheck validates one message of a request further. */
+export type MessageCheck = (path: string, schema: DescMessage, fields: Record<string, unknown>) => void;
+
+/** checkMessage refuses an unknown field or a value of another type, at any depth of the initializer value. */
+export function checkMessage(path: string, schema: DescMessage, value: unknown, checkFurther?: MessageCheck): void {
+  // Wrappers and Struct have representations of their own.
+  if (schema.typeName.startsWith("google.protobuf.")) {
+    return;
+  }
+  if (Object.prototype.toString.call(value) !== "[object Object]") {
+    throw newFieldError(path, "is not a plain object");
+  }
+  const fields = value as Record<string, unknown>;
+  for (const [name, content] of Object.entries(fields)) {
+    if (name === "$typeName" || name === "$unknown" || content === undefined || content === null) {
+      continue;
+    }
+    const member = schema.members.find(({ localName }) => localName === name);
+    if (member?.kind !== "oneof") {
+      checkField(`${path}.${name}`, member, content, checkFurther);
+    } else if (Object.values(content).some((part) => part !== undefined)) {
+      const selection = content as { case?: string; value?: unknown };
+      const field = member.fields.find(({ localName }) => localName === selection.case);
+      checkField(`${path}.${name}.${selection.case}`, field, selection.value, checkFurther);
+    }
+  }
+  checkFurther?.(path, schema, fields);
+}
+
+function checkField(path: string, field: DescField | undefined, content: unknown, checkFurther?: MessageCheck): void {
+  if (field === undefined) {
+    throw newFieldError(path, "is an unknown field");
+  }
+  if ((field.fieldKind === "list") !== Array.isArray(content) && field.scalar !== ScalarType.BYTES) {
+    throw newFieldError(path, Array.isArray(content) ? "is an array; expected one value" : "is not an array");
+  }
+  const isContainer = field.fieldKind === "list" || field.fieldKind === "map";
+  for (const [key, element] of Object.entries(isContainer ? (content as object) : [content])) {
+    const elementPath = isContainer ? `${path}[${key}]` : path;
+    if (field.message !== undefined) {
+      checkMessage(elementPath, field.message, element, checkFurther);
+    } else if (!matchesScalar(field.scalar, element)) {
+      throw newFieldError(elementPath, `has the ${typeof element} value "${String(element).slice(0, 64)}", which its type cannot represent`);
+    }
+    checkString(elementPath, key);
+    checkString(elementPath, element);
+  }
+}
+
+/** matchesScalar leaves the ranges to the encoder. scalar is undefined for an enum. */
+function matchesScalar(scalar: ScalarType | undefined, value: unknown): boolean {
+  switch (scalar) {
+    case ScalarType.STRING:
+      return typeof value === "string";
+    case ScalarType.BOOL:
+      return typeof value === "boolean";
+    case ScalarType.BYTES:
+      return value instanceof Uint8Array;
+    case ScalarType.FLOAT:
+    case ScalarType.DOUBLE:
+      return typeof value === "number";
+    default:
+      return typeof value === "bigint" || Number.isSafeInteger(value) || (typeof value === "string" && /^-?\d+$/.test(value));
+  }
+}
