@@ -16,7 +16,7 @@ func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
-		listFreshnessMutants(), listCleanupMutants(), listProcessMutants(),
+		listLargeTransactionMutants(), listFreshnessMutants(), listCleanupMutants(), listProcessMutants(),
 		listLossMutants())
 }
 

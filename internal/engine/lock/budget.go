@@ -45,7 +45,8 @@ func (table *Table) checkLimits(t *Transaction) *txerror.Error {
 		return txerror.New(txerror.InvalidArgument, "transaction has %d bytes of locks and writes at one shard, above the limit %d",
 			t.changedBytes, protocol.MaxShardBytes)
 	case table.changedBytes > protocol.MaxShardTotalBytes || table.holderCount >= protocol.MaxShardTotalLocks:
-		return txerror.New(txerror.Overloaded, "the transactions at one shard have %d locks of %d bytes, and its limits are %d and %d",
+		// A repeat of the operation alone could wait for ever for others that do the same.
+		return txerror.New(txerror.Conflict, "the transactions at one shard have %d locks of %d bytes, and its limits are %d and %d",
 			table.holderCount, table.changedBytes, protocol.MaxShardTotalLocks, protocol.MaxShardTotalBytes)
 	default:
 		return nil

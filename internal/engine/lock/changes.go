@@ -154,7 +154,7 @@ func (table *Table) restoreFact(t *Transaction, fact nesting.Fact) {
 	t.knowledge.Add(fact)
 	table.logFact(t, fact)
 	if fact.Status != nesting.Settled {
-		table.reconcileHolders(t)
+		table.applyFailure(t, fact)
 	}
 }
 

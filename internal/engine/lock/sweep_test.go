@@ -45,12 +45,15 @@ func TestSweepsMatchImmediateApplication(t *testing.T) {
 				}
 				return state
 			}
+			// Only the swept variant of every second seed gets a subtreeIndex.
+			immediate.transaction.failureCount = 0
+			swept.transaction.failureCount *= uint8(seed % 2)
 			if actual, expected := runStep(&swept), runStep(&immediate); !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("seed %d, step %d: the result and the locks are\n%v\nexpected\n%v", seed, step, actual, expected)
 			}
 		}
-		if sweepingCount == 0 {
-			t.Fatalf("seed %d started no sweep", seed)
+		if hasIndex := swept.transaction.subtrees != nil; sweepingCount == 0 || hasIndex != (seed%2 == 1) {
+			t.Fatalf("seed %d swept in %d steps, with hasIndex=%t", seed, sweepingCount, hasIndex)
 		}
 	}
 }

@@ -49,6 +49,9 @@ func (table *Table) grantLock(t *Transaction, h *holder, record *Record, granted
 		granted.mode |= modeShared
 	}
 	h.appendEntry(granted)
+	if t.subtrees != nil {
+		t.subtrees.addGrant(granted.owner, record)
+	}
 	table.refreshHolder(h)
 	table.logGrant(t, record.Key, granted)
 }

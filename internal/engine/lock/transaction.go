@@ -29,6 +29,8 @@ type Transaction struct {
 	isCountedAsHolder, isCountedInDoubt bool
 	// urgency is that with which a waiter last asked about the transaction, at questionedAt.
 	urgency protocol.Urgency
+	// failureCount stops at maxUnindexedFailures.
+	failureCount uint8
 	// hasUndoneWrites reports that an undone blind write has left no lock.
 	hasUndoneWrites bool
 	isReleased      bool
@@ -46,6 +48,8 @@ type Transaction struct {
 	index        map[*Record]*holder
 	// sweep is nil while every holder reflects the transaction's state.
 	sweep *sweep
+	// subtrees is nil until the failures exceed maxUnindexedFailures.
+	subtrees *subtreeIndex
 }
 
 // IsPrepared reports whether the transaction has voted.
@@ -97,7 +101,7 @@ func (t *Transaction) addHolder(h *holder) {
 
 // Learn applies facts about the activities of t, and reports whether it may have lost locks or writes.
 func (table *Table) Learn(t *Transaction, facts []nesting.Fact) (hasLostLocks bool) {
-	isChanged, hasFailure := false, false
+	isChanged := false
 	for index, fact := range facts {
 		if t.changedBytes > maxBytesWithFacts {
 			break
@@ -110,11 +114,11 @@ func (table *Table) Learn(t *Transaction, facts []nesting.Fact) (hasLostLocks bo
 		if (!t.HasLocks() && fact.Status != nesting.Settled) || !t.knowledge.Add(fact) {
 			continue
 		}
-		isChanged, hasFailure = true, hasFailure || fact.Status != nesting.Settled
+		isChanged = true
 		table.logFact(t, fact)
-	}
-	if hasFailure {
-		hasLostLocks = table.reconcileHolders(t)
+		if fact.Status != nesting.Settled {
+			hasLostLocks = table.applyFailure(t, fact) || hasLostLocks
+		}
 	}
 	if isChanged {
 		table.markWaitsDirty(t)

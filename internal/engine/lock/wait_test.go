@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -133,4 +134,32 @@ func FuzzRestore(f *testing.F) {
 			t.Error("the record is locked after the release of its only holder")
 		}
 	})
+}
+
+func TestFullShardRefusesOnlyLargeTransactions(t *testing.T) {
+	const recordCount = protocol.MaxShardTotalBytes / protocol.MaxValueBytes
+	f, records := newFixture(t, 0), make([]Record, recordCount)
+	put := protocol.Operation{Kind: protocol.OperationPut, Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: make([]byte, protocol.MaxValueBytes)}}
+	var large []*Transaction
+	for index := range records {
+		large = append(large, newTransaction(index+1))
+		f.table.Try(&Access{Transaction: large[index], Record: &records[index], Operation: put})
+		f.table.ClearChanges(large[index])
+	}
+	f.requireResult(f.submitOperation(large[0], "", newGet()), txerror.Conflict)
+	f.requireResult(f.submitOperation(newTransaction(recordCount+1), "", newGet()), succeeded)
+	f.table.Release(large[1])
+	f.requireResult(f.submitOperation(large[0], "", newGet()), succeeded)
+}
+
+func TestLoggedFactsAreBounded(t *testing.T) {
+	f, transaction := newFixture(t, 0), newTransaction(1)
+	parent := newPath(slices.Repeat([]uint32{math.MaxUint32}, protocol.MaxDepth-1)...)
+	for index := range uint32(2 * maxBytesWithFacts / len(parent)) {
+		f.table.Learn(transaction, []nesting.Fact{{Status: nesting.Settled, Parent: parent, First: index, Last: index}})
+	}
+	if actual := len(transaction.GetChanges()); actual > maxBytesWithFacts+2*len(parent) {
+		t.Errorf("the facts have %d bytes, expected about %d", actual, maxBytesWithFacts)
+	}
+	f.requireResult(f.submitOperation(transaction, "", newGet()), txerror.InvalidArgument)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
@@ -72,4 +73,22 @@ func TestRecordsMatchModelAcrossProbationsAndFlushedWriteSets(t *testing.T) {
 	if f.EndCheckpoint(); len(f.store.flushed) != 0 || f.store.flushedBytes != 0 {
 		t.Errorf("a follower keeps %d write sets of %d bytes", len(f.store.flushed), f.store.flushedBytes)
 	}
+}
+
+func TestStaleReferenceToEvictedRecordViolatesInvariant(t *testing.T) {
+	r := newTestReplica(t, nil)
+	r.node.Settings.CacheBytes = 0
+	r.BecomeLeader(1)
+	stale := r.leader.loadRecord(protocol.Key{Name: "x"})
+	name := stale.Key.Name
+	r.leader.evictRecords()
+	if invariant.IsExhaustive && (r.leader.loadRecord(protocol.Key{Name: "x"}) == stale || name == "x") {
+		t.Error("the slot was reused at once, or its name is intact")
+	}
+	defer func() {
+		if _, isViolation := recover().(invariant.Violation); !isViolation {
+			t.Error("the evicted record was read")
+		}
+	}()
+	r.leader.versions.readVersion(stale, r.node.Clock.GetNow())
 }

@@ -57,8 +57,8 @@ type trafficShard struct {
 	coordinators []trafficCoordinator
 	calls        container.Pool[trafficCall]
 	// inFlight has the entries of the last proposal, which commit at the next one.
-	inFlight                [][]byte
-	stepCount, waitingCount int
+	inFlight                          [][]byte
+	stepCount, waitingCount, logBytes int
 }
 
 type trafficCoordinator struct {
@@ -237,6 +237,7 @@ func (s *trafficShard) replicateEntries() {
 	s.leader.batcher.Flush()
 	s.inFlight = s.inFlight[:0]
 	for _, entry := range s.node.Proposals {
+		s.logBytes += len(entry)
 		s.inFlight = append(s.inFlight, entry, bytes.Clone(entry), bytes.Clone(entry))
 	}
 	s.node.Proposals = s.node.Proposals[:0]
@@ -266,15 +267,19 @@ func BenchmarkDataPath(b *testing.B) {
 		shards[index%len(shards)].runStep(frame)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*framesPerStep*callsPerFrame), "ns/call")
+	logBytes := 0
 	for _, s := range shards {
+		logBytes += s.logBytes
 		if limit := framesUntilOutcome * trafficCoordinatorCount * readsPerFrame; s.waitingCount > limit {
 			b.Errorf("%d snapshot reads wait, expected at most %d", s.waitingCount, limit)
 		}
 	}
+	b.ReportMetric(float64(logBytes)/float64(b.N*framesPerStep*callsPerFrame), "log-bytes/call")
 }
 
 func (s *trafficShard) warmUp(frame *trafficFrame) {
 	for range warmUpSteps {
 		s.runStep(frame)
 	}
+	s.logBytes = 0
 }

@@ -22,6 +22,8 @@ const (
 	inspectionInterval = 25 * time.Millisecond
 	// handoverTimeout is how long running activities may delay a handover.
 	handoverTimeout = 200 * time.Millisecond
+	// maxStartedBytes bounds the deferred calls that start in one step.
+	maxStartedBytes = 1 << 20
 	// probationMargin lets an insertion commit, so that its version is dropped before its probation ends.
 	probationMargin = time.Second
 	// MaxStaleness is how far a snapshot's timestamp may be below the clock when it is chosen.
@@ -135,6 +137,17 @@ func (l *Leader) canStartCalls() bool {
 	return l.IsServing() && !isStoreCongested && !l.batcher.IsCongested()
 }
 
+func (l *Leader) canStartDeferredCall() bool { return l.deferred.GetLength() > 0 && l.canStartCalls() }
+
+// startDeferredCalls bounds the arguments of one step, because the calls congest the log only after it.
+func (l *Leader) startDeferredCalls() {
+	for byteCount := 0; byteCount < maxStartedBytes && l.canStartDeferredCall(); {
+		r := l.deferred.GetFront()
+		byteCount += r.argumentBytes + lock.BytesPerUnit
+		r.startResident()
+	}
+}
+
 func (l *Leader) proposeLease(lease clock.Timestamp) {
 	l.proposedLease = max(lease, l.inheritedLease)
 	protocol.PutTimestamp(l.batcher.BeginRecord(recordLease), l.proposedLease)
@@ -211,9 +224,7 @@ func (l *Leader) Advance() (hasMore bool) {
 		l.durableWaits.Pop().waiter.HandleDurable()
 	}
 	l.releaseEarlyCalls()
-	for l.deferred.GetLength() > 0 && l.canStartCalls() {
-		l.deferred.GetFront().startResident()
-	}
+	l.startDeferredCalls()
 	l.releaseRevoked()
 	if l.inspectionTicker.Fire(l.env.Clock.GetElapsed(), inspectionInterval) {
 		now := l.env.Clock.GetNow()
@@ -228,7 +239,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.table.Advance()
 	l.evictRecords()
 	l.renewLease()
-	return l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits()
+	return l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.canStartDeferredCall()
 }
 
 // GetBatcher returns the batcher whose records the caller must propose.

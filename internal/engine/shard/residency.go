@@ -29,6 +29,7 @@ type Residency struct {
 	// transaction is nil in a snapshot transaction.
 	transaction                 *transaction
 	leaderLink, transactionLink container.Link[*Residency]
+	argumentBytes               int
 	// readIndexBatch is the entry of the last RequireReadIndex, or 0.
 	readIndexBatch uint64
 	// freshAt is the timestamp of a fresh snapshot, or 0.
@@ -38,7 +39,7 @@ type Residency struct {
 
 // Admit hosts the activity that call starts, and calls resident.Start now or once the lease holds.
 func (l *Leader) Admit(r *Residency, resident Resident, call *protocol.Call) {
-	r.resident, r.leader = resident, l
+	r.resident, r.leader, r.argumentBytes = resident, l, len(call.Arguments)
 	if call.Flags&protocol.CallSnapshot == 0 {
 		t := l.getTransaction(call.Activity.Transaction, call.Release)
 		if t.isCommitting {

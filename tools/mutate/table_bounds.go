@@ -1,0 +1,17 @@
+package main
+
+func listLargeTransactionMutants() []mutant {
+	const directory, outcomesFile = "internal/engine/shard", "engine/shard/outcomes.go"
+	return []mutant{
+		newMutant("partial-commit-repeats-delta", replaceText("engine/lock/commit.go", "table.logRemoval(t, h.record.Key)", "")).withTestDirectory(directory),
+		newMutant("partial-commit-is-acknowledged",
+			replaceText(outcomesFile, "o.coordinator, o.getInstalled())", "o.coordinator, o.closed)")).withTestDirectory(directory),
+		newMutant("snapshot-passes-partial-commit",
+			replaceText(outcomesFile, "term < o.completeTerm && o.commits.GetLength() == 0", "term < o.completeTerm")).withTestDirectory(directory),
+		newMutant("release-ends-partial-commit", replaceText("engine/shard/transaction.go", "t != nil && !t.isCommitting", "t != nil")).withTestDirectory(directory),
+		newMutant("vote-precedes-sweep", disableCondition("engine/shard/residency.go", "t.IsPrepared() && t.IsSweeping()")).withTestDirectory(directory),
+		newMutant("parent-reads-unswept-write", replaceText("engine/lock/sweep.go", "table.Reconcile(t, record)", "")).withTestDirectory(directory),
+		newMutant("waiting-writes-exceed-limit",
+			replaceText("engine/lock/access.go", "table.checkLimits(t); err != nil", "table.checkLimits(t); err != nil && record.locks == nil")).withTestDirectory(directory),
+	}
+}
