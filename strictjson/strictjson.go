@@ -2,21 +2,25 @@
 //
 // Connect's own codec discards such a field, so a booking with a misspelt "payment" would commit without
 // one. Binary protobuf is unchanged: its field numbers cannot be misspelt.
+//
+// Its codecs also take turns with large messages, so that a burst of those does not starve the node's other goroutines.
 package strictjson
 
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
 
-// WithCodec replaces a handler's JSON codecs. An unknown field then fails with connect.CodeInvalidArgument.
+// WithCodec replaces a handler's codecs. An unknown JSON field then fails with connect.CodeInvalidArgument.
 // So does an error of one of checks.
 func WithCodec(checks ...Check) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(&codec{"json", checks}), connect.WithCodec(&codec{"json; charset=utf-8", checks}))
+	return connect.WithHandlerOptions(connect.WithCodec(&codec{"json", checks}), connect.WithCodec(&codec{"json; charset=utf-8", checks}),
+		connect.WithCodec(&codec{subtype: binarySubtype}))
 }
 
 // Check validates a decoded request together with its text, in which an omitted field differs from a zero.
@@ -28,12 +32,35 @@ type codec struct {
 	checks  []Check
 }
 
+const binarySubtype = "proto"
+
+// maxSmallBytes is the size above which a message waits for a turn. In JSON it takes about half a millisecond.
+const maxSmallBytes = 8 << 10
+
+// turns is a semaphore that leaves one processor to other goroutines.
+var turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))
+
+func acquireTurn() { turns <- struct{}{} }
+
+// releaseTurn yields first, because the next holder would otherwise inherit the caller's time slice.
+func releaseTurn() {
+	runtime.Gosched()
+	<-turns
+}
+
 func (c codec) Name() string { return c.subtype }
 
-func (codec) Marshal(value any) ([]byte, error) {
+func (c codec) Marshal(value any) ([]byte, error) {
 	message, err := convertMessage(value)
 	if err != nil {
 		return nil, err
+	}
+	if proto.Size(message) > maxSmallBytes {
+		acquireTurn()
+		defer releaseTurn()
+	}
+	if c.subtype == binarySubtype {
+		return proto.Marshal(message)
 	}
 	return protojson.Marshal(message)
 }
@@ -42,6 +69,13 @@ func (c codec) Unmarshal(data []byte, value any) error {
 	message, err := convertMessage(value)
 	if err != nil {
 		return err
+	}
+	if len(data) > maxSmallBytes {
+		acquireTurn()
+		defer releaseTurn()
+	}
+	if c.subtype == binarySubtype {
+		return proto.Unmarshal(data, message)
 	}
 	if len(data) == 0 {
 		return errors.New("the request body is empty; expected a JSON object")

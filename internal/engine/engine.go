@@ -70,6 +70,8 @@ type Config struct {
 	SaveInstance func(instance.ID) error
 	// Send transmits a frame, which it copies. It is called only from Flush.
 	Send func(peer ident.NodeID, frame []byte)
+	// GetQueuedBytes returns the size of the frames for peer that Send has not written yet. It may be nil.
+	GetQueuedBytes func(peer ident.NodeID) int
 	// Wake asks for an iteration. It is called from any goroutine, under a mutex.
 	Wake func()
 	// Schedulers has the scheduler of each element of GetExecutors.
@@ -143,7 +145,7 @@ func New(config Config) (*Engine, error) {
 	e.incarnation, e.clock = e.newIncarnation(), clock.New(config.Clock, settings.GetPolicy().UsesWallClock)
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
-		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, Deliver: e.deliverFrame})
+		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame})
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger})
@@ -151,7 +153,8 @@ func New(config Config) (*Engine, error) {
 		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval,
 		Instance: config.Instance, OnInstance: e.handleInstance, Section: e.progress,
-		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send})
+		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send,
+		GetQueuedBytes: e.router.GetQueuedBytes})
 	e.ports[shardIndex] = &port{executor: e.newExecutor(&config, topology.RoleShard, link.ReceiverShards, config.Schedulers[shardIndex])}
 	e.ports[coordinatorIndex] = &port{executor: e.newExecutor(&config, topology.RoleCoordinator, link.ReceiverCoordinators, config.Schedulers[coordinatorIndex])}
 
@@ -253,7 +256,8 @@ func (e *Engine) Distribute() {
 		e.runMaintenance()
 	}
 	if e.collectOutput(); e.links.HasLoopback() {
-		e.distributeMessages(e.self, link.PeerState{Incarnation: e.incarnation}, e.links.TakeLoopback())
+		body := e.links.TakeLoopback()
+		e.distributeMessages(e.self, e.links.GetPeerState(e.self), body)
 	}
 	for _, m := range e.machines {
 		m.postLeader()

@@ -75,7 +75,7 @@ type Call struct {
 // GetKind implements Message.
 func (*Call) GetKind() MessageKind { return MessageCall }
 
-// Encode implements Message.
+// Encode implements Message. Arguments comes last, so that a link can queue it without a copy.
 func (m *Call) Encode(w *wire.Writer) {
 	putActivityID(w, m.Activity)
 	PutGroup(w, m.Shard)
@@ -166,7 +166,7 @@ type Reply struct {
 // GetKind implements Message.
 func (*Reply) GetKind() MessageKind { return MessageReply }
 
-// Encode implements Message.
+// Encode implements Message. Result comes last, so that a link can queue it without a copy.
 func (m *Reply) Encode(w *wire.Writer) {
 	putActivityID(w, m.Activity)
 	w.PutByte(byte(m.Status))
@@ -178,9 +178,9 @@ func (m *Reply) Encode(w *wire.Writer) {
 		w.PutByte(byte(participant.Flags))
 	}
 	wire.PutList(w, m.Failures, nesting.PutFact)
-	w.PutBytes(m.Result)
 	PutError(w, m.Err)
 	putGroupSet(w, m.Writers)
+	w.PutBytes(m.Result)
 }
 
 // Decode implements Message. It reuses the memory of Participants and Writers.
@@ -190,9 +190,10 @@ func (m *Reply) Decode(r *wire.Reader) {
 	for range r.GetCount() {
 		m.Participants = append(m.Participants, Participant{Shard: GetGroup(r), Flags: ParticipantFlags(r.GetByte())})
 	}
-	m.Failures, m.Result, m.Err = wire.GetList(r, nesting.GetFact), r.GetBytes(), GetError(r)
+	m.Failures, m.Err = wire.GetList(r, nesting.GetFact), GetError(r)
 	m.Writers = m.Writers[:0]
 	readGroupSet(r, &m.Writers)
+	m.Result = r.GetBytes()
 	if m.Activity.Path == "" {
 		r.Fail()
 	}

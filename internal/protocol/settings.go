@@ -21,7 +21,7 @@ const (
 	MaxShardBytes = 16 << 20
 )
 
-// Limits on all transactions at one shard. An operation past a limit fails with txerror.Overloaded.
+// Limits on all transactions at one shard. An operation past a limit fails with txerror.Conflict.
 const (
 	// MaxShardTotalBytes bounds the locks and writes, which each checkpoint copies.
 	MaxShardTotalBytes = 8 * MaxShardBytes

@@ -1,7 +1,8 @@
 package server
 
 import (
-	"math"
+	"context"
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	yieldTimeout = 2 * time.Millisecond
 	// parallelStepBudget is about 1 ms of input. An executor with a backlog then publishes output all the time, and not only at its end.
 	parallelStepBudget = 64
+	// serialStepBudget bounds the input of a step on the loop's goroutine, which sends no heartbeat meanwhile.
+	serialStepBudget = 4096
 	// utilizationInterval is the period over which the executors' utilization is measured.
 	utilizationInterval  = 50 * time.Millisecond
 	saturatedUtilization = 0.9
@@ -89,12 +92,20 @@ func (p *executorPool) startGoroutines(executors [engine.ExecutorCount]*engine.E
 	}
 }
 
+func (p *executorPool) compensateSpinningTasks(ctx context.Context, logger *slog.Logger) {
+	var schedulers []*scheduler.Scheduler
+	for _, r := range p.runners {
+		schedulers = append(schedulers, r.scheduler)
+	}
+	scheduler.CompensateSpinningTasks(ctx, logger, schedulers...)
+}
+
 // runExecutors runs or starts a step of each executor. It reports whether a step that it ran has left work.
 func (p *executorPool) runExecutors(now time.Duration) (hasMore bool) {
 	p.updateMode(now)
 	for _, r := range p.runners {
 		if !p.isParallel {
-			_, isUnfinished := r.runStep(math.MaxInt)
+			_, isUnfinished := r.runStep(serialStepBudget)
 			hasMore = hasMore || isUnfinished
 			continue
 		}

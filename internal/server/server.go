@@ -160,7 +160,8 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.directory.SaveInstance,
-		Send: s.transport.Send, Wake: s.transport.Wake, Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology,
+		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
+		Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
@@ -178,6 +179,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		return nil
 	})
 	s.startMonitoring()
+	s.startTask(func(ctx context.Context) { s.executors.compensateSpinningTasks(ctx, s.logger) })
 	s.startTask(s.watchCertificates)
 	s.startTask(s.followVersion)
 	return nil

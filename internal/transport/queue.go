@@ -46,6 +46,8 @@ type frameQueue struct {
 	headOffset int
 	// allocatedBytes is the total buffer capacity, so that many tiny frames count at their real cost.
 	allocatedBytes int
+	// byteCount is the total length.
+	byteCount int
 }
 
 func (q *frameQueue) pushFrame(payload []byte, dueTime time.Duration) {
@@ -59,6 +61,7 @@ func (q *frameQueue) pushFrame(payload []byte, dueTime time.Duration) {
 	}
 	q.tail = frame
 	q.allocatedBytes += cap(frame.data)
+	q.byteCount += len(frame.data)
 }
 
 // peekChunk returns the next bytes to write, all from one frame. The queue must not be empty.
@@ -80,6 +83,7 @@ func (q *frameQueue) popFrame() {
 		q.tail = nil
 	}
 	q.allocatedBytes -= cap(frame.data)
+	q.byteCount -= len(frame.data)
 	if sizeClass := getSizeClass(cap(frame.data)); sizeClass <= maxSizeClass {
 		framePools[sizeClass].Put(frame)
 	}

@@ -56,6 +56,14 @@ func (t *Transport) Send(peer ident.NodeID, frame []byte) {
 	}
 }
 
+// GetQueuedBytes returns the size of the frames for peer that are not completely written.
+func (t *Transport) GetQueuedBytes(peer ident.NodeID) int {
+	if l := t.links[peer]; l != nil {
+		return l.queue.byteCount
+	}
+	return 0
+}
+
 // Flush writes every frame that is due, each with its own write call, and returns the time until the
 // next frame is due, or IdleInterval. Frames that wait for a connection or for socket space do not
 // count: Wait returns when they can proceed.

@@ -44,8 +44,12 @@ type Activity struct {
 	waits *waits
 	// blockedCount counts the goroutines in an operation, a RunChild or a RunCalls of the activity.
 	blockedCount int32
-	indexLink    container.Link[*Activity]
-	context      atomic.Pointer[cancelContext]
+	// isBodyRunning reports that user code has started and has not returned.
+	isBodyRunning bool
+	// hasTask reports that the body counts in taskCount until it ends.
+	hasTask   bool
+	indexLink container.Link[*Activity]
+	context   atomic.Pointer[cancelContext]
 }
 
 // parentState has the fields of an Activity that each reply to it uses, so that one prefetch covers them.
@@ -113,7 +117,12 @@ type bodyTask Activity
 func (t *bodyTask) Run() { (*Activity)(t).runBody() }
 
 func (a *Activity) spawnBody(procedure Procedure, arguments []byte) {
-	a.procedure, a.payload = procedure, arguments
+	if err := a.tree.checkTaskCapacity(); err != nil {
+		a.handleReturn(nil, err)
+		return
+	}
+	a.procedure, a.payload, a.hasTask = procedure, arguments, true
+	a.tree.runtime.taskCount++
 	a.tree.runtime.scheduler.Spawn((*bodyTask)(a))
 }
 
@@ -122,9 +131,11 @@ func (a *Activity) runBody() {
 	r := a.tree.runtime
 	r.mutex.Lock()
 	if a.checkFence() != nil {
+		a.countBodyEnd()
 		r.unlockEngine()
 		return
 	}
+	a.isBodyRunning = true
 	r.countBody(a.tree.id, 1)
 	if a.self == nil {
 		a.tree.busyTime -= r.env.Clock.GetElapsed()
@@ -144,6 +155,7 @@ func (a *Activity) runBody() {
 		r.mutex.Lock()
 		defer r.unlockEngine()
 		r.countBody(a.tree.id, -1)
+		a.countBodyEnd()
 		a.handleReturn(result, failure)
 	}()
 	result, err := a.procedure(a, arguments)
@@ -189,6 +201,9 @@ func (a *Activity) fenceActivity(cause *txerror.Error) {
 		return
 	}
 	a.phase, a.isFenced, a.err = phaseEnding, true, cause
+	if a.isBodyRunning {
+		a.tree.countFencedBody(1)
+	}
 	a.cancelContext()
 	a.interruptWaits()
 	a.failActivity(cause, cause)

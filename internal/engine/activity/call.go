@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -85,6 +86,9 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	}
 	if invalid == nil {
 		invalid = caller.err
+	}
+	if invalid == nil && len(call.Arguments) > link.MaxCopiedBytes {
+		invalid = t.runtime.checkLinkCapacity(env.Routes.GetLeader(call.Shard), call.Arguments)
 	}
 	a.addChild(c, invalid)
 	if !c.isRunning() {

@@ -14,7 +14,7 @@ func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *prot
 		r.hostOperation(from, leader, call)
 		return
 	}
-	t := &tree{}
+	t := &tree{procedureBytes: call.ProcedureBytes}
 	r.initializeCallee(t, from, call)
 	if call.Flags&protocol.CallPrepareOnly == 0 {
 		if t.top.procedure = r.procedures[string(call.ProcedureBytes)]; t.top.procedure == nil {
@@ -131,6 +131,9 @@ func (t *tree) sendPendingReply() {
 
 func (t *tree) sendReply() {
 	a, r := &t.top, t.runtime
+	if err := r.checkLinkCapacity(t.caller, a.payload); err != nil {
+		a.isFenced, a.payload, a.err = true, nil, err
+	}
 	t.isReplyPending = false
 	t.timer.Stop()
 	r.activities.removeActivity(a)

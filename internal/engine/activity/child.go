@@ -1,6 +1,8 @@
 package activity
 
 import (
+	"cmp"
+
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -102,13 +104,16 @@ func (a *Activity) checkChildLimits() *txerror.Error {
 		return txerror.New(txerror.InvalidArgument, "fan-out %d is above the limit %d on unfinished children",
 			a.runningCount+1, protocol.MaxRunningChildren)
 	default:
-		return a.tree.checkFailureCount(protocol.MaxFailedChildren)
+		return cmp.Or(a.tree.checkFailureCount(protocol.MaxFailedChildren), a.checkFanOutCapacity())
 	}
 }
 
 func (a *Activity) appendChild(c *Child) {
 	c.parent, c.index = a, uint32(len(a.children))
 	a.children = append(a.children, c)
+	if a.runningCount >= narrowFanOut {
+		a.tree.runtime.wideChildCount++
+	}
 	a.runningCount++
 }
 

@@ -26,6 +26,9 @@ func (c *Child) stopChild() {
 	c.stopExtension()
 	parent.tree.unlockSerial(c)
 	parent.runningCount--
+	if parent.runningCount >= narrowFanOut {
+		parent.tree.runtime.wideChildCount--
+	}
 	if c.isAwaited {
 		parent.awaitedCount--
 		if parent.awaitedCount == 0 || parent.hasConcurrentWaits {

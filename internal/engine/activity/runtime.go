@@ -49,6 +49,7 @@ type Runtime struct {
 
 	effectQueue
 	activities activityIndex
+	capacity
 	// bodyCounts is indexed by coordinator. It counts the running bodies of each term that has had any.
 	bodyCounts       [][]termCount
 	oneShotCount     int

@@ -10,6 +10,8 @@ type Scheduler interface {
 	Spawn(task Task)
 	// NewParker returns a Parker for the calling task.
 	NewParker() Parker
+	// IsSaturated reports that many tasks compute without pause.
+	IsSaturated() bool
 }
 
 // Parker blocks one task once. It may be recycled after Park returns.

@@ -54,8 +54,9 @@ type tree struct {
 	serial *serialLock
 
 	// The remaining fields are for a called activity.
-	residency shard.Residency
-	release   clock.Timestamp
+	residency      shard.Residency
+	procedureBytes []byte
+	release        clock.Timestamp
 	// busyTime becomes the time from the call's arrival to its end, without the time for which its task
 	// was queued. Each start of that stopwatch subtracts the local time, and each stop adds it.
 	busyTime  time.Duration

@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 )
 
 // roundTimeout is how long a round may stay unacknowledged before the shard's group is probed.
@@ -112,11 +113,12 @@ func (c *cohort) sendRound() {
 		message.Joins = append(message.Joins, m.entry.ID.Sequence)
 		c.members.PushBack(&m.link, m)
 	}
-	for c.failing.GetLength() > 0 {
+	for byteCount := 0; c.failing.GetLength() > 0 && byteCount < maxMessageBytes; {
 		entry := c.failing.PopFront().entry
+		byteCount += nesting.GetMaxEncodedBytes(entry.root.GetFailures())
 		message.Failures = append(message.Failures, protocol.MemberFailures{Sequence: entry.ID.Sequence, Failures: entry.root.GetFailures()})
 	}
-	c.leaves, c.needsFull, c.isUrgent = nil, false, false
+	c.leaves, c.needsFull, c.isUrgent = nil, false, c.failing.GetLength() > 0
 	l.env.Links.Send(c.node, message)
 }
 

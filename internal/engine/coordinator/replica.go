@@ -18,6 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -235,6 +236,7 @@ func (c *Replica) buildOutcomes(shard ident.GroupID, after clock.Timestamp) *pro
 			break
 		}
 		commit := selectForShard(*queue.Get(index).commit, shard)
+		byteCount += nesting.GetMaxEncodedBytes(commit.Failures)
 		if commit.Replacement != nil {
 			byteCount += len(commit.Replacement.Key.Name) + len(commit.Replacement.Value)
 		}

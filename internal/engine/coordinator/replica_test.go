@@ -56,11 +56,16 @@ func TestStreamHasEveryCommitWhenBatchSpansEntries(t *testing.T) {
 		if err := replica.Apply(1, entry); err != nil {
 			t.Fatal(err)
 		}
-		replica.leader.Advance()
-		var outcomes protocol.Outcomes
-		_, _, fields := link.GetMessage(&wire.Reader{Data: node.TakeLoopback()})
-		outcomes.Decode(&wire.Reader{Data: fields})
-		deliveredCount += len(outcomes.Commits)
+		for replica.leader.dirty.GetLength() > 0 {
+			replica.leader.Advance()
+			var outcomes protocol.Outcomes
+			_, _, fields := link.GetMessage(&wire.Reader{Data: node.TakeLoopback()})
+			outcomes.Decode(&wire.Reader{Data: fields})
+			deliveredCount += len(outcomes.Commits)
+			if len(fields) > 2*maxMessageBytes {
+				t.Errorf("a message has %d bytes, expected at most %d", len(fields), 2*maxMessageBytes)
+			}
+		}
 	}
 	if len(node.Proposals) < 2 || deliveredCount != commitCount {
 		t.Errorf("%d entries delivered %d commits, expected several entries and %d", len(node.Proposals), deliveredCount, commitCount)

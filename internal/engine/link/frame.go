@@ -53,7 +53,7 @@ func (s *Set) Flush(limit time.Duration) time.Duration {
 		if !l.isConnected() {
 			if s.helloThrottle.Fire(&l.helloTicker, now, helloInterval) {
 				s.transmitFrame(l, nil)
-				if len(l.body.Data) == 0 {
+				if l.unsent.isEmpty() {
 					l.pending.Remove()
 				}
 			}
@@ -64,14 +64,13 @@ func (s *Set) Flush(limit time.Duration) time.Duration {
 			continue
 		}
 		s.recordFrame(l, now)
-		for _, body := range l.fullBodies {
-			s.transmitFrame(l, body)
+		s.transmitMessages(l)
+		l.isUrgent, l.needsHello = false, false
+		if l.unsent.hasBacklog() {
+			limit = min(limit, backlogInterval)
+		} else {
+			l.pending.Remove()
 		}
-		if l.body.Data = s.transmitFrame(l, l.body.Data)[:0]; cap(l.body.Data) > maxBodyBytes {
-			l.body.Data = nil
-		}
-		l.fullBodies, l.isUrgent, l.needsHello = nil, false, false
-		l.pending.Remove()
 	}
 	s.hasNewCommit = false
 	return limit

@@ -23,8 +23,6 @@ import (
 const (
 	// helloInterval separates the attempts to reach a peer that is not connected.
 	helloInterval = 100 * time.Millisecond
-	// maxBodyBytes is the size above which the next message starts a new frame.
-	maxBodyBytes = 1 << 20
 	// maxUnconnectedBytes bounds the messages that wait for the first frame from a peer.
 	maxUnconnectedBytes = 4 << 20
 )
@@ -72,6 +70,8 @@ type Config struct {
 	OnInstance func(peer ident.NodeID, id instance.ID)
 	// Section is nil on all nodes or on none.
 	Section Section
+	// GetQueuedBytes returns the size of the frames for peer that Transmit has not written yet. It may be nil.
+	GetQueuedBytes func(peer ident.NodeID) int
 	// Transmit sends a frame, which it copies.
 	Transmit func(peer ident.NodeID, frame []byte)
 }
@@ -97,25 +97,25 @@ type link struct {
 	// topologyVersion is that of the peer's last frame.
 	topologyVersion int
 
-	fullBodies       [][]byte
-	body             wire.Writer
-	isUrgent         bool
-	needsInstance    bool
-	needsHello       bool
-	interval, sentAt time.Duration
-	pacer            timer.Pacer
-	helloTicker      timer.Ticker
-	pending          container.Link[*link]
+	// overtaking has the Raft messages that were sent while unsent had a backlog. Behind it they would cause elections.
+	unsent, overtaking messageQueue
+	isUrgent           bool
+	needsInstance      bool
+	needsHello         bool
+	interval, sentAt   time.Duration
+	pacer              timer.Pacer
+	helloTicker        timer.Ticker
+	pending            container.Link[*link]
 }
 
 func (l *link) isConnected() bool { return l.incarnation != 0 && !l.isBroken }
 
 // discardUnsent drops the unsent messages, and leaves a gap in the sequence numbers to tell the peer.
 func (l *link) discardUnsent() {
-	if len(l.body.Data) > 0 {
+	if !l.unsent.isEmpty() {
 		l.sequence++
 	}
-	l.fullBodies, l.body.Data = nil, nil
+	l.unsent, l.overtaking = messageQueue{}, messageQueue{}
 }
 
 // Set is a node's links to all peers and to itself.
@@ -123,8 +123,10 @@ type Set struct {
 	config   Config
 	links    []*link
 	pending  container.List[*link]
-	loopback wire.Writer
-	hasHeard bool
+	loopback messageQueue
+	// frameBuffer assembles the frames of a backlog.
+	frameBuffer []byte
+	hasHeard    bool
 	// hasOutdatedPeer is false if every connected peer has confirmed Config.Changes.
 	hasOutdatedPeer bool
 	// lastHeard is the local time of the last frame from any peer.
@@ -168,15 +170,25 @@ func (s *Set) scheduleHello(l *link) {
 
 // SendRaft sends a message of the Raft host to a peer.
 func (s *Set) SendRaft(to ident.NodeID, message *protocol.Raft) {
-	if l := s.getLink(to); s.beginMessage(l, 0) {
-		start := len(l.body.Data)
-		PutMessage(&l.body, message)
-		s.countMessage(l.body.Data[start:])
-		l.isUrgent = l.isUrgent || message.IsUrgent
+	l := s.getLink(to)
+	isAccepted := s.beginMessage(l, 0)
+	if !isAccepted {
+		return
 	}
+	q := &l.unsent
+	if q.hasBacklog() && l.isConnected() {
+		q = &l.overtaking
+	}
+	start := len(q.open.Data)
+	PutMessage(&q.open, message)
+	s.countMessage(q.open.Data[start:], nil)
+	if len(q.open.Data) > maxBodyBytes {
+		q.closeFrame(nil)
+	}
+	l.isUrgent = l.isUrgent || message.IsUrgent
 }
 
-// beginMessage reports whether a message for addressee, or with 0 for any incarnation, may be appended to l.body.
+// beginMessage reports whether a message for addressee, or with 0 for any incarnation, may be queued on l.
 // Otherwise the message is lost, and a gap in the sequence numbers tells the peer.
 func (s *Set) beginMessage(l *link, addressee Incarnation) bool {
 	s.scheduleFlush(l)
@@ -184,19 +196,20 @@ func (s *Set) beginMessage(l *link, addressee Incarnation) bool {
 		l.sequence++
 		return false
 	}
-	if len(l.body.Data) > maxBodyBytes {
-		if !l.isConnected() && len(l.fullBodies) >= maxUnconnectedBytes/maxBodyBytes {
-			l.discardUnsent()
-			l.isBroken = true
-			return false
+	if l.unsent.copiedBytes > maxQueuedCopyBytes || !l.isConnected() && l.unsent.getBacklogBytes() > maxUnconnectedBytes {
+		wasConnected := l.isConnected()
+		l.discardUnsent()
+		l.isBroken = true
+		if wasConnected {
+			s.reportLoss(l)
 		}
-		l.fullBodies, l.body.Data = append(l.fullBodies, l.body.Data), nil
+		return false
 	}
 	return true
 }
 
-func (s *Set) countMessage(message []byte) {
-	size, counters := uint64(len(message)), s.config.Counters
+func (s *Set) countMessage(message, payload []byte) {
+	size, counters := uint64(len(message)+len(payload)), s.config.Counters
 	counters.Sent.Messages++
 	counters.Sent.Bytes += size
 	if kind := getKind(message[0]); kind == protocol.MessageExtend || kind == protocol.MessageExtendAck || kind == protocol.MessageRaiseQuiesce {
@@ -215,13 +228,16 @@ func (s *Set) Connect(peer ident.NodeID) {
 // SendHello makes Flush send peer a frame, even if there is no message for it.
 func (s *Set) SendHello(peer ident.NodeID) { s.scheduleHello(s.getLink(peer)) }
 
-// GetPeerState returns the state of the link to peer. It changes only in Receive and before a call of the Listener.
+// GetPeerState returns the state of the link to peer. Its incarnation changes only in Receive and before a call of the Listener.
 func (s *Set) GetPeerState(peer ident.NodeID) PeerState {
+	if peer == s.config.Self {
+		return PeerState{Incarnation: s.config.Incarnation, BacklogBytes: s.loopback.getBacklogBytes()}
+	}
 	l := s.getLink(peer)
 	if !l.isConnected() {
 		return PeerState{LastHeard: l.lastHeard}
 	}
-	return PeerState{Incarnation: l.incarnation, LastHeard: l.lastHeard}
+	return PeerState{Incarnation: l.incarnation, LastHeard: l.lastHeard, BacklogBytes: l.unsent.getBacklogBytes()}
 }
 
 // HasHeardPeer reports whether the clock of any peer has been merged.
@@ -261,13 +277,3 @@ func (s *Set) Restart(incarnation Incarnation) {
 	s.config.Incarnation = incarnation
 	*s = Set{config: s.config, links: make([]*link, len(s.links))}
 }
-
-// TakeLoopback returns the messages that the node has sent to itself since the last call.
-func (s *Set) TakeLoopback() []byte {
-	body := s.loopback.Data
-	s.loopback.Data = nil
-	return body
-}
-
-// HasLoopback reports whether TakeLoopback would return messages.
-func (s *Set) HasLoopback() bool { return len(s.loopback.Data) > 0 }

@@ -216,7 +216,10 @@ func TestLargeMessagesSpanFramesWithoutLoss(t *testing.T) {
 		sender.Links.Send(2, &protocol.Raft{Payload: make([]byte, payloadBytes)})
 	}
 	frameCount := sender.Counters.Frames
-	byteCount := len(sender.DeliverTo(receiver))
+	byteCount := 0
+	for range messageCount {
+		byteCount += len(sender.DeliverTo(receiver))
+	}
 	receiver.DeliverTo(sender)
 	if frameCount = sender.Counters.Frames - frameCount; byteCount/payloadBytes != messageCount || frameCount != messageCount/2 || len(sender.Losses)+len(receiver.Losses) > 0 {
 		t.Errorf("%d bytes arrived in %d frames, with losses %v and %v", byteCount, frameCount, sender.Losses, receiver.Losses)

@@ -43,17 +43,43 @@ func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers
 }
 
 // PutMessage appends message to a frame's body.
-func PutMessage(w *wire.Writer, message protocol.Message) {
+func PutMessage(w *wire.Writer, message protocol.Message) { putMessagePrefix(w, message, nil) }
+
+// findLargePayload returns the last field of message if that is longer than MaxCopiedBytes, and otherwise nil.
+func findLargePayload(message protocol.Message) (field *[]byte) {
+	switch m := message.(type) {
+	case *protocol.Call:
+		field = &m.Arguments
+	case *protocol.Reply:
+		field = &m.Result
+	}
+	if field == nil || len(*field) <= MaxCopiedBytes {
+		return nil
+	}
+	return field
+}
+
+// putMessagePrefix is PutMessage without the content of field, a result of findLargePayload, which it returns.
+func putMessagePrefix(w *wire.Writer, message protocol.Message, field *[]byte) (payload []byte) {
 	kind := message.GetKind()
 	w.Data = append(w.Data, byte(getReceivers(message, kind))|byte(kind), 0)
 	start := len(w.Data)
-	message.Encode(w)
-	if length := len(w.Data) - start; length < 0x80 {
+	if field == nil {
+		message.Encode(w)
+	} else {
+		payload, *field = *field, nil
+		message.Encode(w)
+		// The last byte is the length of the empty field.
+		w.Data, *field = w.Data[:len(w.Data)-1], payload
+		w.PutCount(len(payload))
+	}
+	if length := len(w.Data) - start + len(payload); length < 0x80 {
 		w.Data[start-1] = byte(length)
 	} else {
 		var buffer [binary.MaxVarintLen64]byte
 		w.Data = slices.Replace(w.Data, start-1, start, binary.AppendUvarint(buffer[:0], uint64(length))...)
 	}
+	return payload
 }
 
 // GetMessage reads the next message of a frame's body, without decoding its fields.

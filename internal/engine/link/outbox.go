@@ -16,12 +16,16 @@ type PeerState struct {
 	Incarnation Incarnation
 	// LastHeard is the local time of the last frame.
 	LastHeard time.Duration
+	// BacklogBytes is the size of the full frames that wait for the link.
+	BacklogBytes int
 }
 
 // envelope addresses the bytes of Output.data up to end. With no bytes it asks for a connection.
 type envelope struct {
-	peer        ident.NodeID
-	hints       pacingHints
+	peer  ident.NodeID
+	hints pacingHints
+	// hasPayload reports that the message ends with the next element of Output.payloads.
+	hasPayload  bool
 	incarnation Incarnation
 	end         int
 }
@@ -30,6 +34,7 @@ type envelope struct {
 type Output struct {
 	envelopes []envelope
 	data      wire.Writer
+	payloads  [][]byte
 }
 
 // IsEmpty reports whether Set.SendOutput would have nothing to do.
@@ -46,11 +51,13 @@ func (o *Output) MoveFrom(source *Output) {
 		o.envelopes = append(o.envelopes, moved)
 	}
 	o.data.Data = append(o.data.Data, source.data.Data...)
+	o.payloads = append(o.payloads, source.payloads...)
 	source.removeAll()
 }
 
 func (o *Output) removeAll() {
-	if o.envelopes, o.data.Data = o.envelopes[:0], o.data.Data[:0]; cap(o.data.Data) > maxBodyBytes {
+	o.envelopes, o.data.Data, o.payloads = o.envelopes[:0], o.data.Data[:0], nil
+	if cap(o.data.Data) > maxBodyBytes {
 		*o = Output{}
 	}
 }
@@ -95,11 +102,23 @@ func (o *Outbox) getPeerState(peer ident.NodeID) PeerState {
 	return o.peers[peer]
 }
 
-// Send encodes message before it returns. The messages to one executor of one process are delivered at most once
-// and in order, and may be lost.
+// Send encodes message before it returns, except a payload above MaxCopiedBytes. The messages to one executor of one
+// process are delivered at most once and in order, and may be lost.
 func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
-	PutMessage(&o.data, message)
-	o.envelopes = append(o.envelopes, envelope{peer: to, hints: getPacingHints(message), incarnation: o.getPeerState(to).Incarnation, end: len(o.data.Data)})
+	state := o.getPeerState(to)
+	payload := putMessagePrefix(&o.data, message, findLargePayload(message))
+	o.envelopes = append(o.envelopes,
+		envelope{peer: to, hints: getPacingHints(message), hasPayload: payload != nil, incarnation: state.Incarnation, end: len(o.data.Data)})
+	if payload != nil {
+		o.payloads = append(o.payloads, payload)
+		state.BacklogBytes += len(payload)
+		o.SetPeerState(to, state)
+	}
+}
+
+// CanSend reports whether the backlog of the link to peer admits a call's arguments or a reply's result.
+func (o *Outbox) CanSend(peer ident.NodeID, payload []byte) bool {
+	return len(payload) <= MaxCopiedBytes || o.getPeerState(peer).BacklogBytes <= MaxBacklogBytes
 }
 
 // Connect returns the incarnation to which Send addresses messages for peer. If the link is not
@@ -127,15 +146,19 @@ func (o *Outbox) IsIsolated(timeout time.Duration) bool {
 
 // SendOutput sends the messages of output and empties it. The caller has merged the clock and the revocations of their sender.
 func (s *Set) SendOutput(output *Output) {
-	start := 0
+	start, payloads := 0, output.payloads
 	for _, e := range output.envelopes {
+		var payload []byte
+		if e.hasPayload {
+			payload, payloads = payloads[0], payloads[1:]
+		}
 		if message := output.data.Data[start:e.end]; e.peer == s.config.Self {
-			s.loopback.Data = append(s.loopback.Data, message...)
+			s.loopback.pushMessage(message, payload)
 		} else if l := s.getLink(e.peer); len(message) == 0 {
 			s.Connect(e.peer)
 		} else if s.beginMessage(l, e.incarnation) {
-			l.body.Data = append(l.body.Data, message...)
-			s.countMessage(message)
+			l.unsent.pushMessage(message, payload)
+			s.countMessage(message, payload)
 			s.applyPacingHints(l, e.hints)
 		}
 		start = e.end

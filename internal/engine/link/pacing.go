@@ -62,7 +62,7 @@ func (s *Set) isLoaded(now time.Duration) bool {
 // getFrameDelay returns the time until a loaded node sends the messages of l. While entries commit regularly, it
 // moves each frame to the nearest commit, so that the replies of that entry do not wait.
 func (s *Set) getFrameDelay(l *link, now time.Duration) time.Duration {
-	if l.isUrgent || l.needsHello || len(l.fullBodies) > 0 {
+	if l.isUrgent || l.needsHello || l.unsent.hasBacklog() {
 		return 0
 	}
 	delay, margin := l.pacer.GetDelay(now, l.interval), min(s.config.CommitInterval, l.interval)/2

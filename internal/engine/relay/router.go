@@ -31,6 +31,8 @@ type Config struct {
 	Transmit func(peer ident.NodeID, data []byte)
 	// Deliver receives each frame for this node. source need not be a node of Topology.
 	Deliver func(source ident.NodeID, frame []byte)
+	// GetQueuedBytes returns the size of the data for peer that Transmit has not written yet. It may be nil.
+	GetQueuedBytes func(peer ident.NodeID) int
 }
 
 // Router is the layer between one node's links and its connections.
@@ -77,11 +79,26 @@ func (r *Router) Send(destination ident.NodeID, frame []byte) {
 		r.transmitData(destination, frame)
 		return
 	}
-	next := r.selectLocalRelay()
-	if next == 0 || next == r.config.Self {
-		next = r.selectNextHop(destination)
+	r.queueEnvelope(r.selectFirstHop(destination), envelope{source: r.config.Self, destination: destination, frame: frame})
+}
+
+// selectFirstHop returns the neighbour through which a destination that is not direct is reached, or 0.
+func (r *Router) selectFirstHop(destination ident.NodeID) ident.NodeID {
+	if next := r.selectLocalRelay(); next != 0 && next != r.config.Self {
+		return next
 	}
-	r.queueEnvelope(next, envelope{source: r.config.Self, destination: destination, frame: frame})
+	return r.selectNextHop(destination)
+}
+
+// GetQueuedBytes returns the size of the unwritten data that a frame for destination would wait behind at this node.
+func (r *Router) GetQueuedBytes(destination ident.NodeID) int {
+	if r.config.GetQueuedBytes == nil {
+		return 0
+	}
+	if r.IsDirect(destination) {
+		return r.config.GetQueuedBytes(destination)
+	}
+	return r.config.GetQueuedBytes(r.selectFirstHop(destination))
 }
 
 func (r *Router) transmitData(peer ident.NodeID, data []byte) {

@@ -121,3 +121,52 @@ func BenchmarkLongHolders(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkLargeTransaction measures the longest step and the total time of each phase of a transaction with a million locks.
+func BenchmarkLargeTransaction(b *testing.B) {
+	const lockCount, locksPerStep = 1_000_000, 1000
+	measurePhase := func(name string, runStep func() (hasMore bool)) {
+		var longest, total time.Duration
+		for hasMore := true; hasMore; {
+			start := time.Now()
+			hasMore = runStep()
+			longest, total = max(longest, time.Since(start)), total+time.Since(start)
+		}
+		b.ReportMetric(longest.Seconds()*1000, name+"-step-ms")
+		b.ReportMetric(total.Seconds()*1000, name+"-total-ms")
+	}
+	for b.Loop() {
+		r := newTestReplica(b, nil)
+		r.store.checkpointed = counterRecords{}
+		r.BecomeLeader(1)
+		writer, index := r.admitCall(testID), 0
+		measurePhase("lock", func() bool {
+			for end := index + locksPerStep; index < end; index++ {
+				writer.Try(&lock.Access{Operation: newIncrement(index, 1)}, 0)
+			}
+			r.commitProposals()
+			return index < lockCount
+		})
+		writer.Prepare()
+		writer.WaitDurable(writer)
+		measurePhase("vote", func() bool {
+			r.commitProposals()
+			return !writer.isDurable
+		})
+		measurePhase("checkpoint", func() bool {
+			r.BeginCheckpoint()
+			return false
+		})
+		r.StepDown()
+		r.BecomeLeader(2)
+		measurePhase("restore", r.RestoreLocks)
+		r.deliverCommit()
+		measurePhase("commit", func() bool {
+			r.commitProposals()
+			return r.leader.commits.GetLength() > 0
+		})
+		if count := r.store.dirty.index.GetCount(); count != lockCount {
+			b.Fatalf("%d records are committed, expected %d", count, lockCount)
+		}
+	}
+}

@@ -7,6 +7,7 @@ package nesting
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -121,6 +122,14 @@ func (k Knowledge) GetFailures() []Fact { return k[:k.findIndex(Settled, "", 0)]
 // no requester has a common ancestor there.
 func (k *Knowledge) ForgetSubtree(path ident.Path) {
 	*k = slices.DeleteFunc(*k, func(fact Fact) bool { return fact.Status == Settled && path.Contains(fact.Parent) })
+}
+
+// GetMaxEncodedBytes returns an upper bound of the size of facts after PutFact.
+func GetMaxEncodedBytes(facts []Fact) (byteCount int) {
+	for _, fact := range facts {
+		byteCount += 1 + 3*binary.MaxVarintLen32 + len(fact.Parent)
+	}
+	return byteCount
 }
 
 // PutFact encodes fact.

@@ -88,7 +88,8 @@ func paceCollector(ctx context.Context, softLimit uint64) {
 // would otherwise stop the node's loop for a quarter of the time, in slices of up to 20 ms (journal/garbage-collection.md).
 func collectGarbage() {
 	if runtime.GOMAXPROCS(0) == 1 && runtime.NumCPU() > 1 {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+		resource.AddProcessors(1)
+		defer resource.AddProcessors(-1)
 	}
 	stopInterrupts := startMarkInterrupts()
 	defer stopInterrupts()

@@ -56,7 +56,7 @@ func TestStalledClientIsEvictedWhileOthersAreServed(t *testing.T) {
 	for name, text := range map[string]string{
 		"unread response": "GET /large HTTP/1.1\r\nHost: test\r\n\r\n",
 		"incomplete body": fmt.Sprintf("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s",
-			testBudgetBytes, strings.Repeat("x", testBudgetBytes*3/4)),
+			testBudgetBytes, strings.Repeat("x", smallRequestBytes+testBudgetBytes*5/8/(1+expansionFactor))),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

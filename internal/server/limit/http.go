@@ -79,6 +79,7 @@ type chargedBody struct {
 	budget          *Budget
 	connection      *Connection
 	maxBytes, ratio int64
+	readBytes       int64
 	isReleased      atomic.Bool
 	// remainingBytes is how much more the request can be charged. It is 0 after releaseCharge.
 	remainingBytes atomic.Int64
@@ -104,8 +105,13 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	b.connection.addReceivingBytes(-heldBytes)
 	remaining := b.remainingBytes.Load()
-	charge := min(int64(count)*b.ratio, remaining)
-	if budgetErr := b.budget.AcquireBytes(charge); budgetErr != nil {
+	expansion := GetExpansionBytes(b.readBytes+int64(count)) - GetExpansionBytes(b.readBytes)
+	b.readBytes += int64(count)
+	charge, acquire := min(int64(count)*b.ratio+expansion, remaining), b.budget.AcquireBytes
+	if expansion > 0 {
+		acquire = b.budget.AcquireExpansion
+	}
+	if budgetErr := acquire(charge); budgetErr != nil {
 		// Connect passes its own error type to the client unchanged.
 		return 0, connecterror.Encode(budgetErr)
 	}

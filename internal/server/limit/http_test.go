@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -50,5 +51,29 @@ func TestCompressedBodyIsChargedAtTheHighestRatio(t *testing.T) {
 		if usedBytes := budget.usedBytes.Load(); (err != nil) != isRefused || usedBytes != 0 {
 			t.Errorf("%s: error %v, and %d bytes are not released", encoding, err, usedBytes)
 		}
+	}
+}
+
+func TestLargeBodiesAreChargedForTheirDecodedFormAndLeaveRoomForSmallOnes(t *testing.T) {
+	const budgetBytes, bodyBytes = 16 << 20, 200_000
+	budget := NewBudget(budgetBytes)
+	// sendRequests nests its requests, so that all are pending until one is refused.
+	var sendRequests func(byteCount int, onRefusal func()) (count int)
+	sendRequests = func(byteCount int, onRefusal func()) (count int) {
+		next := func(_ http.ResponseWriter, request *http.Request) {
+			if _, err := io.Copy(io.Discard, request.Body); err != nil {
+				onRefusal()
+				return
+			}
+			count = 1 + sendRequests(byteCount, onRefusal)
+		}
+		request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat("x", byteCount)))
+		Handler{Next: http.HandlerFunc(next), Budget: budget, MaxBodyBytes: 8 << 20}.ServeHTTP(httptest.NewRecorder(), request)
+		return count
+	}
+	smallCount := 0
+	largeCount := sendRequests(bodyBytes, func() { smallCount = sendRequests(1000, func() {}) })
+	if usedBytes := budget.usedBytes.Load(); largeCount != 5 || smallCount < 400 || usedBytes != 0 {
+		t.Errorf("%d large and %d small requests were pending, and %d bytes are not released; expected 5, at least 400 and 0", largeCount, smallCount, usedBytes)
 	}
 }

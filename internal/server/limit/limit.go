@@ -16,6 +16,19 @@ import (
 // retryDelay is the delay that a refusal suggests.
 const retryDelay = 50 * time.Millisecond
 
+const (
+	// The part of a request above smallRequestBytes is charged expansionFactor times more, up to maxExpansionBytes.
+	// A quote of 5,000 entries has 200 KB in JSON and 70 KB on a stream, and takes about 2 MiB while it runs.
+	smallRequestBytes, expansionFactor, maxExpansionBytes = 4 << 10, 32, 2 << 20
+	// reservedDivisor is the inverse of the share of a Budget that no expansion takes, so that small requests pass.
+	reservedDivisor = 4
+)
+
+// GetExpansionBytes estimates the memory of the decoded form and the calls of a request of byteCount bytes.
+func GetExpansionBytes(byteCount int64) int64 {
+	return min(max(byteCount-smallRequestBytes, 0)*expansionFactor, maxExpansionBytes)
+}
+
 // Budget is the memory that all pending requests of a node share. It is safe for concurrent use.
 type Budget struct {
 	maxBytes  int64
@@ -34,10 +47,17 @@ func NewBudget(maxBytes int64) *Budget {
 }
 
 // AcquireBytes takes byteCount bytes, or returns an Overloaded error and takes none.
-func (b *Budget) AcquireBytes(byteCount int64) error {
+func (b *Budget) AcquireBytes(byteCount int64) error { return b.acquireBelow(b.maxBytes, byteCount) }
+
+// AcquireExpansion is AcquireBytes for a charge that includes a result of GetExpansionBytes.
+func (b *Budget) AcquireExpansion(byteCount int64) error {
+	return b.acquireBelow(b.maxBytes-b.maxBytes/reservedDivisor, byteCount)
+}
+
+func (b *Budget) acquireBelow(limit, byteCount int64) error {
 	usedBytes := b.usedBytes.Add(byteCount)
 	b.relievePressure()
-	if usedBytes <= b.maxBytes {
+	if usedBytes <= limit {
 		return nil
 	}
 	b.ReleaseBytes(byteCount)

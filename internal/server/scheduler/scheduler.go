@@ -46,6 +46,8 @@ type Scheduler struct {
 	// These times are relative to origin. progressTime is that of the last task switch within a Yield.
 	yieldDeadline, progressTime, parallelUntil time.Duration
 	startedCount, stallCount                   int
+	counts                                     taskCounts
+	isSaturated                                atomic.Bool
 
 	// yieldDone receives one value whenever isYielding becomes false.
 	yieldDone  chan struct{}
@@ -101,15 +103,14 @@ func (s *Scheduler) runWorker() {
 		for s.continueYield() {
 			task := s.takeTask()
 			if p, isParked := task.(*parker); isParked {
+				s.counts.unparkedCount++
 				// The resumed task's own worker takes over the queue, which keeps the work on this processor.
 				if p.Run(); !s.isParallel {
 					break
 				}
 				continue
 			}
-			s.mutex.Unlock()
-			task.Run()
-			s.mutex.Lock()
+			s.runTask(task)
 		}
 		if s.isClosed || len(s.idleWorkers) >= maxIdleWorkers {
 			s.mutex.Unlock()
@@ -118,6 +119,21 @@ func (s *Scheduler) runWorker() {
 		s.idleWorkers = append(s.idleWorkers, wake)
 		s.mutex.Unlock()
 	}
+}
+
+// runTask releases the mutex while task runs. After a runtime.Goexit it stays released.
+func (s *Scheduler) runTask(task activity.Task) {
+	sampleNumber, hasReturned := s.counts.countStart(), false
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		s.counts.countEnd(sampleNumber)
+		if !hasReturned {
+			s.mutex.Unlock()
+		}
+	}()
+	task.Run()
+	hasReturned = true
 }
 
 // continueYield ends a Yield that is complete or overdue, and reports whether a task may start. The workers
@@ -242,6 +258,7 @@ type parker struct {
 func (p *parker) Park() {
 	if s := p.scheduler; !p.hasArrival.Swap(true) {
 		s.mutex.Lock()
+		s.counts.countPark()
 		if s.continueYield() {
 			s.ensureSpare()
 		}

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"context"
+	"log/slog"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -253,4 +255,39 @@ func BenchmarkShortTasks(b *testing.B) {
 			tasks.Wait()
 		})
 	}
+}
+
+func TestOnlySpinningTasksGetProcessors(t *testing.T) {
+	const spinningCount, blockedCount = 3, 2 * maxExtraProcessors
+	scheduler, initialCount := newScheduler(t), runtime.GOMAXPROCS(0)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var compensation sync.WaitGroup
+	defer compensation.Wait()
+	defer cancel()
+	var isSpinning atomic.Bool
+	var startedCount atomic.Int32
+	isSpinning.Store(true)
+	defer isSpinning.Store(false)
+	for index := range blockedCount + spinningCount {
+		scheduler.Spawn(taskFunc(func() {
+			startedCount.Add(1)
+			for index >= blockedCount && isSpinning.Load() {
+				runtime.Gosched()
+			}
+			<-ctx.Done()
+		}))
+	}
+	yieldUntil(scheduler, func() bool { return startedCount.Load() == blockedCount+spinningCount })
+	compensation.Go(func() { CompensateSpinningTasks(ctx, slog.New(slog.DiscardHandler), scheduler) })
+	waitForExtraCount := func(lowest, highest int) {
+		for count := -1; count < lowest || count > highest; count = runtime.GOMAXPROCS(0) - initialCount {
+			time.Sleep(sampleInterval)
+			if ctx.Err() != nil {
+				t.Fatalf("%d processors are added, expected %d to %d", count, lowest, highest)
+			}
+		}
+	}
+	waitForExtraCount(spinningCount, 2*spinningCount)
+	isSpinning.Store(false)
+	waitForExtraCount(0, 0)
 }

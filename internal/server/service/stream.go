@@ -213,7 +213,12 @@ func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge 
 		c.cancelRequest(id)
 		return
 	}
-	if err := c.reserveTicket(id, request, charge); err != nil {
+	expansion, err := c.acquireExpansion(request)
+	if err == nil {
+		err = c.reserveTicket(id, request, charge)
+	}
+	if err != nil {
+		c.service.budget.ReleaseBytes(expansion)
 		c.sendResponse(id, &protocol.Response{Err: txerror.Convert(err)})
 		return
 	}
@@ -224,6 +229,9 @@ func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge 
 		delete(c.tickets, id)
 		c.releaseCharge(charge)
 		c.mutex.Unlock()
+		if expansion > 0 {
+			c.service.budget.ReleaseBytes(expansion)
+		}
 		c.sendResponse(id, &response)
 	})
 	c.mutex.Lock()
@@ -231,6 +239,18 @@ func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge 
 	if _, isPending := c.tickets[id]; isPending {
 		c.tickets[id] = ticket
 	}
+}
+
+// acquireExpansion charges a large input for its decoded form, and returns the charge.
+func (c *clientStream) acquireExpansion(request *protocol.Request) (int64, error) {
+	expansion := limit.GetExpansionBytes(int64(len(request.Arguments)))
+	if expansion == 0 {
+		return 0, nil
+	}
+	if err := c.service.budget.AcquireExpansion(expansion); err != nil {
+		return 0, err
+	}
+	return expansion, nil
 }
 
 // reserveTicket marks id as pending before Submit, which may complete the request before it returns.

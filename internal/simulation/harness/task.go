@@ -148,6 +148,9 @@ func (p *process) Spawn(body activity.Task) { p.node.cluster.spawnTask(p, body.R
 // NewParker implements activity.Scheduler.
 func (p *process) NewParker() activity.Parker { return p.node.cluster.newParker() }
 
+// IsSaturated implements activity.Scheduler.
+func (*process) IsSaturated() bool { return false }
+
 // NewParker returns a parker for the calling task, which the scenario may unpark from anywhere.
 func (c *Cluster) NewParker() activity.Parker { return c.newParker() }
 

@@ -62,6 +62,8 @@ type Node struct {
 	Proposals [][]byte
 	// Losses has the peer of each call of HandleLoss.
 	Losses []ident.NodeID
+	// QueuedBytes is what the transport reports as unwritten for each peer.
+	QueuedBytes int
 	// Err is the argument of Fail.
 	Err error
 }
@@ -81,7 +83,8 @@ func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation l
 	n.Links = link.NewOutbox(self, incarnation, n.Clock)
 	n.LinkSet = link.NewSet(link.Config{Self: self, Incarnation: incarnation, Instance: instance.Legacy,
 		NodeCount: len(n.Topology.Nodes), Clock: n.Clock, Revocations: n.Revocations,
-		Counters: &n.Counters, Listener: n, Transmit: func(peer ident.NodeID, frame []byte) {
+		Counters: &n.Counters, Listener: n, GetQueuedBytes: func(ident.NodeID) int { return n.QueuedBytes },
+		Transmit: func(peer ident.NodeID, frame []byte) {
 			n.Frames = append(n.Frames, Frame{From: self, To: peer, Data: bytes.Clone(frame)})
 		}})
 	n.Routes = route.NewTable(n.Topology, n.Links, n.Clock)

@@ -1,0 +1,100 @@
+package activity
+
+import (
+	"fmt"
+
+	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// Limits on all activities of one executor. Work past a limit does not start, and fails with txerror.Overloaded.
+const (
+	// maxTasks bounds the bodies that have a goroutine or wait for one.
+	maxTasks = 250_000
+	// maxFencedBodies bounds, for one procedure, the bodies that run on after their activities were fenced. Nothing
+	// can stop a goroutine, so a procedure that blocks for ever is refused before it exhausts maxTasks for the others.
+	maxFencedBodies = 10_000
+	// maxSpinningBodies replaces maxFencedBodies while the scheduler is saturated.
+	maxSpinningBodies = 32
+	// No fan-out exceeds narrowFanOut while the unfinished children beyond that, of all activities, reach maxWideChildren.
+	maxWideChildren, narrowFanOut = 32_768, 64
+)
+
+// errFanOutsFull is shared, because one fan-out may get it thousands of times.
+var errFanOutsFull = &txerror.Error{Code: txerror.Overloaded, RetryAfter: countRetryAfter,
+	Message: fmt.Sprintf("the node has reached the limit of %d children in fan-outs above %d", maxWideChildren, narrowFanOut)}
+
+// capacity is the use of the limits above.
+type capacity struct {
+	taskCount, wideChildCount int
+	// fencedBodyCounts has a key for each procedure with such bodies, and fencedBodyCount is the sum of its values.
+	fencedBodyCounts map[string]int
+	fencedBodyCount  int
+}
+
+// getProcedureName returns the name of the procedure of t, for which its local children count too.
+func (t *tree) getProcedureName() string {
+	if t.root != nil {
+		return t.root.procedureName
+	}
+	return string(t.procedureBytes)
+}
+
+func (t *tree) countFencedBody(change int) {
+	r, name := t.runtime, t.getProcedureName()
+	if r.fencedBodyCounts == nil {
+		r.fencedBodyCounts = map[string]int{}
+	}
+	r.fencedBodyCount += change
+	r.fencedBodyCounts[name] += change
+	if r.fencedBodyCounts[name] == 0 {
+		delete(r.fencedBodyCounts, name)
+	}
+}
+
+// countBodyEnd follows the return of the body of a, or the decision not to start it.
+func (a *Activity) countBodyEnd() {
+	if a.hasTask {
+		a.tree.runtime.taskCount--
+	}
+	if a.isBodyRunning && a.isFenced {
+		a.tree.countFencedBody(-1)
+	}
+	a.isBodyRunning = false
+}
+
+// checkTaskCapacity returns an error if no further body of t may start.
+func (t *tree) checkTaskCapacity() *txerror.Error {
+	r := t.runtime
+	if limit := max(maxTasks, 2*r.env.Settings.MaxRunningTransactions); r.taskCount >= limit {
+		return r.refuseRequest(countRetryAfter, "runs %d procedures, and its limit is %d", r.taskCount, limit)
+	}
+	if r.fencedBodyCount < maxSpinningBodies {
+		return nil
+	}
+	name := t.getProcedureName()
+	if count := r.fencedBodyCounts[name]; count >= maxFencedBodies || count >= maxSpinningBodies && r.scheduler.IsSaturated() {
+		return r.refuseRequest(countRetryAfter, "has %d runs of procedure %q that have not returned although their contexts have ended", count, name)
+	}
+	return nil
+}
+
+// checkFanOutCapacity lets a fan-out that is wide already grow further. Otherwise, in an overload, each would get
+// some of its children and none would succeed.
+func (a *Activity) checkFanOutCapacity() *txerror.Error {
+	count := a.tree.runtime.wideChildCount
+	if a.runningCount == narrowFanOut && count >= maxWideChildren || a.runningCount > narrowFanOut && count >= 8*maxWideChildren {
+		return errFanOutsFull
+	}
+	return nil
+}
+
+// checkLinkCapacity returns an error if the link to peer does not admit payload.
+func (r *Runtime) checkLinkCapacity(peer ident.NodeID, payload []byte) *txerror.Error {
+	if r.env.Links.CanSend(peer, payload) {
+		return nil
+	}
+	return r.refuseRequest(countRetryAfter, "has reached the limit of %d bytes of unsent inputs and outputs for node %s",
+		link.MaxBacklogBytes, r.env.Topology.GetNode(peer).Name)
+}
