@@ -120,7 +120,13 @@ func (e *Executor) addUsage(byTerm map[ident.TransactionID]*protocol.Usage) {
 	}
 	now := e.env.Clock.GetNow()
 	for _, replica := range e.shards {
-		replica.VisitRestoring(func(id ident.TransactionID) { find(id.Coordinator, id.Term).LockHolders++ })
+		replica.VisitRestoring(func(id ident.TransactionID, isInDoubt bool) {
+			usage := find(id.Coordinator, id.Term)
+			usage.LockHolders++
+			if isInDoubt {
+				usage.InDoubt++
+			}
+		})
 		if leader := replica.GetLeader(); leader != nil {
 			leader.VisitHolders(func(coordinator ident.GroupID, term uint32, counts lock.HolderCounts, holders iter.Seq[*lock.Transaction]) {
 				usage := find(coordinator, term)

@@ -31,6 +31,9 @@ func (b *Budget) CanAfford(units int) bool { return b.Limit == 0 || b.spent+unit
 // GetCommitUnits returns an upper bound of the work of Commit and Release.
 func (t *Transaction) GetCommitUnits() int { return len(t.holders) + t.changedBytes/BytesPerUnit }
 
+// GetLockCount returns the number of pairs of a transaction and a record that it has locked.
+func (table *Table) GetLockCount() int { return table.holderCount }
+
 func (table *Table) countChangedBytes(t *Transaction, byteCount int) {
 	t.changedBytes += byteCount
 	table.changedBytes += byteCount

@@ -109,10 +109,12 @@ func (t *transaction) setTimer() {
 	env.Timers.Set(&t.getLongState().timer, due, t)
 }
 
-func (t *transaction) hasExpired() bool {
-	env := t.origin.leader.env
-	return env.Policy.ExpiresLocks && env.Clock.GetNow() >= t.getRelease().Add(env.Policy.ReleaseDelay)
+// hasPassed reports whether locks with the given release time have expired.
+func (l *Leader) hasPassed(release clock.Timestamp) bool {
+	return l.env.Policy.ExpiresLocks && l.env.Clock.GetNow() >= release.Add(l.env.Policy.ReleaseDelay)
 }
+
+func (t *transaction) hasExpired() bool { return t.origin.leader.hasPassed(t.getRelease()) }
 
 // HandleTimer handles the release time (rule F2). An extension does not move the timer, so it may be early.
 func (t *transaction) HandleTimer() {

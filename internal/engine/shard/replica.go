@@ -82,13 +82,6 @@ func (s *Replica) RestoreLocks() (hasMore bool) {
 	return s.isRestoring()
 }
 
-// VisitRestoring calls visit for each logged transaction if the replica is restoring its locks.
-func (s *Replica) VisitRestoring(visit func(id ident.TransactionID)) {
-	if s.isRestoring() {
-		s.transactions.getAll().Visit(func(id ident.TransactionID, _ *loggedTransaction) { visit(id) })
-	}
-}
-
 // HandleRevocation passes revoked to the leader, also to one that is restoring its locks.
 func (s *Replica) HandleRevocation(revoked revocation.Revocation) {
 	if s.leader != nil {

@@ -14,6 +14,9 @@ import (
 // transactionUnits is the cost of the restoration of a transaction without its locks, in units of lock.Budget.
 const transactionUnits = 3
 
+// maxHandoverLocks is the number of restored locks, about half a second of work, above which a handover is postponed.
+const maxHandoverLocks = 400_000
+
 var errUnknownGroup = errors.New("the topology lacks a group of the transaction")
 
 // restoration is a new leader's rebuild of the lock table. It runs in steps, so that the node's other groups keep
@@ -62,6 +65,10 @@ func (l *Leader) advanceRestoration() {
 	if r.hasMembers {
 		// No round is acknowledged during a restoration, and two in succession can outlast the deadline.
 		l.earliestHandover = l.env.Clock.GetElapsed() + 2*l.env.Settings.CohortPeriod
+	}
+	if l.table.GetLockCount() > maxHandoverLocks {
+		// The next restoration is as long, unless the transactions have ended by then.
+		l.earliestHandover = l.env.Clock.GetElapsed() + 2*l.env.Settings.Deadline
 	}
 	l.restoration = nil
 	budget.Renew()
@@ -125,4 +132,20 @@ func (l *Leader) restoreChanges() (err error) {
 		t.startTimer()
 	}
 	return err
+}
+
+// VisitRestoring calls visit for each logged transaction that will hold locks, if the replica is restoring them.
+func (s *Replica) VisitRestoring(visit func(id ident.TransactionID, isInDoubt bool)) {
+	if !s.isRestoring() {
+		return
+	}
+	s.transactions.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
+		h, _ := decodeHeader(logged) // The restoration reports the error.
+		if h.flags&headerMember != 0 {
+			h.release = max(h.release, s.cohortReleases[id.Coordinator])
+		}
+		if hasExpired := s.leader.hasPassed(h.release); !hasExpired || h.flags&headerPrepared != 0 {
+			visit(id, hasExpired)
+		}
+	})
 }
