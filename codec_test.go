@@ -120,7 +120,7 @@ func getEncodingError[T any](value T) error {
 
 func getDecodingError[T any](data string) error { return newCodec[T]().decode([]byte(data), new(T)) }
 
-func TestCodecRefusesLostData(t *testing.T) {
+func TestCodecDropsField(t *testing.T) {
 	type leg struct{ Count int }
 	type otherLeg struct{ Count int }
 	type order struct {

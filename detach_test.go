@@ -9,7 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/fencetxtest"
 )
 
-func TestTopLevelTransactionInsideAnotherIsRefused(t *testing.T) {
+func TestInnerRunCommitsAlone(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.GetClient(0)
 	doNothing := func(context.Context, *fencetx.Tx) error { return nil }

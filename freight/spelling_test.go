@@ -12,7 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/freight"
 )
 
-func TestSpellingsNameOneRecord(t *testing.T) {
+func TestSpellingCreatesSecondRecord(t *testing.T) {
 	const site, composed, decomposed = "site-02", "G\u00f6teborg", "Go\u0308teborg"
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	expectCommitted := f.expectStatus(freight.StatusCommitted)

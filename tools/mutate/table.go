@@ -14,7 +14,7 @@ var (
 // listMutants returns one mutant for each hazard, in the order of docs/hazards.md.
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
-		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(),
+		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listInputMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listLargeTransactionMutants(), listFreshnessMutants(), listCleanupMutants(), listProcessMutants(),
 		listLossMutants())

@@ -48,8 +48,8 @@ func TestHashMatchesEqualInputs(t *testing.T) {
 	}
 }
 
-func TestHashMatchesExactRepeatAtEarlierVersion(t *testing.T) {
-	const arguments = `{"Amount":1,"Ceiling":0}`
+func TestExactRepeatRefusedAsReuse(t *testing.T) {
+	const arguments = `{"Ceiling":0,"Amount":1}`
 	if !newInvocation[struct{ Amount int }](arguments).MatchesHash(newInvocation[testInput](arguments).ComputeHash()) {
 		t.Error("a node whose type lacks a field takes the same bytes for another input")
 	}

@@ -85,7 +85,7 @@ func (f *grpcFixture) beginTransaction() string {
 	return response.Handle
 }
 
-func TestStockGRPCClient(t *testing.T) {
+func TestTransportRetryRunsTwice(t *testing.T) {
 	f, key, ignored := startGRPCFixture(t), &rpc.Key{Name: "counter"}, &emptypb.Empty{}
 	expectAfterLoss := func(expected codes.Code, method string, request proto.Message) {
 		t.Helper()

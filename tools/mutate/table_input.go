@@ -1,0 +1,16 @@
+package main
+
+func listInputMutants() []mutant {
+	return []mutant{
+		newMutant("transport-retry-runs-twice", disableCondition("server/service/unary.go", "connecterror.IsTransportRetry(ctx)")).
+			withTestDirectory("internal/server/service"),
+		newMutant("exact-repeat-refused-as-reuse",
+			disableCondition("builtin/idempotency/hash.go", "bytes.Equal(hash[:halfHashBytes], recorded[:halfHashBytes])")).
+			withTestDirectory("internal/builtin/idempotency"),
+		newMutant("codec-drops-field", disableCondition("lossless/decode.go", "!isZeroTree(tree)")).withTestDirectory("."),
+		newMutant("spelling-creates-second-record", disableCondition("../freight/spelling.go", "hasOtherSpellings(name.id)")).
+			withTestDirectory("freight"),
+		newMutant("inner-run-commits-alone", disableCondition("engine/activity/context.go", "key == (hosting.TransactionKey{})")).
+			withTestDirectory("."),
+	}
+}
