@@ -7,7 +7,7 @@ import { FencetxError } from "./errors.js";
 import { Outcome, SnapshotSchema, TransactionService, type DescribeClusterResponse } from "./gen/fencetx/v1/transaction_pb.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import { Renewer } from "./renewer.js";
-import { runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
+import { checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { runBody, Transaction } from "./transaction.js";
 import type { MessageCheck } from "./validation.js";
 
@@ -55,6 +55,7 @@ export class Client {
 
   /** runProcedure runs procedure as a top-level transaction. A retry keeps the transaction's age, so it eventually wins its conflicts. */
   async runProcedure<Input, Output>(procedure: Procedure<Input, Output>, input: Input, options: RunOptions = {}): Promise<Output> {
+    checkOptionNames(options, ["idempotent", "idempotencyKey", "snapshot"]);
     const { idempotencyKey, idempotent } = options;
     if (idempotencyKey === "") {
       throw new FencetxError("invalid_argument", "idempotencyKey is empty; expected 1 to 1024 bytes");
@@ -77,7 +78,8 @@ export class Client {
    * runTransaction runs body in an interactive transaction, and commits it if body returns. body may run more than
    * once. options.timeoutMs limits the start of attempts, and does not interrupt body.
    */
-  runTransaction<Result>(body: (transaction: Transaction) => Promise<Result>, options: TransactionOptions = {}): Promise<Result> {
+  async runTransaction<Result>(body: (transaction: Transaction) => Promise<Result>, options: TransactionOptions = {}): Promise<Result> {
+    checkOptionNames(options, ["idempotent"]);
     const priority = { age: 0n };
     return runWithRetries({ effect: options.idempotent ? "idempotent" : "non_idempotent" }, options, async (attempt) => {
       const transaction = await runWithRetries({ effect: "none" }, { ...attempt, maxAttempts: 1 }, () => this.#sendBegin(priority, attempt));

@@ -85,3 +85,12 @@ async function waitForBackoff(attemptCount: number, retryAfterMs: number, deadli
   const delayMs = retryAfterMs + Math.random() * Math.min(minBackoffMs * 2 ** (attemptCount - 1), maxBackoffMs);
   return performance.now() + delayMs + minAttemptMs < deadline && sleep(delayMs, true, { signal }).catch(() => false);
 }
+
+/** checkOptionNames refuses an option that is neither one of RetryOptions nor in otherNames, because it would be ignored. */
+export function checkOptionNames(options: RetryOptions, otherNames: string[]): void {
+  const knownNames = ["timeoutMs", "maxAttempts", "signal", ...otherNames];
+  const unknownName = Object.keys(options).find((name) => !knownNames.includes(name));
+  if (unknownName !== undefined) {
+    throw new FencetxError("invalid_argument", `option ${unknownName} is unknown; expected one of ${knownNames.join(", ")}`);
+  }
+}

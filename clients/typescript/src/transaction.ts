@@ -10,7 +10,7 @@ import { Outcome, TransactionService, type Value } from "./gen/fencetx/v1/transa
 import { ObservedPromise, type Observation } from "./operation.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
-import { convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
+import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 
 /** Key names a record. A record without a site is global. */
 export interface Key {
@@ -277,6 +277,7 @@ export class Transaction {
     options: RetryOptions,
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
+    checkOptionNames(options, ["noWait", "forUpdate", "floor", "ceiling", "at", "callTimeoutMs", "longRunning"]);
     try {
       return (await runWithRetries(operationPolicy, options, (attempt) => this.#channel.sendRequest(operation, input, attempt))).message;
     } catch (error) {

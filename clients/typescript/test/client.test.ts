@@ -229,6 +229,9 @@ test("an input arrives unchanged or is refused", async (t) => {
   for (const [name, value] of Object.entries({ gpuCuont: 1, gpuCount: NaN, cpuCount: 2 ** 53, id: "\ud83d" })) {
     await assert.rejects(client.runProcedure(submitJob, { ...job, [name]: value }), { code: "invalid_argument", message: new RegExp(name) });
   }
+  const unknownOption = { code: "invalid_argument", message: /option \w+ is unknown/ };
+  await assert.rejects(client.runProcedure(submitJob, job, { idempotencykey: "key" } as object), unknownOption);
+  await assert.rejects(client.runTransaction((transaction) => transaction.addToCounter({ name: "a" }, 1n, { celing: 0n } as object)), unknownOption);
   await assert.rejects(client.runProcedure({ ...submitJob, name: "absent" }, job), { code: "unimplemented" });
 });
 
