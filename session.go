@@ -45,6 +45,8 @@ type Session struct {
 	bodyDeadline time.Time
 	// blockedCount counts the goroutines in an operation.
 	blockedCount atomic.Int32
+	// hasBegunCommit is set before Commit reads failure.
+	hasBegunCommit atomic.Bool
 
 	mutex sync.Mutex
 	// failure is why the Session must not commit.
@@ -287,8 +289,7 @@ func (s *Session) failAfterLostResult(ctx context.Context, err error) error {
 		code = CodeCanceled
 	}
 	failure := txerror.New(code, "transaction %s cannot commit, because the result of an operation was lost: %v", s.handle.Transaction, err)
-	s.recordFailure(failure)
-	return addContextError(ctx, failure)
+	return s.preventCommit(failure, addContextError(ctx, failure))
 }
 
 // recordFailure prevents the commit of s and stops its renewal.

@@ -14,6 +14,11 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+var (
+	errSiblingFailed = txerror.New(CodeAborted, "another child of the parent has failed")
+	errLateFailure   = txerror.New(CodeOutcomeUnknown, "the parent began to commit before it could undo the operation")
+)
+
 // sessionChild is a call or subtransaction of a Session that the coordinator keeps tentative.
 type sessionChild struct {
 	parent *Session
@@ -148,8 +153,7 @@ func (c *sessionChild) rejectOutput(err error) {
 	c.undoChild(err)
 	if c.outcome.IsAccepted() {
 		// A relative has used the child's writes, so they can be undone only with the parent's.
-		c.parent.recordFailure(err)
-		c.err = err
+		c.err = c.parent.preventCommit(err, err)
 	}
 }
 
@@ -171,7 +175,7 @@ func (c *sessionChild) undoChild(cause error) {
 	defer cancel()
 	response, err := c.parent.sendOperation(auth.WithCaller(ctx, c.caller), protocol.Request{Kind: protocol.RequestCancelChild, ChildID: c.id})
 	if err != nil {
-		c.parent.recordFailure(err)
+		cause = c.parent.preventCommit(err, cause)
 	} else if response.Outcome == protocol.OutcomeCommitted {
 		c.outcome.MarkAccepted()
 		return
@@ -211,9 +215,22 @@ func (s *Session) awaitChildren(ctx context.Context) {
 		err := c.outcome.GetParentError(c.err)
 		c.unlockOutcome()
 		if err != nil {
+			// A running child would take err, such as ErrNotFound, for the result of its own operation.
+			s.cancel(errSiblingFailed)
 			s.recordFailure(err)
 		}
 	}
+	s.hasBegunCommit.Store(true)
+}
+
+// preventCommit fails s with failure, which is the only way left to undo one of its operations. It returns
+// operationErr for that operation's caller, or an unknown outcome if Commit may not have seen the failure.
+func (s *Session) preventCommit(failure, operationErr error) error {
+	s.recordFailure(failure)
+	if s.hasBegunCommit.Load() {
+		return errLateFailure
+	}
+	return operationErr
 }
 
 // takeReceivedIDs returns the Request.ReceivedIDs of the next request. If that is lost, the coordinator accepts

@@ -29,10 +29,8 @@ type session struct {
 	secret uint64
 	token  [16]byte
 	// children keeps finished subtransactions too, so that a commit or an abort can be repeated.
-	children map[[16]byte]*Activity
-	// cancelable has the children by their Request.ChildID, until the client has received their results.
-	// The child is nil if its cancellation came first.
-	cancelable map[uint64]*Child
+	children   map[[16]byte]*Activity
+	cancelable cancelableSet
 }
 
 // abortCause is why a recent interactive transaction aborted.
@@ -133,22 +131,22 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		}
 		done(response)
 	}
-	t.session.acceptReceived(request.ReceivedIDs)
+	t.session.cancelable.acceptReceived(a, request.ReceivedIDs)
 	switch request.Kind {
 	case protocol.RequestBeginChild:
 		respond(a.beginChild(request))
 	case protocol.RequestAccess:
-		c, err := t.session.newChild(request)
+		c, err := t.session.cancelable.newChild(a, request.ChildID)
 		a.startAccess(c, &Call{Shard: request.Shard, Timeout: request.Timeout}, &request.Operation, &callerContext{err: err})
 		return c.awaitResult(func() {
 			value, err := protocol.Value{}, cmp.Or(a.checkFence(), c.err)
 			if err == nil {
-				value = protocol.DecodeOperationResult(c.payload)
+				value, c.isDecoding = protocol.DecodeOperationResult(c.payload), true
 			}
 			respond(protocol.Response{Value: value, Err: err})
 		})
 	case protocol.RequestCall:
-		c, err := t.session.newChild(request)
+		c, err := t.session.cancelable.newChild(a, request.ChildID)
 		a.startProcedure(c, &Call{Shard: request.Shard, Procedure: request.Procedure, Arguments: request.Arguments,
 			Timeout: request.Timeout, IsLongRunning: request.IsLongRunning}, &callerContext{err: err})
 		return c.awaitResult(func() {
@@ -162,7 +160,7 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 			c.payload = nil
 		})
 	case protocol.RequestCancelChild:
-		done(t.session.cancelChild(request.ChildID))
+		done(t.session.cancelable.cancelChild(a, request.ChildID))
 	case protocol.RequestGetOutcome:
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
@@ -214,7 +212,7 @@ func (c *childTimeout) HandleTimer() {
 
 func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	t := a.tree.root
-	c, invalid := t.session.newChild(request)
+	c, invalid := t.session.cancelable.newChild(a, request.ChildID)
 	if len(t.session.children) >= maxHandles {
 		invalid = txerror.New(txerror.InvalidArgument, "subtransaction count %d is above the limit %d", len(t.session.children)+1, maxHandles)
 	}

@@ -75,6 +75,9 @@ func (c *Child) finishLocal() {
 	local := c.local
 	local.endSpan(local.err)
 	c.parent.tree.knowledge.ForgetSubtree(local.path)
+	if t := c.parent.tree.root; t != nil && t.session != nil {
+		t.session.cancelable.removeParent(local)
+	}
 	c.hasWrites = local.hasWrites
 	if local.err != nil {
 		c.failChild(c.getDataFailureStatus(), local.err)
