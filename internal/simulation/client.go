@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/simulation/history"
@@ -14,14 +13,13 @@ import (
 
 // runClient runs random transactions, one at a time, until the workload stops.
 func (w *workload) runClient() {
-	// age is that of the previous transaction if it failed, as in a retry.
-	var age clock.Timestamp
+	var previous attempt
 	for !w.isStopping {
 		w.cluster.Sleep(w.cluster.DrawDuration(w.config.ThinkTime))
 		kind := w.drawIndex(w.config.KindWeights[:])
 		switch kind {
 		case kindSession:
-			w.runSession()
+			previous = w.runSession(previous)
 			continue
 		case kindProbe:
 			w.runProbes()
@@ -34,18 +32,18 @@ func (w *workload) runClient() {
 		} else if kind == kindFinalAnswer {
 			root.body = answerRequest
 		}
-		request := protocol.Request{Age: age, Timeout: w.drawTimeout(root.transaction, w.config.TimeoutProbability/4)}
+		request := protocol.Request{Age: previous.age, Timeout: w.drawTimeout(root.transaction, w.config.TimeoutProbability/4)}
 		if kind == kindSnapshot {
 			request.MinTimestamp = drawElement(w.generator, 0, w.lastCommit)
 			request.MaxStaleness = drawElement(w.generator, 0, 0, w.drawDuration(time.Millisecond, time.Second))
 		}
-		response := w.runOneShot(w.drawNode(), root, request, w.drawBool(w.config.CancelProbability/2))
+		node := w.drawRetryNode(previous)
+		response := w.runOneShot(node, root, request, w.drawBool(w.config.CancelProbability/2))
 		if response.Err == nil && kind != kindSnapshot {
 			w.readBackCommit(root.transaction, response.Timestamp)
 		}
-		if age = 0; response.Err != nil && w.drawBool(0.7) {
-			age = response.Age
-		}
+		current := attempt{transaction: root.transaction, node: node, age: response.Age, hasDeadlock: isSiblingDeadlock(response.Err)}
+		previous = w.finishAttempt(previous, current)
 	}
 }
 

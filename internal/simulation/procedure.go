@@ -83,24 +83,29 @@ func (s *scope) executeAccess(next access) error {
 type runningChild struct {
 	scope  *scope
 	handle *activity.Child
+	// decoder may be nil.
+	decoder activity.Decoder
 }
 
 func (s *scope) startCall(call activity.Call, body func(*scope) error) runningChild {
 	child := s.newCall(&call, body)
-	return runningChild{child, s.activity.StartCall(call)}
+	return runningChild{scope: child, handle: s.activity.StartCall(call)}
 }
 
 func (s *scope) waitForChild(child runningChild) error {
-	result, err := child.handle.Wait(context.Background())
+	result, err := child.handle.WaitAndDecode(context.Background(), child.decoder)
 	s.recordChildResult(child.scope, result, txerror.Convert(err), s.isFenced())
 	return err
 }
 
 // runCalls runs one call for each element of bodies in parallel, and returns the last error.
-func (s *scope) runCalls(calls []activity.Call, bodies []func(*scope) error) (lastErr error) {
+func (s *scope) runCalls(calls []activity.Call, bodies []func(*scope) error, mayRejectOutputs bool) (lastErr error) {
 	scopes := make([]*scope, len(calls))
 	for index := range calls {
 		scopes[index] = s.newCall(&calls[index], bodies[index])
+		if mayRejectOutputs {
+			calls[index].Decoder = scopes[index].drawDecoder()
+		}
 	}
 	results := make([]activity.Result, len(calls))
 	s.activity.RunCalls(context.Background(), calls, results)
@@ -137,7 +142,11 @@ func runRandomTree(s *scope) error {
 		if s.drawBool(0.15) {
 			continue
 		}
-		if err := s.waitForChild(child); !s.shouldContinue(err) {
+		finishChild := s.waitForChild
+		if s.drawBool(laterCancelFactor * s.config.CancelProbability) {
+			finishChild = s.cancelChild
+		}
+		if err := finishChild(child); !s.shouldContinue(err) {
 			return err
 		}
 	}
@@ -160,7 +169,7 @@ func (s *scope) runRandomAction(running *[]runningChild) error {
 		for range s.drawInt(2, 4) {
 			calls, bodies = append(calls, s.drawCall()), append(bodies, runRandomTree)
 		}
-		return s.runCalls(calls, bodies)
+		return s.runCalls(calls, bodies, true)
 	case actionCall:
 		child = s.startCall(s.drawCall(), runRandomTree)
 	case actionLocalChild:
@@ -171,13 +180,13 @@ func (s *scope) runRandomAction(running *[]runningChild) error {
 			s.recordChildResult(local, result, txerror.Convert(err), s.isFenced())
 			return err
 		}
-		child = runningChild{local, s.activity.StartChild(local.runActivity)}
+		child = runningChild{scope: local, handle: s.activity.StartChild(local.runActivity)}
 	}
+	child.decoder = child.scope.drawDecoder()
 	switch {
 	case s.drawBool(s.config.CancelProbability):
 		s.cluster.Sleep(s.drawSleepTime(s.transaction))
-		s.tracef("cancels #%d", child.scope.step.Started)
-		child.handle.Cancel()
+		return s.cancelChild(child)
 	case s.drawBool(s.config.AsyncProbability):
 		*running = append(*running, child)
 		return nil
@@ -230,6 +239,6 @@ func newParallelBody(accesses []access) func(*scope) error {
 				calls, bodies = append(calls, activity.Call{Shard: shard}), append(bodies, newSequentialBody(local...))
 			}
 		}
-		return s.runCalls(calls, bodies)
+		return s.runCalls(calls, bodies, false)
 	}
 }

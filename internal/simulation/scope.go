@@ -30,6 +30,8 @@ type scope struct {
 	ignoresErrors bool
 	// sharesMemory reports that the activity's reads reach its parent even if it fails.
 	sharesMemory bool
+	// isOutputRejected reports that the parent has seen the activity's result and refused it.
+	isOutputRejected bool
 	// mayRunLong reports that the activity may make long-running calls.
 	mayRunLong bool
 	// span is the lifetime of a call that is limited to one deadline, or nil.
@@ -122,7 +124,7 @@ func (s *scope) recordChildResult(child *scope, result []byte, err *txerror.Erro
 		step.Status = history.StatusRejected
 	case isUndetermined:
 		return
-	case child.sharesMemory:
+	case child.sharesMemory || child.isOutputRejected:
 		step.Status = history.StatusRejected
 	default:
 		step.Status = history.StatusFailed

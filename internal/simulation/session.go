@@ -24,6 +24,10 @@ type session struct {
 	handle protocol.Handle
 	// hasTimeout reports that the session, or an ancestor other than the root, may end while a response is on its way.
 	hasTimeout bool
+	// attempt is shared by all sessions of the transaction.
+	attempt *attempt
+	// receivedIDs is the Request.ReceivedIDs of the next operation or call.
+	receivedIDs []uint64
 }
 
 // isIndefinite reports whether a request that returned err may still execute or have executed.
@@ -31,16 +35,18 @@ func isIndefinite(err *txerror.Error) bool {
 	return err != nil && err.Code == txerror.OutcomeUnknown
 }
 
-// runSession runs one interactive transaction.
-func (w *workload) runSession() {
+// runSession runs one interactive transaction, and returns the result of finishAttempt.
+func (w *workload) runSession(previous attempt) attempt {
 	s := &session{scope: w.newTransaction(false)}
 	t := s.transaction
-	response := s.sendRequest(protocol.Request{Kind: protocol.RequestBegin, Timeout: w.drawTimeout(t, w.config.TimeoutProbability/4)})
+	s.attempt = &attempt{transaction: t, node: w.drawRetryNode(previous)}
+	begin := protocol.Request{Kind: protocol.RequestBegin, Age: previous.age, Timeout: w.drawTimeout(t, w.config.TimeoutProbability/4)}
+	response := s.waitForResponse(s.attempt.node.Submit(&begin))
 	if response.Err != nil {
 		w.checkError(t, response.Err)
-		return
+		return attempt{}
 	}
-	s.handle = response.Handle
+	s.handle, s.attempt.age = response.Handle, response.Age
 	w.setTransactionID(t, s.handle.Transaction)
 	s.tracef("begins a session")
 	isRenewed := !w.drawBool(w.config.AbandonProbability)
@@ -69,10 +75,14 @@ func (w *workload) runSession() {
 	if t.Outcome != history.OutcomeUnknown && w.drawBool(0.1) {
 		s.recordResponseOutcome(s.sendRequest(protocol.Request{Kind: protocol.RequestGetOutcome}))
 	}
+	return w.finishAttempt(previous, *s.attempt)
 }
 
 func (s *session) submitRequest(request protocol.Request) *harness.Call {
 	request.Handle = s.handle
+	if request.Kind == protocol.RequestAccess || request.Kind == protocol.RequestCall {
+		request.ReceivedIDs, s.receivedIDs = s.receivedIDs, nil
+	}
 	// Siblings are ordered by the responses to their last operations. A forwarded one could arrive after
 	// the timeout has passed the session's locks on, and after a sibling has used them.
 	if s.hasTimeout && request.Kind == protocol.RequestAccess {
@@ -93,6 +103,7 @@ func (s *session) isRootNode(node *harness.Node) bool {
 // waitForResponse returns the response of call, and records when the transaction may last have been renewed.
 func (s *session) waitForResponse(call *harness.Call) protocol.Response {
 	response := call.WaitForResponse()
+	s.attempt.hasDeadlock = s.attempt.hasDeadlock || isSiblingDeadlock(response.Err)
 	s.transaction.lastRenewal = max(s.transaction.lastRenewal, s.cluster.GetTime())
 	if isIndefinite(response.Err) {
 		// The forwarded request may still be in the network.
@@ -204,7 +215,9 @@ func (s *session) convertError(err *txerror.Error) error {
 func (s *session) sendAccess(next access) error {
 	step := s.startOperation(next)
 	remote := s.startBoundedSpan(s.transaction)
-	response := s.sendRequest(protocol.Request{Kind: protocol.RequestAccess, Shard: next.record.shard, Operation: next.operation})
+	id := s.drawChildID()
+	response := s.sendRequest(protocol.Request{Kind: protocol.RequestAccess, Shard: next.record.shard, Operation: next.operation, ChildID: id})
+	s.addReceivedID(id)
 	remote.end = s.cluster.GetTime()
 	s.recordOperationResult(step, next.record, response.Value, response.Err, isIndefinite(response.Err))
 	return s.convertError(response.Err)
@@ -215,36 +228,36 @@ func (s *session) startRemoteCall() (wait func() error) {
 	if s.drawBool(0.15) {
 		call.Shard = 0
 	}
-	child := s.newCall(&call, runRandomTree)
+	child, id := s.newCall(&call, runRandomTree), s.drawChildID()
 	pending := s.submitRequest(protocol.Request{Kind: protocol.RequestCall, Shard: call.Shard, Procedure: call.Procedure,
-		Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning})
+		Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning, ChildID: id})
 	if s.drawBool(s.config.CancelProbability) {
 		s.cluster.Schedule(s.drawSleepTime(s.transaction), pending.Cancel)
 	}
 	return func() error {
-		response := s.waitForResponse(pending)
-		s.recordChildResult(child, response.Result, response.Err, isIndefinite(response.Err))
-		return s.convertError(response.Err)
+		return s.finishChild(child, id, func() protocol.Response { return s.waitForResponse(pending) })
 	}
 }
 
 func (s *session) startChildSession() (wait func() error) {
-	child := &session{scope: s.newChild("child session"), handle: s.handle, hasTimeout: s.hasTimeout}
+	child := &session{scope: s.newChild("child session"), handle: s.handle, hasTimeout: s.hasTimeout, attempt: s.attempt}
 	child.sharesMemory = true
 	var err *txerror.Error
-	task := s.cluster.Spawn(func() { err = child.runChildSession() })
+	id := s.drawChildID()
+	task := s.cluster.Spawn(func() { err = child.runChildSession(id) })
 	return func() error {
-		task.Wait()
-		s.recordChildResult(child.scope, child.token, err, isIndefinite(err))
-		return s.convertError(err)
+		return s.finishChild(child.scope, id, func() protocol.Response {
+			task.Wait()
+			return protocol.Response{Result: child.token, Err: err}
+		})
 	}
 }
 
 // runChildSession opens s under the handle of its parent, runs it, and commits or aborts it.
-func (s *session) runChildSession() *txerror.Error {
+func (s *session) runChildSession(id uint64) *txerror.Error {
 	timeout := s.drawTimeout(s.transaction, s.config.TimeoutProbability)
 	s.hasTimeout = s.hasTimeout || timeout > 0
-	response := s.sendRequest(protocol.Request{Kind: protocol.RequestBeginChild, Timeout: timeout})
+	response := s.sendRequest(protocol.Request{Kind: protocol.RequestBeginChild, Timeout: timeout, ChildID: id})
 	if response.Err != nil {
 		return response.Err
 	}

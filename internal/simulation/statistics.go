@@ -31,6 +31,8 @@ type Statistics struct {
 	Views, ReorderedViews uint64
 	// FreshViews counts the answers of snapshots that had to be fresh, and RepeatedSnapshots their additional runs.
 	FreshViews, RepeatedSnapshots uint64
+	// ChildEvents counts the cancellations, rejected outputs and deadlocks of children by kind.
+	ChildEvents map[string]uint64
 }
 
 // Add adds other to s.
@@ -54,6 +56,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.ReorderedViews += other.ReorderedViews
 	s.FreshViews += other.FreshViews
 	s.RepeatedSnapshots += other.RepeatedSnapshots
+	s.ChildEvents = addCounts(s.ChildEvents, other.ChildEvents)
 }
 
 func addCounts(total, counts map[string]uint64) map[string]uint64 {
@@ -75,10 +78,11 @@ topology:       %s
 transactions:   %d (%d committed, %d with a recorded error, %d with an unknown outcome)
 reads:          %d (%d in aborted activities, %d results received by orphans)
 views:          %d (%d in another serial order)
-fresh answers:  %d (%d repeated runs)`,
+fresh answers:  %d (%d repeated runs)
+children:       %s`,
 		s.Seeds, formatCounts(s.Variants), s.SimulatedTime.Round(time.Second), s.Events, s.Frames, formatCounts(s.Faults), formatCounts(s.TopologyChanges),
 		s.Transactions, s.Commits, s.RecordedErrors, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.Views, s.ReorderedViews,
-		s.FreshViews, s.RepeatedSnapshots)
+		s.FreshViews, s.RepeatedSnapshots, formatCounts(s.ChildEvents))
 }
 
 func formatCounts(counts map[string]uint64) string {

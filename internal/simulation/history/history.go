@@ -111,11 +111,14 @@ const (
 	StatusRejected
 	// StatusFailed means that nothing passed to the parent.
 	StatusFailed
+	// StatusCanceled means that the parent cancelled the step and did not wait for it. The step is undone
+	// if the parent is accepted, and may have been accepted otherwise.
+	StatusCanceled
 )
 
 // String formats the status for a counterexample.
 func (s Status) String() string {
-	return [...]string{"undetermined", "accepted", "rejected", "failed"}[s]
+	return [...]string{"undetermined", "accepted", "rejected", "failed", "canceled"}[s]
 }
 
 // Step is an operation, or an activity with its operations and children.

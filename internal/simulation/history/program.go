@@ -105,7 +105,8 @@ func (c *compiler) compileStep(step *Step, isAccepted bool) fragment {
 		switch {
 		case child.hasData():
 			fragments = append(fragments, c.compileStep(child, child.Status == StatusAccepted))
-		case child.Status == StatusUndetermined && (isAccepted || c.selectOptional(child)):
+		case child.Status == StatusUndetermined && (isAccepted || c.selectOptional(child)),
+			child.Status == StatusCanceled && !isAccepted && c.selectOptional(child):
 			fragments = append(fragments, c.compileStep(child, true))
 		}
 	}
@@ -133,7 +134,7 @@ func (c *compiler) compileView(chain []*Step) program {
 			case child == next:
 			case child.hasData() && child.Received <= cutoff:
 				fragments = append(fragments, c.compileStep(child, child.Status == StatusAccepted))
-			case (child.Status == StatusAccepted || child.Status == StatusUndetermined) && c.selectOptional(child):
+			case child.Status != StatusRejected && child.Status != StatusFailed && c.selectOptional(child):
 				fragments = append(fragments, c.compileStep(child, true))
 			}
 		}

@@ -1,0 +1,55 @@
+package simulation
+
+import (
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/internal/simulation/history"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// attempt is what a client's next transaction keeps of its previous one, as a retry would. The zero value keeps nothing.
+type attempt struct {
+	transaction *transaction
+	node        *harness.Node
+	age         clock.Timestamp
+	// hasDeadlock reports that the client has received the error of a deadlock among siblings.
+	hasDeadlock bool
+}
+
+func isSiblingDeadlock(err *txerror.Error) bool {
+	return err != nil && err.Reason == protocol.ReasonSiblingDeadlock
+}
+
+// drawRetryNode keeps the node after a deadlock, because only the same coordinator makes the retry serial.
+func (w *workload) drawRetryNode(previous attempt) *harness.Node {
+	if previous.hasDeadlock {
+		return previous.node
+	}
+	return w.drawNode()
+}
+
+// finishAttempt checks that a serial retry had no deadlock, and returns what the next transaction keeps of current.
+func (w *workload) finishAttempt(previous, current attempt) attempt {
+	id := current.transaction.id
+	if previous.hasDeadlock && previous.age == current.age &&
+		previous.transaction.id.Coordinator == id.Coordinator && previous.transaction.id.Term == id.Term {
+		w.countChildEvent("serial_retry")
+		if current.hasDeadlock {
+			w.cluster.Failf("siblings deadlocked in the serial retry %s", current.transaction)
+		}
+		// Deadlocks are rare, so each is followed by several serial transactions.
+		if w.drawBool(0.8) {
+			return previous
+		}
+	}
+	switch {
+	case current.hasDeadlock:
+		w.countChildEvent("sibling_deadlock")
+		return current
+	case current.transaction.Outcome != history.OutcomeCommitted && w.drawBool(0.7):
+		return current
+	default:
+		return attempt{}
+	}
+}
