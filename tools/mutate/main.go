@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -18,8 +19,8 @@ import (
 )
 
 type options struct {
-	pattern                string
-	workerCount, seedCount int
+	pattern                                  string
+	workerCount, seedCount, programSeedCount int
 }
 
 func main() {
@@ -27,6 +28,7 @@ func main() {
 	flag.StringVar(&o.pattern, "run", "", "regular expression that selects mutants by name")
 	flag.IntVar(&o.workerCount, "workers", runtime.GOMAXPROCS(0), "number of mutants that run in parallel, on one core each")
 	flag.IntVar(&o.seedCount, "seeds", 0, "also run the simulator on each mutant, on seeds 1 to this number")
+	flag.IntVar(&o.programSeedCount, "program-seeds", 0, "also run the random programs of test/nesting on each mutant, on seeds 1 to this number")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := runMutants(ctx, o)
@@ -61,7 +63,7 @@ func runMutants(ctx context.Context, o options) error {
 	for range o.workerCount {
 		workers.Go(func() {
 			for index := range queue {
-				reports[index] <- runMutant(ctx, selected[index], o.seedCount)
+				reports[index] <- runMutant(ctx, selected[index], o)
 			}
 		})
 	}
@@ -69,7 +71,7 @@ func runMutants(ctx context.Context, o options) error {
 	caughtCount, foundCount := 0, 0
 	for index, m := range selected {
 		r := <-reports[index]
-		printReport(m, r, o.seedCount)
+		printReport(m, r, o)
 		if r.err == nil {
 			caughtCount++
 		}
@@ -87,15 +89,16 @@ func runMutants(ctx context.Context, o options) error {
 	return nil
 }
 
-func printReport(m mutant, r report, seedCount int) {
+func printReport(m mutant, r report, o options) {
 	if r.err != nil {
 		fmt.Printf("%-40s NOT CAUGHT: %v\n", m.name, r.err)
 	} else {
 		fmt.Printf("%-40s caught: %s\n", m.name, r.testFailure)
 	}
-	if r.simulatorFailure != "" {
-		fmt.Printf("%-40s simulator: %s\n", "", r.simulatorFailure)
-	} else if seedCount > 0 {
-		fmt.Printf("%-40s simulator: not found\n", "")
+	if o.seedCount > 0 {
+		fmt.Printf("%-40s simulator: %s\n", "", cmp.Or(r.simulatorFailure, "not found"))
+	}
+	if o.programSeedCount > 0 {
+		fmt.Printf("%-40s random programs: %.200s\n", "", cmp.Or(r.programFailure, "not found"))
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"strings"
 )
 
-const simulatorPackage = "./internal/simulation/cmd/simulate"
+const simulatorPackage, nestingDirectory = "./internal/simulation/cmd/simulate", "test/nesting"
 
 // setupPrefix starts the failure of a hazard test whose interleaving did not take place.
 const setupPrefix = "setup:"
@@ -28,8 +28,8 @@ type report struct {
 	// err is nil if the test failed on its own assertion, whose message is testFailure.
 	err         error
 	testFailure string
-	// simulatorFailure is empty if the simulator did not run or found nothing.
-	simulatorFailure string
+	// Each of these is empty if the simulator, or the random programs, did not run or found nothing.
+	simulatorFailure, programFailure string
 }
 
 // runCommand returns the combined output of a command that uses coreCount cores.
@@ -65,7 +65,7 @@ func checkBaseline(ctx context.Context, mutants []mutant, o options) error {
 	return nil
 }
 
-func runMutant(ctx context.Context, m mutant, seedCount int) (r report) {
+func runMutant(ctx context.Context, m mutant, o options) (r report) {
 	directory, err := os.MkdirTemp("", "fencetx-mutant")
 	if err != nil {
 		return report{err: err}
@@ -76,11 +76,24 @@ func runMutant(ctx context.Context, m mutant, seedCount int) (r report) {
 		return report{err: err}
 	}
 	r.testFailure, r.err = interpretTest(runCommand(ctx, 1, "go", append([]string{"test", "-overlay", overlayPath}, getTestArguments(m)...)...))
-	if seedCount > 0 {
-		r.simulatorFailure, err = runSimulator(ctx, overlayPath, seedCount)
+	if o.seedCount > 0 {
+		r.simulatorFailure, err = runSimulator(ctx, overlayPath, o.seedCount)
+		r.err = errors.Join(r.err, err)
+	}
+	if o.programSeedCount > 0 {
+		r.programFailure, err = runRandomPrograms(ctx, overlayPath, o.programSeedCount)
 		r.err = errors.Join(r.err, err)
 	}
 	return r
+}
+
+func runRandomPrograms(ctx context.Context, overlayPath string, seedCount int) (failure string, err error) {
+	output, err := runCommand(ctx, 1, "go", "test", "-overlay", overlayPath, "-count=1", "-vet=off", "-run=^TestRandomPrograms$",
+		"./"+nestingDirectory, "-seeds="+strconv.Itoa(seedCount))
+	if err == nil {
+		return "", nil
+	}
+	return interpretTest(output, err)
 }
 
 // interpretTest accepts only the failure of an assertion. A build error, a panic or a failed setup

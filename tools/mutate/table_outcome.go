@@ -2,7 +2,7 @@ package main
 
 func listOutcomeMutants() []mutant {
 	const outcomeFile, replyFile, ruleFile = "engine/activity/outcome.go", "engine/activity/reply.go", "protocol/nesting/outcome.go"
-	return []mutant{
+	return append([]mutant{
 		newMutant("cancelled-call-commits", insertBefore(outcomeFile, "c.cancelChild(nesting.ErrCanceled)", "if !c.isRunning() { return }; ")),
 		newMutant("late-cancel-goes-unnoticed", replaceText(ruleFile, "return ErrCanceledAfterAcceptance", "return nil")),
 		newMutant("failed-child-goes-unnoticed", replaceText(ruleFile, "return childErr", "return nil")),
@@ -14,5 +14,23 @@ func listOutcomeMutants() []mutant {
 		newMutant("late-call-expires-early", replaceText("engine/activity/raise.go", "!isComplete", "!isComplete && c.isLongRunning()")),
 		newMutant("lost-call-with-timeout-aborts-parent", disableCondition("engine/activity/extension.go", "c.release < horizon")),
 		newMutant("sibling-deadlock-repeats", disableCondition("engine/activity/root.go", "r.deadlockedAges.Get(age)")),
+	}, listSessionMutants()...)
+}
+
+func listSessionMutants() []mutant {
+	const childFile = "../session_child.go"
+	mutants := []mutant{
+		newMutant("session-cancel-is-not-sent", replaceText(childFile, "c.undoChild(nesting.ErrCanceled)", "c.outcome.MarkFailed()")),
+		newMutant("session-ignores-late-cancel", disableCondition(childFile, "response.Outcome == protocol.OutcomeCommitted")),
+		newMutant("session-ignores-failed-child", replaceText(childFile, "c.outcome.GetParentError(c.err)", "c.outcome.GetParentError(nil)")),
+		newMutant("session-keeps-undecodable-output", replaceText(childFile, "c.undoChild(err)", "c.err = err")),
+		newMutant("session-denies-committed-child", disableCondition(childFile, "s.hasBegunCommit.Load()")),
+		newMutant("session-shares-sibling-error", replaceText(childFile, "s.cancel(errSiblingFailed)", "")),
+		newMutant("session-batch-drops-read-locks", replaceText("engine/activity/interactive.go", "Result(c.payload), true", "Result(c.payload), false")),
+		newMutant("unread-batch-failure-commits", replaceText("../batch.go", "b.addFailure(index, err)", "")),
 	}
+	for index, m := range mutants {
+		mutants[index] = m.withTestDirectory(nestingDirectory)
+	}
+	return mutants
 }
