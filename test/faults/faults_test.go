@@ -63,8 +63,8 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 	// Together the variants have every kind of fault.
 	kindsByVariant := map[string]string{
 		"hybrid": "kill,restart-all,corrupt-log,partition,monotonic-clock,link-cut",
-		"eager":  "pause,wipe,corrupt-checkpoint,wall-clock,one-way-partition",
-		"lazy":   "rollback,drain,disk-stall,delay",
+		"eager":  "pause,wipe,backup,corrupt-checkpoint,wall-clock,one-way-partition",
+		"lazy":   "rollback,wipe-two,drain,disk-stall,delay",
 	}
 	if runtime.GOOS == "linux" {
 		kindsByVariant["lazy"] += ",full-disk"

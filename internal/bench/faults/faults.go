@@ -1,7 +1,7 @@
 // Package faults injects a seeded random sequence of faults into a testbed.
 //
-// Invariant: every fault is undone before the next one of its sequence starts, and at most one node at
-// a time has a wrong disk, which is the condition under which no commit may be lost. Process faults and
+// Invariant: every fault is undone before the next one of its sequence starts, and each commit stays on
+// a disk that its group waits for, so that none may be lost. Process faults and
 // faults of the operator service are two sequences, so they overlap.
 package faults
 
@@ -38,6 +38,8 @@ var kinds = slices.Concat([]kind{
 	{"restart-all", true, (*sequence).restartAllNodes},
 	{"wipe", true, (*sequence).wipeNode},
 	{"rollback", true, (*sequence).rollBackNode},
+	{"wipe-two", true, (*sequence).wipeTwoNodes},
+	{"backup", true, (*sequence).writeBackup},
 	{"corrupt-log", true, (*sequence).corruptLog},
 	{"corrupt-checkpoint", true, (*sequence).corruptCheckpoint},
 	{"move", true, (*sequence).moveReplica},
