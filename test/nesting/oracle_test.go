@@ -50,6 +50,11 @@ type sibling struct {
 	acceptance acceptance
 }
 
+func (s sibling) hasNoEffect() bool {
+	hasFailed := s.step.hasBody() && !s.hasReturnedNil
+	return !s.sharesReads() && (s.acceptance == acceptanceNever || (s.acceptance == acceptancePossible && hasFailed))
+}
+
 func (e *event) listChildren(isAccepted bool) []sibling {
 	siblings := make([]sibling, len(e.children))
 	for index, child := range e.children {
@@ -160,6 +165,8 @@ func (r replayer) replaySiblings(siblings []sibling, before state) (finalStates,
 		remaining uint64
 		state     state
 	}
+	// Each sibling without an effect would double the search.
+	siblings = slices.DeleteFunc(slices.Clone(siblings), sibling.hasNoEffect)
 	finalStates, prefixStates = stateSet{}, stateSet{}
 	isVisited := map[position]bool{}
 	var visitPosition func(current position)
