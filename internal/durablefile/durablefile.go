@@ -24,7 +24,7 @@ func Replace(path string, mode fs.FileMode, write func(output io.Writer) error) 
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	file, err := createPartial(path)
 	if err != nil {
 		return err
 	}
@@ -33,14 +33,14 @@ func Replace(path string, mode fs.FileMode, write func(output io.Writer) error) 
 	if err == nil {
 		err = errors.Join(output.Flush(), file.Chmod(mode), syncFile(file))
 	}
-	err = errors.Join(err, file.Close())
 	if err == nil {
+		// The file stays open, and so locked, for as long as it has its temporary name.
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return errors.Join(err, os.Remove(file.Name()), file.Close())
 	}
-	return syncParent(path)
+	return errors.Join(file.Close(), syncParent(path))
 }
 
 // ReplaceContent is Replace for content that is in memory.
