@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/galloway-freight/fencetx"
@@ -55,6 +56,17 @@ func TestBackupAndRestore(t *testing.T) {
 	input := increment{Key: fencetx.Key{Site: "site-01", Name: "counter"}, Delta: 5}
 	_, err := incrementProcedure.Run(ctx, client, input, fencetx.WithIdempotencyKey("key"))
 	requireNoError(t, err)
+	var isSoldOut atomic.Bool
+	isSoldOut.Store(true)
+	sellID := storeClosure(func(context.Context, *fencetx.Tx) error {
+		if isSoldOut.Load() {
+			return errSoldOut
+		}
+		return nil
+	})
+	_, err = closureProcedure.Run(ctx, client, sellID, fencetx.WithIdempotencyKey("failed key"))
+	checkError(t, err, errSoldOut)
+	isSoldOut.Store(false)
 	backup, otherBackup := writeBackup(ctx, t, client), writeBackup(ctx, t, client)
 
 	t.Run("refusals change nothing", func(t *testing.T) {
@@ -101,9 +113,11 @@ func TestBackupAndRestore(t *testing.T) {
 		if sum, err := incrementProcedure.Run(ctx, client, input, fencetx.WithIdempotencyKey("key")); err != nil || sum != input.Delta {
 			t.Errorf("the repeat of a restored idempotency key returned %d, %v, expected %d", sum, err, input.Delta)
 		}
+		_, err = closureProcedure.Run(ctx, client, sellID, fencetx.WithIdempotencyKey("failed key"))
+		checkError(t, err, errSoldOut)
 		checkError(t, restoreBackup(ctx, client, backup, nil), fencetx.ErrTargetNotEmpty)
-		if summary, err := client.WriteBackup(ctx, io.Discard, nil); err != nil || summary.RecordCount != 302 {
-			t.Errorf("a backup of the restored cluster has %d records, with error %v, expected 302", summary.RecordCount, err)
+		if summary, err := client.WriteBackup(ctx, io.Discard, nil); err != nil || summary.RecordCount != 303 {
+			t.Errorf("a backup of the restored cluster has %d records, with error %v, expected 303", summary.RecordCount, err)
 		}
 	})
 

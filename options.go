@@ -27,7 +27,8 @@ func NoWait() LockOption {
 
 // SkipLocked makes an operation fail with ErrSkipped if an open interactive transaction has written the record
 // or read it with ForUpdate. It still waits for any other holder, which may already have committed. An aborted
-// transaction counts as open until Client.WaitForRelease returns.
+// transaction counts as open until Client.WaitForRelease returns. An insert does not skip a holder that has written
+// the same value, so a request that inserts its own ID never skips an earlier attempt of itself.
 func SkipLocked() LockOption {
 	return func(s lockSettings) lockSettings { s.skipsLocked = true; return s }
 }

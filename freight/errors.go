@@ -12,7 +12,7 @@ var (
 	ErrInvalidField = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "invalid_field", Message: "invalid field"}
 	// ErrUnknownRecord is a site, voyage, berth or account that does not exist.
 	ErrUnknownRecord = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "unknown_record", Message: "unknown record"}
-	// ErrIDReused is a booking or adjustment ID that committed with other content.
+	// ErrIDReused is a booking or adjustment ID that committed or was rejected with other content.
 	ErrIDReused = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "id_reused", Message: "ID committed with other content"}
 	// ErrBookingNotFound is a booking ID that has not committed.
 	ErrBookingNotFound = &fencetx.Error{Code: fencetx.CodeNotFound, Reason: "booking_not_found", Message: "booking not found"}

@@ -1,6 +1,7 @@
 package freight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 	}
 	state, err := bookProcedure.Call(ctx, session.Tx, fencetx.Key{}, request)
 	if err != nil {
-		// After a lost or preempted call the wait takes a deadline. Only a retry that skips its own locks needs it.
+		// After a lost or preempted call the wait takes a deadline. Only a caller that skips locks needs it.
 		if fencetx.GetRetryClass(err) != fencetx.RetryNever && !request.booking.SkipLocked {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, retryReleaseTimeout)
@@ -61,12 +62,14 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 	return state, nil
 }
 
-// KeepAlive renews holds of any sites by one deadline, and returns those that it did not renew.
+// KeepAlive renews holds of any sites by one deadline, and returns those that it did not renew. After
+// StatusAborted, no booking skips the hold's windows.
 func (c *Client) KeepAlive(ctx context.Context, holdIDs []string) ([]EndedHold, error) {
 	handles := make([]fencetx.Handle, len(holdIDs))
 	for index, holdID := range holdIDs {
 		handles[index] = fencetx.Handle(holdID)
 	}
+	start := time.Now()
 	ended, err := c.cluster.Renew(ctx, handles)
 	if err != nil {
 		return nil, fmt.Errorf("holdIds: %w", err)
@@ -75,6 +78,8 @@ func (c *Client) KeepAlive(ctx context.Context, holdIDs []string) ([]EndedHold, 
 	for index, entry := range ended {
 		holds[index] = EndedHold{HoldID: string(entry.Handle), Status: outcomeStatuses[entry.Outcome], Cause: entry.Cause}
 	}
+	// The renewal's duration accounts for a slow link to a coordinator.
+	c.confirmReleases(ctx, holds, retryReleaseTimeout+time.Since(start))
 	return holds, nil
 }
 
@@ -86,7 +91,8 @@ var outcomeStatuses = map[fencetx.Outcome]Status{
 }
 
 // CommitHold commits a hold through any node, and returns StatusCommitted, also for a repeat. A hold that
-// was aborted or has expired is an error with the retry class fencetx.RetryTransaction.
+// was aborted or has expired is an error with the retry class fencetx.RetryTransaction, after which no
+// booking skips its windows.
 func (c *Client) CommitHold(ctx context.Context, holdID string) (Result, error) {
 	if err := fencetx.CheckOutsideTransaction(ctx); err != nil {
 		return Result{}, err
@@ -96,6 +102,9 @@ func (c *Client) CommitHold(ctx context.Context, holdID string) (Result, error) 
 		return Result{}, err
 	}
 	timestamp, err := session.Commit(ctx)
+	if fencetx.GetRetryClass(err) == fencetx.RetryTransaction {
+		err = cmp.Or(c.confirmRelease(ctx, holdID), err)
+	}
 	if err != nil {
 		return Result{}, err
 	}

@@ -106,7 +106,8 @@ type StoredBooking struct {
 type EndedHold struct {
 	HoldID string
 	// Status is StatusCommitted, StatusAborted, or StatusAbsent if the outcome is no longer retained.
-	// It is StatusHeld if the coordinator was unreachable, so that a later renewal may succeed.
+	// It is StatusHeld if the coordinator was unreachable, so that a later renewal may succeed,
+	// and for an aborted hold whose locks a site may still have.
 	Status Status
 	// Cause is nil only for StatusCommitted.
 	Cause error

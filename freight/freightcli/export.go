@@ -44,7 +44,10 @@ func newExportCommand() *cobra.Command {
 		Long: `Write the inventory, the bookings or both, from one consistent state, while bookings go on.
 
 A FILE that ends in .csv gets CSV, and any other JSON Lines; "-" is standard output. load reads the
-inventory file, whose quantities are what the bookings have left. In CSV, an ID that does not start
+inventory file, whose quantities are what the bookings have left. Only backup and restore move the
+bookings, their windows and the used IDs to another cluster.
+
+In CSV, an ID that does not start
 with a letter gets an apostrophe in front, so that a spreadsheet keeps it as text; load removes it.`,
 		Args: cobra.NoArgs,
 	}
@@ -73,7 +76,7 @@ with a letter gets an apostrophe in front, so that a spreadsheet keeps it as tex
 			err = cli.RetryLostSnapshot(command, export)
 		}
 		if count := e.report.UnpreservedIDCount; err == nil && count > 0 {
-			command.PrintErrf("warning: %d inventory IDs start or end with white space or contain CRLF, which load does not preserve\n", count)
+			command.PrintErrf("warning: %d inventory IDs start or end with white space, which load does not preserve\n", count)
 		}
 		if err != nil || isStreamed {
 			return err

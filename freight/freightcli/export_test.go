@@ -16,12 +16,17 @@ import (
 // runCommand requires an exit code, and a match of expectedOutput in stdout followed by stderr.
 func runCommand(t *testing.T, cluster *fencetxtest.Cluster, arguments string, expectedCode int, expectedOutput string) {
 	t.Helper()
+	runCommandAt(t, cluster.GetURL(0), arguments, expectedCode, expectedOutput)
+}
+
+func runCommandAt(t *testing.T, url, arguments string, expectedCode int, expectedOutput string) {
+	t.Helper()
 	root := cli.NewCommand("fencetx", freightservice.NewApplication(), cli.Options{})
 	root.AddCommand(freightcli.NewCommands()...)
 	var stdout, stderr strings.Builder
 	root.SetOut(&stdout)
 	root.SetErr(&stderr)
-	root.SetArgs(append(strings.Fields(arguments), "--url", cluster.GetURL(0)))
+	root.SetArgs(append(strings.Fields(arguments), "--url", url))
 	code := cli.Execute(root)
 	if output := stdout.String() + stderr.String(); code != expectedCode || !regexp.MustCompile(expectedOutput).MatchString(output) {
 		t.Fatalf("%s: exit code %d with output %q, expected %d with %q", arguments, code, output, expectedCode, expectedOutput)

@@ -78,7 +78,10 @@ func interceptRequest(next connect.UnaryFunc) connect.UnaryFunc {
 // isUndecided reports whether an earlier attempt of request may commit although this one has failed with err.
 func isUndecided(request any, err error) bool {
 	switch request.(type) {
-	case *freightv1.BookRequest, *freightv1.CancelRequest, *freightv1.AdjustInventoryRequest:
+	case *freightv1.CancelRequest, *freightv1.AdjustInventoryRequest:
+		// Their ErrInvalidField may be an overflow, which depends on the record's quantity.
+		return !errors.Is(err, freight.ErrIDReused)
+	case *freightv1.BookRequest:
 		return !errors.Is(err, freight.ErrIDReused) && !errors.Is(err, freight.ErrInvalidField)
 	case *freightv1.CommitHoldRequest:
 		return !errors.Is(err, fencetx.ErrAborted) && !errors.Is(err, fencetx.ErrExpired)

@@ -59,7 +59,9 @@ const (
 
 // FreightServiceClient is a client for the fencetx.freight.v1.FreightService service.
 type FreightServiceClient interface {
-	// Book commits or rejects a booking. A repeat of a committed ID returns its current status.
+	// Book commits or rejects a booking. Either is final for the ID, and a repeat returns its current status.
+	// After outcome_unknown, a timeout or a lost connection, repeat it until there is a response or an error with
+	// the reason id_reused or invalid_field. After any other error, unknown_record too, the first request may still commit.
 	Book(context.Context, *connect.Request[BookRequest]) (*connect.Response[BookResponse], error)
 	// GetBooking returns the status of a booking, or not_found for an ID that has not committed.
 	GetBooking(context.Context, *connect.Request[GetBookingRequest]) (*connect.Response[GetBookingResponse], error)
@@ -207,7 +209,9 @@ func (c *freightServiceClient) AdjustInventory(ctx context.Context, req *connect
 
 // FreightServiceHandler is an implementation of the fencetx.freight.v1.FreightService service.
 type FreightServiceHandler interface {
-	// Book commits or rejects a booking. A repeat of a committed ID returns its current status.
+	// Book commits or rejects a booking. Either is final for the ID, and a repeat returns its current status.
+	// After outcome_unknown, a timeout or a lost connection, repeat it until there is a response or an error with
+	// the reason id_reused or invalid_field. After any other error, unknown_record too, the first request may still commit.
 	Book(context.Context, *connect.Request[BookRequest]) (*connect.Response[BookResponse], error)
 	// GetBooking returns the status of a booking, or not_found for an ID that has not committed.
 	GetBooking(context.Context, *connect.Request[GetBookingRequest]) (*connect.Response[GetBookingResponse], error)

@@ -27,7 +27,7 @@ type BookingStatus int32
 const (
 	BookingStatus_BOOKING_STATUS_UNSPECIFIED BookingStatus = 0
 	BookingStatus_BOOKING_STATUS_COMMITTED   BookingStatus = 1
-	// The inventory cannot satisfy the request. Nothing is recorded, so the ID stays usable.
+	// The inventory cannot satisfy the request. That is final for the ID: use a new one to try again.
 	BookingStatus_BOOKING_STATUS_REJECTED  BookingStatus = 2
 	BookingStatus_BOOKING_STATUS_CANCELLED BookingStatus = 3
 	BookingStatus_BOOKING_STATUS_HELD      BookingStatus = 4
@@ -90,7 +90,7 @@ type Booking struct {
 	// Requests are served in order: a window that an earlier one took is taken for a later one.
 	Berths  []*BerthRequest `protobuf:"bytes,3,rep,name=berths,proto3" json:"berths,omitempty"`
 	Payment *Payment        `protobuf:"bytes,4,opt,name=payment,proto3" json:"payment,omitempty"`
-	// Treat a window that an open transaction has locked as taken, instead of failing with a conflict.
+	// Treat a window that a hold with another ID has locked as taken, instead of failing with a conflict.
 	// A repeat may change this field.
 	SkipLocked    bool `protobuf:"varint,5,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1092,7 +1092,7 @@ type HoldResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// HELD, REJECTED or, if the booking ID has committed, its current status.
 	Status BookingStatus `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
-	// Set for HELD. Whoever knows it can end the hold.
+	// Set for HELD. Any caller with the same token who knows it can end the hold.
 	HoldId        string         `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	Berths        []*BerthWindow `protobuf:"bytes,3,rep,name=berths,proto3" json:"berths,omitempty"`
 	Reason        string         `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -1206,7 +1206,8 @@ type KeepAliveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The holds that have ended.
 	Ended []*HoldState `protobuf:"bytes,1,rep,name=ended,proto3" json:"ended,omitempty"`
-	// The holds whose coordinator did not answer. They were not renewed, and may still be open.
+	// The holds whose coordinator did not answer, or that have aborted and may still lock a window.
+	// They were not renewed. Include them in the next request.
 	Unreachable   []*HoldState `protobuf:"bytes,2,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -73,14 +73,18 @@ func findHeader(text *bufio.Reader) (columns header, line int, err error) {
 			}
 			columns = header{separator, len(names), slices.Index(names, "kind"), slices.Index(names, "site"), slices.Index(names, "id"), slices.Index(names, "quantity")}
 			if min(columns.kindColumn, columns.siteColumn, columns.idColumn) >= 0 {
-				return columns, line, checkRepeatedColumns(line, names, columns)
+				return columns, line, checkColumns(line, names, columns)
 			}
 		}
 	}
 	return header{}, 0, &LineError{1, fmt.Errorf("expected a JSON object on each line, or a CSV header with the columns kind, site, id and quantity in the first %d lines", maxHeaderLine)}
 }
 
-func checkRepeatedColumns(line int, names []string, columns header) error {
+func checkColumns(line int, names []string, columns header) error {
+	// A bookings export has the same four columns, and its quantities are what each booking took.
+	if slices.Contains(names, "booking_id") {
+		return &LineError{line, errors.New(`the header has the column "booking_id", so the file has bookings and no inventory; backup and restore move bookings`)}
+	}
 	for _, index := range []int{columns.kindColumn, columns.siteColumn, columns.idColumn, columns.quantityColumn} {
 		if index >= 0 && slices.Contains(names[index+1:], names[index]) {
 			return &LineError{line, fmt.Errorf("the header has the column %q twice", names[index])}

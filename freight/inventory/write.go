@@ -3,6 +3,7 @@ package inventory
 import (
 	"encoding/csv"
 	"encoding/json"
+	"fmt"
 	"io"
 	"iter"
 	"strconv"
@@ -37,9 +38,8 @@ func unescapeCell(cell string) string {
 	return cell
 }
 
-// IsPreserved reports whether Read returns id unchanged from both formats. It removes the white space
-// around an ID, and in CSV the carriage return of a line end within it.
-func IsPreserved(id string) bool { return id == strings.TrimSpace(id) && !strings.Contains(id, "\r\n") }
+// IsPreserved reports whether Read returns id unchanged. It removes the white space around an ID.
+func IsPreserved(id string) bool { return id == strings.TrimSpace(id) }
 
 // WriteCSV writes a header and items in a form that Read accepts. It stops at the first error of items.
 func WriteCSV(output io.Writer, items iter.Seq2[freight.Item, error]) error {
@@ -48,6 +48,9 @@ func WriteCSV(output io.Writer, items iter.Seq2[freight.Item, error]) error {
 		return err
 	}
 	for item, err := range items {
+		if err == nil && strings.Contains(item.ID, "\r\n") {
+			err = fmt.Errorf("id %q contains CRLF, which a CSV reader changes; use JSON Lines", item.ID)
+		}
 		if err == nil {
 			err = writer.Write([]string{item.Kind.String(), EscapeCell(item.Site), EscapeCell(item.ID), formatQuantity(item)})
 		}

@@ -47,6 +47,23 @@ func TestSkipOfPreparedHolder(t *testing.T) {
 	s.beginRoot(nodeB).requireNoSkip()
 }
 
+func TestSkipOfEarlierAttempt(t *testing.T) {
+	s := newScenario(t)
+	insert := x.newGet()
+	insert.Kind, insert.SkipsLocked = protocol.OperationInsert, true
+	insert.Value = protocol.Value{Kind: protocol.ValueBytes, Bytes: []byte("same ID")}
+	handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+	put := protocol.Operation{Kind: protocol.OperationPut, Key: insert.Key, Value: insert.Value}
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: put})
+	for _, id := range []string{"other ID", "same ID"} {
+		insert.Value.Bytes = []byte(id)
+		err := txerror.Convert(s.waitForResult(s.beginRoot(nodeB).startAccess(x, insert)).err)
+		if err == nil || (err.Reason == protocol.ReasonSkipped) != (id == "other ID") {
+			t.Fatalf("the insert of %q failed with %v, expected a skip only for another value", id, err)
+		}
+	}
+}
+
 func TestSkipOfInDoubtIntent(t *testing.T) {
 	s := newScenario(t, withReplicas(shardX, nodeX, nodeY, nodeZ))
 	writer := s.beginRoot(nodeA)

@@ -16,6 +16,7 @@ func listFinalAnswerMutants() []mutant {
 func listSkipMutants() []mutant {
 	return []mutant{
 		newMutant("skip-of-prepared-holder", replaceText("engine/lock/access.go", "SkipsLocked && e.others.idle > 0", "SkipsLocked")),
+		newMutant("skip-of-earlier-attempt", replaceText("engine/lock/access.go", " && !e.repeatsPendingInsert()", "")),
 		newMutant("skip-of-in-doubt-intent", insertAfter("engine/lock/access.go", `whose coordinator is unreachable")`, "; access.Err.Reason = protocol.ReasonSkipped")),
 		newMutant("skip-by-deposed-leader", disableCondition("engine/activity/access.go", "access.Err.Reason == protocol.ReasonSkipped")),
 		newMutant("abort-acknowledged-before-release", replaceText("engine/activity/root.go", "t.runtime.trackRelease(t.id, t.timestamp)", "")),

@@ -1,6 +1,8 @@
 package lock
 
 import (
+	"bytes"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -87,7 +89,7 @@ func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 	case access.Err != nil:
 	case e.others.inDoubt > 0:
 		access.Err = newConflict(record, "has an in-doubt intent, whose coordinator is unreachable")
-	case access.Operation.SkipsLocked && e.others.idle > 0 && e.others.writers > 0:
+	case access.Operation.SkipsLocked && e.others.idle > 0 && e.others.writers > 0 && !e.repeatsPendingInsert():
 		// Any other holder may have ended, with its client answered, before the operation began (rule N2).
 		access.Err = newConflict(record, "is held by an open interactive transaction")
 		access.Err.Reason = protocol.ReasonSkipped
@@ -118,6 +120,22 @@ type evaluation struct {
 	value protocol.Value
 	// siblings is zero unless the access is an Add beside those of concurrent activities of its transaction.
 	siblings siblingDeltas
+}
+
+// repeatsPendingInsert reports whether the access inserts the value that another holder has written. That holder is
+// an earlier attempt of the same request, which a skip would reject because of its own lock (rule N2).
+func (e *evaluation) repeatsPendingInsert() bool {
+	operation := &e.access.Operation
+	if operation.Kind != protocol.OperationInsert {
+		return false
+	}
+	for h := range e.locks.iterateHolders() {
+		value := h.getValue()
+		if h != e.holder && value.Kind == protocol.ValueBytes && bytes.Equal(value.Bytes, operation.Value.Bytes) {
+			return true
+		}
+	}
+	return false
 }
 
 // decideGrant sets granted and the access's result if no other transaction prevents it.

@@ -41,7 +41,7 @@ export type Booking = Message<"fencetx.freight.v1.Booking"> & {
   payment?: Payment;
 
   /**
-   * Treat a window that an open transaction has locked as taken, instead of failing with a conflict.
+   * Treat a window that a hold with another ID has locked as taken, instead of failing with a conflict.
    * A repeat may change this field.
    *
    * @generated from field: bool skip_locked = 5;
@@ -508,7 +508,7 @@ export type HoldResponse = Message<"fencetx.freight.v1.HoldResponse"> & {
   status: BookingStatus;
 
   /**
-   * Set for HELD. Whoever knows it can end the hold.
+   * Set for HELD. Any caller with the same token who knows it can end the hold.
    *
    * @generated from field: string hold_id = 2;
    */
@@ -561,7 +561,8 @@ export type KeepAliveResponse = Message<"fencetx.freight.v1.KeepAliveResponse"> 
   ended: HoldState[];
 
   /**
-   * The holds whose coordinator did not answer. They were not renewed, and may still be open.
+   * The holds whose coordinator did not answer, or that have aborted and may still lock a window.
+   * They were not renewed. Include them in the next request.
    *
    * @generated from field: repeated fencetx.freight.v1.HoldState unreachable = 2;
    */
@@ -791,7 +792,7 @@ export enum BookingStatus {
   COMMITTED = 1,
 
   /**
-   * The inventory cannot satisfy the request. Nothing is recorded, so the ID stays usable.
+   * The inventory cannot satisfy the request. That is final for the ID: use a new one to try again.
    *
    * @generated from enum value: BOOKING_STATUS_REJECTED = 2;
    */
@@ -831,7 +832,9 @@ export const BookingStatusSchema: GenEnum<BookingStatus> = /*@__PURE__*/
  */
 export const FreightService: GenService<{
   /**
-   * Book commits or rejects a booking. A repeat of a committed ID returns its current status.
+   * Book commits or rejects a booking. Either is final for the ID, and a repeat returns its current status.
+   * After outcome_unknown, a timeout or a lost connection, repeat it until there is a response or an error with
+   * the reason id_reused or invalid_field. After any other error, unknown_record too, the first request may still commit.
    *
    * @generated from rpc fencetx.freight.v1.FreightService.Book
    */
