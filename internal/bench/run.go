@@ -314,8 +314,12 @@ func (r *run) getPeakRate() (rate float64) {
 // reserveMemory makes the generator's collections about 30 s apart. Each scans the stack of every operation in
 // flight and delays arrivals by about 100 ms, which counts as the cluster's latency.
 func (r *run) reserveMemory(context.Context) error {
-	const bytesPerBookingRate, maxBytes = 64 << 10, 3 << 30
-	heap.Reserve(int(min(r.getPeakRate()*bytesPerBookingRate, maxBytes)))
+	const bytesPerBookingRate, stockClientFactor, maxBytes = 64 << 10, 8, 6 << 30
+	byteCount := r.getPeakRate() * bytesPerBookingRate
+	if r.senders != nil {
+		byteCount *= stockClientFactor
+	}
+	heap.Reserve(int(min(byteCount, maxBytes)))
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
@@ -16,6 +17,8 @@ const (
 	// batchLength is the number of idle workers that the pacer takes at once, and the most that it wakes itself
 	// between two sleeps. A wake-up may be a system call, so one goroutine makes only about 100,000 a second.
 	batchLength = 32
+	// maxIdleWorkers bounds what remains of a backlog, because each garbage collection scans every worker's stack and requests.
+	maxIdleWorkers = 16_384
 )
 
 // pacer hands each event to a worker at its scheduled time, whether or not earlier ones have finished.
@@ -34,6 +37,8 @@ type pacer struct {
 	mutex sync.Mutex
 	// idleWorkers is a stack, so that the workers with warm caches and grown stacks run first.
 	idleWorkers []chan task
+	isStopped   bool
+	workerCount atomic.Int64
 }
 
 type task struct {
@@ -50,7 +55,7 @@ func startTasks(tasks []task) {
 
 // runEvents returns when all events have finished, or when ctx has ended and those in flight have finished.
 func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) {
-	var inboxes, reserved []chan task
+	var reserved []chan task
 	var dueTasks []task
 	var workers, starters sync.WaitGroup
 	deadlines := deadlineCache{parent: ctx, start: p.start.Add(p.timeout)}
@@ -67,7 +72,7 @@ func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) 
 		if len(reserved) == 0 {
 			reserved = p.takeIdleWorkers(reserved)
 		}
-		if len(reserved) == 0 && len(inboxes) == p.maxWorkers || p.maxLag > 0 && now-event.At > p.maxLag {
+		if len(reserved) == 0 && int(p.workerCount.Load()) == p.maxWorkers || p.maxLag > 0 && now-event.At > p.maxLag {
 			startTasks(dueTasks)
 			dueTasks = dueTasks[:0]
 			p.dropEvent(event)
@@ -75,7 +80,8 @@ func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) 
 		}
 		if len(reserved) == 0 {
 			inbox := make(chan task, 1)
-			inboxes, reserved = append(inboxes, inbox), append(reserved, inbox)
+			reserved = append(reserved, inbox)
+			p.workerCount.Add(1)
 			workers.Go(func() { p.runWorker(inbox) })
 		}
 		last := len(reserved) - 1
@@ -88,10 +94,18 @@ func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) 
 	}
 	startTasks(dueTasks)
 	starters.Wait()
-	for _, inbox := range inboxes {
+	p.stopWorkers(reserved)
+	workers.Wait()
+}
+
+// stopWorkers ends the reserved and the idle workers now, and each other one after its task.
+func (p *pacer) stopWorkers(reserved []chan task) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isStopped = true
+	for _, inbox := range append(reserved, p.idleWorkers...) {
 		close(inbox)
 	}
-	workers.Wait()
 }
 
 // takeIdleWorkers appends up to batchLength workers to inboxes.
@@ -104,12 +118,19 @@ func (p *pacer) takeIdleWorkers(inboxes []chan task) []chan task {
 }
 
 func (p *pacer) runWorker(inbox chan task) {
+	defer p.workerCount.Add(-1)
 	execute := p.newWorker()
 	for next := range inbox {
 		execute(next.ctx, next.event)
 		p.mutex.Lock()
-		p.idleWorkers = append(p.idleWorkers, inbox)
+		isKept := !p.isStopped && len(p.idleWorkers) < maxIdleWorkers
+		if isKept {
+			p.idleWorkers = append(p.idleWorkers, inbox)
+		}
 		p.mutex.Unlock()
+		if !isKept {
+			return
+		}
 	}
 }
 

@@ -62,3 +62,21 @@ func TestPacerDropsOnlyEventsBeyondMaxLag(t *testing.T) {
 		}
 	})
 }
+
+func TestPacerEndsTheWorkersOfABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 2 * maxIdleWorkers
+		p := pacer{start: time.Now(), timeout: time.Second, maxWorkers: backlog, newWorker: func() func(context.Context, workload.Event) {
+			return func(ctx context.Context, _ workload.Event) { <-ctx.Done() }
+		}}
+		p.runEvents(t.Context(), func(yield func(workload.Event) bool) {
+			for range backlog {
+				yield(workload.Event{})
+			}
+			yield(workload.Event{At: time.Minute})
+			if count := p.workerCount.Load(); count != maxIdleWorkers {
+				t.Errorf("%d workers remain of %d, expected %d", count, backlog, maxIdleWorkers)
+			}
+		})
+	})
+}
