@@ -166,7 +166,11 @@ func (r *recovery) formatReport(acceptsLoss bool) string {
 		if group.IsEmpty {
 			source = "none"
 		}
-		rows = append(rows, []any{group.Group, state, source, admin.DescribeLoss(group.LogTime, group.Loss)})
+		loss := admin.DescribeLoss(group.LogTime, group.Loss)
+		if group.IsDamaged {
+			loss = "every replica is damaged, so records of any age may be absent or have earlier values"
+		}
+		rows = append(rows, []any{group.Group, state, source, loss})
 	}
 	if !acceptsLoss {
 		return formatTable(rows) + "\nNothing was changed. Start every node that still has its data, or repeat with --accept-loss."

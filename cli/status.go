@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,7 +58,7 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 		{"Orphans", fmt.Sprintf("%d activities, %d lock holders, oldest %s", orphans.GetActivities(), orphans.GetLockHolders(), formatDuration(orphans.GetOldestAge()))},
 		{"Largest clock skew", formatDuration(status.MaxClockSkew)},
 	}
-	summary = slices.Concat(summary, describeVersions(status), describeCertificates(status))
+	summary = slices.Concat(summary, describeVersions(status), describeCertificates(status), describeScrub(status))
 	appendList := func(label string, names []string) {
 		if len(names) > 0 {
 			summary = append(summary, []any{label, strings.Join(names, ", ")})
@@ -83,6 +84,23 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 		summary = append(summary, []any{"Changing", formatChangingGroup(group)})
 	}
 	return formatTable(summary) + "\n" + formatNodes(status)
+}
+
+// describeScrub returns the row for the node whose scrub has made the least progress.
+func describeScrub(status *adminv1.ClusterStatus) [][]any {
+	if len(status.Nodes) == 0 {
+		return nil
+	}
+	var damagedFileCount uint64
+	for _, node := range status.Nodes {
+		damagedFileCount += node.Scrub.GetDamagedFileCount()
+	}
+	slowest := slices.MinFunc(status.Nodes, func(left, right *adminv1.NodeStatus) int {
+		return cmp.Or(cmp.Compare(left.Scrub.GetPassCount(), right.Scrub.GetPassCount()),
+			cmp.Compare(left.Scrub.GetProgress(), right.Scrub.GetProgress()))
+	})
+	return [][]any{{"Scrub", fmt.Sprintf("%d damaged files; slowest node: %d passes finished, the latest at %.0f%%",
+		damagedFileCount, slowest.Scrub.GetPassCount(), 100*slowest.Scrub.GetProgress())}}
 }
 
 // describeCertificates returns the rows for the earliest expiry and for each problem.

@@ -98,7 +98,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 		}
 	}
 	addChangingGroups(result, layout)
-	result.DataProblems = listDataProblems(result.Nodes)
+	result.DataProblems = append(listDataProblems(result.Nodes), listDamage(result.Nodes)...)
 	result.IsHealthy = result.IsHealthy && len(result.DataProblems) == 0
 	result.Usage, result.OrphanUsage = &adminv1.Usage{}, &adminv1.Usage{}
 	for _, node := range result.Nodes {

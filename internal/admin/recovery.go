@@ -102,10 +102,14 @@ func PlanRecovery(groups []string, nodes []*adminv1.NodeStatus) (plan []*adminv1
 	return plan
 }
 
-// selectReplica takes the most recent log, as an election would.
+// selectReplica takes the most recent log, as an election would, of a replica with an intact checkpoint if there is one.
 func selectReplica(replicas []locatedReplica) *adminv1.GroupRecovery {
 	best := slices.MaxFunc(replicas, func(left, right locatedReplica) int {
-		return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex))
+		return cmp.Or(cmp.Compare(rankCheckpoint(left.ReplicaStatus), rankCheckpoint(right.ReplicaStatus)),
+			cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex))
 	})
-	return &adminv1.GroupRecovery{Group: best.Group, Node: best.node, IsEmpty: best.LastIndex == 0, LogTime: best.LogTime, Loss: best.Loss}
+	return &adminv1.GroupRecovery{
+		Group: best.Group, Node: best.node, IsEmpty: best.LastIndex == 0, LogTime: best.LogTime, Loss: best.Loss,
+		IsDamaged: best.IsCheckpointDamaged,
+	}
 }

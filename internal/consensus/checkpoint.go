@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -68,32 +69,56 @@ func (g *group) readManifest() (manifest, error) {
 	return m, r.Err
 }
 
+// loadManifest runs before the replay of the write-ahead log.
+func (g *group) loadManifest() {
+	var err error
+	g.manifest, err = g.readManifest()
+	if errors.Is(err, storage.ErrDamaged) {
+		g.manifest, g.isMachineEmpty = manifest{generation: g.pickUnusedGeneration()}, true
+	}
+	g.handleRestoreError("read manifest", err)
+}
+
+func (g *group) handleRestoreError(action string, err error) {
+	if errors.Is(err, storage.ErrDamaged) {
+		g.markCheckpointDamaged(err)
+	} else if err != nil {
+		g.reportFailure(action, err)
+	}
+}
+
 // loadCheckpoint runs at startup, after the replay of the write-ahead log.
 func (g *group) loadCheckpoint() {
-	m, err := g.readManifest()
-	if err != nil {
-		g.reportFailure("read manifest", err)
-		return
+	m := g.manifest
+	if g.isMachineEmpty {
+		g.term, g.appliedIndex = max(g.term, m.term), g.log.base.index
+		g.commitIndex = min(max(g.commitIndex, g.appliedIndex), g.log.getLastIndex())
+		g.scheduleCheckpoint()
+		g.clearMachine()
+	} else {
+		g.handleRestoreError("restore checkpoint", g.restoreCheckpoint(m))
 	}
-	if g.log.base.index > m.last.index {
-		g.logger.Warn("store is older than the write-ahead log, so the replica must catch up from its leader",
-			"checkpoint_index", m.last.index, "first_log_index", g.log.base.index+1)
+	g.firstPosition = cmp.Or(g.log.getPositionAfter(g.appliedIndex), g.lastPosition)
+	if g.detached != nil {
+		g.firstPosition = min(g.firstPosition, g.detached.firstPosition)
 	}
-	g.restoreCheckpoint(m)
-	g.firstPosition = cmp.Or(g.log.getPositionAfter(m.last.index), g.lastPosition)
 	// A crash may have interrupted a transfer, or the deletion that follows an installation.
-	g.deleteGenerationIfPresent(m.generation + 1)
-	if m.generation > 0 {
+	if !g.isCheckpointDamaged() {
+		g.deleteGenerationIfPresent(m.generation + 1)
+	}
+	if !g.isCheckpointDamaged() && m.generation > 0 {
 		g.deleteGenerationIfPresent(m.generation - 1)
 	}
 	// The replicas of a new cluster would otherwise stay in step for many periods.
 	g.checkpointAt = g.host.getJitter(g.host.config.CheckpointInterval)
+	g.digestEntryAt = g.host.now + g.checkpointAt
 	g.checkpointBytes = 1 + g.host.config.Random.IntN(g.host.config.CheckpointBytes)
 }
 
 // restoreCheckpoint resets the machine to a durable checkpoint. A log that does not contain the
 // checkpoint's last entry is behind it or conflicts with it, and is discarded.
-func (g *group) restoreCheckpoint(m manifest) {
+func (g *group) restoreCheckpoint(m manifest) error {
+	g.resetDigest()
 	g.manifest, g.checkpoint = m, nil
 	if !g.log.containsEntry(m.last) {
 		g.log = entryLog{base: m.last}
@@ -104,11 +129,24 @@ func (g *group) restoreCheckpoint(m manifest) {
 	g.scheduleCheckpoint()
 	g.measureCheckpoint()
 	state, err := g.readState()
+	for errors.Is(err, storage.ErrInterrupted) {
+		state, err = g.readState()
+	}
 	if err == nil {
-		err = g.machine.Restore(state, &sectionReader{store: g.host.config.Store, section: getSectionRange(g.id, m.generation, sectionRecords)})
+		err = g.machine.Restore(state, g.newRecordReader())
 	}
 	if err != nil {
-		g.reportFailure(fmt.Sprintf("restore checkpoint at index %d", m.last.index), err)
+		g.clearMachine()
+		return fmt.Errorf("index %d: %w", m.last.index, err)
+	}
+	g.isMachineEmpty = false
+	return nil
+}
+
+func (g *group) clearMachine() {
+	g.isMachineEmpty = true
+	if err := g.machine.Restore(nil, damagedRecords{}); err != nil {
+		g.reportFailure("clear machine", err)
 	}
 }
 
@@ -135,7 +173,7 @@ func (g *group) deleteGenerationIfPresent(generation uint32) {
 		err = iterator.Close()
 	}
 	if err != nil {
-		g.reportFailure(fmt.Sprintf("scan generation %d", generation), err)
+		g.handleReadError(fmt.Sprintf("scan generation %d", generation), err)
 	}
 }
 
@@ -154,11 +192,15 @@ func (g *group) scheduleCheckpoint() {
 }
 
 func (g *group) isCheckpointDue() bool {
-	if g.checkpoint != nil || g.isInstallingSnapshot() {
+	if g.checkpoint != nil || g.isInstallingSnapshot() || g.isMachineEmpty {
 		return false
 	}
 	if g.appliedIndex == g.manifest.last.index && g.firstPosition == g.log.getPositionAfter(g.appliedIndex) {
 		return false
+	}
+	if g.detached != nil {
+		// A checkpoint releases the detached records.
+		return g.isCheckpointRequested || g.host.wal.appendedBytes >= g.checkpointLogBytes
 	}
 	return g.isCheckpointRequested || g.host.now >= g.checkpointAt ||
 		g.bytesSinceCheckpoint >= g.checkpointBytes || g.host.wal.appendedBytes >= g.checkpointLogBytes
@@ -221,12 +263,13 @@ func (g *group) completeCheckpoint() {
 	g.manifest, g.firstPosition, g.checkpoint = g.checkpoint.manifest, g.checkpoint.firstPosition, nil
 	g.host.truncateLog()
 	g.machine.EndCheckpoint()
+	g.openDigestScan()
 	g.measureCheckpoint()
 }
 
 func (g *group) measureCheckpoint() {
 	var err error
 	if g.storedBytes, err = g.host.config.Store.EstimateBytes(getSectionRange(g.id, g.manifest.generation, sectionRecords)); err != nil {
-		g.reportFailure("measure checkpoint", err)
+		g.handleReadError("measure checkpoint", err)
 	}
 }

@@ -30,6 +30,9 @@ type Config struct {
 	OpenMachine func(group ident.GroupID) (machine Machine, waitForApply func() error)
 	// CloseMachine discards the state machine of a replica that the Host deletes.
 	CloseMachine func(group ident.GroupID)
+	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again
+	// after damage. It may be nil.
+	ListNodeWrites func() []storage.Write
 	// HedgesAppends makes an append urgent for every follower, and not only for the fastest quorum.
 	HedgesAppends bool
 	// Send copies payload and delivers it to Host.Step on the node to. It may lose, duplicate and
@@ -46,6 +49,8 @@ type Config struct {
 	CheckpointInterval time.Duration
 	// CheckpointBytes is the volume of one group's applied entries that starts a checkpoint.
 	CheckpointBytes int
+	// DigestInterval separates the comparisons of a small group's replicas. 0 disables them.
+	DigestInterval time.Duration
 	// RetainedBytes is the volume of applied entries that a leader keeps in memory for an unreachable
 	// follower, or up to eight times that if the checkpoint is larger. A follower that needs an older entry receives a snapshot.
 	RetainedBytes int

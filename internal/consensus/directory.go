@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 )
 
 // The store key of a directory entry is directoryKeyPrefix and the group, in 4 big-endian bytes. Its value is
-// directoryVersion, hasReplica and the descriptor.
+// directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown.
 const (
 	directoryKeyPrefix = 'd'
 	directoryVersion   = 1
@@ -38,6 +39,9 @@ type directoryEntry struct {
 	descriptor topology.Descriptor
 	// hasReplica reports that the group's log records and store keys belong to a replica.
 	hasReplica bool
+	damage     replicaDamage
+	// isGenerationUnknown reports that the descriptor under which the replica was created is lost.
+	isGenerationUnknown bool
 	// ticket is the last batch that wrote the entry.
 	ticket storage.Ticket
 	// resetPosition is the log record that precedes a replica which is about to start, or 0.
@@ -56,6 +60,9 @@ func (e *directoryEntry) encodeWrite() storage.Write {
 	w := wire.Writer{Data: []byte{directoryVersion}}
 	w.PutBool(e.hasReplica)
 	topology.PutDescriptor(&w, cmp.Or(e.forced, &e.descriptor))
+	w.PutString(e.damage.checkpoint)
+	w.PutString(e.damage.log)
+	w.PutBool(e.isGenerationUnknown)
 	return storage.Write{Key: getDirectoryKey(e.id), Value: w.Data}
 }
 
@@ -90,6 +97,11 @@ func (h *Host) loadDirectory() error {
 
 func (h *Host) readDirectoryEntry(e *directoryEntry) error {
 	value, err := h.config.Store.Get(getDirectoryKey(e.id))
+	if errors.Is(err, storage.ErrDamaged) {
+		// The peers have the descriptor.
+		h.inferReplica(e, err)
+		return nil
+	}
 	if err != nil || value == nil {
 		return err
 	}
@@ -99,6 +111,8 @@ func (h *Host) readDirectoryEntry(e *directoryEntry) error {
 	}
 	e.hasReplica = r.GetBool()
 	stored := topology.GetDescriptor(r)
+	e.damage = replicaDamage{checkpoint: r.GetString(), log: r.GetString()}
+	e.isGenerationUnknown = r.GetBool()
 	if r.Err == nil && stored.GetVersion() > e.descriptor.GetVersion() {
 		e.descriptor = stored
 	}
@@ -131,6 +145,9 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 		e = h.directory.addEntry(id, next)
 	case next.GetVersion() <= e.descriptor.GetVersion() || e.forced != nil:
 		return
+	case e.isGenerationUnknown && next.Generation > e.descriptor.Generation && next.HasVoter(h.config.Self):
+		// A node becomes a voter of a generation only with a replica of it.
+		e.isGenerationUnknown = false
 	case next.Generation != e.descriptor.Generation && e.hasReplica:
 		// One batch stores next and deletes the replica.
 		e.descriptor = next
@@ -207,7 +224,11 @@ func (h *Host) advanceReplicaStart(e *directoryEntry) {
 	case e.ticket > h.durableTicket:
 	case e.resetPosition > h.wal.durablePosition:
 	case e.hasReplica:
-		h.addGroup(e).loadCheckpoint()
+		g := h.addGroup(e)
+		g.loadCheckpoint()
+		if g.manifest.last.index != 0 {
+			g.markLogDamaged("the node had lost its record of the replica, and with it the replica's log")
+		}
 	case e.resetPosition == 0:
 		// A record of term 0 makes a replay discard the earlier records of its group.
 		e.resetPosition = h.wal.appendRecord(&group{id: e.id}, entryID{}, nil)
@@ -221,6 +242,7 @@ func (h *Host) addGroup(e *directoryEntry) *group {
 	g := newGroup(h, e)
 	h.groups = append(h.groups, g)
 	h.groupsByID[g.id] = g
+	g.loadManifest()
 	return g
 }
 
@@ -228,6 +250,7 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 	if g := h.groupsByID[e.id]; g != nil {
 		g.stopNode()
 		g.stopTransfers()
+		g.resetDigest()
 		h.groups = slices.DeleteFunc(h.groups, func(other *group) bool { return other == g })
 		delete(h.groupsByID, e.id)
 		h.removeUnusedPeers()
@@ -235,5 +258,6 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 		g.logger.Info("deleted the replica", "epoch", e.descriptor.Epoch)
 	}
 	e.hasReplica = false
+	e.damage, e.isGenerationUnknown = replicaDamage{}, false
 	h.saveEntry(e, GetKeyRange(e.id))
 }

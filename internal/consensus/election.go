@@ -83,7 +83,7 @@ func (g *group) skipElectionTimeout() {
 }
 
 func (g *group) mayCampaign() bool {
-	return g.isVoter() && !g.isYielding() && !g.host.isDiskSlow() && g.mayVoteFor(g.log.getLastID())
+	return g.isVoter() && !g.isBarredFromLeading() && !g.isYielding() && !g.host.isDiskSlow() && g.mayVoteFor(g.log.getLastID())
 }
 
 // hasPrecedenceOver decides between two simultaneous pre-candidates, which would otherwise grant

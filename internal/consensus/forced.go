@@ -26,6 +26,11 @@ func (h *Host) ForceRecovery(id ident.GroupID) {
 	if e.forced != nil {
 		return
 	}
+	if g := h.groupsByID[id]; g != nil && e.damage.getReason() != "" {
+		g.startSalvage()
+		return
+	}
+	e.damage = replicaDamage{}
 	next := e.descriptor
 	next.Epoch += epochGap + h.config.Random.Uint64N(epochGap)
 	next.Origin, next.Generation = 0, next.Epoch

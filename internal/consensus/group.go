@@ -69,10 +69,13 @@ type group struct {
 	firstPosition, lastPosition storage.Position
 	deferred                    []deferredMessage
 
-	election election
-	handover handover
-	recovery recovery
+	election   election
+	handover   handover
+	recovery   recovery
+	relocation relocation
 	checkpointState
+	repairState
+	digestState
 	inbound        *inboundSnapshot
 	lastTransferID transferID
 }
@@ -92,6 +95,7 @@ type member struct {
 	// report is the member's last answer to a position request, received at reportedAt.
 	report     positionReport
 	reportedAt time.Duration
+	digest     digest
 	follower
 }
 
@@ -233,14 +237,16 @@ func (g *group) setState(state raft.StateType, leader ident.NodeID) {
 
 // applyCommitted may run ahead of the local disk, because a quorum holds each committed entry.
 func (g *group) applyCommitted() {
-	for g.appliedIndex < g.commitIndex && g.host.err == nil {
+	for g.appliedIndex < g.commitIndex && g.host.err == nil && !g.isCheckpointDamaged() {
 		entry := g.log.getEntry(g.appliedIndex + 1)
 		g.appliedIndex++
 		g.bytesSinceCheckpoint += getEntryBytes(entry)
 		if isDescriptorEntry(entry.Data) {
 			continue
 		}
-		if len(entry.Data) > 0 {
+		if isDigestEntry(entry.Data) {
+			g.applyDigestEntry()
+		} else if len(entry.Data) > 0 {
 			if err := g.machine.Apply(entry.GetTerm(), entry.Data); err != nil {
 				g.reportFailure(fmt.Sprintf("apply entry %d", g.appliedIndex), err)
 			}
@@ -263,6 +269,10 @@ func (g *group) stopServing() {
 // compactLog drops applied entries from memory. Every replica keeps an eighth of RetainedBytes, so
 // that after an election it can still serve a follower that is slightly behind.
 func (g *group) compactLog() {
+	if g.isCheckpointDamaged() || g.hasDamagedQuorum() {
+		// The log must continue the snapshot that repairs the replica, and a peer may have to copy it.
+		return
+	}
 	for g.log.base.index < g.appliedIndex && g.log.byteCount > g.host.config.RetainedBytes/8 && !g.isFirstEntryNeeded() {
 		g.log.dropFirst()
 	}

@@ -38,10 +38,13 @@ type Host struct {
 	nodeRecord      nodeRecord
 	wal             sharedLog
 	durableTicket   storage.Ticket
-	lastTransferID  uint64
-	encoder         wire.Writer
-	isDraining      bool
-	err             error
+	// damageTicket is the last batch that recorded or removed damage.
+	damageTicket   storage.Ticket
+	logDamage      storage.LogDamage
+	lastTransferID uint64
+	encoder        wire.Writer
+	isDraining     bool
+	err            error
 }
 
 // NewHost restores every machine from its checkpoint and applies the committed entries of the log.
@@ -57,6 +60,7 @@ func NewHost(config Config) (*Host, error) {
 		peersByID:  map[ident.NodeID]*peer{},
 		watches:    map[ident.NodeID]*watch{},
 		wal:        sharedLog{log: config.Log},
+		logDamage:  config.Log.GetDamage(),
 	}
 	h.incarnation = h.generateNonce()
 	if err := h.loadDirectory(); err != nil {
@@ -65,11 +69,13 @@ func NewHost(config Config) (*Host, error) {
 	if err := config.Log.Replay(h.replayRecord); err != nil {
 		return nil, fmt.Errorf("replay write-ahead log: %w", err)
 	}
+	h.checkReplayedLogs()
 	for _, g := range h.groups {
 		g.loadCheckpoint()
 		g.adoptLoggedDescriptors()
 		g.applyCommitted()
 	}
+	h.checkDamage()
 	if h.err != nil {
 		return nil, h.err
 	}
@@ -124,14 +130,14 @@ func (h *Host) handleGroupMessage(from ident.NodeID, kind messageKind, r *wire.R
 	}
 }
 
-// Propose appends data, which is not empty and does not start with 0xFF, to the log of a group. It has an effect
+// Propose appends data, which is not empty and starts with neither 0xFF nor 0xFD, to the log of a group. It has an effect
 // only between BecomeLeader and StepDown. If Raft drops the proposal, Propose calls StepDown.
 func (h *Host) Propose(group ident.GroupID, data []byte) {
 	g := h.groupsByID[group]
 	if g == nil || !g.isServing || len(data) == 0 {
 		return
 	}
-	invariant.Check(!isDescriptorEntry(data), "a machine's entry does not start with descriptorEntryTag")
+	invariant.Check(!isDescriptorEntry(data) && !isDigestEntry(data), "a machine's entry starts with no tag of the Host")
 	g.proposeEntry(data)
 }
 
@@ -160,7 +166,9 @@ func (h *Host) Advance(elapsed time.Duration) error {
 	isTick := h.now >= h.nextTickAt
 	if isTick {
 		h.nextTickAt = h.now + h.config.HeartbeatInterval/ticksPerHeartbeat
+		h.checkDamage()
 		h.advanceDirectory()
+		h.advanceDigests()
 		h.pullDescriptors()
 		h.sendHellos()
 		for _, g := range h.groups {
@@ -176,6 +184,7 @@ func (h *Host) Advance(elapsed time.Duration) error {
 	if isTick && h.err == nil {
 		h.startDueCheckpoint()
 		for _, g := range h.groups {
+			g.advanceRelocation()
 			g.compactLog()
 		}
 	}
@@ -261,10 +270,11 @@ func (h *Host) GetLeader(group ident.GroupID) (leader ident.NodeID, term uint64)
 // Drain hands over every leadership for which a successor exists, and ends all campaigning.
 func (h *Host) Drain() { h.isDraining = true }
 
-// Close releases the iterators of snapshot transfers. The Host must not be used afterwards.
+// Close releases the iterators of snapshot transfers and digests. The Host must not be used afterwards.
 func (h *Host) Close() {
 	for _, g := range h.groups {
 		g.stopTransfers()
+		g.resetDigest()
 	}
 }
 

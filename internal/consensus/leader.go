@@ -37,6 +37,8 @@ type follower struct {
 	// ineligibleAt is the last time at which the member could not have taken over.
 	ineligibleAt time.Duration
 	transfer     *outboundSnapshot
+	// repairIndex is 0 unless the member's checkpoint is damaged. It then needs a snapshot that includes this entry.
+	repairIndex uint64
 	// snapshotBytes is the volume of snapshots sent since the member was last caught up, plus the log's size at each repeat.
 	snapshotBytes int
 }

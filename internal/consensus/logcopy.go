@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -9,22 +11,42 @@ import (
 // A learner may hold the most recent log that a restarted voter has heard of. The voter then votes for no other
 // log, and the learner cannot campaign. So the voter copies that log (rule N3), in parts and in order. Each
 // state in between is a prefix of the learner's log, and the voter acknowledges none of it to anyone.
+// The same holds for the log of a voter that damage bars from leading.
 
-// findLogSource returns the learner whose log this replica must copy, or nil.
+// findLogSource returns the member whose log this replica must copy, or nil.
 func (g *group) findLogSource() (source *member) {
-	if g.node == nil || g.leader != 0 || !g.isVoter() || g.mayVoteFor(g.log.getLastID()) {
+	if g.node == nil || g.leader != 0 || !g.isVoter() || g.coversReports(g.log.getLastID()) {
 		return nil
 	}
 	for _, m := range g.members {
-		if g.host.now-m.reportedAt > answeringTimeouts*g.host.config.ElectionTimeout || !g.mayVoteFor(m.report.last) {
+		if !g.hasRecentReport(m) || !g.coversReports(m.report.last) {
 			continue
 		}
-		if m.isVoter {
+		if m.isVoter && !m.report.isBarredFromLeading {
 			return nil
 		}
 		source = m
 	}
 	return source
+}
+
+func (g *group) hasRecentReport(m *member) bool {
+	return g.host.now-m.reportedAt <= answeringTimeouts*g.host.config.ElectionTimeout
+}
+
+// coversReports reports that a log that ends at last needs no copy. A recovered replica needs one only to win the
+// vote of a member that cannot lead.
+func (g *group) coversReports(last entryID) bool {
+	return g.mayVoteFor(last) && !slices.ContainsFunc(g.members, func(m *member) bool {
+		return m.isVoter && m.report.isBarredFromLeading && g.hasRecentReport(m) && !last.isAtLeast(m.report.last)
+	})
+}
+
+// announceLog sends the report of a voter that cannot lead, because a recovered member requests none.
+func (g *group) announceLog(m *member, candidate entryID) {
+	if g.isVoter() && g.isCheckpointDamaged() && !candidate.isAtLeast(g.log.getLastID()) {
+		g.sendPositionReport(m)
+	}
 }
 
 func (g *group) requestLogCopy() {
@@ -60,12 +82,16 @@ func (g *group) raiseTerm(term uint64) {
 func (g *group) handleLogRequest(m *member, r *wire.Reader) {
 	term, committed, previous := getOrdinal(r), getEntryID(r), getEntryID(r)
 	g.processReady()
-	if r.Err != nil || g.node == nil || g.isVoter() || g.leader != 0 {
+	if r.Err != nil || g.node == nil || g.isVoter() && !g.isBarredFromLeading() || g.leader != 0 {
 		return
 	}
 	g.raiseTerm(term)
 	if !g.log.containsEntry(previous) {
 		previous = committed
+	}
+	if previous.index < g.log.base.index && !g.maySendCopySnapshot() {
+		// The member may have the entry without knowing that it is committed.
+		previous = g.log.base
 	}
 	// advanceLogCopies sends a snapshot if the entry after previous is no longer in memory.
 	m.isCopyingLog, m.matchIndex, m.nextIndex, m.heardAt = true, committed.index, previous.index+1, g.host.now
@@ -86,11 +112,14 @@ func (g *group) handleLogRequest(m *member, r *wire.Reader) {
 	g.sendMessage(m, false)
 }
 
+// maySendCopySnapshot is false for a voter, whose snapshot would pass for that of a leader.
+func (g *group) maySendCopySnapshot() bool { return !g.isVoter() && !g.isCheckpointDamaged() }
+
 // advanceLogCopies runs on a replica that does not lead.
 func (g *group) advanceLogCopies() {
 	for _, m := range g.members {
 		m.isCopyingLog = m.isCopyingLog && g.leader == 0 && g.isReachable(m)
-		if m.isCopyingLog {
+		if m.isCopyingLog && g.maySendCopySnapshot() {
 			g.advanceTransfer(m)
 		} else {
 			g.stopTransfer(m)
@@ -106,19 +135,24 @@ func (g *group) handleLogEntries(m *member, r *wire.Reader) {
 		return
 	}
 	// The message may be from before the source's log became the most recent one.
-	if !g.mayVoteFor(sourceLast) {
+	if !g.coversReports(sourceLast) {
 		return
 	}
 	last := entries[len(entries)-1]
-	for len(entries) > 0 && g.log.containsEntry(entryID{term: entries[0].GetTerm(), index: entries[0].GetIndex()}) {
-		entries = entries[1:]
-	}
+	entries = g.skipContainedEntries(entries)
 	if len(entries) > 0 && entries[0].GetIndex() <= g.commitIndex {
 		return
 	}
 	g.storeCopiedEntries(entries, min(commitIndex, last.GetIndex()))
 	g.recovery.copied = entryID{term: last.GetTerm(), index: last.GetIndex()}
 	g.requestLogCopy()
+}
+
+func (g *group) skipContainedEntries(entries []*raftpb.Entry) []*raftpb.Entry {
+	for len(entries) > 0 && g.log.containsEntry(entryID{term: entries[0].GetTerm(), index: entries[0].GetIndex()}) {
+		entries = entries[1:]
+	}
+	return entries
 }
 
 // storeCopiedEntries bypasses the library, which accepts entries only from a leader.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -33,7 +34,9 @@ type testMachine struct {
 	// isHandoverBlocked makes PrepareHandover return false.
 	isHandoverBlocked, isPreparing bool
 	cancelCount                    int
-	applyError                     error
+	// skipsVerification disables verifyRecords until the next Restore.
+	skipsVerification bool
+	applyError        error
 }
 
 func getProposalWrite(proposal []byte) (key string, value []byte) {
@@ -60,6 +63,10 @@ func (m *testMachine) Restore(state []byte, records Records) error {
 	m.requireCondition(m.leaderTerm == 0, "Restore during a leadership")
 	m.records, m.dirty, m.inFlight, m.appliedCount = records, map[string][]byte{}, nil, 0
 	m.restoreCount++
+	m.skipsVerification = false
+	if records == (damagedRecords{}) {
+		return nil
+	}
 	if state != nil {
 		m.appliedCount = int(binary.BigEndian.Uint32(state))
 		m.requireCondition(bytes.Equal(state, encodeTestState(m.appliedCount)), "state is damaged")
@@ -70,12 +77,18 @@ func (m *testMachine) Restore(state []byte, records Records) error {
 
 // verifyRecords compares the stored records, overlaid with the later changes, with the history.
 func (m *testMachine) verifyRecords() {
+	if m.skipsVerification {
+		return
+	}
 	expected, actual := map[string][]byte{}, map[string][]byte{}
 	for _, proposal := range m.history.proposals[:m.appliedCount] {
 		key, value := getProposalWrite(proposal)
 		expected[key] = value
 	}
 	iterator, err := m.records.NewIterator(storage.KeyRange{})
+	if errors.Is(err, storage.ErrDamaged) {
+		return
+	}
 	m.requireCondition(err == nil, "NewIterator failed")
 	for key, value, ok := iterator.Next(); ok; key, value, ok = iterator.Next() {
 		stored, err := m.records.Get(key)
@@ -92,6 +105,7 @@ func (m *testMachine) verifyRecords() {
 }
 
 func (m *testMachine) Apply(term uint64, data []byte) error {
+	m.requireCondition(m.records != damagedRecords{}, "Apply without a checkpoint")
 	if m.leaderTerm != 0 {
 		m.requireCondition(term == m.leaderTerm, "Apply of another term precedes StepDown")
 		m.requireCondition(len(m.pendingProposals) > 0 && bytes.Equal(m.pendingProposals[0], data), "Apply is not the next proposal")
@@ -108,6 +122,7 @@ func (m *testMachine) Apply(term uint64, data []byte) error {
 }
 
 func (m *testMachine) BecomeLeader(term uint64) {
+	m.requireCondition(m.records != damagedRecords{}, "BecomeLeader without a checkpoint")
 	m.requireCondition(m.leaderTerm == 0, "BecomeLeader during a leadership")
 	m.requireCondition(m.history.leaders[term] == nil, "a term has two leaders")
 	m.history.leaders[term], m.leaderTerm = m, term

@@ -31,6 +31,7 @@ const (
 	kindProbe
 	kindProbeAnswer
 	kindPlacementRequest
+	kindDigest
 )
 
 type raftFlags byte
@@ -45,6 +46,8 @@ const (
 	flagEligible
 	// flagRecovered reports that the sender has recovered since its start.
 	flagRecovered
+	// flagDamaged reports that the sender needs a snapshot to replace its checkpoint.
+	flagDamaged
 )
 
 const (

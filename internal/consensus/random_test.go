@@ -75,12 +75,17 @@ func (f *faultInjector) injectFault() {
 	}
 }
 
-func (f *faultInjector) replaceDisk(node *testNode) {
-	if !slices.Contains(f.damagedNodes, node.id) {
-		if len(f.damagedNodes) == f.maxDamagedCount {
-			return
-		}
+// admitDamage counts node as damaged, unless that would exceed maxDamagedCount.
+func (f *faultInjector) admitDamage(node *testNode) bool {
+	if !slices.Contains(f.damagedNodes, node.id) && len(f.damagedNodes) < f.maxDamagedCount {
 		f.damagedNodes = append(f.damagedNodes, node.id)
+	}
+	return slices.Contains(f.damagedNodes, node.id)
+}
+
+func (f *faultInjector) replaceDisk(node *testNode) {
+	if !f.admitDamage(node) {
+		return
 	}
 	disk, backups := memdisk.New(), f.backups[node.id]
 	if index := f.random.IntN(len(backups) + 1); index < len(backups) {

@@ -17,7 +17,7 @@ import (
 //	'g' group generation 0x00 number   chunk of the machine's state
 //	'g' group generation 0x01 key      record
 const (
-	groupKeyPrefix = 'g'
+	groupKeyPrefix = storage.ReplicaKeyTag
 
 	sectionState   = 0
 	sectionRecords = 1
@@ -65,17 +65,23 @@ func iterateWithKeyPrefix(writes iter.Seq[storage.Write], prefix []byte) iter.Se
 	}
 }
 
-// sectionReader reads one section of a generation, with keys relative to the section.
+// sectionReader reads one section of a generation, with keys relative to the section. It reports damage to its group.
 type sectionReader struct {
-	store     storage.Store
+	group     *group
 	section   storage.KeyRange
 	keyBuffer []byte
+}
+
+func (g *group) newRecordReader() *sectionReader {
+	return &sectionReader{group: g, section: getSectionRange(g.id, g.manifest.generation, sectionRecords)}
 }
 
 // Get implements Records.
 func (r *sectionReader) Get(key []byte) ([]byte, error) {
 	r.keyBuffer = append(append(r.keyBuffer[:0], r.section.Lower...), key...)
-	return r.store.Get(r.keyBuffer)
+	value, err := r.group.host.config.Store.Get(r.keyBuffer)
+	r.group.recordReadError(err)
+	return value, err
 }
 
 // NewIterator implements Records.
@@ -84,8 +90,9 @@ func (r *sectionReader) NewIterator(keyRange storage.KeyRange) (storage.Iterator
 	if keyRange.Upper != nil {
 		absolute.Upper = slices.Concat(r.section.Lower, keyRange.Upper)
 	}
-	iterator, err := r.store.NewIterator(absolute)
+	iterator, err := r.group.host.config.Store.NewIterator(absolute)
 	if err != nil {
+		r.group.recordReadError(err)
 		return nil, err
 	}
 	return &relativeIterator{Iterator: iterator, prefix: r.section.Lower}, nil

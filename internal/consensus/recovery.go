@@ -30,8 +30,9 @@ type recovery struct {
 }
 
 type positionReport struct {
-	term uint64
-	last entryID
+	term                              uint64
+	last                              entryID
+	isLogDamaged, isBarredFromLeading bool
 }
 
 func (m *member) hasReported() bool { return m.reportedAt != distantPast }
@@ -45,14 +46,20 @@ func (g *group) sendPositionReport(m *member) {
 	w := g.beginMessage(m, kindPositionReport)
 	w.PutUint(g.term)
 	putEntryID(w, g.log.getLastID())
+	w.PutBool(g.isLogDamaged())
+	w.PutBool(g.isBarredFromLeading())
 	g.sendMessage(m, false)
 }
 
 // handlePositionReport replaces an earlier report. Each one covers all that this replica has
 // forgotten, but an earlier one may name an entry that its sender has since lost in a crash.
 func (g *group) handlePositionReport(m *member, r *wire.Reader) {
-	if report := (positionReport{term: getOrdinal(r), last: getEntryID(r)}); r.Err == nil {
+	report := positionReport{term: getOrdinal(r), last: getEntryID(r), isLogDamaged: r.GetBool(), isBarredFromLeading: r.GetBool()}
+	if r.Err == nil {
 		m.report, m.reportedAt = report, g.host.now
+	}
+	if g.recovery.isComplete {
+		g.requestLogCopy()
 	}
 }
 
@@ -72,6 +79,10 @@ func (g *group) mayVoteFor(last entryID) bool {
 
 func (g *group) advanceRecovery() {
 	h, state := g.host, &g.recovery
+	if !state.hasJoined && !h.isDamageSaved() {
+		// After a crash, a new record would make a damaged log look complete.
+		return
+	}
 	hasAllReports := !g.isUnconfirmedSoleVoter()
 	for _, m := range g.members {
 		hasAllReports = hasAllReports && m.hasReported()
@@ -87,6 +98,9 @@ func (g *group) advanceRecovery() {
 	}
 	if hasAllReports {
 		g.joinRaft()
+	}
+	if g.isCheckpointDamaged() {
+		return
 	}
 	if applied := g.log.getID(g.appliedIndex); state.finalPosition == 0 && g.leader != 0 && applied.term == g.term && g.mayVoteFor(applied) {
 		state.finalPosition = g.lastPosition
@@ -132,6 +146,9 @@ func (h *Host) DeclareCurrent(group ident.GroupID) error {
 	g := h.groupsByID[group]
 	if g == nil || !g.isVoter() {
 		return fmt.Errorf("node %d is no voter of group %d", h.config.Self, group)
+	}
+	if reason := g.directoryEntry.damage.getReason(); reason != "" {
+		return fmt.Errorf("the replica of group %d is damaged, and is not current until its peers have repaired it: %s", group, reason)
 	}
 	if !g.recovery.isComplete {
 		g.logger.Warn("operator declared the disk current", "term", g.term, "last_index", g.log.getLastIndex())

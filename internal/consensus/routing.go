@@ -30,6 +30,8 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handleSnapshotChunk(m, r)
 	case kindSnapshotAck:
 		g.handleSnapshotAck(m, r)
+	case kindDigest:
+		g.handleDigest(m, r)
 	case kindLogRequest:
 		g.handleLogRequest(m, r)
 	case kindLogEntries:
@@ -40,6 +42,7 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 // handleRaftMessage also drops the messages on which the library would panic.
 func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raftFlags) {
 	m.isEligible, m.isRecovered = flags&flagEligible != 0, flags&flagRecovered != 0
+	g.trackRepair(m, flags&flagDamaged != 0)
 	messageType := message.GetType()
 	if messageType != raftpb.MsgApp && messageType != raftpb.MsgAppResp {
 		// The checks below need exact state. The frequent types do not, and are processed in batches.
@@ -72,6 +75,10 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := entryID{term: message.GetLogTerm(), index: message.GetIndex()}
+		g.announceLog(m, candidate)
+		if g.hasDamagedQuorum() {
+			return
+		}
 		if !g.mayVoteFor(candidate) || messageType == raftpb.MsgPreVote && g.hasPrecedenceOver(m, candidate) {
 			return
 		}
@@ -149,7 +156,9 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 	if isUrgent {
 		flags |= flagUrgent
 	}
-	if g.recovery.isComplete {
+	if g.isCheckpointDamaged() {
+		flags |= flagDamaged
+	} else if g.recovery.isComplete {
 		flags |= flagRecovered
 	}
 	if g.recovery.isComplete && g.mayCampaign() {

@@ -127,19 +127,34 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 		// The replica has moved to another node.
 		return nil
 	}
-	g.lastPosition, g.term, g.commitIndex = position, term, commitIndex
-	// A gap is a truncated prefix or an installed snapshot. loadCheckpoint verifies the result. Term 0 starts a new replica.
-	if term == 0 || !g.log.containsEntry(previous) {
+	g.lastPosition, g.term = position, term
+	isNewReplica := term == 0
+	if isNewReplica {
+		g.detached = nil
+	} else if g.followsLostRecords(previous) {
+		g.replayDetached(position, previous, entries)
+		return nil
+	}
+	g.commitIndex = commitIndex
+	// A gap is a truncated prefix or an installed snapshot. checkReplayedLogs verifies the result.
+	if isNewReplica || !g.log.containsEntry(previous) {
 		g.log = entryLog{base: previous}
 	}
 	if len(entries) > 0 {
 		g.log.appendEntries(entries, position)
+	}
+	// The log may be much longer than what follows the checkpoint. Committed entries are never replaced.
+	for g.log.base.index < min(g.manifest.last.index, commitIndex) && g.log.byteCount > h.config.RetainedBytes {
+		g.log.dropFirst()
 	}
 	return nil
 }
 
 // truncateLog releases the records that the durable checkpoints of all groups have replaced.
 func (h *Host) truncateLog() {
+	if !h.isDamageSaved() {
+		return
+	}
 	position := h.wal.durablePosition + 1
 	if h.nodeRecord.position != 0 {
 		position = min(position, h.nodeRecord.position)

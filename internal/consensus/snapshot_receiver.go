@@ -20,6 +20,8 @@ type inboundSnapshot struct {
 	sender *member
 	id     transferID
 	last   entryID
+	// isRepair reports that the snapshot replaces a damaged checkpoint.
+	isRepair bool
 	// The chunks from durableCount to receivedCount are in batches, and then in chunks.
 	durableCount, receivedCount uint64
 	batches                     []chunkBatch
@@ -78,13 +80,21 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 			return
 		}
 		g.recordLeaderContact(id.term)
-		if last.index <= g.commitIndex || g.log.containsEntry(last) {
+		isRepair := g.isCheckpointDamaged()
+		if isRepair && last.index < g.log.base.index {
+			// The installation would discard entries that the replica has acknowledged.
+			return
+		}
+		if !isRepair && (last.index <= g.commitIndex || g.log.containsEntry(last)) {
 			g.acknowledgeSnapshot(m, id, last)
 			return
 		}
 		if number == 0 && id.isAfter(g.lastTransferID) {
 			g.discardInboundSnapshot()
-			g.inbound, g.lastTransferID = &inboundSnapshot{sender: m, id: id, last: last}, id
+			g.inbound, g.lastTransferID = &inboundSnapshot{sender: m, id: id, last: last, isRepair: isRepair}, id
+			if isRepair {
+				g.deleteGeneration(g.manifest.generation + 1)
+			}
 		}
 	}
 	s := g.inbound
@@ -114,6 +124,9 @@ func (g *group) writeChunk(chunk, firstKey, lastKey []byte, isFinal bool) {
 		g.stopNode()
 		s.installed = &manifest{generation: generation, last: s.last, term: g.term}
 		batch.Writes = []storage.Write{g.encodeManifest(*s.installed)}
+	}
+	if isFinal && s.isRepair {
+		batch.DeleteRanges = g.listOtherGenerations(generation)
 	}
 	if isFinal || s.receivedCount%chunksPerBatch == 0 {
 		ticket := g.host.config.Store.Commit(batch)
@@ -158,7 +171,14 @@ func (g *group) completeSnapshotWrites() {
 		return
 	}
 	g.inbound = nil
-	g.restoreCheckpoint(*s.installed)
+	if s.isRepair {
+		g.completeRepair()
+	}
+	g.handleRestoreError("restore snapshot", g.restoreCheckpoint(*s.installed))
+	// A failed read of the previous generation no longer matters, and the store reports any other.
+	g.readError.Store(nil)
+	// The log then shows the replica's position even if the store loses the snapshot.
+	g.writeRecord(nil)
 	// The machine could read the previous generation until now.
 	g.deleteGeneration(s.installed.generation - 1)
 	g.logger.Info("installed snapshot", "sender", s.sender.peer.id, "index", s.last.index)

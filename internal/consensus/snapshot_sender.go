@@ -43,6 +43,8 @@ type outboundSnapshot struct {
 	last entryID
 	// iterator is nil once the final chunk has been read.
 	iterator storage.Iterator
+	// hasFailed reports a read error, after which a chunk would appear to be the final one.
+	hasFailed bool
 	// nextChunk has the pairs that were read after the last of chunks.
 	nextChunk wire.Writer
 	// chunks holds the encoded pairs of the chunks from durableCount on.
@@ -55,9 +57,10 @@ func (t *outboundSnapshot) getReadCount() uint64 { return t.durableCount + uint6
 
 func (g *group) advanceTransfer(m *member) {
 	h := g.host
-	isNeeded := m.nextIndex <= g.log.base.index && g.isReachable(m)
-	if t := m.transfer; t != nil && (m.nextIndex > g.log.base.index || m.matchIndex >= t.last.index ||
-		h.now-t.heardAt > snapshotIdleTimeouts*h.config.ElectionTimeout) {
+	isRepair := m.repairIndex != 0
+	isNeeded := (isRepair || m.nextIndex <= g.log.base.index) && g.isReachable(m)
+	if t := m.transfer; t != nil && (!isRepair && (m.nextIndex > g.log.base.index || m.matchIndex >= t.last.index) ||
+		t.hasFailed || h.now-t.heardAt > snapshotIdleTimeouts*h.config.ElectionTimeout) {
 		g.stopTransfer(m)
 	}
 	if m.transfer == nil && isNeeded {
@@ -76,14 +79,14 @@ func (g *group) startTransfer(m *member) {
 	if g.checkpoint != nil {
 		return
 	}
-	if g.manifest.last.index < g.log.base.index {
+	if g.manifest.last.index < max(g.log.base.index, m.repairIndex) {
 		g.isCheckpointRequested = true
 		return
 	}
-	reader := sectionReader{store: h.config.Store, section: getGenerationRange(g.id, g.manifest.generation)}
+	reader := sectionReader{group: g, section: getGenerationRange(g.id, g.manifest.generation)}
 	iterator, err := reader.NewIterator(storage.KeyRange{})
 	if err != nil {
-		g.reportFailure("read snapshot", err)
+		g.handleReadError("read snapshot", err)
 		return
 	}
 	if m.snapshotBytes > 0 {
@@ -108,7 +111,8 @@ func (g *group) stopTransfer(m *member) {
 func (g *group) closeIterator(t *outboundSnapshot) {
 	if t.iterator != nil {
 		if err := t.iterator.Close(); err != nil {
-			g.reportFailure("read snapshot", err)
+			t.hasFailed = true
+			g.handleReadError("read snapshot", err)
 		}
 		t.iterator = nil
 	}
@@ -122,8 +126,7 @@ func (g *group) sendChunk(m *member) (isSent bool) {
 		t.nextNumber = max(t.durableCount, min(t.receivedCount, t.getReadCount()-1))
 	}
 	if t.nextNumber == t.getReadCount() {
-		// After a read error the chunk would appear to be the final one.
-		if t.iterator == nil || len(t.chunks) == snapshotWindow || !g.readChunk(m) || h.err != nil {
+		if t.iterator == nil || len(t.chunks) == snapshotWindow || !g.readChunk(m) || t.hasFailed {
 			return false
 		}
 	}

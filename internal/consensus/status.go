@@ -42,6 +42,16 @@ type GroupStatus struct {
 	WaitingFor []ident.NodeID
 	// IsReceivingSnapshot reports that a snapshot transfer to this replica is in progress.
 	IsReceivingSnapshot bool
+	// Damage describes the damage that the replica's peers have yet to repair, or is empty.
+	Damage string
+	// IsCheckpointDamaged is false if only the log is damaged.
+	IsCheckpointDamaged bool
+	// RepairCount counts the repairs since the replica's start.
+	RepairCount int
+	// VerifiedIndex is the last entry at which the replica's records were found equal to those of a quorum, or 0.
+	VerifiedIndex uint64
+	// IsDigestDisputed reports that another replica has other records, and that no quorum confirms these.
+	IsDigestDisputed bool
 }
 
 // GetStatus describes the replicas in the order of their start.
@@ -52,7 +62,10 @@ func (h *Host) GetStatus() []GroupStatus {
 			Group: g.id, Role: g.getRole(), Term: g.term, Epoch: g.descriptor.Epoch, Leader: g.leader,
 			CheckpointIndex: g.manifest.last.index, AppliedIndex: g.appliedIndex,
 			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(), LastTerm: g.log.getLastID().term,
-			IsRecovered: g.recovery.isComplete, WaitingFor: g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
+			IsRecovered: g.recovery.isComplete && g.directoryEntry.damage.getReason() == "",
+			Damage:      g.directoryEntry.damage.getReason(), IsCheckpointDamaged: g.isCheckpointDamaged(), RepairCount: g.repairCount,
+			VerifiedIndex: g.verifiedIndex, IsDigestDisputed: g.isDigestDisputed(),
+			WaitingFor: g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
 		}
 	}
 	return statuses
@@ -66,7 +79,7 @@ func (g *group) getRole() Role {
 		return RoleRemoved
 	case !g.isVoter():
 		return RoleLearner
-	case !g.recovery.isComplete:
+	case !g.recovery.isComplete || g.isCheckpointDamaged():
 		return RoleRecovering
 	case g.state == raft.StateFollower:
 		return RoleFollower

@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
 // DataStatus tells whose data a node has, and whether any is known to be missing.
@@ -14,6 +15,7 @@ type DataStatus struct {
 	Instance instance.ID
 	// AwaitedPeers has the nodes that a node without a valid Instance has not heard.
 	AwaitedPeers []ident.NodeID
+	Integrity    storage.Integrity
 	// Progress has an element for each replica.
 	Progress map[ident.GroupID]progress.Status
 	// UnfinishedRestore is the ID of the backup whose restore one of the node's shards waits for, or "".
@@ -21,6 +23,7 @@ type DataStatus struct {
 }
 
 func (e *Engine) addDataStatus(status *Status) {
+	status.Integrity = e.store.GetIntegrity()
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
 	if !status.Instance.IsValid() {
 		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.listInstancePeers())

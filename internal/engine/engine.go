@@ -168,6 +168,7 @@ func New(config Config) (*Engine, error) {
 		OpenMachine: e.openMachine, CloseMachine: e.closeMachine,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
+		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,
 		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128,
 		Random: rand.New(rand.NewPCG(e.random.Uint64(), e.random.Uint64())), Logger: e.logger})
 	if err != nil {

@@ -20,7 +20,8 @@ const topologyKey = "t"
 // loadTopology returns the version on the disk, and the later of it and configured.
 func loadTopology(store storage.Store, configured *topology.Topology) (durable, newest *topology.Topology, err error) {
 	value, err := store.Get([]byte(topologyKey))
-	if err != nil {
+	// The peers send the changes that damage has removed.
+	if storage.IsFatal(err) {
 		return nil, nil, err
 	}
 	changes, err := topologyrecord.DecodeChanges(value)
@@ -64,7 +65,12 @@ func (e *Engine) storeTopology() {
 		group := &e.topology.Groups[index]
 		e.host.SetDescriptor(group.ID, group.Initial)
 	}
-	e.store.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte(topologyKey), Value: topologyrecord.EncodeChanges(e.topology.Changes)}}})
+	e.store.Commit(storage.Batch{Writes: e.listNodeWrites()})
+}
+
+// listNodeWrites is consensus.Config.ListNodeWrites.
+func (e *Engine) listNodeWrites() []storage.Write {
+	return []storage.Write{{Key: []byte(topologyKey), Value: topologyrecord.EncodeChanges(e.topology.Changes)}}
 }
 
 // mergeDirectory routes by the descriptors that the host has learned.
@@ -131,11 +137,10 @@ func (e *Engine) readCommittedTopology() {
 	executor.mutex.Lock()
 	value, err := executor.shards[index].GetCommitted(topologyrecord.Key)
 	executor.mutex.Unlock()
-	if err != nil {
+	if storage.IsFatal(err) {
 		e.reportFailure(fmt.Errorf("read the committed topology: %w", err))
-		return
 	}
-	if topologyrecord.DecodeVersion(value.Bytes) <= e.topology.GetVersion() {
+	if err != nil || topologyrecord.DecodeVersion(value.Bytes) <= e.topology.GetVersion() {
 		return
 	}
 	changes, decodeErr := topologyrecord.DecodeChanges(value.Bytes)

@@ -55,6 +55,19 @@ func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Reques
 		checks = append(checks, healthCheck{"restore", false})
 	}
 	writeChecks(writer, checks...)
+	_, _ = fmt.Fprintln(writer, describeStorage(s.engine.GetStatus()))
+}
+
+// describeStorage is no check of its own, because a damaged replica counts as unavailable.
+func describeStorage(status engine.Status) string {
+	damagedCount := 0
+	for _, group := range status.Groups {
+		if group.Damage != "" {
+			damagedCount++
+		}
+	}
+	return fmt.Sprintf("storage: damaged_replicas=%d scrub_passes=%d scrub_progress=%.2f",
+		damagedCount, status.Integrity.ScrubPassCount, status.Integrity.ScrubProgress)
 }
 
 // observeEngine returns the engine's status, and records its first readiness.

@@ -54,6 +54,10 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	for _, usage := range status.Coordinators {
 		result.Coordinators = append(result.Coordinators, s.convertUsage(usage))
 	}
+	result.Scrub = &adminv1.ScrubStatus{
+		PassCount: uint64(status.Integrity.ScrubPassCount), Progress: status.Integrity.ScrubProgress,
+		DamagedFileCount: uint64(status.Integrity.DamagedFileCount),
+	}
 	addDataStatus(result, &status)
 	s.addVersions(result)
 	s.addCertificates(result)
@@ -83,6 +87,8 @@ func (s *Server) convertReplica(group consensus.GroupStatus) *adminv1.ReplicaSta
 		CheckpointIndex: group.CheckpointIndex, AppliedIndex: group.AppliedIndex, CommitIndex: group.CommitIndex, LastIndex: group.LastIndex,
 		IsRecovered: group.IsRecovered, IsReceivingSnapshot: group.IsReceivingSnapshot,
 		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(group.WaitingFor),
+		Damage: group.Damage, IsCheckpointDamaged: group.IsCheckpointDamaged, RepairCount: uint32(group.RepairCount),
+		VerifiedIndex: group.VerifiedIndex, IsDigestDisputed: group.IsDigestDisputed,
 	}
 	if leader := layout.GetNode(group.Leader); leader != nil {
 		replica.Leader = leader.Name

@@ -39,6 +39,8 @@ var faultKinds = []faultKind{
 	{"cluster_crash", 2, false, (*injector).crashCluster},
 	{"old_disk", 6, false, (*injector).restoreOldDisk},
 	{"empty_disk", 6, false, (*injector).wipeDisk},
+	{"store_damage", 10, false, (*injector).damageStore},
+	{"log_damage", 4, false, (*injector).damageLog},
 	{"disk_stall", 10, false, (*injector).stallDisk},
 	{"disk_error", 5, false, (*injector).failDisk},
 	{"drain", 8, false, (*injector).drainNode},
@@ -115,6 +117,7 @@ type nodeFaults struct {
 	backup *memdisk.Disk
 	// hasLostDisk is set from the replacement of the node's disk until all of its replicas have recovered.
 	hasLostDisk bool
+	wasDamaged  bool
 	lastStart   time.Duration
 }
 

@@ -54,6 +54,8 @@ func (i *injector) replaceDisk(target faultTarget, disk *memdisk.Disk) func() {
 		return nil
 	}
 	target.Crash(i.drawBool(0.5))
+	// A backup may have latent damage.
+	disk.Scrub()
 	target.ReplaceDisk(disk)
 	i.nodes[target.Node].hasLostDisk = true
 	return func() { i.startNode(target.Node) }
@@ -67,7 +69,7 @@ func (i *injector) hasLostDisk(node *harness.Node) bool {
 
 // hasRecovered reports that all replicas of node are recovered in the newest topology.
 func (i *injector) hasRecovered(node *harness.Node) bool {
-	if node.IsStopped() {
+	if node.IsStopped() || node.GetDisk().HasDamagedStore() {
 		return false
 	}
 	status := node.GetEngine().GetStatus()

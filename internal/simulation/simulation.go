@@ -223,6 +223,7 @@ func (s *simulation) waitUntilSettled() {
 func (s *simulation) checkFinalState(nodes []*harness.Node) {
 	s.cluster.Tracef("waiting for the cleanup")
 	s.waitUntilAbsent(func() string { return findLeak(nodes) })
+	s.faults.checkIntegrity()
 	s.runTask("the final state", func() {
 		node := drawElement(s.faults.generator, nodes...)
 		s.workload.readAllRecords(node, false)

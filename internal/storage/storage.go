@@ -14,8 +14,10 @@ type Position uint64
 // Log is an append-only sequence of checksummed records.
 type Log interface {
 	// Replay calls visit for each retained record, in order. It is called once, before Append. visit
-	// may keep record. A torn tail is discarded; damage before the tail is an error.
+	// may keep record. It omits a torn tail, and the records that GetDamage reports as lost.
 	Replay(visit func(position Position, record []byte) error) error
+	// GetDamage describes the log as it was opened.
+	GetDamage() LogDamage
 	// Append buffers the concatenation of parts as one record. It does not retain parts.
 	Append(parts ...[]byte) Position
 	// Sync starts to make every appended record durable. Concurrent requests share an fsync.
@@ -38,7 +40,9 @@ type KeyRange struct{ Lower, Upper []byte }
 // are all distinct. The store owns a batch after Commit.
 type Batch struct {
 	DeleteRanges []KeyRange
-	Writes       []Write
+	// SalvageRanges become readable again if they are damaged. Their keys may then be absent or have earlier values.
+	SalvageRanges []KeyRange
+	Writes        []Write
 	// DeferredWrites may be nil. The store iterates it once, on any goroutine, and keeps what it yields.
 	DeferredWrites iter.Seq[Write]
 }
@@ -74,6 +78,8 @@ type Store interface {
 	// GetDurable returns the highest ticket up to which all batches are durable. An error is
 	// permanent, and the node must stop.
 	GetDurable() (Ticket, error)
+	// GetIntegrity reflects at least the batches that GetDurable has reported. Damage persists across restarts.
+	GetIntegrity() Integrity
 }
 
 // Iterator is a point-in-time cursor over a Store. Its methods other than Close may run concurrently

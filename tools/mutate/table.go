@@ -15,7 +15,7 @@ var (
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listInputMutants(),
-		listRecoveryMutants(), listMembershipMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
+		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listLargeTransactionMutants(), listFreshnessMutants(), listCleanupMutants(), listProcessMutants(),
 		listLossMutants())
 }

@@ -18,7 +18,7 @@ func listMembershipMutants() []mutant {
 			"for _, id := range next.Placement { if !next.HasMember(id) { members = append(members, g.newMember(id, 0)) } }; ")),
 		newMutant("learner-report-waived", replaceText(recoveryFile, "return m.reportedAt != distantPast", "return m.reportedAt != distantPast || !m.isVoter")),
 		newMutant("stored-descriptor-trusted", disableCondition("consensus/host.go", "version > g.descriptor.GetVersion()")),
-		newMutant("learner-log-not-copied", replaceText(recoveryFile, "g.requestLogCopy()", "")),
+		newMutant("learner-log-not-copied", insertAfter("consensus/logcopy.go", "func (g *group) requestLogCopy() {", " return;")),
 		newMutant("commit-learned-only-from-leader", replaceText("consensus/host.go", "h.exchangeDescriptor(from, id, version)", "")),
 		newMutant("removed-replica-keeps-no-tombstone", insertAfter(directoryFile, "e.hasReplica = r.GetBool()",
 			"; if !e.hasReplica { e.hasReplica = e.descriptor.HasMember(h.config.Self); return nil }")),

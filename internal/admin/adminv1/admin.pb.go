@@ -658,7 +658,8 @@ type NodeStatus struct {
 	// The nodes that a node without an instance has not heard.
 	AwaitedPeers []string `protobuf:"bytes,61,rep,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
 	// The ID of the backup whose unfinished restore keeps applications from the node's shards.
-	UnfinishedRestore string `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
+	UnfinishedRestore string       `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
+	Scrub             *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -910,6 +911,75 @@ func (x *NodeStatus) GetUnfinishedRestore() string {
 	return ""
 }
 
+func (x *NodeStatus) GetScrub() *ScrubStatus {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
+}
+
+// ScrubStatus describes the verification of the store's tables since the node's start.
+type ScrubStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PassCount uint64                 `protobuf:"varint,1,opt,name=pass_count,json=passCount,proto3" json:"pass_count,omitempty"`
+	// The verified fraction of the current pass; 1 between two passes.
+	Progress         float64 `protobuf:"fixed64,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	DamagedFileCount uint64  `protobuf:"varint,3,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ScrubStatus) Reset() {
+	*x = ScrubStatus{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubStatus) ProtoMessage() {}
+
+func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
+func (*ScrubStatus) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ScrubStatus) GetPassCount() uint64 {
+	if x != nil {
+		return x.PassCount
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetDamagedFileCount() uint64 {
+	if x != nil {
+		return x.DamagedFileCount
+	}
+	return 0
+}
+
 type CertificateStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "node", "ca" or "server".
@@ -923,7 +993,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1005,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1018,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CertificateStatus) GetKind() string {
@@ -1005,14 +1075,24 @@ type ReplicaStatus struct {
 	// What loss was at the group's last forced recovery.
 	AcceptedLoss *LossEvidence `protobuf:"bytes,63,opt,name=accepted_loss,json=acceptedLoss,proto3" json:"accepted_loss,omitempty"`
 	// The group has a loss, or the replica is a leader that waits for evidence.
-	IsRefusing    bool `protobuf:"varint,64,opt,name=is_refusing,json=isRefusing,proto3" json:"is_refusing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRefusing bool `protobuf:"varint,64,opt,name=is_refusing,json=isRefusing,proto3" json:"is_refusing,omitempty"`
+	// The damage that the replica's peers have yet to repair; empty if there is none.
+	Damage string `protobuf:"bytes,70,opt,name=damage,proto3" json:"damage,omitempty"`
+	// False if only the log is damaged.
+	IsCheckpointDamaged bool `protobuf:"varint,71,opt,name=is_checkpoint_damaged,json=isCheckpointDamaged,proto3" json:"is_checkpoint_damaged,omitempty"`
+	// The repairs since the replica's start.
+	RepairCount uint32 `protobuf:"varint,72,opt,name=repair_count,json=repairCount,proto3" json:"repair_count,omitempty"`
+	// The last entry at which the replica's records were found equal to those of a quorum.
+	VerifiedIndex uint64 `protobuf:"varint,73,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
+	// Another replica has other records, and no quorum confirms these.
+	IsDigestDisputed bool `protobuf:"varint,74,opt,name=is_digest_disputed,json=isDigestDisputed,proto3" json:"is_digest_disputed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1104,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1117,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -1180,6 +1260,41 @@ func (x *ReplicaStatus) GetIsRefusing() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetIsCheckpointDamaged() bool {
+	if x != nil {
+		return x.IsCheckpointDamaged
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetRepairCount() uint32 {
+	if x != nil {
+		return x.RepairCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetVerifiedIndex() uint64 {
+	if x != nil {
+		return x.VerifiedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetIsDigestDisputed() bool {
+	if x != nil {
+		return x.IsDigestDisputed
+	}
+	return false
+}
+
 // LossEvidence is a node's proof that a group had committed entries which its log lacks.
 type LossEvidence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1193,7 +1308,7 @@ type LossEvidence struct {
 
 func (x *LossEvidence) Reset() {
 	*x = LossEvidence{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1320,7 @@ func (x *LossEvidence) String() string {
 func (*LossEvidence) ProtoMessage() {}
 
 func (x *LossEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1333,7 @@ func (x *LossEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossEvidence.ProtoReflect.Descriptor instead.
 func (*LossEvidence) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LossEvidence) GetWitness() string {
@@ -1253,7 +1368,7 @@ type RecoverGroupRequest struct {
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1380,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1393,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoverGroupRequest) GetTarget() *Target {
@@ -1310,7 +1425,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1437,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1450,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 // RecoveryReport is the result of the recover command.
@@ -1348,7 +1463,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1475,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1488,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveryReport) GetGroups() []*GroupRecovery {
@@ -1391,16 +1506,18 @@ type GroupRecovery struct {
 	// No reachable node has an entry of the group.
 	IsEmpty bool `protobuf:"varint,3,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	// Commits after this time may be lost, or all if it is absent.
-	LogTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
-	Loss          *LossEvidence          `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
-	IsRecovered   bool                   `protobuf:"varint,6,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	LogTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
+	Loss        *LossEvidence          `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
+	IsRecovered bool                   `protobuf:"varint,6,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	// The best replica has a damaged checkpoint, so records of any age may be lost.
+	IsDamaged     bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecovery) Reset() {
 	*x = GroupRecovery{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1529,7 @@ func (x *GroupRecovery) String() string {
 func (*GroupRecovery) ProtoMessage() {}
 
 func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1542,7 @@ func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecovery.ProtoReflect.Descriptor instead.
 func (*GroupRecovery) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupRecovery) GetGroup() string {
@@ -1470,6 +1587,13 @@ func (x *GroupRecovery) GetIsRecovered() bool {
 	return false
 }
 
+func (x *GroupRecovery) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
+}
+
 // Usage is what transactions hold.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1493,7 +1617,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1629,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1642,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Usage) GetCoordinator() string {
@@ -1609,7 +1733,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1745,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1758,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Counters) GetCommits() uint64 {
@@ -1787,7 +1911,7 @@ type ProcessStatus struct {
 
 func (x *ProcessStatus) Reset() {
 	*x = ProcessStatus{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1923,7 @@ func (x *ProcessStatus) String() string {
 func (*ProcessStatus) ProtoMessage() {}
 
 func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1936,7 @@ func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStatus.ProtoReflect.Descriptor instead.
 func (*ProcessStatus) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProcessStatus) GetPid() int32 {
@@ -1871,7 +1995,7 @@ type InjectClockFaultRequest struct {
 
 func (x *InjectClockFaultRequest) Reset() {
 	*x = InjectClockFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2007,7 @@ func (x *InjectClockFaultRequest) String() string {
 func (*InjectClockFaultRequest) ProtoMessage() {}
 
 func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2020,7 @@ func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InjectClockFaultRequest) GetStep() *durationpb.Duration {
@@ -1928,7 +2052,7 @@ type InjectClockFaultResponse struct {
 
 func (x *InjectClockFaultResponse) Reset() {
 	*x = InjectClockFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2064,7 @@ func (x *InjectClockFaultResponse) String() string {
 func (*InjectClockFaultResponse) ProtoMessage() {}
 
 func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2077,7 @@ func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 // InjectLinkFaultRequest replaces the fault of each selected link. A request that sets no fault heals them.
@@ -1971,7 +2095,7 @@ type InjectLinkFaultRequest struct {
 
 func (x *InjectLinkFaultRequest) Reset() {
 	*x = InjectLinkFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2107,7 @@ func (x *InjectLinkFaultRequest) String() string {
 func (*InjectLinkFaultRequest) ProtoMessage() {}
 
 func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2120,7 @@ func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InjectLinkFaultRequest) GetPeers() []string {
@@ -2035,7 +2159,7 @@ type InjectLinkFaultResponse struct {
 
 func (x *InjectLinkFaultResponse) Reset() {
 	*x = InjectLinkFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2171,7 @@ func (x *InjectLinkFaultResponse) String() string {
 func (*InjectLinkFaultResponse) ProtoMessage() {}
 
 func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2184,7 @@ func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type InjectDiskFaultRequest struct {
@@ -2073,7 +2197,7 @@ type InjectDiskFaultRequest struct {
 
 func (x *InjectDiskFaultRequest) Reset() {
 	*x = InjectDiskFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2209,7 @@ func (x *InjectDiskFaultRequest) String() string {
 func (*InjectDiskFaultRequest) ProtoMessage() {}
 
 func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2222,7 @@ func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InjectDiskFaultRequest) GetStall() *durationpb.Duration {
@@ -2116,7 +2240,7 @@ type InjectDiskFaultResponse struct {
 
 func (x *InjectDiskFaultResponse) Reset() {
 	*x = InjectDiskFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2252,7 @@ func (x *InjectDiskFaultResponse) String() string {
 func (*InjectDiskFaultResponse) ProtoMessage() {}
 
 func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2265,7 @@ func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type InjectSiteFaultRequest struct {
@@ -2159,7 +2283,7 @@ type InjectSiteFaultRequest struct {
 
 func (x *InjectSiteFaultRequest) Reset() {
 	*x = InjectSiteFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2295,7 @@ func (x *InjectSiteFaultRequest) String() string {
 func (*InjectSiteFaultRequest) ProtoMessage() {}
 
 func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2308,7 @@ func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InjectSiteFaultRequest) GetSite() string {
@@ -2258,7 +2382,7 @@ type InjectSiteFaultResponse struct {
 
 func (x *InjectSiteFaultResponse) Reset() {
 	*x = InjectSiteFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2394,7 @@ func (x *InjectSiteFaultResponse) String() string {
 func (*InjectSiteFaultResponse) ProtoMessage() {}
 
 func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2407,7 @@ func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type DeclareCurrentRequest struct {
@@ -2296,7 +2420,7 @@ type DeclareCurrentRequest struct {
 
 func (x *DeclareCurrentRequest) Reset() {
 	*x = DeclareCurrentRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2432,7 @@ func (x *DeclareCurrentRequest) String() string {
 func (*DeclareCurrentRequest) ProtoMessage() {}
 
 func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2445,7 @@ func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentRequest.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeclareCurrentRequest) GetGroup() string {
@@ -2340,7 +2464,7 @@ type DeclareCurrentResponse struct {
 
 func (x *DeclareCurrentResponse) Reset() {
 	*x = DeclareCurrentResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2476,7 @@ func (x *DeclareCurrentResponse) String() string {
 func (*DeclareCurrentResponse) ProtoMessage() {}
 
 func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2489,7 @@ func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentResponse.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeclareCurrentResponse) GetGroups() []string {
@@ -2383,7 +2507,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2519,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2532,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -2420,7 +2544,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2556,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2569,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -2468,7 +2592,7 @@ type StoreVersionRequest struct {
 
 func (x *StoreVersionRequest) Reset() {
 	*x = StoreVersionRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2604,7 @@ func (x *StoreVersionRequest) String() string {
 func (*StoreVersionRequest) ProtoMessage() {}
 
 func (x *StoreVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2617,7 @@ func (x *StoreVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreVersionRequest.ProtoReflect.Descriptor instead.
 func (*StoreVersionRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreVersionRequest) GetTarget() *Target {
@@ -2525,7 +2649,7 @@ type StoreVersionResponse struct {
 
 func (x *StoreVersionResponse) Reset() {
 	*x = StoreVersionResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2661,7 @@ func (x *StoreVersionResponse) String() string {
 func (*StoreVersionResponse) ProtoMessage() {}
 
 func (x *StoreVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2674,7 @@ func (x *StoreVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreVersionResponse.ProtoReflect.Descriptor instead.
 func (*StoreVersionResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 // TopologyChange is the difference between two successive versions of the topology.
@@ -2576,7 +2700,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2712,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2725,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TopologyChange) GetKind() string {
@@ -2693,7 +2817,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2829,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2842,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -2771,7 +2895,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2907,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2920,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type GetTopologyResponse struct {
@@ -2812,7 +2936,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2948,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2961,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -2876,7 +3000,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3012,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3025,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -2941,7 +3065,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3077,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3090,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -3013,7 +3137,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3149,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3162,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -3056,7 +3180,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3192,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3205,7 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
@@ -3133,7 +3257,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xff\t\n" +
+	"waitingFor\"\xb4\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3176,12 +3301,18 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x11certificate_error\x18- \x01(\tR\x10certificateError\x12\x1a\n" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
-	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\"~\n" +
+	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x123\n" +
+	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\"v\n" +
+	"\vScrubStatus\x12\x1d\n" +
+	"\n" +
+	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
+	"\bprogress\x18\x02 \x01(\x01R\bprogress\x12,\n" +
+	"\x12damaged_file_count\x18\x03 \x01(\x04R\x10damagedFileCount\"~\n" +
 	"\x11CertificateStatus\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xd7\x05\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\x9b\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -3207,7 +3338,12 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04loss\x18> \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12C\n" +
 	"\raccepted_loss\x18? \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\facceptedLoss\x12\x1f\n" +
 	"\vis_refusing\x18@ \x01(\bR\n" +
-	"isRefusing\"\x8f\x01\n" +
+	"isRefusing\x12\x16\n" +
+	"\x06damage\x18F \x01(\tR\x06damage\x122\n" +
+	"\x15is_checkpoint_damaged\x18G \x01(\bR\x13isCheckpointDamaged\x12!\n" +
+	"\frepair_count\x18H \x01(\rR\vrepairCount\x12%\n" +
+	"\x0everified_index\x18I \x01(\x04R\rverifiedIndex\x12,\n" +
+	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputed\"\x8f\x01\n" +
 	"\fLossEvidence\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12=\n" +
 	"\freceive_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vreceiveTime\x12&\n" +
@@ -3218,14 +3354,16 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\"\x16\n" +
 	"\x14RecoverGroupResponse\"I\n" +
 	"\x0eRecoveryReport\x127\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xe2\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\x81\x02\n" +
 	"\rGroupRecovery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x19\n" +
 	"\bis_empty\x18\x03 \x01(\bR\aisEmpty\x125\n" +
 	"\blog_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\alogTime\x122\n" +
 	"\x04loss\x18\x05 \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12!\n" +
-	"\fis_recovered\x18\x06 \x01(\bR\visRecovered\"\x92\x02\n" +
+	"\fis_recovered\x18\x06 \x01(\bR\visRecovered\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\a \x01(\bR\tisDamaged\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +
@@ -3380,7 +3518,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -3392,154 +3530,156 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*UnreachableNode)(nil),             // 7: fencetx.admin.v1.UnreachableNode
 	(*RecoveringReplica)(nil),           // 8: fencetx.admin.v1.RecoveringReplica
 	(*NodeStatus)(nil),                  // 9: fencetx.admin.v1.NodeStatus
-	(*CertificateStatus)(nil),           // 10: fencetx.admin.v1.CertificateStatus
-	(*ReplicaStatus)(nil),               // 11: fencetx.admin.v1.ReplicaStatus
-	(*LossEvidence)(nil),                // 12: fencetx.admin.v1.LossEvidence
-	(*RecoverGroupRequest)(nil),         // 13: fencetx.admin.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),        // 14: fencetx.admin.v1.RecoverGroupResponse
-	(*RecoveryReport)(nil),              // 15: fencetx.admin.v1.RecoveryReport
-	(*GroupRecovery)(nil),               // 16: fencetx.admin.v1.GroupRecovery
-	(*Usage)(nil),                       // 17: fencetx.admin.v1.Usage
-	(*Counters)(nil),                    // 18: fencetx.admin.v1.Counters
-	(*ProcessStatus)(nil),               // 19: fencetx.admin.v1.ProcessStatus
-	(*InjectClockFaultRequest)(nil),     // 20: fencetx.admin.v1.InjectClockFaultRequest
-	(*InjectClockFaultResponse)(nil),    // 21: fencetx.admin.v1.InjectClockFaultResponse
-	(*InjectLinkFaultRequest)(nil),      // 22: fencetx.admin.v1.InjectLinkFaultRequest
-	(*InjectLinkFaultResponse)(nil),     // 23: fencetx.admin.v1.InjectLinkFaultResponse
-	(*InjectDiskFaultRequest)(nil),      // 24: fencetx.admin.v1.InjectDiskFaultRequest
-	(*InjectDiskFaultResponse)(nil),     // 25: fencetx.admin.v1.InjectDiskFaultResponse
-	(*InjectSiteFaultRequest)(nil),      // 26: fencetx.admin.v1.InjectSiteFaultRequest
-	(*InjectSiteFaultResponse)(nil),     // 27: fencetx.admin.v1.InjectSiteFaultResponse
-	(*DeclareCurrentRequest)(nil),       // 28: fencetx.admin.v1.DeclareCurrentRequest
-	(*DeclareCurrentResponse)(nil),      // 29: fencetx.admin.v1.DeclareCurrentResponse
-	(*FinalizeUpgradeRequest)(nil),      // 30: fencetx.admin.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),     // 31: fencetx.admin.v1.FinalizeUpgradeResponse
-	(*StoreVersionRequest)(nil),         // 32: fencetx.admin.v1.StoreVersionRequest
-	(*StoreVersionResponse)(nil),        // 33: fencetx.admin.v1.StoreVersionResponse
-	(*TopologyChange)(nil),              // 34: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),              // 35: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),          // 36: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),         // 37: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),       // 38: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),      // 39: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),      // 40: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),     // 41: fencetx.admin.v1.YieldLeadershipResponse
-	(*Target)(nil),                      // 42: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),         // 43: google.protobuf.Duration
-	(*Histogram)(nil),                   // 44: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 45: fencetx.admin.v1.HotRecord
-	(*timestamppb.Timestamp)(nil),       // 46: google.protobuf.Timestamp
-	(*GetOverviewRequest)(nil),          // 47: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 48: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 49: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 50: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 51: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 52: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 53: fencetx.admin.v1.InjectResourceFaultRequest
-	(*GetOverviewResponse)(nil),         // 54: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 55: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 56: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 57: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 58: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 59: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 60: fencetx.admin.v1.InjectResourceFaultResponse
+	(*ScrubStatus)(nil),                 // 10: fencetx.admin.v1.ScrubStatus
+	(*CertificateStatus)(nil),           // 11: fencetx.admin.v1.CertificateStatus
+	(*ReplicaStatus)(nil),               // 12: fencetx.admin.v1.ReplicaStatus
+	(*LossEvidence)(nil),                // 13: fencetx.admin.v1.LossEvidence
+	(*RecoverGroupRequest)(nil),         // 14: fencetx.admin.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),        // 15: fencetx.admin.v1.RecoverGroupResponse
+	(*RecoveryReport)(nil),              // 16: fencetx.admin.v1.RecoveryReport
+	(*GroupRecovery)(nil),               // 17: fencetx.admin.v1.GroupRecovery
+	(*Usage)(nil),                       // 18: fencetx.admin.v1.Usage
+	(*Counters)(nil),                    // 19: fencetx.admin.v1.Counters
+	(*ProcessStatus)(nil),               // 20: fencetx.admin.v1.ProcessStatus
+	(*InjectClockFaultRequest)(nil),     // 21: fencetx.admin.v1.InjectClockFaultRequest
+	(*InjectClockFaultResponse)(nil),    // 22: fencetx.admin.v1.InjectClockFaultResponse
+	(*InjectLinkFaultRequest)(nil),      // 23: fencetx.admin.v1.InjectLinkFaultRequest
+	(*InjectLinkFaultResponse)(nil),     // 24: fencetx.admin.v1.InjectLinkFaultResponse
+	(*InjectDiskFaultRequest)(nil),      // 25: fencetx.admin.v1.InjectDiskFaultRequest
+	(*InjectDiskFaultResponse)(nil),     // 26: fencetx.admin.v1.InjectDiskFaultResponse
+	(*InjectSiteFaultRequest)(nil),      // 27: fencetx.admin.v1.InjectSiteFaultRequest
+	(*InjectSiteFaultResponse)(nil),     // 28: fencetx.admin.v1.InjectSiteFaultResponse
+	(*DeclareCurrentRequest)(nil),       // 29: fencetx.admin.v1.DeclareCurrentRequest
+	(*DeclareCurrentResponse)(nil),      // 30: fencetx.admin.v1.DeclareCurrentResponse
+	(*FinalizeUpgradeRequest)(nil),      // 31: fencetx.admin.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),     // 32: fencetx.admin.v1.FinalizeUpgradeResponse
+	(*StoreVersionRequest)(nil),         // 33: fencetx.admin.v1.StoreVersionRequest
+	(*StoreVersionResponse)(nil),        // 34: fencetx.admin.v1.StoreVersionResponse
+	(*TopologyChange)(nil),              // 35: fencetx.admin.v1.TopologyChange
+	(*GroupPlacement)(nil),              // 36: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 37: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 38: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 39: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 40: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 41: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 42: fencetx.admin.v1.YieldLeadershipResponse
+	(*Target)(nil),                      // 43: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 44: google.protobuf.Duration
+	(*Histogram)(nil),                   // 45: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 46: fencetx.admin.v1.HotRecord
+	(*timestamppb.Timestamp)(nil),       // 47: google.protobuf.Timestamp
+	(*GetOverviewRequest)(nil),          // 48: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 49: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 50: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 51: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 52: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 53: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 54: fencetx.admin.v1.InjectResourceFaultRequest
+	(*GetOverviewResponse)(nil),         // 55: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 56: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 57: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 58: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 59: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 60: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 61: fencetx.admin.v1.InjectResourceFaultResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	42, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	43, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	43, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	43, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	44, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	44, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	43, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
-	17, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
-	17, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
-	18, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
+	44, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	18, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
+	18, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
+	19, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	35, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	43, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
-	11, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
-	17, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
-	18, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
-	19, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	44, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	45, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
-	10, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
-	46, // 23: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	46, // 24: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	12, // 25: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	12, // 26: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	46, // 27: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
-	42, // 28: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
-	16, // 29: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
-	46, // 30: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
-	12, // 31: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
-	43, // 32: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	43, // 33: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	43, // 34: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	43, // 35: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	43, // 36: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	43, // 37: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	43, // 38: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	20, // 39: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	22, // 40: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	24, // 41: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	42, // 42: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
-	34, // 43: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	35, // 44: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	34, // 45: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	34, // 46: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	34, // 47: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 48: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 49: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 50: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	47, // 51: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	48, // 52: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	49, // 53: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	50, // 54: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	51, // 55: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	52, // 56: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	20, // 57: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	22, // 58: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	24, // 59: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	53, // 60: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	26, // 61: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	28, // 62: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	13, // 63: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
-	30, // 64: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
-	32, // 65: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
-	36, // 66: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	38, // 67: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	40, // 68: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 69: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 70: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 71: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	54, // 72: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	55, // 73: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	56, // 74: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	57, // 75: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	58, // 76: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	59, // 77: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	21, // 78: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	23, // 79: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	25, // 80: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	60, // 81: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	27, // 82: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	29, // 83: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	14, // 84: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
-	31, // 85: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
-	33, // 86: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
-	37, // 87: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	39, // 88: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	41, // 89: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	69, // [69:90] is the sub-list for method output_type
-	48, // [48:69] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	36, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	44, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	12, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
+	18, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
+	19, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
+	20, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
+	45, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	46, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
+	10, // 23: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
+	47, // 24: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	47, // 25: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	13, // 26: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	13, // 27: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	47, // 28: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
+	43, // 29: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
+	17, // 30: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
+	47, // 31: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
+	13, // 32: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
+	44, // 33: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	44, // 34: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	44, // 35: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	44, // 36: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	44, // 37: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	44, // 38: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	44, // 39: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	21, // 40: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	23, // 41: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	25, // 42: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	43, // 43: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
+	35, // 44: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	36, // 45: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	35, // 46: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	35, // 47: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	35, // 48: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 49: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 50: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 51: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	48, // 52: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	49, // 53: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	50, // 54: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	51, // 55: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	52, // 56: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	53, // 57: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	21, // 58: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	23, // 59: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	25, // 60: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	54, // 61: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	27, // 62: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	29, // 63: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	14, // 64: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
+	31, // 65: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
+	33, // 66: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
+	37, // 67: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	39, // 68: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	41, // 69: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 70: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 71: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 72: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	55, // 73: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	56, // 74: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	57, // 75: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	58, // 76: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	59, // 77: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	60, // 78: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	22, // 79: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	24, // 80: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	26, // 81: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	61, // 82: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	28, // 83: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	30, // 84: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	15, // 85: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
+	32, // 86: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
+	34, // 87: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
+	38, // 88: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	40, // 89: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	42, // 90: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	70, // [70:91] is the sub-list for method output_type
+	49, // [49:70] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -3549,8 +3689,8 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	}
 	file_fencetx_admin_v1_inspect_proto_init()
 	file_fencetx_admin_v1_load_proto_init()
-	file_fencetx_admin_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
-	file_fencetx_admin_v1_admin_proto_msgTypes[26].OneofWrappers = []any{
+	file_fencetx_admin_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fencetx_admin_v1_admin_proto_msgTypes[27].OneofWrappers = []any{
 		(*InjectSiteFaultRequest_Clock)(nil),
 		(*InjectSiteFaultRequest_Link)(nil),
 		(*InjectSiteFaultRequest_Disk)(nil),
@@ -3561,7 +3701,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// damageTimeout is how long a node may run on a failing disk before it is killed.
+const damageTimeout = 3 * time.Second
 
 var platformKinds = []kind{{"full-disk", true, (*sequence).fillDisk}}
 

@@ -3,16 +3,9 @@ package faults
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"syscall"
-	"time"
 )
-
-// damageTimeout is how long a node may run on a damaged disk before it is killed.
-const damageTimeout = 3 * time.Second
 
 func (s *sequence) killNodes(ctx context.Context) error { return s.killAndRestart(ctx, s.drawNodes(2)) }
 
@@ -80,55 +73,4 @@ func (s *sequence) rollBackNode(ctx context.Context) error {
 	return s.changeDisk(ctx, index, func(directory string) error {
 		return errors.Join(os.RemoveAll(directory), os.Rename(backup, directory))
 	})
-}
-
-func (s *sequence) corruptLog(ctx context.Context) error { return s.corruptFiles(ctx, "wal/*.wal") }
-
-func (s *sequence) corruptCheckpoint(ctx context.Context) error {
-	// Pebble takes a damaged manifest for one that ends there, so the store may open in an older state.
-	return s.corruptFiles(ctx, [...]string{"store/*.sst", "store/MANIFEST-*"}[s.random.IntN(2)])
-}
-
-// corruptFiles restarts a node with one wrong bit in each file that matches pattern. The node may not
-// have read those bits when damageTimeout ends, so its directory is emptied in every case.
-func (s *sequence) corruptFiles(ctx context.Context, pattern string) error {
-	index := s.drawNodes(1)[0]
-	// The number of files depends on timing, so they must not consume the sequence's random numbers.
-	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
-	if err := errors.Join(waitReady(ctx, s.Testbed), s.Testbed.KillNodes([]int{index})); err != nil {
-		return err
-	}
-	hasStopped, err := s.Testbed.RunDamagedNode(ctx, index, damageTimeout, func() error {
-		directory := s.Testbed.GetProcess(index).DataDirectory
-		entries, err := os.ReadDir(filepath.Join(directory, filepath.Dir(pattern)))
-		fileCount := 0
-		for _, entry := range entries {
-			if isMatch, _ := filepath.Match(filepath.Base(pattern), entry.Name()); isMatch {
-				err = errors.Join(err, flipBit(filepath.Join(directory, filepath.Dir(pattern), entry.Name()), random))
-				fileCount++
-			}
-		}
-		s.addDescription("%s files=%d", pattern, fileCount)
-		return errors.Join(err, s.Testbed.RestartNodes([]int{index}))
-	})
-	if s.addDescription("stopped_itself=%t", hasStopped); err != nil {
-		return err
-	}
-	return s.changeDisk(ctx, index, os.RemoveAll)
-}
-
-// flipBit changes a byte that is not 0, because most of a log segment is padding.
-func flipBit(path string, random *rand.Rand) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("corrupt a file: %w", err)
-	}
-	const maxDrawCount = 100_000
-	for range min(len(content), maxDrawCount) {
-		if offset := random.IntN(len(content)); content[offset] != 0 {
-			content[offset] ^= 1 << random.IntN(8)
-			break
-		}
-	}
-	return os.WriteFile(path, content, 0o644)
 }

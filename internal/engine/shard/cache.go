@@ -168,8 +168,7 @@ func (l *Leader) loadRecord(key protocol.Key) *lock.Record {
 	return record
 }
 
-// loadValue reads an unloaded record from the store. An error stops the node, and ends the lease so that the
-// record is not served.
+// loadValue reads an unloaded record from the store. An error ends the lease, so that the record is not served.
 func (l *Leader) loadValue(record *lock.Record) {
 	c := &l.cache
 	c.keyBuffer = appendStoredKey(c.keyBuffer[:0], record.Key)

@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -109,10 +110,14 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	return l
 }
 
+// reportFailure ends the lease. Damage to the checkpoint also ends the leadership, because the host has seen the
+// failed read. Any other error stops the node.
 func (l *Leader) reportFailure(err error) {
 	l.isFailed = true
 	l.batcher.Close()
-	l.env.Fail(fmt.Errorf("shard %s: %w", l.getName(), err))
+	if storage.IsFatal(err) {
+		l.env.Fail(fmt.Errorf("shard %s: %w", l.getName(), err))
+	}
 }
 
 func (l *Leader) getName() string { return l.env.Topology.GetGroup(l.replica.group).Name }

@@ -131,6 +131,10 @@ func (p *Pin) checkView() *txerror.Error {
 	if v.isClosed {
 		return txerror.New(txerror.Aborted, "shard %s closed the snapshot at timestamp %d before it was complete", l.getName(), v.id.Timestamp)
 	}
+	if l.isFailed {
+		// The cache may have a record whose read failed.
+		return txerror.New(txerror.Unavailable, "shard %s cannot read its store", l.getName())
+	}
 	v.byteCount = p.byteCount
 	totalBytes := 0
 	for _, other := range l.views {

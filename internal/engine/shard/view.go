@@ -71,7 +71,7 @@ func (v *View) setTimer() {
 // HandleTimer closes an abandoned view.
 func (v *View) HandleTimer() { v.Close() }
 
-// Close releases the view. It waits for at most one ReadPage. A read error of the view stops the node, as any other does.
+// Close releases the view. It waits for at most one ReadPage. A read error stops the node, unless damage has caused it.
 func (v *View) Close() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -82,7 +82,7 @@ func (v *View) Close() {
 	v.isClosed, l.views = true, slices.DeleteFunc(l.views, func(other *View) bool { return other == v })
 	v.timer.Stop()
 	if v.checkpoint != nil {
-		if err := v.checkpoint.Close(); err != nil {
+		if err := v.checkpoint.Close(); storage.IsFatal(err) {
 			l.reportFailure(fmt.Errorf("read the snapshot at timestamp %d: %w", v.id.Timestamp, err))
 		}
 	}

@@ -86,6 +86,10 @@ func (s scrape) addLocks(status *engine.Status) {
 func (s scrape) addNode(status *engine.Status) {
 	counters := &status.Counters
 	s.addGauge("node_ready", "1 if every voter on the node is recovered and knows its leader.", convertBool(status.IsReady))
+	s.addCounter("store_damaged_files_total", "Files of the store that were found damaged.", uint64(status.Integrity.DamagedFileCount))
+	s.addCounter("store_scrubbed_bytes_total", "Bytes of tables that the scrub has verified.", uint64(status.Integrity.ScrubbedBytes))
+	s.addCounter("store_scrub_passes_total", "Finished passes of the scrub over all tables.", uint64(status.Integrity.ScrubPassCount))
+	s.addGauge("store_scrub_progress_ratio", "Verified fraction of the scrub's current pass.", status.Integrity.ScrubProgress)
 	s.addGauge("clock_doubt", "1 if the node's clock disagrees with most peers.", convertBool(status.IsClockDoubt))
 	s.addGauge("clock_skew_seconds", "The node's wall clock minus the median of its peers.", status.ClockSkew.Seconds())
 	s.addGauge("clock_rate_ratio", "Rate of the node's clock relative to the median of its peers.", status.ClockRate)
@@ -102,6 +106,10 @@ func (s scrape) addReplica(name string, group consensus.GroupStatus) {
 	s.addGauge("replica_leader", "1 if this replica leads its group.", convertBool(group.Role == consensus.RoleLeader), "group", name)
 	s.addGauge("replica_has_leader", "1 if this replica knows its group's leader.", convertBool(group.Leader != 0), "group", name)
 	s.addGauge("replica_recovered", "1 if this replica counts in quorums.", convertBool(group.IsRecovered && group.Role.IsVoter()), "group", name)
+	s.addGauge("replica_damaged", "1 if this replica awaits repair.", convertBool(group.Damage != ""), "group", name)
+	s.addGauge("replica_digest_disputed", "1 if another replica has other records and no quorum confirms these.", convertBool(group.IsDigestDisputed), "group", name)
+	s.addCounter("replica_repairs_total", "Repairs of this replica's checkpoint or log.", uint64(group.RepairCount), "group", name)
+	s.addGauge("replica_verified_index", "Index of the last entry at which a quorum had the same records.", float64(group.VerifiedIndex), "group", name)
 	s.addGauge("replica_term", "Raft term.", float64(group.Term), "group", name)
 	s.addGauge("replica_applied_index", "Index of the last applied log entry.", float64(group.AppliedIndex), "group", name)
 	s.addGauge("replica_checkpoint_index", "Index of the last checkpointed log entry.", float64(group.CheckpointIndex), "group", name)

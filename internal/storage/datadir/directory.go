@@ -88,13 +88,13 @@ func (d *Directory) openParts(files *layout, options Options) error {
 		BeforeWrite: d.stall.waitForRelease,
 	})
 	if err != nil {
-		return fmt.Errorf("%w; %s", err, recoveryAdvice)
+		return fmt.Errorf("%w; "+partAdvice, err, logName)
 	}
 	d.Log, d.closers = log, append(d.closers, log)
 
 	store, err := pebblestore.Open(files.getPath(storeName), storeOptions)
 	if err != nil {
-		return fmt.Errorf("%w; %s", err, recoveryAdvice)
+		return fmt.Errorf("%w; "+partAdvice, err, storeName)
 	}
 	d.Store, d.closers = store, append(d.closers, store)
 	return nil

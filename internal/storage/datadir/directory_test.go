@@ -62,10 +62,8 @@ func TestOpenRefusesDamagedOrForeignDirectory(t *testing.T) {
 		"no identity":    {removedPattern: identityName, expectedMessage: "identity.json is missing"},
 		"no log":         {removedPattern: "wal", expectedMessage: "wal is missing"},
 		"no store":       {removedPattern: "store", expectedMessage: "store is missing"},
-		"empty log":      {removedPattern: "wal/*", expectedMessage: "no segment"},
-		"empty store":    {removedPattern: "store/*", expectedMessage: "does not exist"},
-		"no manifest":    {removedPattern: "store/MANIFEST-*", expectedMessage: "MANIFEST"},
-		"no table":       {removedPattern: "store/*.sst", expectedMessage: "open store"},
+		"no manifest":    {removedPattern: "store/*MANIFEST-*", expectedMessage: "leave an empty subdirectory store"},
+		"no marker":      {removedPattern: "store/marker.manifest.*", expectedMessage: "leave an empty subdirectory store"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -88,6 +86,22 @@ func TestOpenRefusesDamagedOrForeignDirectory(t *testing.T) {
 				storagetest.RequireErrorContains(t, err, path, test.expectedMessage)
 			}
 		})
+	}
+}
+
+func TestEmptiedPartsOpenAsDamaged(t *testing.T) {
+	fs := vfs.NewMem()
+	storagetest.RequireNoError(t, openDirectory(t, "node", newOptions(fs)).Close())
+	for _, name := range []string{logName, storeName} {
+		storagetest.RequireNoError(t, errors.Join(fs.RemoveAll("node/"+name), fs.MkdirAll("node/"+name, 0o700)))
+	}
+	for range 2 {
+		directory := openDirectory(t, "node", newOptions(fs))
+		_, err := directory.Store.Get([]byte("key"))
+		if damage := directory.Log.GetDamage(); damage.Position == 0 || !errors.Is(err, storage.ErrDamaged) {
+			t.Errorf("the log's damage is %v and the store's error is %v, expected both to report damage", damage, err)
+		}
+		storagetest.RequireNoError(t, directory.Close())
 	}
 }
 

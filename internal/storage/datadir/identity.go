@@ -50,9 +50,9 @@ func verifyIdentity(fs vfs.FS, path string, expected identity) (identity, error)
 		err = fmt.Errorf("format version is %d, but this program supports versions up to %d; use a newer release",
 			actual.FormatVersion, formatVersion)
 	case err != nil:
-		err = fmt.Errorf("%s is invalid: %w", identityName, err)
+		err = fmt.Errorf("%s is invalid: %w; "+identityAdvice, identityName, err, expected.NodeName)
 	case actual.FormatVersion < minFormatVersion:
-		err = fmt.Errorf("%s is invalid: format_version is %d", identityName, actual.FormatVersion)
+		err = fmt.Errorf("%s is invalid: format_version is %d; "+identityAdvice, identityName, actual.FormatVersion, expected.NodeName)
 	case actual.ClusterID != expected.ClusterID:
 		err = fmt.Errorf("belongs to cluster %q, but this node is configured for cluster %q", actual.ClusterID, expected.ClusterID)
 	case actual.NodeName != expected.NodeName:

@@ -23,8 +23,11 @@ const (
 	logName             = "wal"
 	storeName           = "store"
 
-	recoveryAdvice = "if data is lost or damaged, move the whole directory away and restart the node, " +
-		"which then copies its data from the other replicas"
+	// Neither advice makes a node forget that it had data, so each is safe to follow on every node.
+	partAdvice = "if its files are lost or damaged, move them away, leave an empty subdirectory %s and restart the node, " +
+		"which then marks its replicas as damaged and repairs them from their peers"
+	identityAdvice = "copy " + identityName + " from another node of the cluster and set its node_name to %q; " +
+		"do not empty the directory"
 )
 
 // ignoredNames are entries that an empty directory can have: our lock, and what the operating
@@ -72,7 +75,7 @@ func (l *layout) checkContents() (isInitialized bool, err error) {
 	case len(names) == 0 || slices.Contains(names, pendingIdentityName):
 		return false, nil
 	case slices.Contains(names, logName) || slices.Contains(names, storeName):
-		return false, fmt.Errorf("%s is missing; %s", identityName, recoveryAdvice)
+		return false, fmt.Errorf("%s is missing; "+identityAdvice, identityName, l.identity.NodeName)
 	default:
 		return false, fmt.Errorf("is not empty (it contains %q) and has no %s; use an empty directory",
 			slices.Min(names), identityName)
@@ -103,7 +106,7 @@ func (l *layout) adoptParts() error {
 	}
 	for _, name := range []string{logName, storeName} {
 		if _, err := l.fs.Stat(l.getPath(name)); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("subdirectory %s is missing; %s", name, recoveryAdvice)
+			return fmt.Errorf("subdirectory %s is missing; "+partAdvice, name, name)
 		}
 	}
 	if stored.FormatVersion == formatVersion {

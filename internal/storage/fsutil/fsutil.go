@@ -4,9 +4,15 @@ package fsutil
 import (
 	"errors"
 	"io"
+	"io/fs"
+	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// BlockSize is the largest common physical sector size, and the alignment that direct I/O requires.
+const BlockSize = 4096
 
 // SyncDirectory makes the entries of the directory at path durable.
 func SyncDirectory(fs vfs.FS, path string) error {
@@ -31,4 +37,43 @@ func ReadFile(fs vfs.FS, path string) (data []byte, err error) {
 	data = make([]byte, info.Size())
 	_, err = io.ReadFull(file, data)
 	return data, err
+}
+
+// WriteFile creates or overwrites the file at path and syncs its content, but not its directory.
+func WriteFile(fs vfs.FS, path string, content []byte) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Unlike Write, WriteAt leaves content unchanged.
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// ReplaceFile is an atomic and durable WriteFile.
+func ReplaceFile(fs vfs.FS, path string, content []byte) error {
+	temporaryPath := fs.PathJoin(fs.PathDir(path), "replacement.tmp")
+	if err := WriteFile(fs, temporaryPath, content); err != nil {
+		return err
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// IsDataLoss reports whether the error of a read means that the file is missing, too short or unreadable on its medium.
+func IsDataLoss(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, syscall.EIO)
+}
+
+// AllocateAligned returns size zero bytes whose address is a multiple of BlockSize. It is not
+// inlined, so the buffer is always on the heap, where its address is stable.
+//
+//go:noinline
+func AllocateAligned(size int) []byte {
+	buffer := make([]byte, size+BlockSize)
+	start := int(-uintptr(unsafe.Pointer(&buffer[0])) & (BlockSize - 1))
+	return buffer[start : start+size : start+size]
 }

@@ -94,11 +94,11 @@ func (d *Disk) Crash(random *rand.Rand) {
 	first := log.firstPosition + pickCount(random, log.getDiscardLimit()-log.firstPosition)
 	d.log = log.reopenRange(first, last)
 
-	contents := store.durableContents
+	contents := store.durable
 	if keptCount := pickCount(random, uint64(len(store.pending))); keptCount > 0 {
 		contents = store.pending[keptCount-1]
 	}
-	d.store = &Store{durableContents: contents}
+	d.store = &Store{durable: contents, isDamageKnown: store.isDamageKnown}
 }
 
 // Clone returns an independent disk that holds the durable state of d and is ready for Replay.
@@ -106,7 +106,7 @@ func (d *Disk) Crash(random *rand.Rand) {
 func (d *Disk) Clone() *Disk {
 	return &Disk{
 		log:      d.log.reopenRange(d.log.firstPosition, d.log.durable),
-		store:    &Store{durableContents: d.store.durableContents},
+		store:    &Store{durable: d.store.durable, isDamageKnown: d.store.isDamageKnown},
 		instance: d.instance,
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // Log is the storage.Log of a Disk.
 type Log struct {
-	records       [][]byte         // immutable; records[0] has firstPosition
+	records       [][]byte         // immutable, and nil if lost; records[0] has firstPosition
 	firstPosition storage.Position // of the next record, if records is empty
 	requested     storage.Position // last record covered by a Sync
 	durable       storage.Position
@@ -22,6 +22,9 @@ var _ storage.Log = (*Log)(nil)
 // Replay implements storage.Log.
 func (l *Log) Replay(visit func(position storage.Position, record []byte) error) error {
 	for index, record := range l.records {
+		if record == nil {
+			continue
+		}
 		if err := visit(l.firstPosition+storage.Position(index), bytes.Clone(record)); err != nil {
 			return err
 		}
@@ -31,7 +34,7 @@ func (l *Log) Replay(visit func(position storage.Position, record []byte) error)
 
 // Append implements storage.Log.
 func (l *Log) Append(parts ...[]byte) storage.Position {
-	l.records = append(l.records, bytes.Join(parts, nil))
+	l.records = append(l.records, append([]byte{}, bytes.Join(parts, nil)...))
 	return l.getLastPosition()
 }
 

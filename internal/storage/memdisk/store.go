@@ -10,22 +10,23 @@ import (
 
 // Store is the storage.Store of a Disk.
 type Store struct {
-	durableContents contents
-	durableTicket   storage.Ticket
-	pending         []contents // the result of each batch that is not durable, in commit order
-	publishedCount  int        // length of the visible prefix of pending
-	iteratorCount   int
-	err             error
+	durable        storeVersion
+	isDamageKnown  bool
+	durableTicket  storage.Ticket
+	pending        []storeVersion // the result of each batch that is not durable, in commit order
+	publishedCount int            // length of the visible prefix of pending
+	iteratorCount  int
+	err            error
 }
 
 var _ storage.Store = (*Store)(nil)
 
 // Get implements storage.Store.
 func (s *Store) Get(key []byte) ([]byte, error) {
-	if s.err != nil {
-		return nil, s.err
+	if err := s.checkRange(storage.GetPointRange(key)); err != nil {
+		return nil, err
 	}
-	visible := s.getContents(s.publishedCount)
+	visible := s.getVersion(s.publishedCount).contents
 	if index, isFound := visible.findKey(key); isFound {
 		return bytes.Clone(visible[index].Value), nil
 	}
@@ -34,10 +35,10 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 
 // NewIterator implements storage.Store.
 func (s *Store) NewIterator(keyRange storage.KeyRange) (storage.Iterator, error) {
-	if s.err != nil {
-		return nil, s.err
+	if err := s.checkRange(keyRange); err != nil {
+		return nil, err
 	}
-	visible := s.getContents(s.publishedCount)
+	visible := s.getVersion(s.publishedCount).contents
 	lower, upper := visible.findRange(keyRange)
 	s.iteratorCount++
 	return &iterator{store: s, all: visible[lower:upper], remaining: visible[lower:upper], value: []byte{}}, nil
@@ -45,7 +46,7 @@ func (s *Store) NewIterator(keyRange storage.KeyRange) (storage.Iterator, error)
 
 // EstimateBytes implements storage.Store.
 func (s *Store) EstimateBytes(keyRange storage.KeyRange) (byteCount int, err error) {
-	visible := s.getContents(s.publishedCount)
+	visible := s.getVersion(s.publishedCount).contents
 	lower, upper := visible.findRange(keyRange)
 	for _, pair := range visible[lower:upper] {
 		byteCount += len(pair.Key) + len(pair.Value)
@@ -55,7 +56,8 @@ func (s *Store) EstimateBytes(keyRange storage.KeyRange) (byteCount int, err err
 
 // Commit implements storage.Store. It panics if two writes of batch have the same key.
 func (s *Store) Commit(batch storage.Batch) storage.Ticket {
-	s.pending = append(s.pending, s.getContents(len(s.pending)).applyBatch(batch))
+	last := s.getVersion(len(s.pending))
+	s.pending = append(s.pending, storeVersion{contents: last.applyBatch(batch), damage: last.damage.ApplyBatch(batch)})
 	return s.durableTicket + storage.Ticket(len(s.pending))
 }
 
@@ -65,22 +67,27 @@ func (s *Store) GetDurable() (storage.Ticket, error) { return s.durableTicket, s
 // GetIteratorCount returns the number of open iterators, for leak checks.
 func (s *Store) GetIteratorCount() int { return s.iteratorCount }
 
-// getContents returns the contents after the first batchCount pending batches.
-func (s *Store) getContents(batchCount int) contents {
+// getVersion returns the store after the first batchCount pending batches.
+func (s *Store) getVersion(batchCount int) storeVersion {
 	if batchCount == 0 {
-		return s.durableContents
+		return s.durable
 	}
 	return s.pending[batchCount-1]
 }
 
 func (s *Store) completeBatch() {
-	s.durableContents = s.pending[0]
+	s.durable = s.pending[0]
 	s.pending = slices.Delete(s.pending, 0, 1)
 	s.publishedCount = max(s.publishedCount-1, 0)
 	s.durableTicket++
 }
 
-// contents is one version of the store, sorted by key. It is immutable, so iterators and clones
+type storeVersion struct {
+	contents
+	damage storage.DamageList
+}
+
+// contents has the pairs of one version of the store, sorted by key. It is immutable, so iterators and clones
 // share it.
 type contents []storage.Write
 

@@ -20,10 +20,10 @@ import (
 // leaves behind.
 const batchTableName = "batch.ingest"
 
-func (s *Store) ingestBatch(batch storage.Batch) error {
+func (s *Store) ingestBatch(batch *storage.Batch) error {
 	s.slice.start = time.Now()
 	batch.DeleteRanges = mergeRanges(batch.DeleteRanges)
-	batch.Writes = s.collectWrites(batch)
+	batch.Writes = s.collectWrites(*batch)
 	defer clear(batch.Writes)
 	if len(batch.DeleteRanges) == 0 && len(batch.Writes) == 0 {
 		return nil
@@ -37,14 +37,28 @@ func (s *Store) ingestBatch(batch storage.Batch) error {
 	file = newTableFile(file, func(int) { s.paceBatch() })
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat()))
 	// Close syncs the table.
-	if err := errors.Join(s.writeBatch(table, batch), table.Close()); err != nil {
+	if err := errors.Join(s.writeBatch(table, *batch), table.Close()); err != nil {
 		return fmt.Errorf("write table %s: %w", path, err)
 	}
-	if err := s.db.Ingest(context.Background(), []string{path}); err != nil {
+	if err := s.ingestTable(path); err != nil {
 		return fmt.Errorf("ingest table %s: %w", path, err)
 	}
 	s.updateCompactionRate()
 	return nil
+}
+
+// ingestTable repeats an ingestion that has met a damaged table in its check for overlaps.
+func (s *Store) ingestTable(path string) error {
+	for {
+		db := s.db
+		err := db.Ingest(context.Background(), []string{path})
+		if !errors.Is(classifyError(err), storage.ErrDamaged) {
+			return err
+		}
+		if confineErr := s.confineDamage(); confineErr != nil || s.db == db {
+			return errors.Join(err, confineErr)
+		}
+	}
 }
 
 // collectWrites returns all writes of batch in s.writeBuffer, and adds their keys to the filters.

@@ -6,4 +6,7 @@ import (
 	"go.uber.org/goleak"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	const fatalFunction = "github.com/galloway-freight/fencetx/internal/storage/pebblestore.pebbleLogger.Fatalf"
+	goleak.VerifyTestMain(m, goleak.IgnoreAnyFunction(fatalFunction))
+}

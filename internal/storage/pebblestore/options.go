@@ -1,20 +1,25 @@
 package pebblestore
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
-	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/galloway-freight/fencetx/internal/resource"
+	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
 // DefaultCacheBytes holds the bloom filters and indexes of about 20 million keys. A keyFilter of that size has 13 bits for each.
 const DefaultCacheBytes = 32 << 20
+
+// maxManifestBytes starts a new manifest. Opening one takes about ten times its size in memory, and Pebble's default is 128 MiB.
+const maxManifestBytes = 256 << 10
 
 // Options configures a Store. The zero value is valid.
 type Options struct {
@@ -31,6 +36,8 @@ type Options struct {
 	// BeforeWrite is called on the background goroutine before each batch. Blocking in it simulates
 	// a stalled disk, and delays Close.
 	BeforeWrite func()
+	// ScrubPause is the shortest time between two passes of the scrub. It defaults to 10 s.
+	ScrubPause time.Duration
 }
 
 func (o Options) applyDefaults() Options {
@@ -44,6 +51,7 @@ func (o Options) applyDefaults() Options {
 		o.BeforeWrite = func() {}
 	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
+	o.ScrubPause = cmp.Or(o.ScrubPause, defaultScrubPause)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return o
 }
@@ -51,8 +59,8 @@ func (o Options) applyDefaults() Options {
 func (s *Store) newPebbleOptions() *pebble.Options {
 	options := s.options
 	result := &pebble.Options{
-		FS:     &compactionFS{FS: markerFS{options.FS}, newPacer: s.newCompactionPacer},
-		Logger: pebbleLogger{options.Logger.With("component", "pebble")},
+		FS:     &tableFS{FS: manifestFS{FS: options.FS, store: s}, store: s, newPacer: s.newCompactionPacer},
+		Logger: pebbleLogger{logger: options.Logger.With("component", "pebble"), store: s},
 		// Pinned, so that upgrading the library does not silently change the files.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          options.CacheBytes,
@@ -65,13 +73,14 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		L0CompactionThreshold: 2 * compactionSublevels, // Pebble counts each sublevel twice.
 		L0StopWritesThreshold: 64,
 		LBaseMaxBytes:         512 << 20,
+		MaxManifestFileSize:   maxManifestBytes,
 		EventListener: &pebble.EventListener{
-			// Pebble would retry a failed compaction without end.
-			BackgroundError: s.recordFailure,
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.recordFailure(fmt.Errorf("table %s is corrupt: %w", info.Path, info.Details))
-			},
+			BackgroundError: s.handleBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.reportReadError(info.Path, info.Details) },
 		},
+	}
+	result.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, getTableLimit(startKey), nil
 	}
 	// A table's filter is one block, which a Get reads whole if the cache lacks it. Pebble would double the size at each level.
 	for level := range result.TargetFileSizes {
@@ -85,8 +94,26 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	return result
 }
 
+// getTableLimit returns the key at which a compaction ends a table that starts at startKey, or nil for no limit.
+func getTableLimit(startKey []byte) []byte {
+	prefix := bytes.Clone(startKey[:min(len(startKey), 1)])
+	if len(startKey) >= storage.ReplicaPrefixBytes && startKey[0] == storage.ReplicaKeyTag {
+		prefix = bytes.Clone(startKey[:storage.ReplicaPrefixBytes])
+	}
+	for index := len(prefix) - 1; index >= 0; index-- {
+		prefix[index]++
+		if prefix[index] != 0 {
+			return prefix[:index+1]
+		}
+	}
+	return nil
+}
+
 // pebbleLogger adapts slog to pebble.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
+type pebbleLogger struct {
+	logger *slog.Logger
+	store  *Store
+}
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
 	l.logger.Debug(fmt.Sprintf(format, arguments...))
@@ -96,9 +123,10 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error(fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf ends the process. Pebble calls it, with its locks held, when it cannot tell what is on the
-// disk, as after a failed manifest write. A panic could be recovered, and Pebble must not continue.
+// Fatalf fails the store and blocks its goroutine for ever, because Pebble must not continue. manifestFS handles
+// the write errors, so only a broken invariant of Pebble leads here.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.logger.Error("fatal store error: " + fmt.Sprintf(format, arguments...))
-	os.Exit(1)
+	l.store.recordFailure(fmt.Errorf("fatal error in Pebble: %s", fmt.Sprintf(format, arguments...)))
+	l.store.abandonDatabase()
+	select {}
 }

@@ -32,8 +32,8 @@ func TestCompactionRateGrowsWithPendingBytesAndSublevels(t *testing.T) {
 // Pebble does not export compactionCategory, so an upgrade could end the pacing without any other failure.
 func TestCompactionOutputReachesPacer(t *testing.T) {
 	var pacedBytes atomic.Int64
-	s := newStore("store", Options{})
-	s.pebbleOptions.FS = &compactionFS{FS: vfs.NewMem(), newPacer: func() func(int) {
+	s := newStore("store", Options{FS: vfs.NewMem()})
+	s.pebbleOptions.FS = &tableFS{FS: s.options.FS, store: s, newPacer: func() func(int) {
 		return func(byteCount int) { pacedBytes.Add(int64(byteCount)) }
 	}}
 	var err error
@@ -41,7 +41,7 @@ func TestCompactionOutputReachesPacer(t *testing.T) {
 	storagetest.RequireNoError(t, err)
 	value := make([]byte, 10_000)
 	for range 2 {
-		storagetest.RequireNoError(t, s.ingestBatch(storage.Batch{Writes: []storage.Write{{Key: []byte("key"), Value: value}}}))
+		storagetest.RequireNoError(t, s.ingestBatch(&storage.Batch{Writes: []storage.Write{{Key: []byte("key"), Value: value}}}))
 	}
 	storagetest.RequireNoError(t, s.db.Compact(t.Context(), []byte("a"), []byte("z"), false))
 	storagetest.RequireNoError(t, s.db.Close())

@@ -6,12 +6,14 @@
 // log nor its memtables. This suits a few large batches; each batch costs several syncs.
 //
 // Invariant: after any failure, including one in a compaction, no further batch is started and
-// GetDurable reports the failure.
+// GetDurable reports the failure. A damaged table is no failure: reads of its key range return
+// storage.ErrDamaged, never another value than the last one written, and all other keys stay usable.
 //
 // The caller bounds the batches in flight, and closes every iterator before Close.
 package pebblestore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -27,7 +29,11 @@ type Store struct {
 	directory     string
 	options       Options
 	pebbleOptions *pebble.Options
-	db            *pebble.DB
+
+	// The background goroutine replaces db under both dbMutex and readerMutex. db is nil if that has failed.
+	dbMutex     sync.RWMutex
+	db          *pebble.DB
+	isReopening atomic.Bool
 
 	// committed is owned by the caller's goroutine.
 	committed storage.Ticket
@@ -37,8 +43,13 @@ type Store struct {
 	reader       *pebble.Iterator
 	readerTicket uint64
 
-	mutex sync.Mutex
-	queue []storage.Batch
+	mutex     sync.Mutex
+	queue     []storage.Batch
+	iterators map[*iterator]struct{}
+	// tableSizes has the name of each complete table file. pebble.DB.SSTables races with compactions.
+	tableSizes map[string]int64
+	// reportedTables has the reason for each table name that confineDamage has yet to handle.
+	reportedTables map[string]string
 
 	// These are owned by the background goroutine.
 	scan        filterScan
@@ -53,8 +64,16 @@ type Store struct {
 	// compactionRate is in bytes a second.
 	compactionRate atomic.Int64
 
-	wake chan struct{} // holds one request; Close closes it
-	done chan struct{}
+	damage           atomic.Pointer[storage.DamageList]
+	damagedFileCount atomic.Int64
+	scrub            scrubCounters
+
+	wake       chan struct{} // holds one request
+	closing    chan struct{}
+	goroutines sync.WaitGroup
+	// abandonDatabase closes abandoned. Calls of Pebble may then block for ever.
+	abandoned       chan struct{}
+	abandonDatabase func()
 }
 
 var _ storage.Store = (*Store)(nil)
@@ -62,40 +81,108 @@ var _ storage.Store = (*Store)(nil)
 // Create makes an empty store in directory.
 func Create(directory string, options Options) error {
 	s := newStore(directory, options)
-	s.pebbleOptions.ErrorIfExists = true
-	db, err := pebble.Open(directory, s.pebbleOptions)
-	if err != nil {
+	if err := s.runUntilAbandoned(s.createDatabase); err != nil {
 		return fmt.Errorf("create store %s: %w", directory, err)
 	}
-	return db.Close()
+	return nil
 }
 
-// Open opens the store that Create made in directory and starts its background goroutine. It fails
-// if the store or one of its tables is missing.
+func (s *Store) createDatabase() error {
+	options := s.pebbleOptions.Clone()
+	options.ErrorIfExists, options.ErrorIfNotExists = true, false
+	db, err := pebble.Open(s.directory, options)
+	if err == nil {
+		err = db.Close()
+	}
+	return cmp.Or(s.getFailure(), err)
+}
+
+// Open opens the store that Create made in directory and starts its background goroutines. An empty directory
+// becomes a store in which every key is damaged. The error matches storage.ErrDamaged if the list of tables is lost.
 func Open(directory string, options Options) (*Store, error) {
 	s := newStore(directory, options)
 	s.pebbleOptions.ErrorIfNotExists = true
-	var err error
-	if s.db, err = pebble.Open(directory, s.pebbleOptions); err != nil {
-		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	if err := s.runUntilAbandoned(s.openFiles); err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, classifyError(err))
 	}
-	s.startFilterScan(int(s.db.Metrics().Total().TablesSize / tableBytesPerWord))
-	s.updateCompactionRate()
-	go s.runWriter()
+	s.goroutines.Go(s.runWriter)
+	s.goroutines.Go(s.runScrub)
 	return s, nil
 }
 
-func newStore(directory string, options Options) *Store {
-	s := &Store{
-		directory: directory,
-		options:   options.applyDefaults(),
-		wake:      make(chan struct{}, 1),
-		done:      make(chan struct{}),
+func (s *Store) openFiles() error {
+	names, err := s.options.FS.List(s.directory)
+	if err != nil {
+		return err
 	}
-	s.pebbleOptions = s.newPebbleOptions()
-	s.sorter.pace = s.paceBatch
+	if len(names) > 1 || len(names) == 1 && names[0] != damageName {
+		err = s.loadDamage(names)
+	} else {
+		err = s.replaceLostStore()
+	}
+	if err != nil {
+		return err
+	}
+	return s.openDatabase(nil)
+}
+
+func (s *Store) replaceLostStore() error {
+	if err := s.saveDamage(storage.DamageList{{KeyRange: allKeys, Reason: "the store's directory was empty"}}); err != nil {
+		return err
+	}
+	return s.createDatabase()
+}
+
+// openDatabase quarantines the tables whose names are in reasons.
+func (s *Store) openDatabase(reasons map[string]string) error {
 	// pebble.Open may wait for a compaction.
 	s.compactionRate.Store(maxCompactionRate)
+	if err := s.inspectFiles(reasons); err != nil {
+		return err
+	}
+	db, err := pebble.Open(s.directory, s.pebbleOptions)
+	if err != nil {
+		return cmp.Or(s.getFailure(), err)
+	}
+	if err := s.getFailure(); err != nil {
+		return errors.Join(err, db.Close())
+	}
+	s.db = db
+	// The loss of a table with deletions makes keys visible that the filter lacks.
+	s.filter.Store(nil)
+	s.startFilterScan(int(db.Metrics().Total().TablesSize / tableBytesPerWord))
+	s.updateCompactionRate()
+	return nil
+}
+
+// runUntilAbandoned returns the result of operation, or the store's failure once operation may never return.
+func (s *Store) runUntilAbandoned(operation func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	select {
+	case err := <-result:
+		return err
+	case <-s.abandoned:
+		return s.getFailure()
+	}
+}
+
+func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.directory, name) }
+
+func newStore(directory string, options Options) *Store {
+	s := &Store{
+		directory:      directory,
+		options:        options.applyDefaults(),
+		wake:           make(chan struct{}, 1),
+		closing:        make(chan struct{}),
+		abandoned:      make(chan struct{}),
+		iterators:      map[*iterator]struct{}{},
+		tableSizes:     map[string]int64{},
+		reportedTables: map[string]string{},
+	}
+	s.abandonDatabase = sync.OnceFunc(func() { close(s.abandoned) })
+	s.pebbleOptions = s.newPebbleOptions()
+	s.sorter.pace = s.paceBatch
 	return s
 }
 
@@ -104,12 +191,16 @@ func (s *Store) Commit(batch storage.Batch) storage.Ticket {
 	s.mutex.Lock()
 	s.queue = append(s.queue, batch)
 	s.mutex.Unlock()
+	s.wakeWriter()
+	s.committed++
+	return s.committed
+}
+
+func (s *Store) wakeWriter() {
 	select {
 	case s.wake <- struct{}{}:
 	default:
 	}
-	s.committed++
-	return s.committed
 }
 
 // GetDurable implements storage.Store.
@@ -130,42 +221,56 @@ func (s *Store) GetDurable() (storage.Ticket, error) {
 // Close makes every committed batch durable and releases the files. It returns the error that
 // stopped the store, if any. It must be called once, and no other method may follow.
 func (s *Store) Close() error {
-	close(s.wake)
-	<-s.done
-	// Pebble waits for the running compaction.
-	s.compactionRate.Store(maxCompactionRate)
-	return errors.Join(s.getFailure(), s.closeReader(), s.db.Close())
+	close(s.closing)
+	return s.runUntilAbandoned(func() error {
+		s.goroutines.Wait()
+		if s.db == nil {
+			return s.getFailure()
+		}
+		// Pebble waits for the running compaction.
+		s.compactionRate.Store(maxCompactionRate)
+		return errors.Join(s.closeReader(), s.db.Close(), s.getFailure())
+	})
 }
 
 func (s *Store) runWriter() {
-	defer close(s.done)
-	for isOpen := true; ; {
-		hasScanned, err := false, s.ingestQueue()
-		if err == nil && isOpen {
-			hasScanned, err = s.advanceFilterScan()
-		}
+	for isOpen := true; isOpen && s.getFailure() == nil; {
+		hasScanned, err := s.advanceFilterScan()
 		if err != nil {
-			s.recordFailure(err)
+			s.handleBackgroundError(err)
 		}
-		if !isOpen || s.getFailure() != nil {
-			return
-		}
-		if !hasScanned {
-			_, isOpen = <-s.wake
-			continue
+		if hasScanned || err != nil {
+			s.wakeWriter()
 		}
 		select {
-		case _, isOpen = <-s.wake:
-		default:
+		case <-s.wake:
+		case <-s.closing:
+			isOpen = false
+		}
+		if err := s.ingestQueue(); err != nil {
+			s.recordFailure(err)
 		}
 	}
 }
 
 func (s *Store) ingestQueue() error {
-	for batch, ok := s.dequeueBatch(); ok && s.getFailure() == nil; batch, ok = s.dequeueBatch() {
-		s.options.BeforeWrite()
-		if err := s.ingestBatch(batch); err != nil {
+	for s.getFailure() == nil {
+		if err := s.confineDamage(); err != nil {
 			return err
+		}
+		batch, ok := s.dequeueBatch()
+		if !ok {
+			break
+		}
+		s.options.BeforeWrite()
+		// manifestFS reports a failed write of the manifest only as the store's failure.
+		if err := cmp.Or(s.ingestBatch(&batch), s.getFailure()); err != nil {
+			return err
+		}
+		if damage := s.getDamage(); len(damage) > 0 && len(batch.DeleteRanges)+len(batch.SalvageRanges) > 0 {
+			if err := s.saveDamage(damage.ApplyBatch(batch)); err != nil {
+				return err
+			}
 		}
 		s.durable.Add(1)
 		s.options.OnDurable()

@@ -2,11 +2,8 @@ package pebblestore
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
-	"os"
-	"os/exec"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -25,8 +22,6 @@ const (
 	// compactionBatchCount is enough overlapping batches to start a compaction.
 	compactionBatchCount = 20
 )
-
-var allKeys = storage.KeyRange{Upper: []byte{0xff}}
 
 func createFS(t *testing.T) *vfs.MemFS {
 	t.Helper()
@@ -148,62 +143,24 @@ func TestFailedCompactionStopsStore(t *testing.T) {
 	storagetest.RequireErrorContains(t, store.Close(), "no space left")
 }
 
-func TestFailedManifestSyncEndsProcess(t *testing.T) {
-	const childVariable = "FENCETX_TEST_MANIFEST_FAILURE"
-	if os.Getenv(childVariable) != "" {
+func TestFailedManifestWriteStopsOnlyTheStore(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync} {
 		var isFull atomic.Bool
-		store := openStore(t, Options{FS: failFiles(createFS(t), &isFull, errorfs.OpFileSync, "MANIFEST")})
+		memory := createFS(t)
+		options := Options{FS: failFiles(memory, &isFull, kind, manifestPrefix)}
+		store := openStore(t, options)
+		storagetest.RequireNoError(t, commitVersion(t, store, 1))
 		isFull.Store(true)
-		t.Fatalf("process survived; batch result: %v", commitVersion(t, store, 1))
-	}
-	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-	child.Env = append(os.Environ(), childVariable+"=1")
-	output, err := child.CombinedOutput()
-	storagetest.RequireErrorContains(t, fmt.Errorf("%w: %s", err, output), "exit status 1", "fatal store error", "no space left")
-	if strings.Contains(string(output), "process survived") {
-		t.Fatalf("Fatalf returned: %s", output)
-	}
-}
-
-// createTable returns a closed store that holds one table, and the path of that table.
-func createTable(t *testing.T) (fs *vfs.MemFS, path string) {
-	t.Helper()
-	fs = createFS(t)
-	store := openStore(t, Options{FS: fs})
-	storagetest.RequireNoError(t, errors.Join(commitVersion(t, store, 1), store.Close()))
-	names, err := fs.List(testDirectory)
-	storagetest.RequireNoError(t, err)
-	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
-			path = fs.PathJoin(testDirectory, name)
+		if err := errors.Join(commitVersion(t, store, 2), store.Close()); kind != errorfs.OpCreate {
+			storagetest.RequireErrorContains(t, err, "no space left")
 		}
+		_, err := Open(testDirectory, options)
+		storagetest.RequireErrorContains(t, err, "no space left")
+
+		store = openStore(t, Options{FS: memory})
+		if actual := storagetest.ReadRange(t, store, allKeys); !maps.Equal(actual, getContents(1)) && !maps.Equal(actual, getContents(2)) {
+			t.Errorf("operation kind %d: store holds %v, expected version 1 or 2", kind, actual)
+		}
+		storagetest.RequireNoError(t, store.Close())
 	}
-	return fs, path
-}
-
-func TestMissingTableIsNamed(t *testing.T) {
-	fs, path := createTable(t)
-	storagetest.RequireNoError(t, fs.Remove(path))
-	_, err := Open(testDirectory, Options{FS: fs})
-	storagetest.RequireErrorContains(t, err, strings.TrimSuffix(fs.PathBase(path), ".sst"))
-}
-
-func TestCorruptTableFailsReadsAndStopsStore(t *testing.T) {
-	fs, path := createTable(t)
-	data := storagetest.ReadFile(t, fs, path)
-	data[3] ^= 1
-	storagetest.WriteFile(t, fs, path, data)
-
-	store := openStore(t, Options{FS: fs})
-	_, err := store.Get([]byte("version"))
-	storagetest.RequireErrorContains(t, err, "checksum mismatch")
-	iterator, err := store.NewIterator(allKeys)
-	storagetest.RequireNoError(t, err)
-	if key, _, ok := iterator.Next(); ok {
-		t.Errorf("iterator returned key %q from a corrupt block", key)
-	}
-	storagetest.RequireErrorContains(t, iterator.Close(), "checksum mismatch")
-	_, err = store.GetDurable()
-	storagetest.RequireErrorContains(t, err, path+" is corrupt")
-	storagetest.RequireErrorContains(t, store.Close(), "corrupt")
 }

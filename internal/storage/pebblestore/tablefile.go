@@ -8,29 +8,11 @@ import (
 )
 
 const (
-	// compactionCategory is what Pebble passes to Create for the output of a compaction.
-	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	// tableBufferBytes is the size of one system call. Pebble would make one for each 4 KiB.
 	tableBufferBytes = 64 << 10
 	// bytesPerWriteback bounds the data that a table gives the disk at once, behind which a sync of the log may wait.
 	bytesPerWriteback = 256 << 10
 )
-
-// compactionFS makes each output of a compaction a tableFile. It is used by pointer, because Pebble compares file systems.
-type compactionFS struct {
-	vfs.FS
-	newPacer func() func(byteCount int)
-}
-
-func (fs *compactionFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(path, category)
-	if err != nil || category != compactionCategory {
-		return file, err
-	}
-	return newTableFile(file, fs.newPacer()), nil
-}
-
-func (fs *compactionFS) Unwrap() vfs.FS { return fs.FS }
 
 // tableFile buffers and paces a file that is only appended to.
 type tableFile struct {

@@ -1,11 +1,14 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
 )
 
@@ -48,6 +51,38 @@ func truncateAt(size int) func([]byte) []byte {
 	return func(data []byte) []byte { return data[:size] }
 }
 
+// checkDamagedLog expects a log that omits only what it reports as lost, and reports that until it is truncated.
+func checkDamagedLog(t *testing.T, fs vfs.FS, reasonFragments ...string) {
+	t.Helper()
+	for _, isTruncated := range []bool{false, true} {
+		log := openLog(t, Options{FS: fs})
+		damage, intactCount := log.GetDamage(), storage.Position(0)
+		storagetest.RequireErrorContains(t, errors.New(damage.Reason), reasonFragments...)
+		storagetest.RequireNoError(t, log.Replay(func(position storage.Position, record []byte) error {
+			if position > damage.Position {
+				intactCount++
+			}
+			if !bytes.Equal(record, makeRecord(position)) {
+				return fmt.Errorf("record %d has other content", position)
+			}
+			return nil
+		}))
+		if damage.Position == 0 || damage.Position+intactCount != log.appended {
+			t.Errorf("%d records follow the damage at position %d, expected all up to %d", intactCount, damage.Position, log.appended)
+		}
+		syncRecords(t, log, fixtureRecordCount)
+		if isTruncated {
+			log.Truncate(log.appended)
+		}
+		storagetest.RequireNoError(t, log.Close())
+	}
+	log := openLog(t, Options{FS: fs})
+	if damage := log.GetDamage(); damage.Position != 0 {
+		t.Errorf("damage = %v after the truncation, expected none", damage)
+	}
+	storagetest.RequireNoError(t, log.Close())
+}
+
 func TestDamageToSyncedDataNamesFileAndOffset(t *testing.T) {
 	crashed, closed := createFixture(t)
 	firstSegment := storagetest.ReadFile(t, closed, formatSegmentName(1))
@@ -59,7 +94,7 @@ func TestDamageToSyncedDataNamesFileAndOffset(t *testing.T) {
 		expectedReason string
 	}{
 		"magic":                  {crashed, 3, flipBit(0), 0, "header is missing"},
-		"version":                {crashed, 3, flipBit(9), 0, "format version is 257"},
+		"version":                {crashed, 3, flipBit(9), 0, "checksum"},
 		"segment header":         {crashed, 1, flipBit(30), 0, "checksum"},
 		"empty file":             {crashed, 3, truncateAt(0), 0, "header is missing"},
 		"misnamed file":          {crashed, 2, func([]byte) []byte { return firstSegment }, 0, "sequence number is 1"},
@@ -71,11 +106,8 @@ func TestDamageToSyncedDataNamesFileAndOffset(t *testing.T) {
 		"last frame after Close": {closed, 3, flipBit(fixtureLastFrameOffset + 100), fixtureLastFrameOffset, "later frame"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, err := Open(testDirectory, Options{FS: damageSegment(t, test.fs, test.sequence, test.modify)})
-			storagetest.RequireErrorContains(t, err, formatSegmentName(test.sequence), test.expectedReason)
-			if corruption, ok := errors.AsType[*CorruptionError](err); !ok || corruption.Offset != test.expectedOffset {
-				t.Fatalf("error = %v, expected a CorruptionError at offset %d", err, test.expectedOffset)
-			}
+			checkDamagedLog(t, damageSegment(t, test.fs, test.sequence, test.modify),
+				formatSegmentName(test.sequence), fmt.Sprintf("at offset %d:", test.expectedOffset), test.expectedReason)
 		})
 	}
 }
@@ -103,11 +135,9 @@ func TestMissingSegmentIsNamed(t *testing.T) {
 	for sequence := uint64(1); sequence <= fixtureSegmentCount; sequence++ {
 		fs := crashed.CrashClone(vfs.CrashCloneCfg{})
 		storagetest.RequireNoError(t, fs.Remove(formatSegmentName(sequence)))
-		_, err := Open(testDirectory, Options{FS: fs})
-		storagetest.RequireErrorContains(t, err, formatSegmentName(sequence)+" is missing")
+		checkDamagedLog(t, fs, formatSegmentName(sequence), "does not exist")
 	}
-	_, err := Open(testDirectory, Options{FS: vfs.NewMem()})
-	storagetest.RequireErrorContains(t, err, "no segment")
+	checkDamagedLog(t, vfs.NewMem(), formatSegmentName(1), "does not exist")
 }
 
 // FuzzDecodeSegment wraps payload in a frame with valid checksums, so that mutations reach the record

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
+	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 )
 
 const (
@@ -16,9 +17,8 @@ const (
 	segmentMagic  = "FENCEWAL"
 	segmentSuffix = ".wal"
 
-	// blockSize aligns frames. It is the largest common physical sector size, so a torn write cannot
-	// damage a synced frame, and it satisfies the alignment that direct I/O requires.
-	blockSize = 4096
+	// blockSize aligns frames, so that a torn write cannot damage a synced frame.
+	blockSize = fsutil.BlockSize
 
 	segmentHeaderSize = 48
 	frameHeaderSize   = 48
@@ -68,11 +68,11 @@ func decodeSegmentHeader(data []byte) (segmentHeader, error) {
 	if len(data) < segmentHeaderSize || string(data[:len(segmentMagic)]) != segmentMagic {
 		return segmentHeader{}, errors.New("the segment header is missing")
 	}
-	if version := byteOrder.Uint32(data[8:]); version != formatVersion {
-		return segmentHeader{}, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
-	}
 	if !isHeaderChecksumValid(data[:segmentHeaderSize]) {
 		return segmentHeader{}, errors.New("segment header checksum mismatch")
+	}
+	if version := byteOrder.Uint32(data[8:]); version != formatVersion {
+		return segmentHeader{}, fmt.Errorf("%w: format version is %d, expected %d", errors.ErrUnsupported, version, formatVersion)
 	}
 	return segmentHeader{
 		sequence:       byteOrder.Uint64(data[12:]),

@@ -2,7 +2,8 @@ package wal
 
 import (
 	"encoding/binary"
-	"unsafe"
+
+	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 )
 
 const (
@@ -19,7 +20,7 @@ type frameBuffer struct {
 }
 
 func newFrameBuffer() *frameBuffer {
-	return &frameBuffer{data: allocateAligned(initialBufferSize)[:frameHeaderSize]}
+	return &frameBuffer{data: fsutil.AllocateAligned(initialBufferSize)[:frameHeaderSize]}
 }
 
 func (b *frameBuffer) appendRecord(parts [][]byte) {
@@ -28,7 +29,7 @@ func (b *frameBuffer) appendRecord(parts [][]byte) {
 		recordSize += len(part)
 	}
 	if required := len(b.data) + binary.MaxVarintLen64 + recordSize; required > cap(b.data) {
-		grown := allocateAligned(roundUpToBlock(max(required, 2*cap(b.data))))
+		grown := fsutil.AllocateAligned(roundUpToBlock(max(required, 2*cap(b.data))))
 		b.data = append(grown[:0], b.data...)
 	}
 	b.data = binary.AppendUvarint(b.data, uint64(recordSize))
@@ -51,17 +52,7 @@ func (b *frameBuffer) encodeFrame(header frameHeader) []byte {
 
 func (b *frameBuffer) resetBuffer() {
 	if cap(b.data) > maxRetainedBufferSize {
-		b.data = allocateAligned(initialBufferSize)
+		b.data = fsutil.AllocateAligned(initialBufferSize)
 	}
 	b.data, b.recordCount = b.data[:frameHeaderSize], 0
-}
-
-// allocateAligned returns size zero bytes whose address is a multiple of blockSize. It is not
-// inlined, so the buffer is always on the heap, where its address is stable.
-//
-//go:noinline
-func allocateAligned(size int) []byte {
-	buffer := make([]byte, size+blockSize)
-	start := int(-uintptr(unsafe.Pointer(&buffer[0])) & (blockSize - 1))
-	return buffer[start : start+size : start+size]
 }

@@ -55,8 +55,8 @@ type Log struct {
 
 var _ storage.Log = (*Log)(nil)
 
-// Open verifies the log that Create made in directory and starts its background goroutine. It fails
-// if a segment is missing, and with a *CorruptionError if synced data is damaged.
+// Open verifies the log that Create made in directory and starts its background goroutine. GetDamage
+// reports a missing segment or damage to synced data.
 func Open(directory string, options Options) (*Log, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default

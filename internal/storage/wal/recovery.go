@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,34 +23,32 @@ func Create(fs vfs.FS, directory string) error {
 	return file.Close()
 }
 
-// recoverSegments verifies every live segment and opens the newest one after its last valid frame.
-// It changes no file.
+// recoverSegments verifies every live segment and opens the newest one after its last valid frame. It
+// changes no existing file, so every later Open finds the same damage until that is truncated.
 func (w *writer) recoverSegments() error {
 	sequences, err := w.listSegments()
 	if err != nil {
 		return err
 	}
 	if len(sequences) == 0 {
-		return fmt.Errorf("write-ahead log directory %s has no segment", w.directory)
+		return w.replaceNewestSegment(1, nil)
 	}
 	newestSequence := sequences[len(sequences)-1]
 	newest, err := readSegment(w.fs, w.directory, newestSequence)
-	if err != nil {
+	switch {
+	case isSegmentLost(err):
+		return w.replaceNewestSegment(newestSequence, sequences)
+	case err != nil:
 		return err
+	case newest.isSealed:
+		return w.replaceNewestSegment(newestSequence+1, sequences)
 	}
-	if newest.isSealed {
-		return w.newMissingError(newestSequence + 1)
-	}
-	successor := newest.header
-	w.live = []liveSegment{{sequence: newestSequence, firstPosition: successor.firstPosition}}
-	for successor.sequence > newest.oldestSequence {
-		if _, isFound := slices.BinarySearch(sequences, successor.sequence-1); !isFound {
-			return w.newMissingError(successor.sequence - 1)
-		}
-		if successor, err = w.verifyPredecessor(successor); err != nil {
+	w.damage = newest.damage
+	w.live = []liveSegment{{sequence: newestSequence, firstPosition: newest.header.firstPosition}}
+	for sequence := newestSequence - 1; sequence >= newest.oldestSequence; sequence-- {
+		if err := w.addPredecessor(sequence); err != nil {
 			return err
 		}
-		w.live = append(w.live, liveSegment{sequence: successor.sequence, firstPosition: successor.firstPosition})
 	}
 	slices.Reverse(w.live)
 	for _, sequence := range sequences {
@@ -60,21 +59,53 @@ func (w *writer) recoverSegments() error {
 	return w.resumeSegment(newest)
 }
 
-// verifyPredecessor checks the segment that precedes successor, and returns its header.
-func (w *writer) verifyPredecessor(successor segmentHeader) (segmentHeader, error) {
-	predecessor, err := readSegment(w.fs, w.directory, successor.sequence-1)
-	if err != nil {
-		return segmentHeader{}, err
-	}
-	if next := predecessor.getNextPosition(); next != successor.firstPosition {
-		return segmentHeader{}, &CorruptionError{
-			Path:   w.getPath(predecessor.header.sequence),
-			Offset: predecessor.endOffset,
-			Reason: fmt.Sprintf("valid records end before position %d, but the next segment starts at position %d",
-				next, successor.firstPosition),
+// replaceNewestSegment creates the successor of the segment lostSequence, and then recovers the log.
+func (w *writer) replaceNewestSegment(lostSequence uint64, sequences []uint64) error {
+	// One unused position stands for the lost records.
+	header := newSegmentHeader(lostSequence+1, lostSequence, 2)
+	for _, sequence := range slices.Backward(sequences) {
+		intact, err := readSegment(w.fs, w.directory, sequence)
+		if err == nil {
+			header.oldestSequence, header.firstPosition = intact.oldestSequence, intact.getNextPosition()+1
+			break
+		}
+		if !isSegmentLost(err) {
+			return err
 		}
 	}
-	return predecessor.header, nil
+	file, err := w.createSegment(header)
+	if err != nil {
+		return err
+	}
+	if err := file.Close(); err != nil {
+		return err
+	}
+	return w.recoverSegments()
+}
+
+// addPredecessor verifies the segment that precedes the last element of w.live, and appends it.
+func (w *writer) addPredecessor(sequence uint64) error {
+	nextPosition := w.live[len(w.live)-1].firstPosition
+	live := liveSegment{sequence: sequence, firstPosition: nextPosition}
+	damage := storage.LogDamage{Position: max(nextPosition-1, 1)}
+	predecessor, err := readSegment(w.fs, w.directory, sequence)
+	switch {
+	case isSegmentLost(err):
+		live.isLost, damage.Reason = true, err.Error()
+	case err != nil:
+		return err
+	case predecessor.getNextPosition() == nextPosition:
+		live.firstPosition, damage = predecessor.header.firstPosition, predecessor.damage
+	default:
+		live.firstPosition, live.isLost = min(predecessor.header.firstPosition, nextPosition), predecessor.getNextPosition() > nextPosition
+		damage.Reason = (&CorruptionError{
+			Path: w.getPath(sequence), Offset: predecessor.endOffset,
+			Reason: fmt.Sprintf("valid records end before position %d, but the next segment starts at position %d",
+				predecessor.getNextPosition(), nextPosition),
+		}).Error()
+	}
+	w.live, w.damage = append(w.live, live), cmp.Or(w.damage, damage)
+	return nil
 }
 
 // resumeSegment opens the newest segment so that the next frame overwrites any torn tail.
@@ -109,18 +140,23 @@ func (w *writer) listSegments() ([]uint64, error) {
 	return sequences, nil
 }
 
-func (w *writer) newMissingError(sequence uint64) error {
-	return fmt.Errorf("write-ahead log segment %s is missing", w.getPath(sequence))
-}
+// GetDamage implements storage.Log.
+func (l *Log) GetDamage() storage.LogDamage { return l.writer.damage }
 
 // Replay implements storage.Log. It holds one segment in memory at a time.
 func (l *Log) Replay(visit func(position storage.Position, record []byte) error) error {
 	for _, live := range l.recovered {
+		if live.isLost {
+			continue
+		}
 		decoded, err := readSegment(l.options.FS, l.directory, live.sequence)
 		if err != nil {
 			return err
 		}
 		for index, record := range decoded.records {
+			if record == nil {
+				continue
+			}
 			// Without the copy, one record that visit keeps would hold its whole segment in memory.
 			if err := visit(live.firstPosition+storage.Position(index), bytes.Clone(record)); err != nil {
 				return err

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,14 +14,21 @@ import (
 // segment is the decoded contents of a segment file.
 type segment struct {
 	header         segmentHeader
-	records        [][]byte // alias the file's bytes
+	records        [][]byte // alias the file's bytes; nil if lost
 	endOffset      int64    // end of the last valid frame
 	oldestSequence uint64   // as of the last valid frame
 	isSealed       bool
+	damage         storage.LogDamage // the last invalid frame that has a successor
 }
 
 func (s *segment) getNextPosition() storage.Position {
 	return s.header.firstPosition + storage.Position(len(s.records))
+}
+
+// isSegmentLost reports whether an error of readSegment means that no record of the file can be used.
+func isSegmentLost(err error) bool {
+	_, isCorrupt := errors.AsType[*CorruptionError](err)
+	return isCorrupt || fsutil.IsDataLoss(err)
 }
 
 // readSegment reads and verifies the segment that has sequence.
@@ -41,38 +49,54 @@ func readSegment(fs vfs.FS, directory string, sequence uint64) (*segment, error)
 	return decoded, nil
 }
 
-// decodeSegment decodes data up to its first invalid frame. That frame is a torn tail or unused
-// space, unless a valid frame header follows it. Every error is a *CorruptionError.
+// decodeSegment decodes the valid frames of data. An invalid frame is a torn tail or unused space, unless a
+// valid frame header follows it.
 func decodeSegment(path string, data []byte) (*segment, error) {
 	header, err := decodeSegmentHeader(data)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil, fmt.Errorf("write-ahead log segment %s: %w", path, err)
+	}
 	if err != nil {
 		return nil, &CorruptionError{Path: path, Reason: err.Error()}
 	}
-	decoded := &segment{header: header, oldestSequence: header.oldestSequence}
-	offset := blockSize
-	for offset < len(data) {
+	decoded := &segment{header: header, oldestSequence: header.oldestSequence, endOffset: blockSize}
+	for offset := blockSize; offset < len(data); offset = max(offset+blockSize, int(decoded.endOffset)) {
 		frame, isValid := decodeFrameHeader(data[offset:], header.salt)
-		if !isValid || frame.payloadSize > uint64(len(data)-offset-frameHeaderSize) {
-			break
+		if !isValid {
+			continue
 		}
-		payload := data[offset+frameHeaderSize:][:frame.payloadSize]
-		if computeChecksum(payload) != frame.payloadChecksum {
-			break
+		if err := decoded.skipLostFrames(path, frame, int64(offset)); err != nil {
+			return nil, err
 		}
-		if err := decoded.addFrame(frame, payload); err != nil {
+		payload := data[offset+frameHeaderSize:]
+		if frame.payloadSize > uint64(len(payload)) || computeChecksum(payload[:frame.payloadSize]) != frame.payloadChecksum {
+			continue
+		}
+		if err := decoded.addFrame(frame, payload[:frame.payloadSize]); err != nil {
 			return nil, &CorruptionError{Path: path, Offset: int64(offset), Reason: err.Error()}
 		}
-		offset += roundUpToBlock(frameHeaderSize + len(payload))
-	}
-	decoded.endOffset = int64(offset)
-
-	for laterOffset := offset + blockSize; laterOffset < len(data); laterOffset += blockSize {
-		if _, isValid := decodeFrameHeader(data[laterOffset:], header.salt); isValid {
-			reason := fmt.Sprintf("checksum mismatch in a synced frame (a later frame starts at offset %d)", laterOffset)
-			return nil, &CorruptionError{Path: path, Offset: int64(offset), Reason: reason}
-		}
+		decoded.endOffset += int64(roundUpToBlock(frameHeaderSize + int(frame.payloadSize)))
 	}
 	return decoded, nil
+}
+
+// skipLostFrames moves the end of the segment to offset, where a frame with the header next starts.
+func (s *segment) skipLostFrames(path string, next frameHeader, offset int64) error {
+	if offset == s.endOffset {
+		return nil
+	}
+	reason := fmt.Sprintf("checksum mismatch in a synced frame (a later frame starts at offset %d)", offset)
+	corruption := &CorruptionError{Path: path, Offset: s.endOffset, Reason: reason}
+	// A record takes at least one byte.
+	lostCount := uint64(next.firstPosition - s.getNextPosition())
+	if lostCount > uint64(offset-s.endOffset) {
+		return corruption
+	}
+	if lostCount > 0 {
+		s.damage = storage.LogDamage{Position: next.firstPosition - 1, Reason: corruption.Error()}
+	}
+	s.records, s.endOffset = append(s.records, make([][]byte, lostCount)...), offset
+	return nil
 }
 
 func (s *segment) addFrame(frame frameHeader, payload []byte) error {

@@ -25,6 +25,8 @@ const (
 type liveSegment struct {
 	sequence      uint64
 	firstPosition storage.Position
+	// isLost reports that the file is missing or has no usable record.
+	isLost bool
 }
 
 // spareSegment is an obsolete segment that is kept for recycling.
@@ -39,8 +41,9 @@ type writer struct {
 	directory   string
 	segmentSize int64
 
-	live   []liveSegment  // ascending; the last one is open
-	spares []spareSegment // ascending by expiry
+	live   []liveSegment     // ascending; the last one is open
+	spares []spareSegment    // ascending by expiry
+	damage storage.LogDamage // constant after recovery
 
 	file         vfs.File
 	salt         uint64
@@ -66,7 +69,9 @@ func (w *writer) writeFrame(buffer *frameBuffer, truncated storage.Position, fla
 	buffer.resetBuffer()
 
 	for _, obsolete := range w.live[:obsoleteCount] {
-		w.addSpare(obsolete.sequence)
+		if !obsolete.isLost {
+			w.addSpare(obsolete.sequence)
+		}
 	}
 	w.live = slices.Delete(w.live, 0, obsoleteCount)
 	return nil
@@ -135,7 +140,7 @@ func (w *writer) createSegment(header segmentHeader) (vfs.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create segment %s: %w", path, err)
 	}
-	block := allocateAligned(blockSize)
+	block := fsutil.AllocateAligned(blockSize)
 	header.encodeFields(block)
 	err = writeAndSync(file, block, 0)
 	if err == nil {
@@ -155,7 +160,7 @@ func (w *writer) openFile(path string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	enableDirectIO(file)
+	fsutil.EnableDirectIO(file)
 	return file, nil
 }
 

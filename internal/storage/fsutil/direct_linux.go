@@ -1,13 +1,13 @@
-package wal
+package fsutil
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-// enableDirectIO makes writes to file bypass the page cache, which saves a copy and keeps the log
+// EnableDirectIO makes writes to file bypass the page cache, which saves a copy and keeps the log
 // from evicting other data. Durability does not depend on it: every write is still synced.
-func enableDirectIO(file vfs.File) {
+func EnableDirectIO(file vfs.File) {
 	if file.Fd() == vfs.InvalidFd {
 		return
 	}

@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+)
+
+// listDamage describes each replica that is damaged or whose records are disputed.
+func listDamage(nodes []*adminv1.NodeStatus) (problems []string) {
+	for _, node := range nodes {
+		for _, replica := range node.Replicas {
+			subject, remedy := replica.Group+" on "+node.Name, "its leader repairs it"
+			if replica.Leader == "" {
+				remedy = "keep its data directory and start the group's other nodes, and if no leader follows, use the recover command"
+			}
+			if replica.Damage != "" {
+				problems = append(problems, fmt.Sprintf("%s is damaged (%s); %s", subject, replica.Damage, remedy))
+			}
+			if replica.IsDigestDisputed {
+				problems = append(problems, subject+" has other records than another replica, and no quorum confirms them")
+			}
+		}
+	}
+	return problems
+}
+
+// rankCheckpoint orders an empty replica, one with a damaged checkpoint, and one with an intact checkpoint.
+func rankCheckpoint(replica *adminv1.ReplicaStatus) int {
+	switch {
+	case replica.IsCheckpointDamaged:
+		return 1
+	case replica.LastIndex == 0:
+		return 0
+	default:
+		return 2
+	}
+}

@@ -1,0 +1,290 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// replicaDamage is part of a directory entry, so it outlasts a restart. Each field is a reason, or empty.
+type replicaDamage struct {
+	// A replica with a damaged checkpoint keeps its log, acknowledges entries and votes. It applies nothing, does
+	// not lead and sends no snapshot, until a snapshot of its leader replaces the checkpoint.
+	checkpoint string
+	// A replica with a damaged log knows that it may have lost entries. That ends with its recovery.
+	log string
+}
+
+func (d replicaDamage) getReason() string { return cmp.Or(d.checkpoint, d.log) }
+
+// repairState is what a replica knows about damage apart from replicaDamage.
+type repairState struct {
+	// readError is a failed read of the checkpoint that the next tick handles. Any goroutine may set it.
+	readError atomic.Pointer[error]
+	// isMachineEmpty reports that the machine could not be restored, so that it has nothing to checkpoint.
+	isMachineEmpty bool
+	// detached, unless nil, has the replayed entries that follow lost records.
+	detached *detachedLog
+	// salvageTicket is the batch that makes a damaged checkpoint readable, or 0.
+	salvageTicket storage.Ticket
+	repairCount   int
+}
+
+func (g *group) isCheckpointDamaged() bool { return g.directoryEntry.damage.checkpoint != "" }
+
+func (g *group) isLogDamaged() bool { return g.directoryEntry.damage.log != "" }
+
+// isBarredFromLeading reports a condition that no election timeout ends.
+func (g *group) isBarredFromLeading() bool { return g.isCheckpointDamaged() || g.hasDamagedQuorum() }
+
+// hasDamagedQuorum reports that a committed entry may have been in damaged logs alone.
+func (g *group) hasDamagedQuorum() bool {
+	if g.recovery.isComplete {
+		return false
+	}
+	damagedCount := 0
+	if g.isVoter() && g.isLogDamaged() {
+		damagedCount++
+	}
+	for _, m := range g.members {
+		if m.isVoter && m.report.isLogDamaged {
+			damagedCount++
+		}
+	}
+	return damagedCount > g.getRemoteQuorum()
+}
+
+func (g *group) saveDamage(damage replicaDamage) {
+	g.directoryEntry.damage = damage
+	g.host.saveEntry(g.directoryEntry)
+	g.host.damageTicket = g.directoryEntry.ticket
+}
+
+// isDamageSaved is false while the write-ahead log may be the only evidence of damage.
+func (h *Host) isDamageSaved() bool { return h.damageTicket <= h.durableTicket }
+
+func (g *group) markLogDamaged(reason string) {
+	damage := g.directoryEntry.damage
+	if strings.Contains(damage.log, reason) {
+		return
+	}
+	g.logger.Error("the replica's log is damaged, and is repaired from its peers", "reason", reason)
+	damage.log = strings.TrimPrefix(damage.log+"; "+reason, "; ")
+	g.saveDamage(damage)
+}
+
+func (g *group) markCheckpointDamaged(cause error) {
+	if g.isCheckpointDamaged() {
+		return
+	}
+	g.logger.Error("the replica's checkpoint is damaged, and is repaired from its peers", "reason", cause)
+	g.saveDamage(replicaDamage{checkpoint: cause.Error(), log: g.directoryEntry.damage.log})
+	g.resetDigest()
+	g.stopTransfers()
+	if !g.isInstallingSnapshot() {
+		g.discardInboundSnapshot()
+	}
+	// The machine's changes since the last checkpoint come from the log alone, and a salvage would need them.
+	g.isCheckpointRequested = true
+	g.processReady()
+	if g.state == raft.StateLeader {
+		g.sendTimeoutNow()
+	}
+	if g.state != raft.StateFollower {
+		g.resignLeadership()
+	}
+}
+
+// sendTimeoutNow spares the group an election timeout.
+func (g *group) sendTimeoutNow() {
+	for _, m := range g.members {
+		if m.isVoter && m.isEligible && g.isReachable(m) {
+			g.deliverMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(m.getRaftID()), Term: new(g.term)})
+			return
+		}
+	}
+}
+
+// recordReadError may be called from any goroutine.
+func (g *group) recordReadError(err error) {
+	if errors.Is(err, storage.ErrDamaged) {
+		g.readError.Store(new(err))
+	}
+}
+
+// handleReadError stops the node for a failed read of the checkpoint, unless damage has caused it.
+func (g *group) handleReadError(action string, err error) {
+	g.recordReadError(err)
+	if storage.IsFatal(err) {
+		g.reportFailure(action, err)
+	}
+}
+
+// checkDamage runs at startup and in each tick.
+func (h *Host) checkDamage() {
+	damage := h.config.Store.GetIntegrity().Damage
+	for _, g := range h.groups {
+		if err := g.readError.Swap(nil); err != nil {
+			g.markCheckpointDamaged(*err)
+		}
+		if len(damage) > 0 {
+			if err := damage.CheckRange(GetKeyRange(g.id)); err != nil {
+				g.markCheckpointDamaged(err)
+			}
+			damage = damage.SubtractRanges(GetKeyRange(g.id))
+		}
+		g.advanceLogRepair()
+		g.advanceSalvage()
+	}
+	if len(damage) > 0 && h.isDamageSaved() {
+		h.rewriteNodeKeys(damage)
+	}
+}
+
+// inferReplica replaces a directory entry that cause has made unreadable.
+func (h *Host) inferReplica(e *directoryEntry, cause error) {
+	value, err := h.config.Store.Get(getManifestKey(e.id))
+	e.hasReplica = e.hasReplica || value != nil
+	e.isGenerationUnknown = value != nil
+	if !e.hasReplica || err != nil {
+		// The node may have had a replica, or a record of damage to its log.
+		e.damage.log = cause.Error()
+	}
+}
+
+// rewriteNodeKeys repairs damage outside the replicas from memory.
+func (h *Host) rewriteNodeKeys(damage storage.DamageList) {
+	var batch storage.Batch
+	for _, damaged := range damage {
+		batch.DeleteRanges = append(batch.DeleteRanges, extendToGroups(damaged.KeyRange))
+	}
+	if h.config.ListNodeWrites != nil {
+		batch.Writes = h.config.ListNodeWrites()
+	}
+	for _, e := range h.directory.entries {
+		if e != nil {
+			batch.Writes = append(batch.Writes, e.encodeWrite())
+		}
+	}
+	h.config.Logger.Warn("rewriting the node's damaged topology and descriptors", "reason", damage[0].Reason)
+	h.damageTicket = h.config.Store.Commit(batch)
+}
+
+// extendToGroups adds all keys of the groups that keyRange has in part, so that no part of a checkpoint remains.
+func extendToGroups(keyRange storage.KeyRange) storage.KeyRange {
+	getEnclosingRange := func(key []byte) storage.KeyRange {
+		if len(key) <= storage.ReplicaPrefixBytes || key[0] != storage.ReplicaKeyTag {
+			return storage.KeyRange{Lower: key, Upper: key}
+		}
+		return GetKeyRange(ident.GroupID(binary.BigEndian.Uint32(key[1:])))
+	}
+	return storage.KeyRange{Lower: getEnclosingRange(keyRange.Lower).Lower, Upper: getEnclosingRange(keyRange.Upper).Upper}
+}
+
+// listOtherGenerations returns the group's keys outside generation, with its manifest.
+func (g *group) listOtherGenerations(generation uint32) []storage.KeyRange {
+	all, kept := GetKeyRange(g.id), getGenerationRange(g.id, generation)
+	return []storage.KeyRange{{Lower: all.Lower, Upper: kept.Lower}, {Lower: kept.Upper, Upper: all.Upper}}
+}
+
+// trackRepair runs for each Raft message of m.
+func (g *group) trackRepair(m *member, isDamaged bool) {
+	switch {
+	case !isDamaged || g.state != raft.StateLeader:
+		m.repairIndex = 0
+	case m.repairIndex == 0:
+		// The member's log starts at or before this entry, so it continues the snapshot.
+		m.repairIndex = g.log.getLastIndex()
+	}
+}
+
+func (g *group) completeRepair() {
+	g.logger.Info("repaired the replica's checkpoint")
+	g.repairCount++
+	g.saveDamage(replicaDamage{log: g.directoryEntry.damage.log})
+}
+
+// startSalvage makes a damaged replica usable with whatever it can read, and then calls ForceRecovery.
+func (g *group) startSalvage() {
+	g.salvageTicket = g.host.config.Store.Commit(storage.Batch{SalvageRanges: []storage.KeyRange{GetKeyRange(g.id)}})
+}
+
+func (g *group) advanceSalvage() {
+	h := g.host
+	if g.salvageTicket == 0 || g.salvageTicket > h.durableTicket || g.checkpoint != nil || g.isInstallingSnapshot() {
+		return
+	}
+	g.logger.Warn("an operator recovers the group from this damaged replica", "reason", g.directoryEntry.damage.getReason())
+	wasCheckpointDamaged := g.isCheckpointDamaged()
+	g.salvageTicket, g.detached, g.directoryEntry.damage = 0, nil, replicaDamage{}
+	if wasCheckpointDamaged {
+		g.salvageCheckpoint()
+	}
+	if !g.isCheckpointDamaged() {
+		h.ForceRecovery(g.id)
+	}
+}
+
+func (g *group) salvageCheckpoint() {
+	m, err := g.readManifest()
+	if err == nil && m.last.index == 0 {
+		m, err = g.rebuildManifest()
+	}
+	if err != nil {
+		g.markCheckpointDamaged(fmt.Errorf("salvage: %w", err))
+		return
+	}
+	g.stopNode()
+	g.discardInboundSnapshot()
+	g.host.config.Store.Commit(storage.Batch{DeleteRanges: g.listOtherGenerations(m.generation), Writes: []storage.Write{g.encodeManifest(m)}})
+	if err := g.restoreCheckpoint(m); err != nil {
+		g.markCheckpointDamaged(fmt.Errorf("salvage: %w", err))
+	}
+	// The checkpoint is no longer the result of its entries, so a new replica must not apply those.
+	for g.log.base.index < m.last.index {
+		g.log.dropFirst()
+	}
+	g.scannedIndex, g.recovery = min(g.scannedIndex, g.commitIndex), recovery{}
+}
+
+// rebuildManifest describes the first generation that has a key, as of the last entry of the log.
+func (g *group) rebuildManifest() (manifest, error) {
+	if g.log.base.index == 0 && len(g.log.entries) > 0 {
+		// The log alone has the whole state.
+		return manifest{generation: g.pickUnusedGeneration()}, nil
+	}
+	last := g.log.getLastID()
+	m := manifest{last: entryID{term: max(last.term, 1), index: max(last.index, 1)}, term: max(g.term, 1)}
+	iterator, err := g.host.config.Store.NewIterator(storage.KeyRange{Lower: getGenerationPrefix(g.id, 0), Upper: GetKeyRange(g.id).Upper})
+	if err != nil {
+		return m, err
+	}
+	if key, _, ok := iterator.Next(); ok {
+		m.generation = binary.BigEndian.Uint32(bytes.TrimPrefix(key, getManifestKey(g.id)))
+	}
+	return m, iterator.Close()
+}
+
+// pickUnusedGeneration serves a replica that does not know its generation. Snapshots count from 0.
+func (g *group) pickUnusedGeneration() uint32 { return 1<<30 + g.host.config.Random.Uint32N(1<<30) }
+
+// damagedRecords are those of a machine that could not be restored.
+type damagedRecords struct{}
+
+// Get implements Records.
+func (damagedRecords) Get([]byte) ([]byte, error) { return nil, storage.ErrDamaged }
+
+// NewIterator implements Records.
+func (damagedRecords) NewIterator(storage.KeyRange) (storage.Iterator, error) {
+	return nil, storage.ErrDamaged
+}

@@ -1,0 +1,196 @@
+package consensus
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// The store's checksums cannot find a value that was wrong before it was written. So the leader periodically
+// appends a digest entry. Each replica checkpoints at exactly that entry, hashes the records of that checkpoint
+// at a low rate, and sends the result to the others. A replica that differs from a quorum is damaged.
+
+const (
+	// digestEntryTag is the whole data of a digest entry.
+	digestEntryTag = 0xFD
+	// digestBytesPerInterval is the size of a checkpoint that adds one DigestInterval between its digests.
+	digestBytesPerInterval = 16 << 20
+	maxDigestIntervals     = 360
+	// A node hashes at most this much in one tick, which takes about 0.1 ms.
+	digestPairsPerTick, digestBytesPerTick = 256, 64 << 10
+	// digestRepeatCount is the number of times for each DigestInterval that a replica sends its digest.
+	digestRepeatCount = 4
+)
+
+func isDigestEntry(data []byte) bool { return len(data) > 0 && data[0] == digestEntryTag }
+
+// digest summarizes the records as of the entry at index. An index of 0 means none.
+type digest struct{ index, sum uint64 }
+
+type digestState struct {
+	// digestEntryAt is when the replica last applied or proposed a digest entry.
+	digestEntryAt time.Duration
+	// digestScan is nil unless a digest is being computed.
+	digestScan *digestScan
+	digest     digest
+	// verifiedIndex is that of the last digest on which this replica agreed with a quorum.
+	verifiedIndex uint64
+	// sendDigestAt is 0 until the first digest.
+	sendDigestAt time.Duration
+}
+
+type digestScan struct {
+	index uint64
+	// iterator is nil until the checkpoint at index is durable.
+	iterator storage.Iterator
+	hash     hash.Hash
+	pairs    wire.Writer
+}
+
+func (h *Host) advanceDigests() {
+	if h.config.DigestInterval == 0 {
+		return
+	}
+	if index := slices.IndexFunc(h.groups, func(g *group) bool { return g.digestScan != nil && g.digestScan.iterator != nil }); index >= 0 {
+		h.groups[index].advanceDigestScan()
+	}
+	for _, g := range h.groups {
+		g.proposeDueDigest()
+		g.sendDueDigest()
+	}
+}
+
+func (g *group) proposeDueDigest() {
+	h := g.host
+	interval := h.config.DigestInterval * time.Duration(min(1+g.storedBytes/digestBytesPerInterval, maxDigestIntervals))
+	if !g.isServing || g.handover.target != nil || g.digestScan != nil || h.now-g.digestEntryAt < interval {
+		return
+	}
+	// The entry replaces a checkpoint that is due, so that it adds no table to the store.
+	if g.isCheckpointDue() || g.checkpoint == nil && h.now >= g.checkpointAt {
+		g.digestEntryAt = h.now
+		g.scheduleCheckpoint()
+		g.proposeEntry([]byte{digestEntryTag})
+	}
+}
+
+// applyDigestEntry omits this digest if the replica is busy or is catching up.
+func (g *group) applyDigestEntry() {
+	g.digestEntryAt = g.host.now
+	if g.recovery.isComplete && g.digestScan == nil && g.checkpoint == nil && g.inbound == nil {
+		g.digestScan = &digestScan{index: g.appliedIndex, hash: sha256.New()}
+		g.startCheckpoint()
+	}
+}
+
+// openDigestScan runs when a checkpoint has become durable, before the next one starts.
+func (g *group) openDigestScan() {
+	s := g.digestScan
+	if s == nil || s.iterator != nil {
+		return
+	}
+	var err error
+	if s.iterator, err = g.newRecordReader().NewIterator(storage.KeyRange{}); err != nil {
+		g.digestScan = nil
+		g.handleReadError("compute digest", err)
+	}
+}
+
+func (g *group) advanceDigestScan() {
+	s, hasMore := g.digestScan, true
+	s.pairs.Data = s.pairs.Data[:0]
+	for count := 0; hasMore && count < digestPairsPerTick && len(s.pairs.Data) < digestBytesPerTick; count++ {
+		var key, value []byte
+		if key, value, hasMore = s.iterator.Next(); hasMore {
+			s.pairs.PutBytes(key)
+			s.pairs.PutBytes(value)
+		}
+	}
+	s.hash.Write(s.pairs.Data)
+	if hasMore {
+		return
+	}
+	if err := g.stopDigestScan(); err == nil {
+		g.digest, g.sendDigestAt = digest{index: s.index, sum: binary.BigEndian.Uint64(s.hash.Sum(nil))}, g.host.now
+		g.sendDueDigest()
+		g.compareDigests()
+	}
+}
+
+func (g *group) stopDigestScan() (err error) {
+	if s := g.digestScan; s != nil && s.iterator != nil {
+		err = s.iterator.Close()
+		g.handleReadError("compute digest", err)
+	}
+	g.digestScan = nil
+	return err
+}
+
+// resetDigest follows the loss or the replacement of the checkpoint.
+func (g *group) resetDigest() {
+	_ = g.stopDigestScan()
+	g.digest = digest{}
+}
+
+func (g *group) sendDueDigest() {
+	if g.sendDigestAt == 0 || g.host.now < g.sendDigestAt {
+		return
+	}
+	g.sendDigestAt = g.host.now + g.host.config.DigestInterval/digestRepeatCount
+	for _, m := range g.members {
+		w := g.beginMessage(m, kindDigest)
+		w.PutUint(g.digest.index)
+		w.PutFixed(g.digest.sum)
+		g.sendMessage(m, false)
+	}
+}
+
+func (g *group) handleDigest(m *member, r *wire.Reader) {
+	if received := (digest{index: getOrdinal(r), sum: r.GetFixed()}); r.Err == nil && received != m.digest {
+		m.digest = received
+		g.compareDigests()
+	}
+}
+
+// countVoters returns the number of voters whose digest is d.
+func (g *group) countVoters(d digest) (count int) {
+	if g.isVoter() && g.digest == d {
+		count++
+	}
+	for _, m := range g.members {
+		if m.isVoter && m.digest == d {
+			count++
+		}
+	}
+	return count
+}
+
+func (g *group) hasOtherDigest(m *member) bool {
+	return g.digest.index != 0 && m.digest.index == g.digest.index && m.digest.sum != g.digest.sum
+}
+
+// isDigestDisputed reports that another replica's records differ, and that no quorum confirms this one's.
+func (g *group) isDigestDisputed() bool {
+	return g.verifiedIndex != g.digest.index && slices.ContainsFunc(g.members, g.hasOtherDigest)
+}
+
+func (g *group) compareDigests() {
+	if g.digest.index != 0 && g.countVoters(g.digest) > g.getRemoteQuorum() {
+		g.verifiedIndex = g.digest.index
+	}
+	for _, m := range g.members {
+		if !g.hasOtherDigest(m) {
+			continue
+		}
+		g.logger.Error("the records of two replicas differ", "peer", m.peer.id, "index", g.digest.index)
+		if g.countVoters(m.digest) > g.getRemoteQuorum() {
+			g.recordReadError(fmt.Errorf("%w: the records at index %d differ from those of a quorum", storage.ErrDamaged, g.digest.index))
+		}
+	}
+}

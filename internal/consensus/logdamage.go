@@ -1,0 +1,93 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// detachedLog is the end of a replica's log, which lost records separate from its start. Raft does not see it
+// until the replica has copied the entries in between.
+type detachedLog struct {
+	entryLog
+	// firstPosition and lastPosition are those of its records.
+	firstPosition, lastPosition storage.Position
+}
+
+// followsLostRecords reports that neither the log nor the checkpoint reaches the entry before a replayed record.
+func (g *group) followsLostRecords(previous entryID) bool {
+	return g.host.logDamage.Position != 0 && previous.index > g.manifest.last.index && !g.log.containsEntry(previous)
+}
+
+func (g *group) replayDetached(position storage.Position, previous entryID, entries []*raftpb.Entry) {
+	if g.detached == nil || !g.detached.containsEntry(previous) {
+		g.detached = &detachedLog{entryLog: entryLog{base: previous}, firstPosition: position}
+	}
+	if len(entries) > 0 {
+		g.detached.appendEntries(entries, position)
+	}
+	g.detached.lastPosition = position
+}
+
+// checkReplayedLogs compares the replayed logs with the checkpoints.
+func (h *Host) checkReplayedLogs() {
+	isStoreOld := slices.ContainsFunc(h.groups, func(g *group) bool {
+		return !g.isCheckpointDamaged() && g.log.base.index > g.manifest.last.index
+	})
+	for _, g := range h.groups {
+		if h.logDamage.Position != 0 && (g.detached != nil || g.lastPosition <= h.logDamage.Position) {
+			g.markLogDamaged(h.logDamage.Reason)
+		}
+		if g.lastPosition == 0 && (isStoreOld || g.isMachineEmpty) {
+			g.markLogDamaged("the damaged store had the only record of the replica's term and last entry")
+		}
+		if g.log.base.index <= g.manifest.last.index {
+			continue
+		}
+		g.isMachineEmpty = true
+		g.markCheckpointDamaged(fmt.Errorf("%w: the checkpoint ends at index %d, but the log starts at index %d",
+			storage.ErrDamaged, g.manifest.last.index, g.log.base.index+1))
+		if g.commitIndex < g.log.base.index {
+			// Raft takes the entry before a log for committed.
+			g.markLogDamaged("the start of the log is not known to be committed")
+			g.detached = &detachedLog{entryLog: g.log, firstPosition: 1}
+			g.log = entryLog{base: g.manifest.last}
+		}
+	}
+}
+
+// advanceLogRepair ends the damage of a log that is again at least as recent as it was.
+func (g *group) advanceLogRepair() {
+	h, damage := g.host, g.directoryEntry.damage
+	if damage.log == "" {
+		return
+	}
+	isRepaired := g.recovery.isComplete
+	if d := g.detached; d != nil && !isRepaired {
+		g.reattachLog()
+		// Otherwise the end of the detached log may not have been the end of the log.
+		isEndKnown := damage.log == h.logDamage.Reason && d.lastPosition > h.logDamage.Position
+		isRepaired = isEndKnown && g.log.getLastID().isAtLeast(d.getLastID()) && g.lastPosition <= h.wal.durablePosition
+	}
+	if isRepaired {
+		g.logger.Info("repaired the replica's log")
+		g.detached = nil
+		g.repairCount++
+		g.saveDamage(replicaDamage{checkpoint: damage.checkpoint})
+	}
+}
+
+// reattachLog leaves the repair to the leader if there is one.
+func (g *group) reattachLog() {
+	g.processReady()
+	d := g.detached
+	if g.node == nil || g.leader != 0 || !g.log.containsEntry(d.base) || g.log.getLastID().isAtLeast(d.getLastID()) {
+		return
+	}
+	if entries := g.skipContainedEntries(d.entries); len(entries) > 0 && entries[0].GetIndex() > g.commitIndex {
+		g.storeCopiedEntries(entries, 0)
+	}
+}

@@ -1,0 +1,38 @@
+package main
+
+// listDamageMutants covers the detection, confinement and repair of damaged files.
+func listDamageMutants() []mutant {
+	const (
+		damageFile    = "consensus/damage.go"
+		logDamageFile = "consensus/logdamage.go"
+		storeFile     = "storage/pebblestore/"
+	)
+	var mutants []mutant
+	addMutants := func(directory string, added ...mutant) {
+		for _, m := range added {
+			mutants = append(mutants, m.withTestDirectory(directory))
+		}
+	}
+	addMutants("internal/storage/pebblestore",
+		newMutant("table-with-earlier-content", replaceText(storeFile+"tablefs.go", "if checksums == nil {", "if true {")),
+		newMutant("read-of-quarantined-range", disableCondition(storeFile+"read.go", "len(damage) > 0")),
+		newMutant("manifest-ends-at-damage", disableCondition(storeFile+"manifestfs.go", "mirrorRecordCount > recordCount")))
+	addMutants("internal/consensus",
+		newMutant("damaged-replica-leads", replaceText("consensus/election.go", "!g.isBarredFromLeading()", "!g.hasDamagedQuorum()")),
+		newMutant("damaged-replica-has-the-longest-log", replaceText("consensus/logcopy.go", " && !m.report.isBarredFromLeading", "")),
+		newMutant("snapshot-ends-at-damage", replaceText("consensus/snapshot_sender.go", "t.hasFailed = true", "")),
+		newMutant("repair-discards-acknowledged-entries",
+			disableCondition("consensus/snapshot_receiver.go", "last.index < g.log.base.index"),
+			replaceText(damageFile, "m.repairIndex = g.log.getLastIndex()", "m.repairIndex = 1")),
+		newMutant("store-older-than-log-serves", replaceText(logDamageFile, "if g.log.base.index <= g.manifest.last.index {", "if true {")),
+		newMutant("damaged-replica-declared-current", disableCondition("consensus/recovery.go", `reason != ""`)),
+		newMutant("quorum-of-damaged-logs-elects", disableCondition(damageFile, "damagedCount > g.getRemoteQuorum()")),
+		newMutant("record-before-damage-is-saved", disableCondition("consensus/recovery.go", "!h.isDamageSaved()")),
+		newMutant("detached-log-with-a-lost-end", replaceText(logDamageFile, " && d.lastPosition > h.logDamage.Position", "")),
+		newMutant("diverged-replica-stays", disableCondition("consensus/digest.go", "g.countVoters(m.digest) > g.getRemoteQuorum()")),
+		newMutant("truncation-before-relocation-is-durable",
+			replaceText("consensus/relocation.go", " && state.position <= h.wal.durablePosition", "")))
+	addMutants("internal/simulation",
+		newMutant("failed-read-is-served", insertAfter("engine/shard/leader.go", "func (l *Leader) reportFailure(err error) {", " return;")))
+	return mutants
+}
