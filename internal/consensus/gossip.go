@@ -47,7 +47,10 @@ func (h *Host) publishChanges() {
 	h.directory.changed, h.gossip.nextPushAt = nil, h.now+h.config.HeartbeatInterval
 	slices.SortFunc(changed, func(left, right *directoryEntry) int { return cmp.Compare(left.id, right.id) })
 	changed = slices.Compact(changed)
-	h.config.Store.Commit(storage.Batch{Writes: container.ConvertSlice(changed, (*directoryEntry).encodeWrite)})
+	// The entry of a replica is stored as soon as it changes.
+	if unsaved := slices.DeleteFunc(slices.Clone(changed), func(e *directoryEntry) bool { return e.hasReplica }); len(unsaved) > 0 {
+		h.config.Store.Commit(storage.Batch{Writes: container.ConvertSlice(unsaved, (*directoryEntry).encodeWrite)})
+	}
 	for page := range slices.Chunk(changed, pageLength) {
 		for _, peer := range h.gossip.pushPeers {
 			h.sendDescriptors(peer, page...)

@@ -94,6 +94,7 @@ func (s *simulation) replaceDisks(victims []ident.NodeID, disks []*memdisk.Disk)
 			s.faults.startNode(node)
 		}
 	}
+	s.faults.forgetLostDescriptors()
 }
 
 // runAtShards runs one task for each shard, and waits for all.

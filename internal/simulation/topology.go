@@ -146,12 +146,7 @@ func (c *changer) reachGoal(goal membership.Goal) {
 
 // startNewNode starts the last node of the topology. If it starts a site, the workload gets records there.
 func (c *changer) startNewNode() {
-	// A cluster file has the changes and no descriptor.
-	layout, err := c.faults.topology.GetInitial().ApplyChanges(c.faults.topology.Changes...)
-	if err != nil {
-		c.cluster.Failf("the committed changes are invalid: %v", err)
-		return
-	}
+	layout := c.faults.buildClusterFile()
 	node := c.cluster.AddNode(layout)
 	c.faults.nodes[node] = &nodeFaults{}
 	c.faults.startNode(node)
@@ -219,6 +214,27 @@ func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) 
 		}
 		if d.GetVersion() > known.GetVersion() {
 			i.disturbMembers(d)
+		}
+	}
+}
+
+// buildClusterFile returns the topology with every change and no logged descriptor.
+func (i *injector) buildClusterFile() *topology.Topology {
+	layout, err := i.topology.GetInitial().ApplyChanges(i.topology.Changes...)
+	if err != nil {
+		i.cluster.Failf("the committed changes are invalid: %v", err)
+		return i.topology
+	}
+	return layout
+}
+
+// forgetLostDescriptors follows a loss of disks beyond the promise, after which no node may have a group's last
+// descriptor. A stopped node reports its own when it starts.
+func (i *injector) forgetLostDescriptors() {
+	i.topology = i.buildClusterFile()
+	for _, node := range i.cluster.GetNodes() {
+		if !node.IsStopped() {
+			i.mergeTopology(node.GetID(), node.GetEngine().GetTopology())
 		}
 	}
 }
