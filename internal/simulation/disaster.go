@@ -162,7 +162,8 @@ func (s *simulation) findBestReplica(group ident.GroupID) (source *engine.Engine
 	var best consensus.GroupStatus
 	for _, member := range s.faults.topology.ListMembers() {
 		node := s.cluster.GetNode(member.ID)
-		if node.IsStopped() {
+		// An emptied node cannot join while its cluster file lists only stopped nodes.
+		if node.IsStopped() || !node.GetEngine().GetStatus().Instance.IsValid() {
 			continue
 		}
 		source = cmp.Or(source, node.GetEngine())
