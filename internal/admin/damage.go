@@ -25,12 +25,12 @@ func listDamage(nodes []*adminv1.NodeStatus) (problems []string) {
 	return problems
 }
 
-// rankCheckpoint orders an empty replica, one with a damaged checkpoint, and one with an intact checkpoint.
-func rankCheckpoint(replica *adminv1.ReplicaStatus) int {
+// RankCheckpoint orders an empty replica, one with a damaged checkpoint, and one with an intact checkpoint.
+func RankCheckpoint(isDamaged bool, lastIndex uint64) int {
 	switch {
-	case replica.IsCheckpointDamaged:
+	case isDamaged:
 		return 1
-	case replica.LastIndex == 0:
+	case lastIndex == 0:
 		return 0
 	default:
 		return 2

@@ -105,7 +105,8 @@ func PlanRecovery(groups []string, nodes []*adminv1.NodeStatus) (plan []*adminv1
 // selectReplica takes the most recent log, as an election would, of a replica with an intact checkpoint if there is one.
 func selectReplica(replicas []locatedReplica) *adminv1.GroupRecovery {
 	best := slices.MaxFunc(replicas, func(left, right locatedReplica) int {
-		return cmp.Or(cmp.Compare(rankCheckpoint(left.ReplicaStatus), rankCheckpoint(right.ReplicaStatus)),
+		return cmp.Or(
+			cmp.Compare(RankCheckpoint(left.IsCheckpointDamaged, left.LastIndex), RankCheckpoint(right.IsCheckpointDamaged, right.LastIndex)),
 			cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex))
 	})
 	return &adminv1.GroupRecovery{

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -174,7 +175,9 @@ func (s *simulation) findBestReplica(group ident.GroupID) (source *engine.Engine
 			}
 			hasLeader = hasLeader || replica.Leader != 0
 			hasLoss = hasLoss || replica.Leader == member.ID && status.Progress[group].Loss.Witness != 0
-			if cmp.Or(cmp.Compare(replica.LastTerm, best.LastTerm), cmp.Compare(replica.LastIndex, best.LastIndex)) > 0 {
+			logOrder := cmp.Or(cmp.Compare(replica.LastTerm, best.LastTerm), cmp.Compare(replica.LastIndex, best.LastIndex))
+			rank := admin.RankCheckpoint(replica.IsCheckpointDamaged, replica.LastIndex)
+			if cmp.Or(cmp.Compare(rank, admin.RankCheckpoint(best.IsCheckpointDamaged, best.LastIndex)), logOrder) > 0 {
 				source, best = node.GetEngine(), replica
 			}
 		}
