@@ -47,6 +47,9 @@ Deleting the replica would have been simplest, but makes it an empty disk: two d
 replica keeps its log and votes instead. That created a deadlock when it has the longest log, so its peers copy that log as they copy a learner's. 4 of 1,000
 random seeds then found a second one: the peer asked for entries from its commit index, which the damaged replica had dropped and could not replace with a snapshot.
 
+The simulator found that a repair never started under load. A leader waited for a checkpoint that its log in memory continued, but it retains no entries for a
+follower whose log is current. Such a follower needs none.
+
 The same copy closes gaps in logs. Entries after lost records stay detached until the gap is filled, so three logs with different gaps repair each other.
 
 ## The shared log

@@ -203,8 +203,8 @@ func (g *group) trackRepair(m *member, isDamaged bool) {
 	case !isDamaged || g.state != raft.StateLeader:
 		m.repairIndex = 0
 	case m.repairIndex == 0:
-		// The member's log starts at or before this entry, so it continues the snapshot.
-		m.repairIndex = g.log.getLastIndex()
+		// The member's log starts at a committed entry. A later entry might not commit without the member.
+		m.repairIndex = max(g.commitIndex, 1)
 	}
 }
 

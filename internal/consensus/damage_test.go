@@ -119,6 +119,19 @@ func TestRepairDiscardsAcknowledgedEntries(t *testing.T) {
 	requireEqual(t, "last index", c.getStatus(2).LastIndex, lastIndex)
 }
 
+func TestRepairUnderLoadWithASlowStore(t *testing.T) {
+	c := newSettledCluster(t, smallLimits)
+	c.proposalRate = 1
+	c.runFor(time.Second)
+	c.damageRecords(2)
+	c.getNode(2).disk.Scrub()
+	// The leader's log in memory starts after each checkpoint by the time that is durable.
+	c.waitUntil("node 2 is repaired", func() bool {
+		c.getNode(1).isStoreStalled = c.now%(200*time.Millisecond) != 0
+		return c.getStatus(2).RepairCount == 1
+	})
+}
+
 func TestTwoDamagedCheckpointsAreRepairedFromALaggingThird(t *testing.T) {
 	c := newSettledCluster(t, rareCheckpoints)
 	c.isolateNode(3)

@@ -165,7 +165,7 @@ func (g *group) isFirstEntryNeeded() bool {
 	for _, m := range g.members {
 		heldIndex, byteLimit := m.matchIndex, g.host.config.RetainedBytes
 		if m.transfer != nil {
-			heldIndex = m.transfer.last.index
+			heldIndex = max(heldIndex, m.transfer.last.index)
 		}
 		if g.isReachable(m) {
 			byteLimit = byteLimit*reachableRetentionFactor + m.snapshotBytes

@@ -79,7 +79,8 @@ func (g *group) startTransfer(m *member) {
 	if g.checkpoint != nil {
 		return
 	}
-	if g.manifest.last.index < max(g.log.base.index, m.repairIndex) {
+	// A damaged member may have the later entries itself, and the leader then does not retain them.
+	if g.manifest.last.index < m.repairIndex || max(g.manifest.last.index, m.matchIndex) < g.log.base.index {
 		g.isCheckpointRequested = true
 		return
 	}
@@ -104,7 +105,7 @@ func (g *group) startTransfer(m *member) {
 func (g *group) stopTransfer(m *member) {
 	if m.transfer != nil {
 		g.closeIterator(m.transfer)
-		m.transfer = nil
+		m.transfer, m.repairIndex = nil, 0
 	}
 }
 

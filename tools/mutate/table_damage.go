@@ -23,7 +23,7 @@ func listDamageMutants() []mutant {
 		newMutant("snapshot-ends-at-damage", replaceText("consensus/snapshot_sender.go", "t.hasFailed = true", "")),
 		newMutant("repair-discards-acknowledged-entries",
 			disableCondition("consensus/snapshot_receiver.go", "last.index < g.log.base.index"),
-			replaceText(damageFile, "m.repairIndex = g.log.getLastIndex()", "m.repairIndex = 1")),
+			replaceText(damageFile, "m.repairIndex = max(g.commitIndex, 1)", "m.repairIndex = 1")),
 		newMutant("store-older-than-log-serves", replaceText(logDamageFile, "if g.log.base.index <= g.manifest.last.index {", "if true {")),
 		newMutant("damaged-replica-declared-current", disableCondition("consensus/recovery.go", `reason != ""`)),
 		newMutant("quorum-of-damaged-logs-elects", disableCondition(damageFile, "damagedCount > g.getRemoteQuorum()")),
