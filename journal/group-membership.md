@@ -45,12 +45,15 @@ Only the copy is paced. The removal of a dead voter is not, because a group that
   compares its epoch with the leader's first.
 - The fault runs could keep a node dead until its replacement. A link fault that included that node waited for it and stayed in force at the others, so the group had no
   quorum for 58 s. Each node's fault now ends by itself.
+- The existing snapshot transfer would always start. If the log outgrew its limit during each checkpoint, none was ever recent enough, and a move waited
+  for 90 simulated seconds, in 1 of 1,614 seeds with checkpoints of 4 KiB. The leader now keeps the entries after a checkpoint that a follower waits for.
 
 ## Evidence
 
 | check | result |
 | --- | --- |
 | `TestRandomMembershipChanges`, 1,500 seeds of arbitrary permitted changes under crashes, lost disks and message faults | No failure |
+| Simulator, 2,012 seeds from 25100000 at commit 7f1d0bd: 68,748 descriptor entries, 586 removed sites, 324 restarts after a replacement | No lost commit and no stuck change. Two seeds missed the cleanup bound just after an election, one of them without any change of members. |
 | Two runs of `bench --scenario faults --sites 5 --duration 90s` that include `move` and `replace` | Both histories verified |
 | One run of `mix` at 1,500 bookings a second on 4 sites of 150,000 records, on a shared machine | Two moves of a leading shard replica to another site took 1.8 and 2.3 s, and a `rebalance` of two followers 2.2 s. No booking failed. |
 

@@ -173,9 +173,15 @@ func (g *group) isFirstEntryNeeded() bool {
 			// A short outage must not cost a copy of a large checkpoint.
 			byteLimit = min(max(byteLimit, g.storedBytes), byteLimit*reachableRetentionFactor)
 		}
-		if heldIndex <= g.log.base.index && g.log.byteCount <= byteLimit {
+		if heldIndex <= g.log.base.index && g.log.byteCount <= byteLimit || g.awaitsCheckpointAtBase(m) {
 			return true
 		}
 	}
 	return false
+}
+
+// awaitsCheckpointAtBase reports that m needs the pending checkpoint as its snapshot, and that the first entry in
+// memory follows that checkpoint. Without the entry, the transfer would wait for the next checkpoint, and so on.
+func (g *group) awaitsCheckpointAtBase(m *member) bool {
+	return g.checkpoint != nil && g.checkpoint.manifest.last == g.log.base && m.transfer == nil && g.needsSnapshot(m)
 }

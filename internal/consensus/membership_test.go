@@ -362,7 +362,7 @@ func TestCheckpointPrecedesDescriptor(t *testing.T) {
 	c.waitUntil("the checkpoint includes the removal", func() bool { return c.getStatus(1).CheckpointIndex == c.getStatus(1).LastIndex })
 	value, err := c.getNode(1).disk.Clone().GetStore().Get(getDirectoryKey(1))
 	requireEqual(t, "Get error", err, nil)
-	requireEqual(t, "stored descriptor", fmt.Sprint(value), fmt.Sprint(c.getNode(1).host.directory.findEntry(1).encodeWrite().Value))
+	requireEqual(t, "stored descriptor", fmt.Sprintf("%x", value), fmt.Sprintf("%x", c.getNode(1).host.directory.findEntry(1).encodeWrite().Value))
 }
 
 func TestDescriptorsReachNodesOutsideTheGroup(t *testing.T) {
@@ -396,4 +396,17 @@ func TestYieldedLeadershipReturnsAfterTheTimeout(t *testing.T) {
 	c.waitForLeader(2)
 	c.requireNoLeader(2*time.Second, 1)
 	c.waitUntilSettled()
+}
+
+// During each checkpoint the log grows by more than the leader retains for a follower.
+func TestSnapshotStartsAlthoughCheckpointsAreSlow(t *testing.T) {
+	c := newClusterWithSpare(t, smallLimits)
+	leader := c.getNode(1)
+	c.proposalRate, leader.isStoreStalled = 1, true
+	c.runFor(time.Second)
+	c.changeMember(1, 4, learner)
+	c.waitUntil("node 4 recovers", func() bool {
+		leader.isStoreStalled = c.now%time.Second != 0
+		return c.hasReplica(4) && c.getStatus(4).IsRecovered
+	})
 }

@@ -55,15 +55,18 @@ type outboundSnapshot struct {
 
 func (t *outboundSnapshot) getReadCount() uint64 { return t.durableCount + uint64(len(t.chunks)) }
 
+func (g *group) needsSnapshot(m *member) bool {
+	return (m.repairIndex != 0 || m.nextIndex <= g.log.base.index) && g.isReachable(m)
+}
+
 func (g *group) advanceTransfer(m *member) {
 	h := g.host
 	isRepair := m.repairIndex != 0
-	isNeeded := (isRepair || m.nextIndex <= g.log.base.index) && g.isReachable(m)
 	if t := m.transfer; t != nil && (!isRepair && (m.nextIndex > g.log.base.index || m.matchIndex >= t.last.index) ||
 		t.hasFailed || h.now-t.heardAt > snapshotIdleTimeouts*h.config.ElectionTimeout) {
 		g.stopTransfer(m)
 	}
-	if m.transfer == nil && isNeeded {
+	if m.transfer == nil && g.needsSnapshot(m) {
 		g.startTransfer(m)
 	}
 	for range max(snapshotBytesPerTick/h.config.SnapshotChunkBytes, 1) {

@@ -203,9 +203,12 @@ func (r *Reconciler) finishGoal(goal []ident.NodeID) Step {
 		return Step{WaitReason: "no node on a third site answers"}
 	}
 	next := *d
-	next.Voters = goal
+	// The source of a move to another site keeps the leadership until the target votes.
+	if r.Topology.FindSiteIndex(goal, r.Topology.GetNode(d.Placement[0]).Site) >= 0 {
+		next.Voters = goal
+	}
 	if slices.ContainsFunc(d.Placement, r.isRemoved) {
-		next.Placement = goal
+		next.Voters, next.Placement = goal, goal
 	}
 	if !slices.Equal(next.Voters, d.Voters) || !slices.Equal(next.Placement, d.Placement) {
 		return Step{Next: &next, WaitReason: "its preferred leader or its placement is changing"}

@@ -41,6 +41,14 @@ func TestMoveWhoseTargetIsLostIsUndoneUntilItReturns(t *testing.T) {
 	}
 }
 
+func TestLeaderStaysWhileItsTargetOnAnotherSiteIsSilent(t *testing.T) {
+	c, goal := newFakeCluster(t, "a", "b", "c", "d"), newMoveGoal("d1")
+	goal.Source = "a1"
+	c.takeStep(goal)
+	c.silences["d1"] = shortSilence
+	c.requireSteps("a/shard-1", "node d1 does not answer")
+}
+
 func TestDeadVoterIsReplacedAfterTheDelayAndReturns(t *testing.T) {
 	c := newFakeCluster(t, "a", "b", "c", "d", "e")
 	c.silences["b1"] = longSilence - 1
