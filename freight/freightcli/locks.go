@@ -27,9 +27,12 @@ func newRecordFlag(name, usage string, buildKey func(site, id string) fencetx.Ke
 	}}
 }
 
+// parseBerthFlag requires a final colon after a berth ID that contains one, so that a malformed window is an error.
 func parseBerthFlag(value string) (key fencetx.Key, isPrefix bool, err error) {
-	if site, berth, window, err := parseEntry("berth", value); err == nil {
-		return freight.GetWindowKey(freight.BerthWindow{Site: site, Berth: freight.NormalizeID(berth), Window: window}), false, nil
+	value, hasFinalColon := strings.CutSuffix(value, ":")
+	if !hasFinalColon && strings.Count(value, ":") > 1 {
+		site, berth, window, err := parseEntry("berth", value)
+		return freight.GetWindowKey(freight.BerthWindow{Site: site, Berth: freight.NormalizeID(berth), Window: window}), false, err
 	}
 	site, berth, err := parseRecord("berth", value)
 	// A window's name ends with its number, which is 0 here.
