@@ -39,11 +39,11 @@ func newCodec[T any]() codec[T] {
 				}
 				return lossless.UnmarshalJSON(data, value)
 			},
-			canonicalize: func(data []byte) ([]byte, []string) {
+			canonicalize: func(data []byte, listsZeroMembers bool) ([]byte, []string) {
 				if len(data) == 0 {
 					return emptyObject, nil
 				}
-				return lossless.CanonicalizeJSON[T](data)
+				return lossless.CanonicalizeJSON[T](data, listsZeroMembers)
 			},
 		}
 	case *[]byte:
@@ -106,7 +106,7 @@ func (c codec[T]) addEmbeddingCheck() codec[T] {
 }
 
 // reencodeValue implements hosting.Canonicalizer for an encoding whose fields may come in any order.
-func (c codec[T]) reencodeValue(data []byte) ([]byte, []string) {
+func (c codec[T]) reencodeValue(data []byte, _ bool) ([]byte, []string) {
 	var value T
 	if c.decode(data, &value) != nil {
 		return data, nil

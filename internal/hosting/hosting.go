@@ -31,8 +31,8 @@ type Procedure[Tx any] struct {
 }
 
 // Canonicalizer returns the same bytes for all encodings of one input, with or without its fields that are zero.
-// zeroMembers has the text of those fields if the encoding is JSON.
-type Canonicalizer func(arguments []byte) (canonical []byte, zeroMembers []string)
+// zeroMembers has the text of those fields if the encoding is JSON and listsZeroMembers is set.
+type Canonicalizer func(arguments []byte, listsZeroMembers bool) (canonical []byte, zeroMembers []string)
 
 // Handler is a procedure with encoded input and output.
 type Handler[Tx any] func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error)

@@ -38,7 +38,12 @@ func checkUnicode(data []byte) error {
 // CanonicalizeJSON implements hosting.Canonicalizer for the JSON encoding of a T. It sorts members, removes whitespace,
 // and removes the members of structs that are zero. A map's entry and a pointer to a zero stay. It returns malformed
 // data unchanged.
-func CanonicalizeJSON[T any](data []byte) (canonical []byte, zeroMembers []string) {
+func CanonicalizeJSON[T any](data []byte, listsZeroMembers bool) (canonical []byte, zeroMembers []string) {
+	if value := reflect.ValueOf(new(T)).Elem(); !listsZeroMembers && decodeCompiled(data, value) {
+		if canonical, isEncoded := appendCompiled(nil, value, true); isEncoded {
+			return canonical, nil
+		}
+	}
 	var tree any
 	if !json.Valid(data) || checkUnicode(data) != nil || newDecoder(data).Decode(&tree) != nil {
 		return data, nil

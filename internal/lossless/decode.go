@@ -13,18 +13,30 @@ var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]
 
 // UnmarshalJSON is json.Unmarshal, but refuses what that would drop or change. An unknown member may be zero.
 func UnmarshalJSON[T any](data []byte, value *T) error {
+	if decodeCompiled(data, reflect.ValueOf(value).Elem()) {
+		return nil
+	}
+	return unmarshalGeneral(data, value)
+}
+
+// unmarshalGeneral is UnmarshalJSON for every type and text. value is a pointer.
+func unmarshalGeneral(data []byte, value any) error {
 	if err := checkUnicode(data); err != nil {
 		return err
 	}
 	if err := json.Unmarshal(data, value); err != nil {
 		return err
 	}
+	valueType := reflect.TypeOf(value).Elem()
+	if getTypeInfo(valueType).hasUnmarshaler || data[0] == '"' {
+		return nil
+	}
 	// What a Go caller with the same type has sent needs no slow pass over its tokens.
 	encoded, err := json.Marshal(value)
 	if err == nil && bytes.Equal(encoded, data) {
 		return nil
 	}
-	return checkNextValue(newDecoder(data), reflect.TypeFor[T]())
+	return checkNextValue(newDecoder(data), valueType)
 }
 
 func newDecoder(data []byte) *json.Decoder {

@@ -21,7 +21,7 @@ const (
 func (i *Invocation) ComputeHash() [sha256.Size]byte {
 	hash := i.computeDigest(i.Arguments)
 	if i.Canonicalize != nil {
-		canonical, _ := i.Canonicalize(i.Arguments)
+		canonical, _ := i.Canonicalize(i.Arguments, false)
 		digest := i.computeDigest(canonical)
 		copy(hash[halfHashBytes:], digest[halfHashBytes:])
 	}
@@ -54,14 +54,14 @@ func (i *Invocation) matchesEarlierEncoding(recorded [sha256.Size]byte) bool {
 		text             string
 		removableMembers []string
 	}
-	canonical, zeroMembers := i.Canonicalize(i.Arguments)
+	canonical, zeroMembers := i.Canonicalize(i.Arguments, true)
 	candidates := []candidate{{compact.String(), zeroMembers}}
 	maxCount := min(maxSearchCandidates, maxSearchBytes/compact.Len())
 	for index := 0; index < len(candidates); index++ {
 		text, members := candidates[index].text, candidates[index].removableMembers
 		if i.computeDigest([]byte(text)) == recorded {
 			// A removal by text can also have hit the entry of a map.
-			earlier, _ := i.Canonicalize([]byte(text))
+			earlier, _ := i.Canonicalize([]byte(text), false)
 			return bytes.Equal(earlier, canonical)
 		}
 		for ; len(members) > 0 && len(candidates) < maxCount; members = members[1:] {
