@@ -10,9 +10,14 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// hostOperation hosts a call of one operation. It runs no user code, so it needs no task and its tree can
-// be recycled. Unless it has to wait, it is quiesced on return, and needs neither a timer nor an index entry.
+// hostOperation hosts a call of one operation, unless the shard executes it directly. It runs no user code, so it
+// needs no task and its tree can be recycled. Unless it has to wait, it is quiesced on return, and needs neither a
+// timer nor an index entry.
 func (r *Runtime) hostOperation(from ident.NodeID, leader *shard.Leader, call *protocol.Call) {
+	isDirect := leader.TryDirectCall(from, call)
+	if isDirect {
+		return
+	}
 	t := r.treePool.Get()
 	r.initializeCallee(t, from, call)
 	t.isRecyclable = true

@@ -48,8 +48,7 @@ func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 // Cancel withdraws wait, whose OnFinish is then not called. It reports false if wait already has its result.
 func (r *Residency) Cancel(wait *Wait) bool {
 	if wait.ticket != 0 {
-		wait.reads.cancelRead(wait.ticket)
-		wait.ticket = 0
+		wait.cancelSnapshotRead()
 		return true
 	}
 	return r.leader.table.Cancel(&wait.Request)

@@ -6,6 +6,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
+// earlyCall is a call that waits for the clock. residency is nil once the call has left, because it may be recycled then.
+type earlyCall struct{ residency *Residency }
+
 // admitFresh begins the read index of a call of a fresh snapshot (rule N1). It reports whether the call must wait
 // for the clock to reach timestamp. A merge of timestamp would advance all clocks by the margin of each snapshot.
 func (l *Leader) admitFresh(r *Residency, timestamp clock.Timestamp) (isEarly bool) {
@@ -15,22 +18,17 @@ func (l *Leader) admitFresh(r *Residency, timestamp clock.Timestamp) (isEarly bo
 		return false
 	}
 	l.early.PushBack(&r.leaderLink, r)
-	l.nextEarlyStart = min(l.nextEarlyStart, timestamp)
+	r.early = &earlyCall{residency: r}
+	l.earlyCalls.Push(timestamp, r.early)
 	return true
 }
 
 // releaseEarlyCalls moves the calls whose timestamps the clock has reached to l.deferred.
 func (l *Leader) releaseEarlyCalls() {
-	now := l.env.Clock.GetNow()
-	if now < l.nextEarlyStart {
-		return
-	}
-	l.nextEarlyStart = clock.Never
-	for r := range l.early.Iterate() {
-		if r.freshAt <= now {
+	for l.earlyCalls.HasKeyUpTo(l.env.Clock.GetNow()) {
+		r := l.earlyCalls.Pop().residency
+		if r != nil {
 			l.deferred.PushBack(&r.leaderLink, r)
-		} else {
-			l.nextEarlyStart = min(l.nextEarlyStart, r.freshAt)
 		}
 	}
 }

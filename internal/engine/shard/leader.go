@@ -90,9 +90,10 @@ type Leader struct {
 	inquiryThrottle   timer.Throttle
 	scratch           wire.Writer
 	views             []*View
-	// early has the calls that wait for the clock, of which none is due before nextEarlyStart.
-	early          container.List[*Residency]
-	nextEarlyStart clock.Timestamp
+	// early has the calls that wait for the clock, and earlyCalls orders them by their timestamps.
+	early      container.List[*Residency]
+	earlyCalls container.Heap[clock.Timestamp, *earlyCall]
+	direct     directCalls
 	// undecided is the writer for which the last readSnapshot must wait.
 	undecided ident.TransactionID
 	// lastTicket numbers the waits of snapshot reads.
@@ -176,13 +177,17 @@ func (l *Leader) prepareHandover() (isReady bool) {
 	if !l.handover.isStarted {
 		l.handover = handover{isStarted: true, deadline: now + handoverTimeout}
 	}
-	if !l.handover.isLeaseEnded && (l.started.GetLength()+l.deferred.GetLength()+l.early.GetLength() == 0 || now >= l.handover.deadline) {
+	if !l.handover.isLeaseEnded && (l.getCallCount() == 0 || now >= l.handover.deadline) {
 		l.handover.isLeaseEnded = true
 		l.evictAll()
 		l.proposeLease(l.env.Clock.GetNow())
 		l.leaseEndBatch = l.batcher.GetOpenBatch()
 	}
 	return l.handover.isLeaseEnded && l.batcher.IsApplied(l.leaseEndBatch)
+}
+
+func (l *Leader) getCallCount() int {
+	return l.started.GetLength() + l.deferred.GetLength() + l.early.GetLength() + l.direct.getCount()
 }
 
 func (l *Leader) evictAll() {
@@ -192,6 +197,7 @@ func (l *Leader) evictAll() {
 			residents.GetFront().evictResident(cause)
 		}
 	}
+	l.abortDirectCalls(cause)
 }
 
 func (l *Leader) endTerm() {
@@ -228,12 +234,15 @@ func (l *Leader) Advance() (hasMore bool) {
 		l.prefetchDurableWaiters()
 		l.durableWaits.Pop().waiter.HandleDurable()
 	}
+	l.sendDirectReplies()
+	l.advanceDirectReads()
 	l.releaseEarlyCalls()
 	l.startDeferredCalls()
 	l.releaseRevoked()
 	if l.inspectionTicker.Fire(l.env.Clock.GetElapsed(), inspectionInterval) {
 		now := l.env.Clock.GetNow()
 		l.table.Inspect(now, (*inquirer)(l))
+		l.expireDirectReads(now)
 		for _, o := range l.originList {
 			o.sendDueMessages()
 		}

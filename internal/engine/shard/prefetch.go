@@ -114,6 +114,20 @@ func (l *Leader) prefetchReads(reads []snapshotRead) {
 	}
 }
 
+// prefetchDirectReads follows a prefetch of the reads themselves.
+func (l *Leader) prefetchDirectReads(reads []*directRead) {
+	for _, read := range reads {
+		prefetch.Value(read.Record)
+		prefetch.String(read.Operation.Key.Name)
+		read.link.PrefetchNeighbours()
+	}
+	for level := range lock.PrefetchLevels {
+		for _, read := range reads {
+			l.prefetchSnapshot(read.Record, level)
+		}
+	}
+}
+
 func (l *Leader) prefetchSnapshot(record *lock.Record, level int) {
 	if record.PrefetchWriters(level); level == 0 {
 		l.versions.prefetchVersion(record.LastVersion)

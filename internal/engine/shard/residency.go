@@ -35,20 +35,19 @@ type Residency struct {
 	// freshAt is the timestamp of a fresh snapshot, or 0.
 	freshAt clock.Timestamp
 	writers ident.GroupSet
+	// early is nil unless the call has had to wait for the clock.
+	early *earlyCall
 }
 
 // Admit hosts the activity that call starts, and calls resident.Start now or once the lease holds.
 func (l *Leader) Admit(r *Residency, resident Resident, call *protocol.Call) {
 	r.resident, r.leader, r.argumentBytes = resident, l, len(call.Arguments)
 	if call.Flags&protocol.CallSnapshot == 0 {
-		t := l.getTransaction(call.Activity.Transaction, call.Release)
+		t := l.joinTransaction(call)
 		if t.isCommitting {
 			// The call is a delayed one, which its parent has abandoned.
 			resident.Evict(t.newEndedError(txerror.Aborted))
 			return
-		}
-		if !t.HasLocks() && t.residents.GetLength() == 0 {
-			t.Age, t.IsInteractive = call.Age, call.Flags&protocol.CallInteractive != 0
 		}
 		r.transaction = t
 		t.residents.PushBack(&r.transactionLink, r)
@@ -67,6 +66,15 @@ func (l *Leader) Admit(r *Residency, resident Resident, call *protocol.Call) {
 	}
 }
 
+// joinTransaction returns the transaction of call, which it creates if necessary.
+func (l *Leader) joinTransaction(call *protocol.Call) *transaction {
+	t := l.getTransaction(call.Activity.Transaction, call.Release)
+	if !t.HasLocks() && t.residents.GetLength() == 0 {
+		t.Age, t.IsInteractive = call.Age, call.Flags&protocol.CallInteractive != 0
+	}
+	return t
+}
+
 func (r *Residency) startResident() {
 	r.leader.started.PushBack(&r.leaderLink, r)
 	r.resident.Start()
@@ -79,6 +87,9 @@ func (r *Residency) detachResident() {
 	r.leaderLink.Remove()
 	r.transactionLink.Remove()
 	r.transaction = nil
+	if r.early != nil {
+		r.early.residency = nil
+	}
 }
 
 func (r *Residency) evictResident(cause *txerror.Error) {
@@ -119,9 +130,11 @@ func (r *Residency) AddCallee(shard ident.GroupID) {
 }
 
 // Prepare votes for the transaction. The vote is valid once WaitDurable has called back.
-func (r *Residency) Prepare() {
-	if t := r.transaction; !t.IsPrepared() {
-		r.leader.table.Prepare(&t.Transaction, r.leader.env.Clock.Tick())
+func (r *Residency) Prepare() { r.leader.prepareTransaction(r.transaction) }
+
+func (l *Leader) prepareTransaction(t *transaction) {
+	if !t.IsPrepared() {
+		l.table.Prepare(&t.Transaction, l.env.Clock.Tick())
 		t.isHeaderDirty = true
 	}
 }

@@ -53,6 +53,13 @@ func (s *snapshotReads) cancelRead(ticket uint64) {
 	}
 }
 
+func (w *Wait) cancelSnapshotRead() {
+	if w.ticket != 0 {
+		w.reads.cancelRead(w.ticket)
+		w.ticket = 0
+	}
+}
+
 // checkTimestamp returns an error unless the leader has the versions of timestamp.
 func (l *Leader) checkTimestamp(timestamp clock.Timestamp) *txerror.Error {
 	if now := l.env.Clock.GetNow(); timestamp < l.versions.oldest || timestamp > now {
@@ -148,15 +155,21 @@ func (o *origin) retrySnapshotReads() {
 	l.readBuffer = decided[:0]
 }
 
+// refreshRecord replaces the record of a snapshot read if it was evicted during a wait.
+func (l *Leader) refreshRecord(access *lock.Access) {
+	if access.Record.Key != access.Operation.Key || access.Record.IsUnloaded {
+		access.Record = l.loadRecord(access.Operation.Key)
+	}
+}
+
 func (l *Leader) retrySnapshotRead(read *snapshotRead) {
 	wait := read.wait
 	if wait.ticket != read.ticket {
 		// The OnFinish of an earlier read has cancelled it.
 		return
 	}
-	if wait.ticket = 0; wait.Record.Key != wait.Operation.Key {
-		wait.Record = l.loadRecord(wait.Operation.Key)
-	}
+	wait.ticket = 0
+	l.refreshRecord(&wait.Access)
 	if l.readSnapshot(wait.writers, &wait.Access, read.timestamp) {
 		wait.OnFinish()
 	} else {

@@ -31,7 +31,9 @@ type transactionState struct {
 	isRestored bool
 	// isCommitting reports a pendingCommit. Nothing else changes or ends the transaction then.
 	isCommitting bool
-	residents    container.List[*Residency]
+	// lastReply is the number of the transaction's last directReply, if it has had any.
+	lastReply uint32
+	residents container.List[*Residency]
 	// long is nil until getLongState is called.
 	long *longState
 }
@@ -112,6 +114,10 @@ func (t *transaction) newEndedError(code txerror.Code) *txerror.Error {
 func (t *transaction) evictResidents(code txerror.Code) {
 	for t.residents.GetLength() > 0 {
 		t.residents.GetFront().evictResident(t.newEndedError(code))
+	}
+	for pending := t.findDirectReply(); pending != nil; pending = t.findDirectReply() {
+		t.lastReply = pending.previous
+		t.origin.leader.abortDirectReply(pending, t.newEndedError(code))
 	}
 }
 
