@@ -70,7 +70,7 @@ type peerClock struct {
 
 type monitor struct {
 	peers      map[ident.NodeID]*peerClock
-	rate       float64
+	rate, slew float64
 	skew, lead time.Duration
 	levelSince time.Duration
 	isAhead    bool
@@ -82,7 +82,7 @@ func newMonitor() monitor {
 
 func (m *monitor) isRateDoubt() bool { return math.Abs(m.rate-1) > rateTolerance }
 
-// getCorrection returns the factor for local time. It is never above 1: merges pull a slow clock
+// getCorrection returns the factor for local time. It never compensates a low rate: merges pull a slow clock
 // forward, and a clock that sped up on a wrong measurement would pull the whole cluster.
 func (m *monitor) getCorrection() float64 {
 	switch {
@@ -91,7 +91,7 @@ func (m *monitor) getCorrection() float64 {
 	case m.isRateDoubt():
 		return 1 / max(m.rate, 1)
 	default:
-		return 1
+		return 1 + m.slew
 	}
 }
 
@@ -223,6 +223,7 @@ func (c *Clock) Evaluate() {
 		m.levelSince = c.elapsed
 	}
 	m.isAhead = c.elapsed-m.levelSince >= aheadPeriod
+	c.updateSlew()
 }
 
 // getMedian returns the lower median, so that a tie never makes the local clock the faulty one.
