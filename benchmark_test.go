@@ -35,9 +35,9 @@ const engineTick = 2 * time.Millisecond
 // engineCluster runs the engines of a cluster in turn, on a simulated clock, network and disk. Unlike the
 // simulator, it uses a node's real scheduler. Each engine finds the processor's cache filled by the others.
 type engineCluster struct {
-	layout    *topology.Topology
-	nodes     []*engineNode
-	tickCount int
+	layout                *topology.Topology
+	nodes                 []*engineNode
+	tickCount, frameCount int
 }
 
 type engineNode struct {
@@ -73,6 +73,7 @@ func startEngineCluster(b *testing.B, sites []string) *engineCluster {
 	for _, self := range layout.Nodes {
 		node := &engineNode{Scheduler: scheduler.New(), disk: memdisk.New()}
 		sendFrame := func(peer ident.NodeID, data []byte) {
+			c.frameCount++
 			arrivals := &c.nodes[peer-1].arrivals
 			index := (c.tickCount + int(layout.GetRoundTrip(self.Site, layout.GetNode(peer).Site)/2/engineTick)) % len(arrivals)
 			arrivals[index] = append(arrivals[index], peerFrame{from: self.ID, data: bytes.Clone(data)})
@@ -125,6 +126,8 @@ func (c *engineCluster) runUntil(b *testing.B, isDone func() bool) {
 type scheduledRequest struct {
 	event   workload.Event
 	request protocol.Request
+	// onResponse may be nil.
+	onResponse func()
 }
 
 // runRequests submits each request at the time of its event, waits for all, and returns the number of errors.
@@ -137,7 +140,14 @@ func (c *engineCluster) runRequests(b *testing.B, requests []scheduledRequest) (
 	}
 	c.runUntil(b, func() bool {
 		for ; len(requests) > 0 && start+requests[0].event.At <= c.GetMonotonic(); requests = requests[1:] {
-			c.nodes[requests[0].event.Home].engine.Submit(&requests[0].request, countResponse)
+			done := countResponse
+			if onResponse := requests[0].onResponse; onResponse != nil {
+				done = func(response protocol.Response) {
+					onResponse()
+					countResponse(response)
+				}
+			}
+			c.nodes[requests[0].event.Home].engine.Submit(&requests[0].request, done)
 		}
 		return pendingCount == 0
 	})
@@ -188,24 +198,55 @@ func encodeRequests(ctx context.Context, layout *topology.Topology, source workl
 	return requests
 }
 
-// BenchmarkEngines measures the serial work of one `mix` booking: the engines and procedures of 40 nodes at
-// 60,000 bookings per simulated second, without sockets, disks or clients. Run it with -cpu 1 -benchtime 50000x.
-// In a CPU profile, -tagfocus phase=mix selects the measured part.
-func BenchmarkEngines(b *testing.B) {
-	const rate, recordsPerSite = 60_000, 10_000
+// prepareMix starts 40 sites, and returns the requests of b.N `mix` bookings at rate per simulated second.
+func prepareMix(b *testing.B, rate int) (*engineCluster, []scheduledRequest) {
+	const recordsPerSite = 10_000
 	heap.Tune(b.Context())
 	sites := make([]string, workload.StandardSiteCount)
 	for index := range sites {
 		sites[index] = fmt.Sprintf("site-%02d", index+1)
 	}
 	source, err := workload.NewStandard(workload.Spec{Seed: 1, Sites: sites, RecordsPerSite: min(max(b.N, workload.MinRecordsPerSite), recordsPerSite),
-		IsMix: true, Phases: []workload.Phase{{Rate: rate, Duration: time.Duration(b.N) * time.Second / rate}}})
+		IsMix: true, Phases: []workload.Phase{{Rate: float64(rate), Duration: time.Duration(b.N) * time.Second / time.Duration(rate)}}})
 	if err != nil {
 		b.Fatal(err)
 	}
 	cluster := startEngineCluster(b, sites)
 	cluster.loadInventory(b, source)
-	requests := encodeRequests(b.Context(), cluster.layout, source)
+	return cluster, encodeRequests(b.Context(), cluster.layout, source)
+}
+
+// BenchmarkSimulatedLatency measures the part of the latency of `mix` that delays and batching cause: processors and
+// disks take no simulated time. It omits the first half of the requests. Run it with -benchtime 30000x.
+func BenchmarkSimulatedLatency(b *testing.B) {
+	cluster, requests := prepareMix(b, 8000)
+	start, firstFrame, latencies := cluster.GetMonotonic(), cluster.frameCount, map[workload.Operation][]time.Duration{}
+	for index := len(requests) / 2; index < len(requests); index++ {
+		event := requests[index].event
+		requests[index].onResponse = func() {
+			latencies[event.Operation] = append(latencies[event.Operation], cluster.GetMonotonic()-start-event.At)
+		}
+	}
+	b.ResetTimer()
+	cluster.runRequests(b, requests)
+	b.ReportMetric(float64(cluster.frameCount-firstFrame)/float64(b.N), "frames/op")
+	for name, operation := range map[string]workload.Operation{"book": workload.OperationBook, "quote": workload.OperationQuote, "cancel": workload.OperationCancel} {
+		samples := latencies[operation]
+		if len(samples) == 0 {
+			continue
+		}
+		slices.Sort(samples)
+		for _, percentile := range []int{50, 99} {
+			b.ReportMetric(samples[len(samples)*percentile/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", name, percentile))
+		}
+	}
+}
+
+// BenchmarkEngines measures the serial work of one `mix` booking: the engines and procedures of 40 nodes at
+// 60,000 bookings per simulated second, without sockets, disks or clients. Run it with -cpu 1 -benchtime 50000x.
+// In a CPU profile, -tagfocus phase=mix selects the measured part.
+func BenchmarkEngines(b *testing.B) {
+	cluster, requests := prepareMix(b, 60_000)
 	// Only new workers inherit the profiler's label.
 	for _, node := range cluster.nodes {
 		node.Close()
