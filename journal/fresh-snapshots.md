@@ -49,6 +49,31 @@ load was 30 to 50. The difference in CPU is within that noise.
 A hot quote has three one-way delays: the margin, the closed timestamp's way to the shard, and the reply. With 1,000 coordinators that all write a record, a round
 leaves every 250 ms, so the margin must grow by as much. That size has only a unit test. Queries that are merged for each pair of sites would remove the delay.
 
+## Aligned clocks
+
+On 40 real processes a quote took 60 ms longer than before, not the model's 40. Merges leave each clock behind the oldest one by their one-way delay, up to 40 ms, and the
+model's clocks were equal. A quote's timestamp must cover the clock that leads most, and then waits for the one that lags most. Each clock now slews towards the median of its peers.
+
+`mix` at 36,000 a second on 40 machines of 3 cores, 12 s, one run each:
+
+| | quote p50 / p99 ms | mean wait at the shard, ms | booking p50 / p99 ms |
+| --- | --- | --- | --- |
+| Merges only | 226 / 308 | 126 | 172 / 251 |
+| With the slew | 206 / 276 | 106 | 171 / 255 |
+
+That build took half the difference of the two directions' offsets for the lead, and so slewed while a queue grew in one direction. The test of that case caught it.
+The final estimate subtracts the shortest round trip and takes the lead nearest to 0.
+
+`BenchmarkSimulatedLatency` (8,000 bookings a second, no CPU or disk time, deterministic) compared further options. None was kept, because frames cost CPU, which is scarcer.
+
+| option | quote p50 / p99 ms | booking p50 / p99 ms | frames a booking |
+| --- | --- | --- | --- |
+| Unchanged | 151 / 191 | 115 / 140 | 10.9 |
+| Queries leave at the node's own commits, with its frames | 151 / 190 | 115 / 140 | 10.8 |
+| A near peer's interval is rounded down to whole proposal intervals | 143 / 181 | 109 / 138 | 12.7 |
+| A near peer's interval gets a quarter of its slack, in place of half | 140 / 180 | 110 / 138 | 13.7 |
+| 10 ms to every peer | 133 / 175 | 109 / 138 | 20.5 |
+
 ## Wrong guesses
 
 - The simulator's random snapshots were expected to exercise the freshness check. They found none of four mutants in 60 seeds. Reading each commit back

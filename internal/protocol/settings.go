@@ -81,9 +81,8 @@ type Settings struct {
 	MaxOpenTransactions int
 }
 
-// MinPeriodsPerDeadline is the lowest ratio of Deadline to CohortPeriod. The quiesce time of a long-running
-// call lags by up to 3.2 periods (a round, the root's timer, a rounding step, and the round that carries the
-// result), so this ratio leaves the calls that it starts more than a third of the deadline.
+// MinPeriodsPerDeadline is the lowest ratio of Deadline to CohortPeriod. It lets a live transaction miss
+// several extension rounds before it expires.
 const MinPeriodsPerDeadline = 6
 
 // SetDeadline sets Deadline, and shortens CohortPeriod to fit it.

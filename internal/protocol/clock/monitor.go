@@ -60,6 +60,7 @@ type peerClock struct {
 	heardJumpCount uint64
 	// offsets are from the peer's last frame, and echo is that frame's Sample.Echo.
 	offsets, echo Offsets
+	roundTrip     baseRoundTrip
 	// refusedSince is the local time of the first of the consecutive refused frames, if isRefused.
 	refusedSince time.Duration
 	isRefused    bool
@@ -120,12 +121,13 @@ func (c *Clock) GetSample(peer ident.NodeID) Sample {
 func (c *Clock) Observe(peer ident.NodeID, sample Sample) bool {
 	state := c.monitor.peers[peer]
 	if state == nil {
-		state = &peerClock{anchor: sample, localAnchor: c.getReadings()}
+		state = &peerClock{anchor: sample, localAnchor: c.getReadings(), roundTrip: newBaseRoundTrip(c.elapsed)}
 		c.monitor.peers[peer] = state
 	}
 	state.heard, state.heardJumpCount = c.elapsed, c.jumpCount
 	state.offsets = Offsets{Fence: c.now.Sub(sample.Now), Elapsed: c.elapsed - sample.Elapsed, Wall: c.wall - sample.Wall}
 	state.echo = sample.Echo
+	state.roundTrip.recordSample(c.elapsed, state.offsets.Elapsed+state.echo.Elapsed)
 	state.measureRate(c.getReadings(), sample)
 	if state.isFarAhead() && c.isConfirmed && !c.usesWallClock && c.isLevelWithMajority() {
 		if !state.isRefused {
