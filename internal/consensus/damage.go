@@ -284,6 +284,9 @@ type damagedRecords struct{}
 // Get implements Records.
 func (damagedRecords) Get([]byte) ([]byte, error) { return nil, storage.ErrDamaged }
 
+// BeginGet implements Records.
+func (damagedRecords) BeginGet([]byte) *storage.Read { return nil }
+
 // NewIterator implements Records.
 func (damagedRecords) NewIterator(storage.KeyRange) (storage.Iterator, error) {
 	return nil, storage.ErrDamaged

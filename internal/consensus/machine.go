@@ -38,6 +38,8 @@ type Machine interface {
 type Records interface {
 	// Get returns a copy of the value of key, or nil if key is absent.
 	Get(key []byte) ([]byte, error)
+	// BeginGet is storage.Store.BeginGet. After a failed read, the caller calls Get.
+	BeginGet(key []byte) *storage.Read
 	// NewIterator returns the group's records in keyRange. A nil Upper has no bound.
 	NewIterator(keyRange storage.KeyRange) (storage.Iterator, error)
 }

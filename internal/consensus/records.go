@@ -76,10 +76,19 @@ func (g *group) newRecordReader() *sectionReader {
 	return &sectionReader{group: g, section: getSectionRange(g.id, g.manifest.generation, sectionRecords)}
 }
 
+func (r *sectionReader) getAbsoluteKey(key []byte) []byte {
+	r.keyBuffer = append(append(r.keyBuffer[:0], r.section.Lower...), key...)
+	return r.keyBuffer
+}
+
+// BeginGet implements Records.
+func (r *sectionReader) BeginGet(key []byte) *storage.Read {
+	return r.group.host.config.Store.BeginGet(r.getAbsoluteKey(key))
+}
+
 // Get implements Records.
 func (r *sectionReader) Get(key []byte) ([]byte, error) {
-	r.keyBuffer = append(append(r.keyBuffer[:0], r.section.Lower...), key...)
-	value, err := r.group.host.config.Store.Get(r.keyBuffer)
+	value, err := r.group.host.config.Store.Get(r.getAbsoluteKey(key))
 	r.group.recordReadError(err)
 	return value, err
 }

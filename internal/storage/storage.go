@@ -2,7 +2,7 @@
 // Raft replicas share, and one ordered key-value store for checkpoints and cold records.
 //
 // Both are asynchronous and polled, so that their caller needs no goroutine and a simulator can
-// replace them. One goroutine at a time calls the methods, except for Store.Get and Store.NewIterator.
+// replace them. One goroutine at a time calls the methods, except for Store.Get, Store.BeginGet and Store.NewIterator.
 // No method waits for a disk write.
 package storage
 
@@ -69,6 +69,9 @@ type Ticket uint64
 type Store interface {
 	// Get returns a copy of the value of key, or nil if key is absent.
 	Get(key []byte) ([]byte, error)
+	// BeginGet starts a Get that finishes after every earlier one. It does not retain key. It returns nil if Get
+	// needs no access to a table.
+	BeginGet(key []byte) *Read
 	// NewIterator returns the keys in keyRange as of this call, in ascending order.
 	NewIterator(keyRange KeyRange) (Iterator, error)
 	// EstimateBytes returns the approximate size of the visible pairs in keyRange.

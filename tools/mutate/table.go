@@ -16,7 +16,7 @@ func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listInputMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
-		listLargeTransactionMutants(), listFreshnessMutants(), listCleanupMutants(), listProcessMutants(),
+		listLargeTransactionMutants(), listDirectCallMutants(), listFreshnessMutants(), listCleanupMutants(), listProcessMutants(),
 		listLossMutants())
 }
 

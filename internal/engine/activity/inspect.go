@@ -71,6 +71,9 @@ func (a *Activity) describeSubtree(procedure string, result *inspection.Transact
 	}
 	if a.waits != nil {
 		for _, wait := range a.waits.accesses {
+			if wait.IsLoading() {
+				continue
+			}
 			if !inspection.AppendBounded(&result.Locks, t.residency.GetLeader().DescribeWait(&wait.Request), limit) {
 				result.IsTruncated = true
 				break

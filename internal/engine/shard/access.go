@@ -7,7 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// Wait is an operation that waits for a lock, or in a snapshot for a prepared writer's outcome.
+// Wait is an operation that waits for the store, for a lock, or in a snapshot for a prepared writer's outcome.
 type Wait struct {
 	lock.Request
 	// ticket is 0 unless the operation is a snapshot read in reads.
@@ -15,18 +15,36 @@ type Wait struct {
 	reads  *snapshotReads
 	// writers is the result of Residency.GetWriters.
 	writers *ident.GroupSet
+	// load is nil unless the operation waits for the store.
+	load *loadWaiter
 }
 
 // Try executes access, of which the caller sets Path and Operation, and reports whether it has a
 // result. Otherwise the caller passes it to Wait. timestamp is that of a snapshot transaction.
 func (r *Residency) Try(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
+	mode := readInBackground
+	if r.awaitedLoadCount >= maxAwaitedLoads {
+		mode = readBlocking
+	}
+	access.Record = r.leader.requestRecord(access.Operation.Key, mode)
+	if access.Record.IsUnloaded {
+		return false
+	}
+	isFinished = r.executeAccess(access, timestamp)
+	if r.transaction != nil {
+		r.leader.observeAccess(access, isFinished)
+	}
+	return isFinished
+}
+
+// executeAccess is Try for an access whose record is loaded.
+func (r *Residency) executeAccess(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
 	l := r.leader
-	if access.Record = l.loadRecord(access.Operation.Key); r.transaction == nil {
+	if r.transaction == nil {
 		return l.readSnapshot(r.GetWriters(), access, timestamp)
 	}
 	access.Transaction = &r.transaction.Transaction
 	isFinished = l.table.Try(access)
-	l.observeAccess(access, isFinished)
 	if len(r.transaction.GetChanges()) > maxUnloggedBytes {
 		l.logTransaction(r.transaction)
 	}
@@ -36,6 +54,10 @@ func (r *Residency) Try(access *lock.Access, timestamp clock.Timestamp) (isFinis
 // Wait continues an access for which Try has just returned false. The caller sets wait.Access and wait.OnFinish.
 func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 	l := r.leader
+	if wait.Record.IsUnloaded {
+		r.waitForLoad(wait, timestamp)
+		return
+	}
 	if r.transaction == nil {
 		wait.writers = r.GetWriters()
 		l.queueSnapshotRead(wait, timestamp)
@@ -47,6 +69,10 @@ func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 
 // Cancel withdraws wait, whose OnFinish is then not called. It reports false if wait already has its result.
 func (r *Residency) Cancel(wait *Wait) bool {
+	if wait.IsLoading() {
+		wait.load.wait, wait.load = nil, nil
+		return true
+	}
 	if wait.ticket != 0 {
 		wait.cancelSnapshotRead()
 		return true

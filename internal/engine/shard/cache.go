@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"math"
 	"strings"
 	"unsafe"
@@ -61,6 +60,8 @@ type cache struct {
 	byteCount  int
 	keyBuffer  []byte
 	probations container.Queue[probation]
+	// order is nil unless a prefix was scanned recently.
+	order *cacheOrder
 	// quarantined is empty unless invariant.IsExhaustive.
 	quarantined container.Queue[uint32]
 }
@@ -101,6 +102,9 @@ func (c *cache) addRecord(key protocol.Key, hash uint32) (reference uint32) {
 	}
 	record.Key, record.Value, record.IsUnloaded, record.hash, record.isUsed = key, protocol.Value{}, true, hash, true
 	c.index.Insert(hash, reference)
+	if c.order != nil {
+		c.order.records.ReplaceOrInsert(record.Key, &record.Record)
+	}
 	c.byteCount += record.getBytes()
 	return reference
 }
@@ -109,6 +113,9 @@ func (c *cache) addRecord(key protocol.Key, hash uint32) (reference uint32) {
 func (c *cache) removeRecord(reference uint32) {
 	record := c.getRecord(reference)
 	c.index.Delete(record.hash, reference)
+	if c.order != nil {
+		c.order.records.Delete(record.Key)
+	}
 	c.byteCount -= record.getBytes()
 	invariant.Check(c.byteCount >= 0, "the cache's size is the sum of its records' sizes")
 	*record = cachedRecord{Record: lock.Record{IsUnloaded: true}}
@@ -144,11 +151,14 @@ func (c *cache) handleWrite(record *lock.Record, previous protocol.Value, now cl
 }
 
 // loadRecord returns the record of key, which may be absent.
-func (l *Leader) loadRecord(key protocol.Key) *lock.Record {
+func (l *Leader) loadRecord(key protocol.Key) *lock.Record { return l.requestRecord(key, readBlocking) }
+
+// requestRecord is loadRecord, except that with readInBackground the record may be unloaded and have a pendingLoad.
+func (l *Leader) requestRecord(key protocol.Key, mode readMode) *lock.Record {
 	c, hash := &l.cache, hashKey(key)
 	if record := c.findRecord(key, hash); record != nil {
 		if record.IsUnloaded {
-			l.loadValue(&record.Record)
+			l.loadValue(&record.Record, mode)
 		}
 		// An insertion reads the absent record and then writes it, which predicts no later use.
 		if record.Value.Kind != protocol.ValueAbsent {
@@ -161,23 +171,11 @@ func (l *Leader) loadRecord(key protocol.Key) *lock.Record {
 	}
 	reference := c.addRecord(key, hash)
 	record := &c.getRecord(reference).Record
-	l.loadValue(record)
-	if record.Value.Kind == protocol.ValueAbsent {
+	l.loadValue(record, mode)
+	if !record.IsUnloaded && record.Value.Kind == protocol.ValueAbsent {
 		c.beginProbation(reference, l.env.Clock.GetNow())
 	}
 	return record
-}
-
-// loadValue reads an unloaded record from the store. An error ends the lease, so that the record is not served.
-func (l *Leader) loadValue(record *lock.Record) {
-	c := &l.cache
-	c.keyBuffer = appendStoredKey(c.keyBuffer[:0], record.Key)
-	value, err := l.replica.store.getValue(c.keyBuffer)
-	if err != nil {
-		l.reportFailure(fmt.Errorf("read record %q: %w", record.Key.Name, err))
-	}
-	record.Value, record.IsUnloaded = value, false
-	c.byteCount += len(value.Bytes)
 }
 
 // findOrAddUnloaded returns the record of key without a read from the store.
@@ -197,7 +195,9 @@ func (l *Leader) evictIfIdle(reference uint32) {
 	if !record.isUsed || record.hitCount > 0 || record.IsLocked() || l.versions.isRetained(record.LastVersion) || !l.batcher.IsApplied(record.LastBatch) {
 		return
 	}
-	c.removeRecord(reference)
+	if l.loads.byRecord[&record.Record] == nil {
+		c.removeRecord(reference)
+	}
 }
 
 // evictRecords enforces CacheBytes, which the store's flushed write sets share.

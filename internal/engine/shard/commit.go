@@ -105,7 +105,7 @@ func (l *Leader) installRecords(c *pendingCommit) {
 	l.table.Budget.Spend(1)
 	for hasBudget := true; hasBudget && t.HasLocks(); hasBudget = l.table.Budget.CanAfford(1) {
 		if record := t.GetLastRecord(); record.IsUnloaded {
-			l.loadValue(record)
+			l.loadValue(record, readBlocking)
 			l.table.Budget.Spend(storeReadUnits + len(record.Value.Bytes)/lock.BytesPerUnit)
 		}
 		l.table.CommitLastRecord(&t.Transaction, c.decision, func(record *lock.Record, previous protocol.Value, isDelta bool) {

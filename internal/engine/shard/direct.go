@@ -57,9 +57,9 @@ func (l *Leader) TryDirectCall(from ident.NodeID, call *protocol.Call) (isAccept
 	if access.Operation.Validate() != nil {
 		return false
 	}
-	access.Record = l.loadRecord(access.Operation.Key)
+	access.Record = l.requestRecord(access.Operation.Key, readInBackground)
 	switch {
-	case l.isFailed:
+	case l.isFailed || access.Record.IsUnloaded:
 		return false
 	case call.Flags&protocol.CallSnapshot != 0:
 		return l.tryDirectRead(from, call, access)

@@ -146,7 +146,7 @@ func (l *Leader) GetCachedRecord(index int) *lock.Record {
 // DescribeRecord returns a cached record with at most limit of its locks and limit of its waiters.
 func (l *Leader) DescribeRecord(record *lock.Record, limit int) inspection.Record {
 	if record.IsUnloaded {
-		l.loadValue(record)
+		l.loadValue(record, readBlocking)
 	}
 	holderCount, waiters := record.GetQueue()
 	result := inspection.Record{Shard: l.replica.group, Key: record.CopyKey(), Value: record.Value, HolderCount: holderCount, WaiterCount: len(waiters)}

@@ -70,6 +70,7 @@ type Leader struct {
 
 	table        lock.Table
 	cache        cache
+	loads        pendingLoads
 	versions     versionLog
 	transactions txmap.Map[*transaction]
 	pool         container.Pool[transaction]
@@ -105,6 +106,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	env := replica.env
 	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group), inheritedLease: replica.lease,
 		origins: make([]*origin, len(env.Topology.Groups)+1)}
+	l.loads.byRecord = map[*lock.Record]*pendingLoad{}
 	l.versions.oldest = env.Clock.GetNow()
 	l.table.Budget.Limit = env.Settings.StepBudget
 	l.beginRestoration()
@@ -230,6 +232,8 @@ func (l *Leader) Advance() (hasMore bool) {
 		l.advanceCommits()
 	}
 	l.table.Budget.Renew()
+	l.advanceLoads()
+	l.table.Budget.Renew()
 	for l.durableWaits.GetLength() > 0 && l.batcher.IsApplied(l.durableWaits.Get(0).batch) {
 		l.prefetchDurableWaiters()
 		l.durableWaits.Pop().waiter.HandleDurable()
@@ -253,7 +257,8 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.table.Advance()
 	l.evictRecords()
 	l.renewLease()
-	return l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.canStartDeferredCall()
+	hasMore = l.advanceKeyOrder() || l.loads.hasFinishedRead()
+	return hasMore || l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.canStartDeferredCall()
 }
 
 // GetBatcher returns the batcher whose records the caller must propose.

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -48,6 +51,8 @@ const (
 //     in records that the first sweep captured or that have a version above T.
 //  3. The second sweep captures the latter. They are cached for as long as the versions of T are
 //     retained, and each step fails if they are not.
+//
+// Each of the three visits only the keys of the prefix if the leader has them in order, and otherwise all.
 type Pin struct {
 	view  *View
 	phase pinPhase
@@ -56,6 +61,11 @@ type Pin struct {
 	// slot is the next cache slot of a sweep, and blocks has the uncopied blocks of the write sets, newer set first.
 	slot   int
 	blocks [][]byte
+	// With isOrdered, lastKey replaces slot: it is the last key that a sweep has examined. orders may replace blocks,
+	// and lastKey is then the last key copied from its first element.
+	isOrdered bool
+	lastKey   []byte
+	orders    []*cellOrder
 
 	// captured and copied pass the work of one Step to Merge.
 	captured []protocol.Record
@@ -80,7 +90,12 @@ func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, idleTimeou
 	v := &View{leader: l, id: id, prefix: prefix, idleTimeout: max(idleTimeout, l.env.Policy.Deadline)}
 	l.views = append(l.views, v)
 	v.setTimer()
-	return &Pin{view: v, writers: writers}, nil
+	p := &Pin{view: v, writers: writers}
+	// The first byte is the key space.
+	if len(prefix) > 1 {
+		p.isOrdered = l.requestKeyOrder()
+	}
+	return p, nil
 }
 
 func (l *Leader) newViewRefusal(format string, arguments ...any) *txerror.Error {
@@ -103,17 +118,20 @@ func (p *Pin) Step(budget int) (undecided *protocol.Key, err *txerror.Error) {
 	}
 	switch p.phase {
 	case pinFirstSweep, pinSecondSweep:
-		if undecided = p.sweepCache(budget); p.view.leader.GetCachedRecord(p.slot) != nil {
+		undecided, isComplete := p.sweepCache(budget)
+		if !isComplete {
 			return undecided, nil
 		}
-		if p.phase, p.slot = p.phase+1, 0; p.phase == pinCopy {
+		p.phase, p.slot, p.lastKey = p.phase+1, 0, nil
+		if p.phase == pinCopy {
 			return nil, p.openStore()
 		}
 	case pinCopy:
 		for len(p.blocks) > 0 && len(p.copied) < budget*bytesPerUnit {
 			p.copied, p.blocks = append(p.copied, p.blocks[0]...), p.blocks[1:]
 		}
-		if len(p.blocks) == 0 {
+		p.copyOrderedCells(budget)
+		if len(p.blocks)+len(p.orders) == 0 {
 			p.phase = pinSecondSweep
 		}
 	default:
@@ -146,20 +164,63 @@ func (p *Pin) checkView() *txerror.Error {
 	return l.checkTimestamp(v.id.Timestamp)
 }
 
-// sweepCache stops at a record with an undecided writer, and returns its key.
-func (p *Pin) sweepCache(budget int) (undecided *protocol.Key) {
-	l, timestamp := p.view.leader, p.view.id.Timestamp
-	for ; budget > 0; budget, p.slot = budget-1, p.slot+1 {
-		record := l.GetCachedRecord(p.slot)
-		if record == nil {
-			break
+// iterateRecords yields the records that the current sweep has yet to examine. A sweep resumes at the one at which it breaks.
+func (p *Pin) iterateRecords(yield func(*lock.Record) bool) {
+	l, prefix := p.view.leader, p.view.prefix
+	if !p.isOrdered {
+		for l.GetCachedRecord(p.slot) != nil && yield(l.GetCachedRecord(p.slot)) {
+			p.slot++
 		}
+		return
+	}
+	start := p.getResumeKey()
+	lower := btreemap.GE(protocol.Key{Space: protocol.Space(start[0]), Name: string(start[1:])})
+	for key, record := range l.cache.order.records.Ascend(lower, btreemap.Max[protocol.Key]()) {
+		if !prefix.Matches(key) || !yield(record) {
+			return
+		}
+		p.lastKey = appendStoredKey(p.lastKey[:0], key)
+	}
+}
+
+// getResumeKey returns the lowest stored key of the prefix that is above lastKey.
+func (p *Pin) getResumeKey() []byte {
+	if p.lastKey == nil {
+		return []byte(p.view.prefix)
+	}
+	return append(slices.Clone(p.lastKey), 0)
+}
+
+func (p *Pin) copyOrderedCells(budget int) {
+	prefix := []byte(p.view.prefix)
+	for ; len(p.orders) > 0; p.orders, p.lastKey = p.orders[1:], nil {
+		for key, c := range p.orders[0].cells.Ascend(btreemap.GE(p.getResumeKey()), btreemap.Max[[]byte]()) {
+			if !bytes.HasPrefix(key, prefix) {
+				break
+			}
+			if budget <= 0 {
+				return
+			}
+			p.copied, p.lastKey = append(p.copied, c...), append(p.lastKey[:0], key...)
+			budget -= 1 + len(c)/bytesPerUnit
+		}
+	}
+}
+
+// sweepCache stops at a record with an undecided writer, and returns its key.
+func (p *Pin) sweepCache(budget int) (undecided *protocol.Key, isComplete bool) {
+	l, timestamp := p.view.leader, p.view.id.Timestamp
+	for record := range p.iterateRecords {
+		if budget <= 0 {
+			return nil, false
+		}
+		budget--
 		isChanged := !l.batcher.IsApplied(record.LastBatch) || l.versions.hasVersionAbove(record, timestamp)
 		if (!isChanged && !record.IsLocked()) || !p.view.prefix.Matches(record.Key) {
 			continue
 		}
 		if l.findUndecidedWriter(record, timestamp) != nil {
-			return new(record.CopyKey())
+			return new(record.CopyKey()), false
 		}
 		l.addWriters(p.writers, record, timestamp)
 		if isChanged {
@@ -167,7 +228,7 @@ func (p *Pin) sweepCache(budget int) (undecided *protocol.Key) {
 			budget -= captureUnits
 		}
 	}
-	return nil
+	return nil, true
 }
 
 func (p *Pin) openStore() *txerror.Error {
@@ -178,7 +239,13 @@ func (p *Pin) openStore() *txerror.Error {
 		return txerror.New(txerror.Unavailable, "shard %s cannot read its store: %v", v.leader.getName(), err)
 	}
 	// A block is never reused, so it stays readable after its checkpoint has ended.
-	v.checkpoint, p.blocks = checkpoint, slices.Concat(store.dirty.blocks, store.flushing.blocks)
+	isOrdered := p.isOrdered && store.extendOrders()
+	if isOrdered {
+		p.orders = []*cellOrder{store.dirty.order, store.flushing.order}
+	} else {
+		p.blocks = slices.Concat(store.dirty.blocks, store.flushing.blocks)
+	}
+	v.checkpoint = checkpoint
 	return nil
 }
 

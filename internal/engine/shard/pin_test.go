@@ -183,6 +183,10 @@ func TestViewMatchesModelAcrossCommitsCheckpointsAndEvictions(t *testing.T) {
 			f.runRandomEvents(300, 50*time.Millisecond)
 			id, prefix := protocol.ViewID{Token: 1, Timestamp: f.node.Clock.GetNow()}, prefixes[f.random.IntN(len(prefixes))]
 			f.runRandomEvents(f.random.IntN(2)*f.random.IntN(40), time.Millisecond)
+			if f.random.IntN(4) == 0 {
+				// The next scan of a prefix orders a cache that is in use.
+				f.leader.cache.order = nil
+			}
 			view, err := f.pinView(id, prefix, func() { f.runRandomEvents(f.random.IntN(8), time.Millisecond) })
 			if err != nil {
 				t.Fatalf("seed %d, round %d: %v", seed, round, err)
@@ -251,4 +255,41 @@ func TestLeaderLimitsAndReplacesViews(t *testing.T) {
 	}
 	f.leader.findView(1).byteCount = maxViewBytes + 1
 	expectCode(protocol.ViewID{Token: 2, Timestamp: later}, txerror.Overloaded)
+}
+
+func TestStepsOfPrefixScanFollowItsRange(t *testing.T) {
+	const unrelatedCount = 20_000
+	f := newPinFixture(t, 1)
+	f.node.Settings.CacheBytes = math.MaxInt
+	f.runRandomEvents(1000, time.Millisecond)
+	for index := range unrelatedCount {
+		key := protocol.Key{Name: fmt.Sprint("unrelated/", index)}
+		f.store.stageWrite(appendStoredKey(nil, key), []byte{byte(protocol.ValueCounter), 2})
+		f.store.applyStaged()
+		f.leader.loadRecord(key)
+	}
+	countSteps := func() (stepCount int) {
+		id, prefix := protocol.ViewID{Token: 1, Timestamp: f.node.Clock.Tick()}, protocol.NewPrefix(protocol.SpaceSite, "a1")
+		view, err := f.pinView(id, prefix, func() { stepCount++ })
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer view.Close()
+		if actual, expected := f.readView(view, prefix), f.getExpectedRecords(prefix, id.Timestamp); len(actual) == 0 || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("the %d records differ from the expected %d", len(actual), len(expected))
+		}
+		return stepCount
+	}
+	unorderedCount := countSteps()
+	for f.leader.Advance() {
+		f.commitProposals()
+	}
+	if orderedCount := countSteps(); orderedCount > 50 {
+		t.Errorf("the second scan took %d steps and the first %d, expected at most 50 for the second", orderedCount, unorderedCount)
+	}
+	f.node.AdvanceClock(keyOrderIdleTimeout + time.Second)
+	f.leader.Advance()
+	if f.leader.cache.order != nil || f.store.dirty.order != nil {
+		t.Errorf("the leader keeps the order of its keys after %s without a scan", keyOrderIdleTimeout)
+	}
 }

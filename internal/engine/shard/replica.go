@@ -58,7 +58,8 @@ func (s *Replica) SetGroupCount(groupCount int) {
 
 // GetCommitted returns the value of key as of the last applied entry. It may be older than the group's.
 func (s *Replica) GetCommitted(key protocol.Key) (protocol.Value, error) {
-	return s.store.getValue(appendStoredKey(nil, key))
+	value, _, err := s.store.readValue(appendStoredKey(nil, key), readBlocking)
+	return value, err
 }
 
 // GetLeader returns the leader's state, or nil if this replica does not lead or is still restoring its locks.

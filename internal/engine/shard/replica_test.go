@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
 var testID = ident.TransactionID{Coordinator: environmenttest.Coordinator, Term: 1, Sequence: 1}
@@ -23,6 +24,8 @@ var testID = ident.TransactionID{Coordinator: environmenttest.Coordinator, Term:
 type emptyRecords struct{ consensus.Records }
 
 func (emptyRecords) Get([]byte) ([]byte, error) { return nil, nil }
+
+func (emptyRecords) BeginGet([]byte) *storage.Read { return nil }
 
 // testReplica is a replica whose proposals commit when the test says so.
 type testReplica struct {

@@ -27,9 +27,9 @@ type Residency struct {
 	resident Resident
 	leader   *Leader
 	// transaction is nil in a snapshot transaction.
-	transaction                 *transaction
-	leaderLink, transactionLink container.Link[*Residency]
-	argumentBytes               int
+	transaction                     *transaction
+	leaderLink, transactionLink     container.Link[*Residency]
+	argumentBytes, awaitedLoadCount int
 	// readIndexBatch is the entry of the last RequireReadIndex, or 0.
 	readIndexBatch uint64
 	// freshAt is the timestamp of a fresh snapshot, or 0.

@@ -76,7 +76,8 @@ func (s *recordStore) applyStaged() {
 	s.staged = s.staged[:0]
 }
 
-func (s *recordStore) getValue(key []byte) (protocol.Value, error) {
+// readValue returns the value of key, or with readInBackground possibly a read for decodeStoredValue.
+func (s *recordStore) readValue(key []byte, mode readMode) (protocol.Value, *storage.Read, error) {
 	hash := hashStoredKey(key)
 	stored, exists := s.dirty.getValue(key, hash)
 	if !exists {
@@ -85,12 +86,28 @@ func (s *recordStore) getValue(key []byte) (protocol.Value, error) {
 	for index := 0; !exists && index < len(s.flushed); index++ {
 		stored, exists = s.flushed[index].getValue(key, hash)
 	}
+	if !exists && mode == readInBackground {
+		read := s.checkpointed.BeginGet(key)
+		if read != nil {
+			return protocol.Value{}, read, nil
+		}
+	}
 	var err error
-	if stored = bytes.Clone(stored); !exists {
+	if exists {
+		stored = bytes.Clone(stored)
+	} else {
 		stored, err = s.checkpointed.Get(key)
 	}
-	if err != nil || stored == nil {
-		return protocol.Value{}, err
+	if err != nil {
+		return protocol.Value{}, nil, err
+	}
+	value, err := decodeStoredValue(key, stored)
+	return value, nil, err
+}
+
+func decodeStoredValue(key, stored []byte) (protocol.Value, error) {
+	if stored == nil {
+		return protocol.Value{}, nil
 	}
 	r := wire.Reader{Data: stored}
 	value := protocol.GetValue(&r)
@@ -108,6 +125,7 @@ func (s *recordStore) beginCheckpoint() iter.Seq[storage.Write] {
 
 // endCheckpoint keeps at most maxBytes of flushed write sets.
 func (s *recordStore) endCheckpoint(maxBytes int) {
+	s.flushing.order = nil
 	if s.flushing.byteCount > 0 {
 		s.flushed, s.flushedBytes = slices.Insert(s.flushed, 0, s.flushing), s.flushedBytes+s.flushing.getMemoryBytes()
 	}

@@ -31,6 +31,8 @@ func (c cell) setLength(field, length int) {
 
 func (c cell) getKey() []byte { return c[cellHeaderBytes:][:c.getLength(0):c.getLength(0)] }
 
+func (c cell) getSize() int { return cellHeaderBytes + c.getLength(0) + c.getLength(2) }
+
 // getValue returns nil for a deleted record.
 func (c cell) getValue() []byte {
 	if length := c.getLength(1); length > 0 {
@@ -49,6 +51,8 @@ type writeSet struct {
 	index     hashindex.Index
 	blocks    [][]byte
 	byteCount int
+	// order is nil unless a leader has called extendOrder.
+	order *cellOrder
 }
 
 // write is a key and its value, which is empty for a deletion.
@@ -130,7 +134,7 @@ func (s *writeSet) iterateWrites() iter.Seq[storage.Write] {
 // iterateCells yields the cells of one or more concatenated blocks, except the replaced ones.
 func iterateCells(blocks []byte) iter.Seq[cell] {
 	return func(yield func(cell) bool) {
-		for c := cell(blocks); len(c) > 0; c = c[cellHeaderBytes+c.getLength(0)+c.getLength(2):] {
+		for c := cell(blocks); len(c) > 0; c = c[c.getSize():] {
 			if c.getLength(1) != replacedLength && !yield(c) {
 				return
 			}

@@ -52,17 +52,17 @@ type process struct {
 	// connections has, by peer index, the connection that this process believes to be open.
 	connections []*connection
 	// wakeTime is the simulated time of the next iteration, if isWakeScheduled.
-	wakeTime             time.Duration
-	isWakeScheduled      bool
-	isLogBusy            bool
-	isStoreBusy          bool
-	isPaused             bool
-	isCrashed            bool
-	pausedTasks          []*task
-	callCount            int
-	hasParallelExecutors bool
-	isExecutorDelayed    [engine.ExecutorCount]bool
-	throttles            [engine.ExecutorCount]throttle
+	wakeTime                time.Duration
+	isWakeScheduled         bool
+	isLogBusy               bool
+	isStoreBusy, isReadBusy bool
+	isPaused                bool
+	isCrashed               bool
+	pausedTasks             []*task
+	callCount               int
+	hasParallelExecutors    bool
+	isExecutorDelayed       [engine.ExecutorCount]bool
+	throttles               [engine.ExecutorCount]throttle
 }
 
 func newNode(c *Cluster, id ident.NodeID, layout *topology.Topology) *Node {
@@ -264,6 +264,9 @@ func (p *process) startDiskWrites() {
 	c, disk := p.node.cluster, p.node.disk
 	if !p.isLogBusy && disk.HasPendingLog() {
 		p.scheduleDiskWrite(c.config.DiskLatency, &p.isLogBusy, disk.CompleteLog)
+	}
+	if !p.isReadBusy && disk.HasPendingReads() {
+		p.scheduleDiskWrite(c.config.DiskLatency, &p.isReadBusy, disk.CompleteReads)
 	}
 	if !p.isStoreBusy && disk.HasPendingStore() && c.now >= p.node.storeStalledUntil {
 		complete := disk.CompleteBatch

@@ -41,7 +41,9 @@ func (d *Disk) SaveInstance(id instance.ID) error {
 }
 
 // HasPending reports whether CompleteLog or CompleteStore would make progress.
-func (d *Disk) HasPending() bool { return d.HasPendingLog() || d.HasPendingStore() }
+func (d *Disk) HasPending() bool {
+	return d.HasPendingLog() || d.HasPendingStore() || d.HasPendingReads()
+}
 
 // HasPendingLog reports whether CompleteLog would make progress.
 func (d *Disk) HasPendingLog() bool { return d.log.err == nil && d.log.requested > d.log.durable }
@@ -56,8 +58,9 @@ func (d *Disk) CompleteLog() {
 	}
 }
 
-// CompleteStore makes every committed batch visible and durable.
+// CompleteStore makes every committed batch visible and durable, and finishes every read.
 func (d *Disk) CompleteStore() {
+	d.CompleteReads()
 	for d.HasPendingStore() {
 		d.CompleteBatch()
 	}

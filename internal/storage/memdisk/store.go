@@ -13,8 +13,9 @@ type Store struct {
 	durable        storeVersion
 	isDamageKnown  bool
 	durableTicket  storage.Ticket
-	pending        []storeVersion // the result of each batch that is not durable, in commit order
-	publishedCount int            // length of the visible prefix of pending
+	pending        []storeVersion  // the result of each batch that is not durable, in commit order
+	publishedCount int             // length of the visible prefix of pending
+	reads          []*storage.Read // unfinished
 	iteratorCount  int
 	err            error
 }

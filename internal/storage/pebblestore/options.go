@@ -30,8 +30,8 @@ type Options struct {
 	CacheBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
-	// OnDurable is called on any goroutine after the result of GetDurable changes. It must not block
-	// or call the store.
+	// OnDurable is called on any goroutine after the result of GetDurable changes, or a read of BeginGet finishes.
+	// It must not block or call the store.
 	OnDurable func()
 	// BeforeWrite is called on the background goroutine before each batch. Blocking in it simulates
 	// a stalled disk, and delays Close.

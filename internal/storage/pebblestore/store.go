@@ -45,6 +45,7 @@ type Store struct {
 
 	mutex     sync.Mutex
 	queue     []storage.Batch
+	reads     []*storage.Read
 	iterators map[*iterator]struct{}
 	// tableSizes has the name of each complete table file. pebble.DB.SSTables races with compactions.
 	tableSizes map[string]int64
@@ -68,9 +69,9 @@ type Store struct {
 	damagedFileCount atomic.Int64
 	scrub            scrubCounters
 
-	wake       chan struct{} // holds one request
-	closing    chan struct{}
-	goroutines sync.WaitGroup
+	wake, readRequest chan struct{} // each holds one request
+	closing           chan struct{}
+	goroutines        sync.WaitGroup
 	// abandonDatabase closes abandoned. Calls of Pebble may then block for ever.
 	abandoned       chan struct{}
 	abandonDatabase func()
@@ -106,6 +107,7 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w", directory, classifyError(err))
 	}
 	s.goroutines.Go(s.runWriter)
+	s.goroutines.Go(s.runReader)
 	s.goroutines.Go(s.runScrub)
 	return s, nil
 }
@@ -174,6 +176,7 @@ func newStore(directory string, options Options) *Store {
 		directory:      directory,
 		options:        options.applyDefaults(),
 		wake:           make(chan struct{}, 1),
+		readRequest:    make(chan struct{}, 1),
 		closing:        make(chan struct{}),
 		abandoned:      make(chan struct{}),
 		iterators:      map[*iterator]struct{}{},

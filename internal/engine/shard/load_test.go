@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// coldRecords is countingRecords whose background reads finish when the test says so.
+type coldRecords struct {
+	countingRecords
+	reads []*storage.Read
+}
+
+func (r *coldRecords) BeginGet(key []byte) *storage.Read {
+	r.reads = append(r.reads, &storage.Read{Key: bytes.Clone(key)})
+	return r.reads[len(r.reads)-1]
+}
+
+type loadFixture struct {
+	*testReplica
+	records  coldRecords
+	resident *testResident
+	finished []*Wait
+}
+
+func newLoadFixture(t *testing.T) *loadFixture {
+	f := &loadFixture{testReplica: newTestReplica(t, nil)}
+	f.store.checkpointed = &f.records
+	f.BecomeLeader(1)
+	f.resident = f.admitCall(testID)
+	return f
+}
+
+func (f *loadFixture) startAccess(operation protocol.Operation) *Wait {
+	wait := &Wait{}
+	wait.Operation, wait.OnFinish = operation, func() { f.finished = append(f.finished, wait) }
+	if f.resident.Try(&wait.Access, 0) {
+		f.test.Fatalf("the access to record %q did not wait for the store", operation.Key.Name)
+	}
+	f.resident.Wait(wait, 0)
+	return wait
+}
+
+func (f *loadFixture) finishReads() {
+	for _, read := range f.records.reads {
+		read.Finish(f.records.counterRecords.Get(read.Key))
+	}
+	f.commitProposals()
+}
+
+func TestAccessesShareOneBackgroundReadAndKeepTheirOrder(t *testing.T) {
+	f := newLoadFixture(t)
+	f.node.Settings.CacheBytes = 0
+	get := protocol.Operation{Kind: protocol.OperationGet, Key: getCounterKey(0)}
+	before, cancelled, add, after := f.startAccess(get), f.startAccess(newIncrement(0, 100)), f.startAccess(newIncrement(0, 1)), f.startAccess(get)
+	absent := f.startAccess(protocol.Operation{Kind: protocol.OperationGet, Key: protocol.Key{Name: "x"}})
+	isCancelled := f.resident.Cancel(cancelled)
+	f.commitProposals()
+	f.finishReads()
+	if !isCancelled || !slices.Equal(f.finished, []*Wait{before, add, after, absent}) {
+		t.Fatalf("%d accesses finished and isCancelled=%t, expected the 4 that were not cancelled, in order", len(f.finished), isCancelled)
+	}
+	if after.Value.Counter != before.Value.Counter+1 || absent.Value.Kind != protocol.ValueAbsent {
+		t.Errorf("the reads returned %+v, %+v and %+v, expected a difference of 1 and an absent record", before.Value, after.Value, absent.Value)
+	}
+	if len(f.records.reads) != 2 || f.records.readCount != 0 {
+		t.Errorf("the store had %d background and %d blocking reads, expected 2 and 0", len(f.records.reads), f.records.readCount)
+	}
+}
+
+func TestLateLoadOverwritesCommit(t *testing.T) {
+	f := newLoadFixture(t)
+	f.resident.Cancel(f.startAccess(newIncrement(0, 1)))
+	f.resident.awaitedLoadCount = maxAwaitedLoads
+	access := &lock.Access{Operation: newIncrement(0, 1)}
+	if !f.resident.Try(access, 0) {
+		t.Fatalf("setup: the access waits after %d background reads", maxAwaitedLoads)
+	}
+	expected := access.Record.Value.Counter + 1
+	f.resident.Prepare()
+	f.deliverCommit()
+	f.finishReads()
+	if actual := f.leader.loadRecord(getCounterKey(0)).Value.Counter; actual != expected {
+		t.Errorf("the counter is %d, expected the committed %d", actual, expected)
+	}
+}
+
+func TestFailedLoadReadsAsAbsent(t *testing.T) {
+	f := newLoadFixture(t)
+	wait := f.startAccess(protocol.Operation{Kind: protocol.OperationGet, Key: getCounterKey(0)})
+	f.records.reads[0].Finish(nil, storage.ErrInterrupted)
+	f.commitProposals()
+	if len(f.finished) != 1 || wait.Value.Kind != protocol.ValueCounter {
+		t.Errorf("%d accesses finished with value %+v, expected the stored counter", len(f.finished), wait.Value)
+	}
+}

@@ -1,0 +1,29 @@
+package memdisk
+
+import (
+	"bytes"
+
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// BeginGet implements storage.Store. It reads at once, which gives the oldest result that the interface allows.
+func (s *Store) BeginGet(key []byte) *storage.Read {
+	value, err := s.Get(key)
+	if value == nil && err == nil {
+		return nil
+	}
+	read := &storage.Read{Key: bytes.Clone(key), Value: value, Err: err}
+	s.reads = append(s.reads, read)
+	return read
+}
+
+// HasPendingReads reports whether CompleteReads would make progress.
+func (d *Disk) HasPendingReads() bool { return len(d.store.reads) > 0 }
+
+// CompleteReads finishes every result of BeginGet.
+func (d *Disk) CompleteReads() {
+	for _, read := range d.store.reads {
+		read.Finish(read.Value, read.Err)
+	}
+	d.store.reads = nil
+}
