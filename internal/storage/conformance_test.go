@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 
 	"go.uber.org/goleak"
@@ -249,5 +250,30 @@ func TestIteratorSeeksWithinItsRange(t *testing.T) {
 			}
 		}
 		storagetest.RequireNoError(t, iterator.Close())
+	})
+}
+
+func TestBackgroundReadsReturnStoredValues(t *testing.T) {
+	runOnEachDisk(t, func(t *testing.T, disk *testDisk) {
+		var batch storage.Batch
+		for index := range 100 {
+			batch.Writes = append(batch.Writes, storage.Write{Key: fmt.Appendf(nil, "key/%d", index), Value: fmt.Append(nil, index)})
+		}
+		disk.waitForTicket(t, disk.store.Commit(batch))
+		var reads []*storage.Read
+		var key []byte
+		for _, write := range batch.Writes {
+			key = append(key[:0], write.Key...)
+			reads = append(reads, disk.store.BeginGet(key))
+		}
+		disk.completeWrites()
+		for !reads[len(reads)-1].IsFinished() {
+			runtime.Gosched()
+		}
+		for index, read := range reads {
+			if expected := batch.Writes[index].Value; !read.IsFinished() || read.Err != nil || !bytes.Equal(read.Value, expected) {
+				t.Errorf("the read of %q has value %q and error %v, expected %q", read.Key, read.Value, read.Err, expected)
+			}
+		}
 	})
 }
