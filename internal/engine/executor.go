@@ -28,6 +28,9 @@ import (
 // timerBudget bounds the timers that one Advance runs, so that mass expiry does not stall live work.
 const timerBudget = 2048
 
+// Each bulkBytes of a frame or an entry count as bulkUnits messages in the budget of Receive.
+const bulkBytes, bulkUnits = 128 << 10, 256
+
 // Executor runs the state machines of one role, and the activities that they host: the shards with the
 // called activities, or the coordinators with the roots. Its methods may be called from any goroutine.
 //
@@ -143,6 +146,7 @@ func (e *Executor) handleEvent(input *event) {
 		}
 		return
 	}
+	e.budget -= len(input.data) / bulkBytes * bulkUnits
 	switch env := &e.env; input.kind {
 	case eventFrame:
 		env.Links.SetPeerState(input.peer, input.peerState)
