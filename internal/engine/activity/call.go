@@ -87,7 +87,7 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	if invalid == nil {
 		invalid = caller.err
 	}
-	if invalid == nil && len(call.Arguments) > link.MaxCopiedBytes {
+	if invalid == nil && len(call.Arguments) > link.MaxUnlimitedBytes {
 		invalid = t.runtime.checkLinkCapacity(env.Routes.GetLeader(call.Shard), call.Arguments)
 	}
 	a.addChild(c, invalid)

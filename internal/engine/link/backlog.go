@@ -12,9 +12,11 @@ import (
 const (
 	// maxBodyBytes is the size above which the next message starts a new frame.
 	maxBodyBytes = 1 << 20
-	// MaxCopiedBytes is the size above which a call's arguments or a reply's result is queued by reference. Its
-	// memory must then never be reused.
-	MaxCopiedBytes = 64 << 10
+	// maxCopiedBytes is the size above which a call's arguments or a reply's result is queued by reference. Its
+	// memory must not be reused unless the call has succeeded.
+	maxCopiedBytes = 1 << 10
+	// MaxUnlimitedBytes is the size of such a payload above which a full backlog refuses it.
+	MaxUnlimitedBytes = 8 << 10
 	// windowBytes bounds the part of a backlog that waits in the transport, ahead of later Raft messages.
 	windowBytes = 12 << 20
 	// stepBytes is how much of a backlog one Flush transmits, apart from the frame that exceeds it.
@@ -29,45 +31,80 @@ const (
 	typicalTrailerBytes = 512
 )
 
-// chunk is the messages of one frame. payload is the end of the last one.
-type chunk struct{ body, payload []byte }
+// reference is a payload that belongs at offset in the data of its chunk.
+type reference struct {
+	offset  int
+	payload []byte
+}
+
+// chunk is the messages of one frame.
+type chunk struct {
+	data         wire.Writer
+	references   []reference
+	payloadBytes int
+}
+
+func (c *chunk) getByteCount() int { return len(c.data.Data) + c.payloadBytes }
+
+func (c *chunk) appendMessages(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, c.getByteCount()+typicalTrailerBytes)
+	start := 0
+	for _, r := range c.references {
+		buffer = append(append(buffer, c.data.Data[start:r.offset]...), r.payload...)
+		start = r.offset
+	}
+	return append(buffer, c.data.Data[start:]...)
+}
+
+// removeMessages empties c, and keeps its memory unless a burst has made that large.
+func (c *chunk) removeMessages() {
+	clear(c.references)
+	c.data.Data, c.references, c.payloadBytes = c.data.Data[:0], c.references[:0], 0
+	if cap(c.data.Data) > maxBodyBytes {
+		*c = chunk{}
+	}
+}
 
 // messageQueue has the unsent messages to one node: a backlog of full frames, and then the open one.
 type messageQueue struct {
 	backlog container.Queue[chunk]
 	// copiedBytes and payloadBytes are the sums over backlog.
 	copiedBytes, payloadBytes int
-	open                      wire.Writer
+	open                      chunk
 }
 
 func (q *messageQueue) hasBacklog() bool { return q.backlog.GetLength() > 0 }
 
-func (q *messageQueue) isEmpty() bool { return len(q.open.Data) == 0 && !q.hasBacklog() }
+func (q *messageQueue) isEmpty() bool { return q.open.getByteCount() == 0 && !q.hasBacklog() }
 
 func (q *messageQueue) getBacklogBytes() int { return q.copiedBytes + q.payloadBytes }
 
 // pushMessage adds the message that consists of a copy of data and of payload.
 func (q *messageQueue) pushMessage(data, payload []byte) {
-	q.open.Data = append(q.open.Data, data...)
-	if payload != nil || len(q.open.Data) > maxBodyBytes {
-		q.closeFrame(payload)
+	c := &q.open
+	c.data.Data = append(c.data.Data, data...)
+	if payload != nil {
+		c.references = append(c.references, reference{offset: len(c.data.Data), payload: payload})
+		c.payloadBytes += len(payload)
 	}
+	q.closeFullFrame()
 }
 
-func (q *messageQueue) closeFrame(payload []byte) {
-	q.backlog.Push(chunk{body: q.open.Data, payload: payload})
-	q.copiedBytes += len(q.open.Data)
-	q.payloadBytes += len(payload)
-	q.open.Data = nil
+func (q *messageQueue) closeFullFrame() {
+	if q.open.getByteCount() > maxBodyBytes {
+		q.backlog.Push(q.open)
+		q.copiedBytes += len(q.open.data.Data)
+		q.payloadBytes += q.open.payloadBytes
+		q.open = chunk{}
+	}
 }
 
 // popChunk removes the first frame of the backlog and appends its messages to buffer.
 func (q *messageQueue) popChunk(buffer []byte) []byte {
 	c := q.backlog.Pop()
-	q.copiedBytes -= len(c.body)
-	q.payloadBytes -= len(c.payload)
-	buffer = slices.Grow(buffer, len(c.body)+len(c.payload)+typicalTrailerBytes)
-	return append(append(buffer, c.body...), c.payload...)
+	q.copiedBytes -= len(c.data.Data)
+	q.payloadBytes -= c.payloadBytes
+	return c.appendMessages(buffer)
 }
 
 // transmitBacklog transmits full frames of q until they reach byteCount.
@@ -79,10 +116,12 @@ func (s *Set) transmitBacklog(l *link, q *messageQueue, byteCount int) {
 }
 
 func (s *Set) transmitOpen(l *link, q *messageQueue) {
-	q.open.Data = s.transmitFrame(l, q.open.Data)[:0]
-	if cap(q.open.Data) > maxBodyBytes {
-		q.open.Data = nil
+	if c := &q.open; len(c.references) == 0 {
+		c.data.Data = s.transmitFrame(l, c.data.Data)
+	} else {
+		s.frameBuffer = s.transmitFrame(l, c.appendMessages(s.frameBuffer[:0]))
 	}
+	q.open.removeMessages()
 }
 
 // transmitMessages transmits all Raft messages of l, and as many others as the step and the window allow.
@@ -108,11 +147,12 @@ func (s *Set) transmitMessages(l *link) {
 // TakeLoopback returns the next messages that the node has sent to itself.
 func (s *Set) TakeLoopback() (body []byte) {
 	q := &s.loopback
-	if !q.hasBacklog() {
-		body, q.open.Data = q.open.Data, nil
+	if q.hasBacklog() {
+		return q.popChunk(nil)
 	}
-	for q.hasBacklog() && len(body) < maxBodyBytes {
-		body = q.popChunk(body)
+	if !q.isEmpty() {
+		body = q.open.appendMessages(nil)
+		q.open.removeMessages()
 	}
 	return body
 }

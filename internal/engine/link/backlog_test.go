@@ -17,11 +17,11 @@ func newReply(sequence int, result []byte) *protocol.Reply {
 }
 
 func TestBacklogKeepsItsOrderWaitsForTransportAndYieldsToRaft(t *testing.T) {
-	const replyCount = 200
+	const replyCount = 300
 	sender, receiver := newConnectedPair(t)
-	results := [][]byte{bytes.Repeat([]byte{7}, protocol.MaxValueBytes), {1}}
+	results := [][]byte{bytes.Repeat([]byte{7}, protocol.MaxValueBytes), {1}, bytes.Repeat([]byte{3}, 5000)}
 	for sequence := range replyCount {
-		sender.Links.Send(2, newReply(sequence, results[sequence%2]))
+		sender.Links.Send(2, newReply(sequence, results[sequence%len(results)]))
 	}
 	receivedCount := 0
 	deliverStep := func() (kinds []protocol.MessageKind) {
@@ -31,7 +31,7 @@ func TestBacklogKeepsItsOrderWaitsForTransportAndYieldsToRaft(t *testing.T) {
 			if kind == protocol.MessageReply {
 				var reply protocol.Reply
 				reply.Decode(&wire.Reader{Data: fields})
-				if reply.Activity.Transaction.Sequence != uint64(receivedCount) || !bytes.Equal(reply.Result, results[receivedCount%2]) {
+				if reply.Activity.Transaction.Sequence != uint64(receivedCount) || !bytes.Equal(reply.Result, results[receivedCount%len(results)]) {
 					t.Fatalf("reply %d is %s with %d bytes", receivedCount, reply.Activity, len(reply.Result))
 				}
 				receivedCount++
@@ -39,8 +39,8 @@ func TestBacklogKeepsItsOrderWaitsForTransportAndYieldsToRaft(t *testing.T) {
 		}
 		return kinds
 	}
-	if count := len(deliverStep()); count == 0 || count > 4 {
-		t.Fatalf("the first step delivered %d replies, expected 1 to 4", count)
+	if count := len(deliverStep()); count == 0 || count > 6 {
+		t.Fatalf("the first step delivered %d replies, expected 1 to 6", count)
 	}
 	sender.QueuedBytes = 64 << 20
 	sender.LinkSet.SendRaft(2, &protocol.Raft{Payload: []byte{1}})
@@ -64,7 +64,7 @@ func TestFullBacklogRefusesOnlyLargePayloadsUntilItShrinks(t *testing.T) {
 	}
 	// The third frame takes the backlog below the limit, because the other fields of the replies count too.
 	for frameCount := range 4 {
-		if actual := sender.Links.CanSend(2, result); actual != (frameCount == 3) || !sender.Links.CanSend(2, result[:link.MaxCopiedBytes]) {
+		if actual := sender.Links.CanSend(2, result); actual != (frameCount == 3) || !sender.Links.CanSend(2, result[:link.MaxUnlimitedBytes]) {
 			t.Fatalf("after %d frames CanSend is %t for a large result, or false for a small one", frameCount, actual)
 		}
 		sender.DeliverTo(receiver)

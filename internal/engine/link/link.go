@@ -179,12 +179,10 @@ func (s *Set) SendRaft(to ident.NodeID, message *protocol.Raft) {
 	if q.hasBacklog() && l.isConnected() {
 		q = &l.overtaking
 	}
-	start := len(q.open.Data)
-	PutMessage(&q.open, message)
-	s.countMessage(q.open.Data[start:], nil)
-	if len(q.open.Data) > maxBodyBytes {
-		q.closeFrame(nil)
-	}
+	start := len(q.open.data.Data)
+	PutMessage(&q.open.data, message)
+	s.countMessage(q.open.data.Data[start:], nil)
+	q.closeFullFrame()
 	l.isUrgent = l.isUrgent || message.IsUrgent
 }
 

@@ -56,7 +56,8 @@ func (o *Output) MoveFrom(source *Output) {
 }
 
 func (o *Output) removeAll() {
-	o.envelopes, o.data.Data, o.payloads = o.envelopes[:0], o.data.Data[:0], nil
+	clear(o.payloads)
+	o.envelopes, o.data.Data, o.payloads = o.envelopes[:0], o.data.Data[:0], o.payloads[:0]
 	if cap(o.data.Data) > maxBodyBytes {
 		*o = Output{}
 	}
@@ -102,7 +103,7 @@ func (o *Outbox) getPeerState(peer ident.NodeID) PeerState {
 	return o.peers[peer]
 }
 
-// Send encodes message before it returns, except a payload above MaxCopiedBytes. The messages to one executor of one
+// Send encodes message before it returns, except a payload above maxCopiedBytes. The messages to one executor of one
 // process are delivered at most once and in order, and may be lost.
 func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
 	state := o.getPeerState(to)
@@ -118,7 +119,7 @@ func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
 
 // CanSend reports whether the backlog of the link to peer admits a call's arguments or a reply's result.
 func (o *Outbox) CanSend(peer ident.NodeID, payload []byte) bool {
-	return len(payload) <= MaxCopiedBytes || o.getPeerState(peer).BacklogBytes <= MaxBacklogBytes
+	return len(payload) <= MaxUnlimitedBytes || o.getPeerState(peer).BacklogBytes <= MaxBacklogBytes
 }
 
 // Connect returns the incarnation to which Send addresses messages for peer. If the link is not
