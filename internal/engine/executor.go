@@ -183,6 +183,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 	if env := &e.env; e.err == nil {
 		e.runtime.FinishStep()
 		hasMore = env.Timers.Advance(env.Clock.GetNow(), timerBudget)
+		hasMore = e.runtime.AdvanceRenewals() || hasMore
 		if e.expiryTicker.Fire(env.Clock.GetElapsed(), maintenanceInterval) {
 			env.Revocations.RemoveExpired()
 		}

@@ -24,7 +24,7 @@ const (
 // Limits on all transactions at one shard. An operation past a limit fails with txerror.Conflict.
 const (
 	// MaxShardTotalBytes bounds the locks and writes, which each checkpoint copies.
-	MaxShardTotalBytes = 8 * MaxShardBytes
+	MaxShardTotalBytes = 4 * MaxShardBytes
 	// MaxShardTotalLocks bounds the memory of the lock table, and the time in which a new leader restores it.
 	MaxShardTotalLocks = 2_000_000
 )

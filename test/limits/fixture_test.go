@@ -132,8 +132,8 @@ func (f *fixture) runCase(name, prefix string, hasFailover bool, body func(*fixt
 		if hasFailover {
 			maxElectionCount, c.startFailover = electionsPerFailover, sync.OnceFunc(func() { pause.Go(c.pauseTarget) })
 		}
-		const electionMessage, stallMessage = "became leader", "loop iteration was slow"
-		electionCount, stallCount := len(c.findLogLines(electionMessage)), len(c.findLogLines(stallMessage))
+		const electionMessage = "became leader"
+		electionCount, lineCount := len(c.findLogLines(electionMessage)), len(c.findLogLines(""))
 		var longestWrite time.Duration
 		writer.Go(func() { longestWrite = c.measureWrites(stop) })
 		defer func() {
@@ -144,7 +144,7 @@ func (f *fixture) runCase(name, prefix string, hasFailover bool, body func(*fixt
 			electionCount = len(c.findLogLines(electionMessage)) - electionCount
 			t.Logf("%d elections, and the longest unrelated write took %s", electionCount, longestWrite.Round(time.Millisecond))
 			if *isFull && (electionCount > maxElectionCount || longestWrite > maxWriteDuration) {
-				t.Errorf("expected at most %d elections and %s\n%s", maxElectionCount, maxWriteDuration, strings.Join(c.findLogLines(stallMessage)[stallCount:], ""))
+				t.Errorf("expected at most %d elections and %s\n%s", maxElectionCount, maxWriteDuration, strings.Join(c.findLogLines("")[lineCount:], ""))
 			}
 			c.requireNoError(err)
 		}()

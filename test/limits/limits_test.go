@@ -248,7 +248,7 @@ func checkOpenTransactions(f *fixture) {
 			endedCount++
 		}
 	}
-	f.Logf("%d of %d transactions have ended", endedCount, len(sessions))
+	f.Logf("%d of %d transactions have ended early", endedCount, len(sessions))
 	f.requireNoError(client.Close())
 	f.requireSum(len(sessions), 0)
 }

@@ -12,6 +12,9 @@ import (
 // unreachableRetryAfter is the retry hint of a transaction that needs an unreachable shard.
 const unreachableRetryAfter = time.Second
 
+// maxFanOutFacts bounds the facts in all calls of one fan-out, which are encoded in one step.
+const maxFanOutFacts = 1 << 20
+
 // StartCalls starts calls, which run in parallel.
 func (a *Activity) StartCalls(calls []Call) []*Child {
 	children, r := make([]*Child, len(calls)), a.tree.runtime
@@ -105,6 +108,10 @@ func (a *Activity) prepareFanOut(calls []Call) {
 	}
 	if t.participants == nil && !t.isSnapshot() {
 		t.participants = make([]participant, 0, len(calls)+1)
+	}
+	if len(t.knowledge)*len(calls) > maxFanOutFacts {
+		t.fenceTree(txerror.New(txerror.InvalidArgument, "%d parallel calls would each carry the outcomes of %d ranges of children, above the limit %d in all",
+			len(calls), len(t.knowledge), maxFanOutFacts))
 	}
 	env := t.runtime.env
 	for index := range calls {

@@ -100,21 +100,6 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 	return nil, response
 }
 
-func (r *Runtime) renewHandles(leader *coordinator.Leader, request *protocol.Request) protocol.Response {
-	response := protocol.Response{Deadline: r.env.Settings.Deadline}
-	for index, handle := range request.Handles {
-		switch a, ended := r.resolveHandle(leader, handle, request); {
-		case a == nil:
-			response.Ended = append(response.Ended, protocol.Ended{Index: index, Outcome: ended.Outcome, Cause: ended.Err})
-		case a.findAbortCause() != nil:
-			response.Ended = append(response.Ended, protocol.Ended{Index: index, Outcome: protocol.OutcomeAborted, Cause: a.findAbortCause()})
-		default:
-			a.tree.root.renewDeadline()
-		}
-	}
-	return response
-}
-
 func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
 	a, ended := r.resolveHandle(leader, request.Handle, request)
 	if a == nil {

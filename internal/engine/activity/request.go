@@ -31,7 +31,7 @@ func (r *Runtime) Execute(leader *coordinator.Leader, request *protocol.Request,
 	case protocol.RequestAwaitRelease:
 		return r.awaitRelease(leader, request, done)
 	case protocol.RequestRenew:
-		done(r.renewHandles(leader, request))
+		r.renewHandles(leader, request, done)
 		return nil
 	default:
 		return r.executeOnHandle(leader, request, done)

@@ -50,6 +50,7 @@ type Runtime struct {
 	effectQueue
 	activities activityIndex
 	capacity
+	renewals container.List[*renewalBatch]
 	// bodyCounts is indexed by coordinator. It counts the running bodies of each term that has had any.
 	bodyCounts       [][]termCount
 	oneShotCount     int
@@ -137,6 +138,7 @@ func (r *Runtime) Reset(cause *txerror.Error) {
 	}
 	r.FinishStep()
 	r.failReleaseWaiters(cause)
+	r.failRenewals(cause)
 }
 
 func (r *Runtime) newToken(secret uint64) (token [16]byte) {

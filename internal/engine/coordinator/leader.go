@@ -113,6 +113,9 @@ func (l *Leader) GetTerm() uint32 { return l.term }
 // GetTermStart returns the clock reading at which the replica became the leader.
 func (l *Leader) GetTermStart() clock.Timestamp { return l.termStart }
 
+// HasSteppedDown reports whether the term has ended.
+func (l *Leader) HasSteppedDown() bool { return l.isEnded }
+
 // IsAccepting reports whether the leader takes a new interactive or one-shot transaction.
 func (l *Leader) IsAccepting(isInteractive bool) bool {
 	if isInteractive {

@@ -12,9 +12,9 @@ import (
 const (
 	// maxBodyBytes is the size above which the next message starts a new frame.
 	maxBodyBytes = 1 << 20
-	// maxCopiedBytes is the size above which a call's arguments or a reply's result is queued by reference. Its
+	// MaxCopiedBytes is the size above which a call's arguments or a reply's result is queued by reference. Its
 	// memory must not be reused unless the call has succeeded.
-	maxCopiedBytes = 1 << 10
+	MaxCopiedBytes = 1 << 10
 	// MaxUnlimitedBytes is the size of such a payload above which a full backlog refuses it.
 	MaxUnlimitedBytes = 8 << 10
 	// windowBytes bounds the part of a backlog that waits in the transport, ahead of later Raft messages.

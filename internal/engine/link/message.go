@@ -45,7 +45,7 @@ func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers
 // PutMessage appends message to a frame's body.
 func PutMessage(w *wire.Writer, message protocol.Message) { putMessagePrefix(w, message, nil) }
 
-// findLargePayload returns the last field of message if that is longer than maxCopiedBytes, and otherwise nil.
+// findLargePayload returns the last field of message if that is longer than MaxCopiedBytes, and otherwise nil.
 func findLargePayload(message protocol.Message) (field *[]byte) {
 	switch m := message.(type) {
 	case *protocol.Call:
@@ -53,7 +53,7 @@ func findLargePayload(message protocol.Message) (field *[]byte) {
 	case *protocol.Reply:
 		field = &m.Result
 	}
-	if field == nil || len(*field) <= maxCopiedBytes {
+	if field == nil || len(*field) <= MaxCopiedBytes {
 		return nil
 	}
 	return field

@@ -103,7 +103,7 @@ func (o *Outbox) getPeerState(peer ident.NodeID) PeerState {
 	return o.peers[peer]
 }
 
-// Send encodes message before it returns, except a payload above maxCopiedBytes. The messages to one executor of one
+// Send encodes message before it returns, except a payload above MaxCopiedBytes. The messages to one executor of one
 // process are delivered at most once and in order, and may be lost.
 func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
 	state := o.getPeerState(to)

@@ -44,7 +44,7 @@ type directReads struct {
 
 func (l *Leader) tryDirectRead(from ident.NodeID, call *protocol.Call, access *lock.Access) (isAccepted bool) {
 	env, reads := l.env, &l.direct.reads
-	if access.Operation.Kind != protocol.OperationGet || len(access.Record.Value.Bytes) > link.MaxCopiedBytes {
+	if access.Operation.Kind != protocol.OperationGet || len(access.Record.Value.Bytes) > link.MaxUnlimitedBytes {
 		return false
 	}
 	// No message finds a direct read, so it must end soon by itself, and have little to gain from an extension.

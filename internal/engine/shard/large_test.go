@@ -244,6 +244,9 @@ func TestReleaseEndsPartialCommit(t *testing.T) {
 	f.sendCommit()
 	f.runSteps(1)
 	f.sendOutcomes(protocol.Outcomes{Term: testID.Term, Releases: []uint64{testID.Sequence}})
+	if f.leader.transactions.Get(testID) == nil {
+		t.Fatalf("the release discarded the writes of %d records", f.countLockedRecords())
+	}
 	f.sendOutcomes(protocol.Outcomes{Term: testID.Term + 1})
 	if f.admitCall(testID).cause == nil {
 		t.Error("a delayed call of the committed transaction was admitted")
@@ -322,6 +325,8 @@ func TestWaitingWritesExceedLimit(t *testing.T) {
 	}
 	writer.Prepare()
 	writer.WaitDurable(writer)
+	r.commitProposals()
+	(&largeFixture{testReplica: r}).failOver()
 	r.deliverCommit()
 	for range 2 * maxCount {
 		for _, entry := range r.commitProposals() {

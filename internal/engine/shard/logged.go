@@ -14,12 +14,35 @@ import (
 // typicalLocksOverhead estimates the size of a recordLocks without its header and changes, and of its recordBase.
 const typicalLocksOverhead = 20
 
+const maxAppendedBytes = 64 << 10
+
 // loggedTransaction is a transaction's locks as a follower keeps them. They alias a log entry or the
 // last checkpoint.
 type loggedTransaction struct {
 	header, changes []byte
+	// earlierChanges precedes changes. It is nil unless those have outgrown maxAppendedBytes.
+	earlierChanges *[][]byte
 	// base is the recordBase of header.
 	base coarseTime
+}
+
+// appendChanges copies only short changes, because a large transaction would be copied again at each growth.
+func (t *loggedTransaction) appendChanges(changes []byte) {
+	switch {
+	case len(t.changes) == 0:
+		t.changes = changes
+	case len(t.changes)+len(changes) <= maxAppendedBytes:
+		t.changes = append(t.changes, changes...)
+	default:
+		t.earlierChanges, t.changes = new(append(t.getEarlierChanges(), t.changes)), changes
+	}
+}
+
+func (t *loggedTransaction) getEarlierChanges() [][]byte {
+	if t.earlierChanges == nil {
+		return nil
+	}
+	return *t.earlierChanges
 }
 
 // lockRun is count consecutive recordLocks of one block. records starts at the fields of the first.
@@ -107,10 +130,8 @@ func (l *loggedTransactions) applyRun(run *lockRun, ended uint64) {
 			continue
 		}
 		logged := l.applied.Insert(id)
-		if logged.header != nil {
-			record.changes = append(logged.changes, record.changes...)
-		}
-		logged.header, logged.changes, logged.base = record.header, record.changes, run.base
+		logged.header, logged.base = record.header, run.base
+		logged.appendChanges(record.changes)
 	}
 }
 
@@ -120,23 +141,35 @@ func (l *loggedTransactions) getAll() *txmap.Map[loggedTransaction] {
 	return &l.applied
 }
 
-// putCheckpoint writes a recordLocks for each transaction.
+// putCheckpoint writes the locks of each transaction.
 func (l *loggedTransactions) putCheckpoint(w *wire.Writer) {
 	// Growth by append would allocate five times the size, and the loop would pay for that in garbage collection.
 	byteCount := 0
 	l.getAll().Visit(func(_ ident.TransactionID, logged *loggedTransaction) {
 		byteCount += len(logged.header) + len(logged.changes) + typicalLocksOverhead
+		for _, changes := range logged.getEarlierChanges() {
+			byteCount += len(logged.header) + len(changes) + typicalLocksOverhead
+		}
 	})
 	w.Data = slices.Grow(w.Data, byteCount)
 	l.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
 		putBase(w, logged.base)
-		w.PutByte(recordLocks)
-		start := len(w.Data)
-		putLocks(w, id, logged.header, logged.changes)
-		// A long transaction would otherwise keep its whole log entry in memory.
-		_, copied := getLocks(&wire.Reader{Data: w.Data[start:]})
+		earlier := logged.getEarlierChanges()
+		for index := range earlier {
+			earlier[index] = copyLocks(w, id, logged.header, earlier[index]).changes
+		}
+		copied := copyLocks(w, id, logged.header, logged.changes)
 		logged.header, logged.changes = copied.header, copied.changes
 	})
+}
+
+// copyLocks writes a recordLocks and returns its copy, with which a long transaction keeps no log entry in memory.
+func copyLocks(w *wire.Writer, id ident.TransactionID, header, changes []byte) loggedTransaction {
+	w.PutByte(recordLocks)
+	start := len(w.Data)
+	putLocks(w, id, header, changes)
+	_, copied := getLocks(&wire.Reader{Data: w.Data[start:]})
+	return copied
 }
 
 func getLocks(r *wire.Reader) (ident.TransactionID, loggedTransaction) {

@@ -26,7 +26,7 @@ type restoration struct {
 	unstarted container.Queue[ident.TransactionID]
 	// changes has what remains of the locks of current.
 	current    ident.TransactionID
-	changes    []byte
+	changes    [][]byte
 	hasMembers bool
 }
 
@@ -110,7 +110,7 @@ func (l *Leader) restoreHeader() error {
 	}
 	// Its outcome may have been sent to the previous leader.
 	t.origin.queueQuestion(t.ID, protocol.UrgencyIdle)
-	r.changes = logged.changes
+	r.changes = append(append(r.changes, logged.getEarlierChanges()...), logged.changes)
 	return l.restoreChanges()
 }
 
@@ -125,8 +125,12 @@ func (l *Leader) restoreChanges() (err error) {
 	}
 	if !t.IsPrepared() && t.hasExpired() {
 		r.changes = nil
+	} else {
+		r.changes[0], err = l.table.Restore(&t.Transaction, r.changes[0], l.findOrAddUnloaded)
+		if len(r.changes[0]) == 0 {
+			r.changes = slices.Delete(r.changes, 0, 1)
+		}
 	}
-	r.changes, err = l.table.Restore(&t.Transaction, r.changes, l.findOrAddUnloaded)
 	if len(r.changes) == 0 && l.env.Policy.ExpiresLocks {
 		// The release time may have passed while the shard had no leader.
 		t.startTimer()

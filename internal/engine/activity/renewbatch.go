@@ -1,0 +1,69 @@
+package activity
+
+import (
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// handlesPerStep is the part of a renewal that one step handles, in about 5 ms.
+const handlesPerStep = 8192
+
+// renewalBatch is a RequestRenew in progress.
+type renewalBatch struct {
+	runtime   *Runtime
+	leader    *coordinator.Leader
+	request   *protocol.Request
+	done      func(protocol.Response)
+	nextIndex int
+	ended     []protocol.Ended
+	link      container.Link[*renewalBatch]
+}
+
+func (r *Runtime) renewHandles(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) {
+	b := &renewalBatch{runtime: r, leader: leader, request: request, done: done}
+	r.renewals.PushBack(&b.link, b)
+	b.renewNextHandles()
+}
+
+// AdvanceRenewals continues the oldest renewal that one step could not finish, and reports whether any remains.
+func (r *Runtime) AdvanceRenewals() (hasMore bool) {
+	if r.renewals.GetLength() > 0 {
+		r.renewals.GetFront().renewNextHandles()
+	}
+	return r.renewals.GetLength() > 0
+}
+
+func (b *renewalBatch) renewNextHandles() {
+	env, handles := b.runtime.env, b.request.Handles
+	if b.leader.HasSteppedDown() {
+		// It would report a transaction as aborted that its successor may commit.
+		b.sendResponse(protocol.Response{Err: txerror.New(txerror.Unavailable, "the coordinator's leader stepped down during the renewal")})
+		return
+	}
+	for end := min(b.nextIndex+handlesPerStep, len(handles)); b.nextIndex < end; b.nextIndex++ {
+		switch a, ended := b.runtime.resolveHandle(b.leader, handles[b.nextIndex], b.request); {
+		case a == nil:
+			b.ended = append(b.ended, protocol.Ended{Index: b.nextIndex, Outcome: ended.Outcome, Cause: ended.Err})
+		case a.findAbortCause() != nil:
+			b.ended = append(b.ended, protocol.Ended{Index: b.nextIndex, Outcome: protocol.OutcomeAborted, Cause: a.findAbortCause()})
+		default:
+			a.tree.root.renewDeadline()
+		}
+	}
+	if b.nextIndex == len(handles) {
+		b.sendResponse(protocol.Response{Deadline: env.Settings.Deadline, Ended: b.ended})
+	}
+}
+
+func (b *renewalBatch) sendResponse(response protocol.Response) {
+	b.link.Remove()
+	b.done(response)
+}
+
+func (r *Runtime) failRenewals(cause *txerror.Error) {
+	for r.renewals.GetLength() > 0 {
+		r.renewals.GetFront().sendResponse(protocol.Response{Err: cause})
+	}
+}
