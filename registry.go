@@ -12,6 +12,7 @@ type Application struct {
 	Registry *Registry
 	// Mount adds the application's own HTTP or Connect handlers to the node's client port. client runs
 	// transactions at this node without a network round trip. Mount runs once, before the port opens.
+	// The same handlers answer the calls to the node's gRPC port.
 	//
 	// The handlers receive only requests with the application right. Pass client a request's context, so
 	// that a handle works only for the credential that began its transaction.

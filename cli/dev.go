@@ -112,6 +112,7 @@ func (d *devCommand) announceCluster(command *cobra.Command, cluster *devcluster
 	nodes := cluster.GetNodes()
 	text := fmt.Sprintf("Cluster ready: %d sites, %d nodes, %s orphan elimination\n", len(cluster.Config.Sites), len(nodes), cluster.Config.Elimination) +
 		fmt.Sprintf("  API        %s (every node serves it; see %s)\n", nodes[0].URL, manifestPath) +
+		fmt.Sprintf("  gRPC       %s (faster than gRPC on the API port)\n", nodes[0].GRPCURL) +
 		fmt.Sprintf("  Dashboard  %s%s\n", nodes[0].URL, dashboard.Path) +
 		fmt.Sprintf("  Data       %s (persists across restarts)\n", cluster.Directory) +
 		fmt.Sprintf("  Logs       %s", filepath.Join(cluster.Directory, "*", filepath.Base(nodes[0].LogPath)))

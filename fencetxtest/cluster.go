@@ -140,6 +140,9 @@ func (c *Cluster) GetNodeCount() int { return len(c.nodes) }
 // GetURL returns the client URL of a node. It stays the same across restarts.
 func (c *Cluster) GetURL(index int) string { return c.layout.Nodes[index].URL }
 
+// GetGRPCURL returns the URL of a node's gRPC port. It stays the same across restarts.
+func (c *Cluster) GetGRPCURL(index int) string { return c.layout.Nodes[index].GRPCURL }
+
 func (c *Cluster) getNode(index int) *node.Node {
 	c.t.Helper()
 	if c.nodes[index] == nil {

@@ -146,13 +146,16 @@ func TestHoldOverJSON(t *testing.T) {
 	c.expectError("CommitHold", fmt.Sprintf(`{"holdId": %q}`, secondID), "aborted", "transaction", "")
 }
 
-func TestBookingOverGRPC(t *testing.T) {
-	c := startJSONClient(t)
+func newGRPCClient(t *testing.T, url string) freightv1.FreightServiceClient {
 	transport := &http.Transport{Protocols: &http.Protocols{}}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	t.Cleanup(transport.CloseIdleConnections)
-	client := freightv1.NewFreightServiceClient(&http.Client{Transport: transport}, c.cluster.GetURL(1), connect.WithGRPC())
+	return freightv1.NewFreightServiceClient(&http.Client{Transport: transport}, url, connect.WithGRPC())
+}
 
+func TestBookingOverGRPC(t *testing.T) {
+	c := startJSONClient(t)
+	client := newGRPCClient(t, c.cluster.GetGRPCURL(1))
 	request := &freightv1.BookRequest{}
 	if err := protojson.Unmarshal([]byte(formatBookRequest("bk-1", "")), request); err != nil {
 		t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -64,7 +65,7 @@ func (s *Server) openClientPort() error {
 	return nil
 }
 
-func (s *Server) limitConnections(listener *net.TCPListener) net.Listener {
+func (s *Server) limitConnections(listener *net.TCPListener) *limit.Listener {
 	descriptorLimit := resource.GetDescriptorLimit()
 	maxCount := min(int(s.config.Tuning.MaxClientConnections), descriptorLimit.GetClientConnections(len(s.GetTopology().Nodes)))
 	var lastWarningTime time.Time
@@ -101,16 +102,21 @@ func (s *Server) acceptClients() error {
 	return s.httpServer.Serve(s.clientListener)
 }
 
-func (s *Server) closeClientPort() error {
+func (s *Server) closeClientPorts() error {
 	ctx, cancel := context.WithTimeout(context.Background(), responseFlushTimeout)
 	defer cancel()
+	var grpcShutdown sync.WaitGroup
+	defer grpcShutdown.Wait()
+	if s.grpcServer != nil {
+		grpcShutdown.Go(func() { s.grpcServer.Shutdown(ctx) })
+	}
 	_ = s.httpServer.Shutdown(ctx) // Close ends the connections that outlast the timeout.
 	err := s.httpServer.Close()
 	_ = s.clientListener.Close() // It is already closed if Serve was called.
 	return err
 }
 
-// Serve starts to answer on the client port, over HTTP/1 and HTTP/2, and returns. handler
+// Serve starts to answer on the client port, over HTTP/1 and HTTP/2, and on the gRPC port, and returns. handler
 // receives every path other than the health, metrics, dashboard, admin and profiling endpoints. Serve is called at most once.
 func (s *Server) Serve(handler http.Handler) error {
 	if s.isDraining.Load() {
@@ -134,6 +140,13 @@ func (s *Server) Serve(handler http.Handler) error {
 			s.logger.Error("the client port stopped accepting connections", "error", err)
 		}
 	}()
+	if s.grpcServer != nil {
+		go func() {
+			if err := s.grpcServer.Serve(s.httpServer.Handler); err != nil {
+				s.logger.Error("the gRPC port stopped accepting connections", "error", err)
+			}
+		}()
+	}
 	return nil
 }
 

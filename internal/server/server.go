@@ -35,6 +35,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
+	"github.com/galloway-freight/fencetx/internal/server/grpcport"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
@@ -67,7 +68,9 @@ type Server struct {
 
 	clientListener net.Listener
 	httpServer     *http.Server
-	budget         *limit.Budget
+	// grpcServer is nil if the node has no gRPC port.
+	grpcServer *grpcport.Server
+	budget     *limit.Budget
 	// clientTLS and authenticator are nil unless the cluster authenticates clients.
 	clientTLS     *tls.Config
 	authenticator *auth.Authenticator
@@ -107,7 +110,7 @@ func Start(cfg *config.Node, procedures map[string]activity.Procedure) (*Server,
 		return nil, fmt.Errorf("start node %s: %w", cfg.Name, errors.Join(err, s.closeResources()))
 	}
 	s.logger.Info("node started", "cluster", cfg.Cluster.GetPeerIdentity(), "url", s.GetClientURL(cfg.ID),
-		"data_dir", cfg.DataDirectory, "pid", os.Getpid(), "memory_limit_bytes", resource.GetMemoryLimit())
+		"grpc_url", s.getGRPCURL(), "data_dir", cfg.DataDirectory, "pid", os.Getpid(), "memory_limit_bytes", resource.GetMemoryLimit())
 	go func() {
 		defer close(s.stopped)
 		defer logWriter.Close()
@@ -154,7 +157,10 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 	if err := s.openClientPort(); err != nil {
 		return err
 	}
-	s.closers = append(s.closers, s.closeClientPort)
+	s.closers = append(s.closers, s.closeClientPorts)
+	if err := s.openGRPCPort(); err != nil {
+		return err
+	}
 	allProcedures := map[string]activity.Procedure{upgrade.ProcedureName: upgrade.RunProcedure}
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{

@@ -29,6 +29,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		Name:             s.config.Name,
 		Site:             layout.Sites[layout.GetNode(s.config.ID).Site].Name,
 		Url:              s.GetClientURL(s.config.ID),
+		GrpcUrl:          s.getGRPCURL(),
 		ClusterId:        s.config.Cluster.ID,
 		IsReady:          status.IsReady && !isDraining,
 		IsSettled:        status.IsSettled && !isDraining,

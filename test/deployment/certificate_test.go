@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -88,7 +89,9 @@ func TestCAIsReplacedWithoutARestart(t *testing.T) {
 
 	tlsConfig := d.newTLSConfig()
 	tlsConfig.ServerName = "balancer.example"
-	connection, err := tls.Dial("tcp", d.nodes[0].address, tlsConfig)
-	checkNoError(t, err)
-	checkNoError(t, connection.Close())
+	for _, url := range d.listGRPCURLs(0) {
+		connection, err := tls.Dial("tcp", strings.TrimPrefix(url, "https://"), tlsConfig)
+		checkNoError(t, err)
+		checkNoError(t, connection.Close())
+	}
 }

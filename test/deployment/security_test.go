@@ -11,12 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"connectrpc.com/connect"
-
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
-	"github.com/galloway-freight/fencetx/freight/freightv1"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
 )
 
@@ -40,7 +37,8 @@ func TestAuthenticatedCluster(t *testing.T) {
 	d := startDeployment(t, "enable-fault-injection = true", 0)
 	for name, check := range map[string]func(*deployment){
 		"EndpointsNeedTheirRight":            checkEndpointRights,
-		"GRPCAndBrowsersAuthenticate":        checkOtherClients,
+		"BrowsersAuthenticate":               checkBrowsers,
+		"GRPCAuthenticatesOnBothPorts":       checkGRPCRights,
 		"ClientCannotActAsANode":             checkNodeImpersonation,
 		"HandleBelongsToOneClient":           checkHandleOwnership,
 		"FreightRecordsNeedPublicProcedures": checkRecordProtection,
@@ -92,15 +90,7 @@ func checkEndpointRights(d *deployment) {
 	}
 }
 
-func checkOtherClients(d *deployment) {
-	service, request := freightv1.NewFreightServiceClient(d.newHTTP2Client(), d.getURL(0), connect.WithGRPC()), connect.NewRequest(&freightv1.QuoteRequest{})
-	if _, err := service.Quote(newWaitContext(d.t), request); connect.CodeOf(err) != connect.CodeUnauthenticated {
-		d.t.Errorf("gRPC without a token: %v", err)
-	}
-	request.Header().Set("Authorization", "Bearer "+d.getToken("application"))
-	_, err := service.Quote(newWaitContext(d.t), request)
-	checkNoError(d.t, err)
-
+func checkBrowsers(d *deployment) {
 	browser, url := d.newHTTP2Client(), d.getURL(0)
 	response, err := browser.Get(url + dashboard.Path)
 	checkNoError(d.t, err)

@@ -77,6 +77,12 @@ func (m Member) GetClientURL() string {
 	return "http://" + m.ClientAddress
 }
 
+// GetURLWithPort returns the base URL of another port at the host of the node's client address.
+func (m Member) GetURLWithPort(port int) string {
+	m.ClientAddress = replacePort(m.ClientAddress, port)
+	return m.GetClientURL()
+}
+
 // LoadCluster reads and validates the cluster file at path.
 func LoadCluster(path string) (*Cluster, error) {
 	cluster := &Cluster{}

@@ -127,6 +127,9 @@ func TestLoadNodeNamesTheCause(t *testing.T) {
 		{nodeText, replaceText("127.0.0.1:8", "127.0.0.1"), `client-address of node "d1" is "127.0.0.1"; expected host:port`},
 		{nodeText, replaceText(`name = "a"`, "name = 'a'\nshards = 1000000"), `site "a" has 1000000 shards`},
 		{nodeText, replaceText("127.0.0.1:4", "192.0.2.1:4"), "allow-unauthenticated-clients"},
+		{nodeText + "grpc-listen-address = ':9'\n", clusterText, "must be loopback"},
+		{nodeText + "grpc-listen-address = '127.0.0.1'\n", clusterText, "expected host:port"},
+		{nodeText + "grpc-listen-address = '127.0.0.1:4'\n", clusterText, "client or peer address"},
 		{nodeText + "client-listen-address = ':4'\n", clusterText, "allow-unauthenticated-clients"},
 	} {
 		if _, err := loadTexts(t, test.node, test.cluster); err == nil || !strings.Contains(err.Error(), test.expected) {

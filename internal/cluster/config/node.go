@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -34,6 +36,8 @@ type Node struct {
 	// PeerListenAddress and ClientListenAddress default to the node's addresses in the cluster file.
 	PeerListenAddress   string `toml:"peer-listen-address,omitempty"`
 	ClientListenAddress string `toml:"client-listen-address,omitempty"`
+	// GRPCListenAddress, unless empty, opens a second port that serves only gRPC, at a lower cost. Port 0 selects a free one.
+	GRPCListenAddress string `toml:"grpc-listen-address,omitempty"`
 	// AllowUnauthenticatedClients permits a client address that is not loopback without authentication.
 	AllowUnauthenticatedClients bool       `toml:"allow-unauthenticated-clients,omitempty"`
 	EnableFaults                bool       `toml:"enable-fault-injection,omitempty"`
@@ -161,7 +165,26 @@ func (n *Node) resolveAddresses() error {
 	if !ok {
 		return fmt.Errorf("client-listen-address is %q; expected host:port", n.ClientListenAddress)
 	}
-	return n.validateAuthentication(IsLoopbackHost(host))
+	return cmp.Or(n.validateAuthentication(IsLoopbackHost(host)), n.validateGRPCAddress())
+}
+
+func (n *Node) validateGRPCAddress() error {
+	if n.GRPCListenAddress == "" {
+		return nil
+	}
+	host, port, splitErr := net.SplitHostPort(n.GRPCListenAddress)
+	_, parseErr := strconv.ParseUint(port, 10, 16)
+	clientHost, _ := parseHost(n.ClientListenAddress)
+	switch {
+	case splitErr != nil || parseErr != nil:
+		return fmt.Errorf("grpc-listen-address is %q; expected host:port", n.GRPCListenAddress)
+	case n.GRPCListenAddress == n.ClientListenAddress || n.GRPCListenAddress == n.PeerListenAddress:
+		return fmt.Errorf("grpc-listen-address %q is also the node's client or peer address", n.GRPCListenAddress)
+	case !n.Cluster.AuthenticateClients && IsLoopbackHost(clientHost) && !IsLoopbackHost(host):
+		return fmt.Errorf("grpc-listen-address %q must be loopback like the client address, because %s does not set authenticate-clients",
+			n.GRPCListenAddress, n.ClusterPath)
+	}
+	return nil
 }
 
 func (n *Node) validateAuthentication(isLoopback bool) error {

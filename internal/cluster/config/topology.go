@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 )
 
 const (
 	defaultClientPort = 7400
 	defaultPeerPort   = 7500
+	defaultGRPCPort   = 7600
 )
 
 // plainNamePattern matches a node name that is safe as the name of a directory.
@@ -25,6 +28,8 @@ type Topology struct {
 	// ClientPort and PeerPort apply to Site.Hosts. Each repeat of a host takes the next two ports.
 	ClientPort uint16 `toml:"client-port"`
 	PeerPort   uint16 `toml:"peer-port"`
+	// GRPCPort is the gRPC port of a node whose client port is ClientPort. Other nodes keep the same difference.
+	GRPCPort uint16 `toml:"grpc-port"`
 	// ListenHost replaces the host of the addresses that each node binds.
 	ListenHost string `toml:"listen-host"`
 	// ServerNames are further hosts, such as a load balancer's, in the certificate of every client port.
@@ -99,6 +104,9 @@ func (t *Topology) validateNodes() error {
 		if err := CheckNodeName(member.Name); err != nil {
 			return fmt.Errorf("%w; list the site's nodes to name them", err)
 		}
+		if port := t.getGRPCPort(member); t.GRPCPort != 0 && !t.isPortUnused(member, port) {
+			return fmt.Errorf("grpc-port %d gives node %q the port %d, which is in use or out of range", t.GRPCPort, member.Name, port)
+		}
 	}
 	node := t.NewNode(t.members[0])
 	node.Cluster = &t.Cluster
@@ -123,7 +131,36 @@ func (t *Topology) NewNode(member Member) Node {
 	if t.ListenHost != "" {
 		node.PeerListenAddress, node.ClientListenAddress = replaceHost(member.PeerAddress, t.ListenHost), replaceHost(member.ClientAddress, t.ListenHost)
 	}
+	node.GRPCListenAddress = replacePort(cmp.Or(node.ClientListenAddress, member.ClientAddress), t.getGRPCPort(member))
 	return node
+}
+
+// getGRPCPort returns 0, which selects a free port, if the file chooses member's client port but no gRPC port.
+func (t *Topology) getGRPCPort(member Member) int {
+	_, portText, _ := net.SplitHostPort(member.ClientAddress) // Validate has parsed the address.
+	clientPort, _ := strconv.Atoi(portText)
+	if t.GRPCPort != 0 {
+		return clientPort + int(t.GRPCPort) - int(cmp.Or(t.ClientPort, defaultClientPort))
+	}
+	port := clientPort + defaultGRPCPort - defaultClientPort
+	if clientPort < defaultClientPort || clientPort >= defaultPeerPort || !t.isPortUnused(member, port) {
+		return 0
+	}
+	return port
+}
+
+// isPortUnused reports whether port is valid, and is no client or peer port at the host of member.
+func (t *Topology) isPortUnused(member Member, port int) bool {
+	addresses := []string{replacePort(member.ClientAddress, port), replacePort(member.PeerAddress, port)}
+	usesPort := func(other Member) bool {
+		return slices.Contains(addresses, other.ClientAddress) || slices.Contains(addresses, other.PeerAddress)
+	}
+	return port > 0 && port <= math.MaxUint16 && !usesPort(member) && !slices.ContainsFunc(t.members, usesPort)
+}
+
+func replacePort(address string, port int) string {
+	host, _ := parseHost(address)
+	return net.JoinHostPort(host, strconv.Itoa(port))
 }
 
 func replaceHost(address, host string) string {

@@ -173,9 +173,14 @@ func (l *Layout) writeFiles(options Options) error {
 
 func (l *Layout) writeNodeFiles(node topology.Node, authority *certs.Authority, options Options) error {
 	directory := filepath.Join(l.Directory, node.Name)
+	grpcPort, reservation, err := reserveEphemeralPort()
+	if err != nil {
+		return fmt.Errorf("reserve the gRPC port of node %s: %w", node.Name, err)
+	}
+	l.resources = append(l.resources, reservation)
 	file := config.Node{
 		Name: node.Name, ClusterPath: filepath.Join("..", clusterFileName), DataDirectory: "data",
-		CAPath: "ca.pem", CertificatePath: "certificate.pem", KeyPath: "key.pem",
+		CAPath: "ca.pem", CertificatePath: "certificate.pem", KeyPath: "key.pem", GRPCListenAddress: formatAddress(grpcPort),
 		LogLevel: options.LogLevel, EnableFaults: options.EnableFaults, EnableDashboardControls: true, Tracing: options.Tracing, Tuning: options.Tuning,
 	}
 	credentials, err := authority.IssueNode(node.ID)
@@ -193,6 +198,7 @@ func (l *Layout) writeNodeFiles(node topology.Node, authority *certs.Authority, 
 	configPath := filepath.Join(directory, "node.toml")
 	l.Nodes = append(l.Nodes, Node{
 		Name: node.Name, Site: l.Config.Sites[node.Site].Name, URL: l.Config.GetMember(node.ID).GetClientURL(),
+		GRPCURL:       l.Config.GetMember(node.ID).GetURLWithPort(grpcPort),
 		DataDirectory: filepath.Join(directory, file.DataDirectory), ConfigPath: configPath, LogPath: filepath.Join(directory, "node.log"),
 	})
 	return config.WriteFile(configPath, &file)

@@ -66,6 +66,7 @@ type Node struct {
 	// PID is the node's most recent process.
 	PID           int    `json:"pid"`
 	URL           string `json:"url"`
+	GRPCURL       string `json:"grpc_url"`
 	DataDirectory string `json:"data_dir"`
 	ConfigPath    string `json:"config"`
 	LogPath       string `json:"log"`

@@ -1,11 +1,14 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
+	"syscall"
 
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -57,4 +60,26 @@ func reservePorts(count int) (addresses []string, reservations []io.Closer, err 
 		}
 	}
 	return nil, reservations, fmt.Errorf("found %d free loopback ports; the cluster needs %d", len(addresses), count)
+}
+
+// reserveEphemeralPort returns a port that the kernel selects, so it is in no range that a user has planned for a
+// cluster. The reservation is bound and does not listen: a node can listen on the port, and the kernel assigns it
+// to no other socket while that node restarts.
+func reserveEphemeralPort() (port int, reservation io.Closer, err error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return 0, nil, err
+	}
+	syscall.CloseOnExec(descriptor)
+	socket := os.NewFile(uintptr(descriptor), "port reservation")
+	// BSD lets two sockets share a port only if one has the wildcard address.
+	bindErr := syscall.Bind(descriptor, &syscall.SockaddrInet4{})
+	optionErr := syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	address, nameErr := syscall.Getsockname(descriptor)
+	if err := errors.Join(bindErr, optionErr, nameErr); err != nil {
+		return 0, nil, errors.Join(err, socket.Close())
+	}
+	return address.(*syscall.SockaddrInet4).Port, socket, nil
 }

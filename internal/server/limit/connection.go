@@ -146,7 +146,23 @@ func (c *Connection) addReceivingBytes(byteCount int64) {
 	}
 }
 
-func (c *Connection) addUnsentBytes(byteCount int64) {
+// AcquireReceivingBytes charges the Budget for a part of a request that no Handler can read yet.
+func (c *Connection) AcquireReceivingBytes(byteCount int64) error {
+	if err := c.listener.Budget.AcquireBytes(byteCount); err != nil {
+		return err
+	}
+	c.addReceivingBytes(byteCount)
+	return nil
+}
+
+// ReleaseReceivingBytes returns bytes that AcquireReceivingBytes took.
+func (c *Connection) ReleaseReceivingBytes(byteCount int64) {
+	c.addReceivingBytes(-byteCount)
+	c.listener.Budget.ReleaseBytes(byteCount)
+}
+
+// AddUnsentBytes adds byteCount, which may be negative, to the size of the responses that wait for the client.
+func (c *Connection) AddUnsentBytes(byteCount int64) {
 	c.UpdateUnsentBytes(func(current int64) int64 { return current + byteCount })
 }
 

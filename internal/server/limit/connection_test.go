@@ -87,11 +87,11 @@ func TestBacklogRefusesAndThenEvictsOnlyItsOwnClient(t *testing.T) {
 	waitUntil(t, "two connections", func() bool { return len(budget.listConnections()) == 2 })
 	connections := budget.listConnections()
 	large, small := connections[0], connections[1]
-	large.addUnsentBytes(minUnsentLimit)
+	large.AddUnsentBytes(minUnsentLimit)
 	if large.checkBacklog() == nil || small.checkBacklog() != nil {
 		t.Errorf("refusals are %v and %v, expected only the first", large.checkBacklog(), small.checkBacklog())
 	}
-	small.addUnsentBytes(1)
+	small.AddUnsentBytes(1)
 	if remaining := budget.listConnections(); len(remaining) != 1 || remaining[0] != small || budget.unsentBytes.Load() != 1 {
 		t.Errorf("%d connections with %d unsent bytes remain, expected 1 and 1", len(remaining), budget.unsentBytes.Load())
 	}

@@ -138,7 +138,7 @@ func (w *timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 func (w *timedWriter) startWrite(byteCount int) (unsentBytes int64) {
 	w.requestBytes += w.body.releaseCharge()
 	unsentBytes = w.requestBytes + int64(byteCount)
-	w.body.connection.addUnsentBytes(unsentBytes)
+	w.body.connection.AddUnsentBytes(unsentBytes)
 	setWriteDeadline(w.ResponseWriter, time.Now().Add(w.timeout))
 	return unsentBytes
 }
@@ -146,14 +146,14 @@ func (w *timedWriter) startWrite(byteCount int) (unsentBytes int64) {
 // Write leaves its deadline in place for the flush that follows the handler.
 func (w *timedWriter) Write(data []byte) (int, error) {
 	unsentBytes := w.startWrite(len(data))
-	defer w.body.connection.addUnsentBytes(-unsentBytes)
+	defer w.body.connection.AddUnsentBytes(-unsentBytes)
 	return w.ResponseWriter.Write(data)
 }
 
 // Flush implements http.Flusher. A streaming response may be idle for any time after it.
 func (w *timedWriter) Flush() {
 	unsentBytes := w.startWrite(0)
-	defer w.body.connection.addUnsentBytes(-unsentBytes)
+	defer w.body.connection.AddUnsentBytes(-unsentBytes)
 	_ = http.NewResponseController(w.ResponseWriter).Flush() // The next Write reports a failure.
 	setWriteDeadline(w.ResponseWriter, time.Time{})
 }

@@ -33,7 +33,7 @@ type grpcFixture struct {
 	dropsNextResponse atomic.Bool
 }
 
-func startGRPCFixture(t *testing.T) *grpcFixture {
+func startGRPCFixture(t *testing.T, getURL func(*fencetxtest.Cluster, int) string) *grpcFixture {
 	registry := fencetx.NewRegistry()
 	fencetx.NewProcedure[int, []byte]("increment").RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, outputBytes int) ([]byte, error) {
 		return make([]byte, outputBytes), tx.Add(ctx, fencetx.Key{Name: "counter"}, 1, 0, 100)
@@ -46,7 +46,7 @@ func startGRPCFixture(t *testing.T) *grpcFixture {
 	protocols.SetUnencryptedHTTP2(true)
 	transport := &http.Transport{Protocols: protocols}
 	t.Cleanup(transport.CloseIdleConnections)
-	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(cluster.GetURL(0), "http://")})
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(getURL(cluster, 0), "http://")})
 	forwarder.Transport = transport
 	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		isDropped := f.dropsNextResponse.Swap(false)
@@ -86,7 +86,12 @@ func (f *grpcFixture) beginTransaction() string {
 }
 
 func TestTransportRetryRunsTwice(t *testing.T) {
-	f, key, ignored := startGRPCFixture(t), &rpc.Key{Name: "counter"}, &emptypb.Empty{}
+	t.Run("client port", func(t *testing.T) { checkTransportRetries(t, startGRPCFixture(t, (*fencetxtest.Cluster).GetURL)) })
+	t.Run("gRPC port", func(t *testing.T) { checkTransportRetries(t, startGRPCFixture(t, (*fencetxtest.Cluster).GetGRPCURL)) })
+}
+
+func checkTransportRetries(t *testing.T, f *grpcFixture) {
+	key, ignored := &rpc.Key{Name: "counter"}, &emptypb.Empty{}
 	expectAfterLoss := func(expected codes.Code, method string, request proto.Message) {
 		t.Helper()
 		f.dropsNextResponse.Store(true)

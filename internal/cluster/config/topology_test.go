@@ -1,0 +1,42 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestTopologyAssignsGRPCPorts(t *testing.T) {
+	const sites = `cluster-id = "test"
+sites = [{name = "a", hosts = ["x"]}, {name = "b", hosts = ["x"]}, {name = "c", hosts = ["y"]}]
+`
+	for settings, expected := range map[string]string{
+		"":                                     "x:7600 x:7601 y:7600",
+		"listen-host = '::'":                   "[::]:7600 [::]:7601 [::]:7600",
+		"peer-port = 7601":                     "x:7600 x:0 y:7600",
+		"client-port = 8000":                   "x:0 x:0 y:0",
+		"client-port = 8000\ngrpc-port = 9000": "x:9000 x:9001 y:9000",
+		"grpc-port = 7401":                     `gives node "a-node-1" the port 7401`,
+		"grpc-port = 65535":                    `gives node "b-node-1" the port 65536`,
+	} {
+		path := filepath.Join(t.TempDir(), "topology.toml")
+		if err := os.WriteFile(path, []byte(sites+settings), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		var actual []string
+		if loaded, err := LoadTopology(path); err != nil {
+			actual = append(actual, err.Error())
+		} else {
+			for _, member := range loaded.members {
+				actual = append(actual, loaded.NewNode(member).GRPCListenAddress)
+			}
+		}
+		if !strings.Contains(strings.Join(actual, " "), expected) {
+			t.Errorf("settings %q gave %q; expected %q", settings, actual, expected)
+		}
+	}
+	if address := loadValidTexts(t, nodeText, clusterText).GRPCListenAddress; address != "" {
+		t.Errorf("a node file without grpc-listen-address gave %q; expected no gRPC port", address)
+	}
+}
