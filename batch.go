@@ -29,8 +29,10 @@ const (
 // queueing. A step that has failed and whose result is never read fails the transaction.
 // A Batch belongs to one goroutine at a time.
 type Batch struct {
-	tx      *Tx
-	calls   []hosting.Call
+	tx    *Tx
+	calls []hosting.Call
+	steps []batchStep
+	// results is indexed by step.
 	results []hosting.Result
 	inserts []queuedInsert
 	// failures is nil if no step has failed. Otherwise it has a child for each error that has not been read.
@@ -39,7 +41,12 @@ type Batch struct {
 	buffer []byte
 	// err is the error of the first invalid step.
 	err error
+	// continuesSequence applies to the next step.
+	continuesSequence bool
 }
+
+// batchStep locates a step in the arguments of its call. Only a sequence has several steps.
+type batchStep struct{ callIndex, offset int32 }
 
 // NewBatch returns an empty Batch of tx.
 func (tx *Tx) NewBatch() *Batch { return &Batch{tx: tx} }
@@ -53,7 +60,7 @@ func (b *Batch) Reset(tx *Tx) {
 	}
 	clear(b.calls)
 	clear(b.results)
-	*b = Batch{tx: tx, calls: b.calls[:0], results: b.results[:0], inserts: b.inserts[:0], buffer: b.buffer[:0]}
+	*b = Batch{tx: tx, calls: b.calls[:0], steps: b.steps[:0], results: b.results[:0], inserts: b.inserts[:0], buffer: b.buffer[:0]}
 }
 
 // QueueGet adds a read of the record at key, as in Tx.Get or Tx.GetCounter.
@@ -68,34 +75,45 @@ func (b *Batch) QueueAdd(key Key, delta, floor, ceiling int64, options ...LockOp
 
 // Queue adds a Procedure.Call to batch. It encodes *input before it returns.
 func (p *Procedure[In, Out]) Queue(batch *Batch, at Key, input *In, options ...CallOption) {
-	call, err := p.encodeCall(batch.tx, at, input, applyOptions(options), batch.getFreeBuffer())
+	call, err := p.encodeCall(batch.tx, at, input, applyOptions(options), batch.allocateArguments())
 	call.Decoder = &outputTarget[Out]{procedure: p}
 	batch.queueCall(call, err)
 }
 
 func (b *Batch) queueOperation(key Key, operation *protocol.Operation, options []LockOption) {
 	shard, err := b.tx.completeOperation(key, operation, options)
-	w := wire.Writer{Data: b.getFreeBuffer()}
+	if b.continuesSequence && len(b.calls) > 0 {
+		w := wire.Writer{Data: b.calls[len(b.calls)-1].Arguments}
+		protocol.PutOperation(&w, operation)
+		b.extendSequence(shard, w.Data, err)
+		return
+	}
+	w := wire.Writer{Data: b.allocateArguments()}
 	protocol.PutOperation(&w, operation)
 	b.queueCall(hosting.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
 }
 
-func (b *Batch) getFreeBuffer() []byte {
+// allocateArguments returns the empty buffer of the next call. Until then the last call's arguments may grow.
+func (b *Batch) allocateArguments() []byte {
+	// Arguments that would fit a larger buffer fill this one, so that it grows.
+	if last := len(b.calls) - 1; last >= 0 {
+		b.buffer = b.buffer[:min(len(b.buffer)+len(b.calls[last].Arguments), cap(b.buffer))]
+	}
 	if cap(b.buffer)-len(b.buffer) < minFreeBytes {
 		b.buffer = make([]byte, 0, min(max(2*cap(b.buffer), minBatchBufferBytes), maxBatchBufferBytes))
 	}
 	return b.buffer[len(b.buffer):]
 }
 
-// queueCall adds a call whose arguments were appended to the result of getFreeBuffer.
+// queueCall adds a call whose arguments were appended to the result of allocateArguments.
 func (b *Batch) queueCall(call hosting.Call, err error) {
-	// Arguments that would fit a larger buffer fill this one, so that it grows.
-	if length := len(b.buffer) + len(call.Arguments); length <= maxBatchBufferBytes {
-		b.buffer = b.buffer[:min(length, cap(b.buffer))]
+	if err == nil && b.continuesSequence {
+		err = b.newSequenceError("is not an operation that follows another")
 	}
 	if err != nil {
 		b.err = cmp.Or(b.err, err)
 	}
+	b.steps = append(b.steps, batchStep{callIndex: int32(len(b.calls))})
 	b.calls = append(b.calls, call)
 }
 
@@ -108,9 +126,10 @@ func (b *Batch) Run(ctx context.Context) {
 	if len(b.calls) > MaxRunningChildren {
 		b.err = txerror.New(CodeInvalidArgument, "count %d of parallel calls is above the limit %d", len(b.calls), MaxRunningChildren)
 	}
-	b.results = slices.Grow(b.results, len(b.calls))[:len(b.calls)]
+	b.results = slices.Grow(b.results, len(b.steps))[:len(b.steps)]
 	if b.err == nil {
-		b.tx.executor.RunCalls(ctx, b.calls, b.results)
+		b.tx.executor.RunCalls(ctx, b.calls, b.results[:len(b.calls)])
+		b.splitResults()
 	}
 	for index := range b.results {
 		if b.err != nil {
@@ -155,9 +174,15 @@ func (b *Batch) GetCounter(index int) (int64, error) {
 	return value.Counter, err
 }
 
-// GetOutput returns the result of the Procedure.Queue at index, as Procedure.Call would. It panics for another kind of step.
+// GetOutput returns the result of the Procedure.Queue or QueueFallback at index, as Procedure.Call would. It panics
+// for another kind of step.
 func (p *Procedure[In, Out]) GetOutput(batch *Batch, index int) (Out, error) {
-	target, isCall := batch.calls[index].Decoder.(*outputTarget[Out])
+	call := &batch.calls[batch.steps[index].callIndex]
+	isLastOfCall := index+1 == len(batch.steps) || batch.steps[index+1].offset == 0
+	if call.Decoder == nil && call.Procedure == p.name && isLastOfCall || batch.err != nil {
+		return p.getFallbackOutput(batch, index)
+	}
+	target, isCall := call.Decoder.(*outputTarget[Out])
 	if !isCall {
 		panic(fmt.Sprintf("fencetx: step %d of the batch is not a call with the output type of procedure %q", index, p.name))
 	}
@@ -172,7 +197,7 @@ func (b *Batch) decodeValue(index int, kind protocol.ValueKind) (protocol.Value,
 	if value.Kind == kind {
 		return value, nil
 	}
-	call := &b.calls[index]
-	key := protocol.GetOperationKey(call.Arguments)
+	call := &b.calls[b.steps[index].callIndex]
+	key := protocol.GetOperationKey(call.Arguments[b.steps[index].offset:])
 	return protocol.Value{}, newKindError(Key{Site: keyspace.GetSite(b.tx.layout, call.Shard, key), Name: key.Name}, value.Kind)
 }

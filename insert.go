@@ -43,7 +43,7 @@ type queuedInsert struct {
 
 // QueueInsert adds a Tx.Insert.
 func (b *Batch) QueueInsert(key Key, value []byte, options ...LockOption) {
-	b.inserts = append(b.inserts, queuedInsert{index: len(b.calls), key: key})
+	b.inserts = append(b.inserts, queuedInsert{index: len(b.steps), key: key})
 	operation := newInsertOperation(value)
 	b.queueOperation(key, &operation, options)
 }

@@ -70,7 +70,7 @@ type runSettings struct {
 
 // RunInfo describes a finished Procedure.Run or Client.RunTransaction.
 type RunInfo struct {
-	// Timestamp is the commit timestamp, or the timestamp of a snapshot. It is 0 after an error.
+	// Timestamp is the commit timestamp, or the timestamp of a snapshot. It is 0 after an error that is not recorded.
 	Timestamp    Timestamp
 	AttemptCount int
 }

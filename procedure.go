@@ -126,7 +126,7 @@ type Result[Out any] struct {
 // Each succeeds or fails by itself, but if one has an invalid target or input, none runs and every
 // result has that error. A Batch does the same for several procedures and for single records.
 func (p *Procedure[In, Out]) CallAll(ctx context.Context, tx *Tx, calls []Call[In], options ...CallOption) []Result[Out] {
-	batch := Batch{tx: tx, calls: make([]hosting.Call, 0, len(calls))}
+	batch := Batch{tx: tx, calls: make([]hosting.Call, 0, len(calls)), steps: make([]batchStep, 0, len(calls))}
 	for index := range calls {
 		p.Queue(&batch, calls[index].At, &calls[index].Input, options...)
 	}

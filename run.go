@@ -79,7 +79,8 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 			request.Timeout = max(time.Until(deadline), 0) + timeoutMargin
 		}
 		response := c.dispatcher.Dispatch(ctx, request)
-		settings.recordAttempt(retries.failureCount+1, Timestamp(response.Timestamp), response.Err == nil)
+		hasTimestamp := response.Err == nil || response.Outcome == protocol.OutcomeRecorded
+		settings.recordAttempt(retries.failureCount+1, Timestamp(response.Timestamp), hasTimestamp)
 		if response.Err == nil {
 			c.observeTimestamp(Timestamp(response.Timestamp))
 			return response.Result, nil
@@ -149,12 +150,12 @@ func (s *Session) runBody(ctx context.Context, body func(context.Context, *Tx) e
 
 func (s *runSettings) resetInfo() { s.recordAttempt(0, 0, false) }
 
-func (s *runSettings) recordAttempt(attemptCount int, timestamp Timestamp, isSuccess bool) {
+func (s *runSettings) recordAttempt(attemptCount int, timestamp Timestamp, hasTimestamp bool) {
 	if s.info == nil {
 		return
 	}
 	*s.info = RunInfo{AttemptCount: attemptCount}
-	if isSuccess {
+	if hasTimestamp {
 		s.info.Timestamp = timestamp
 	}
 }

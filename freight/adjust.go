@@ -28,7 +28,7 @@ func adjustInventory(ctx context.Context, tx *fencetx.Tx, request inventoryReque
 	case len(reason) > 0:
 		return 0, newError(errAlreadyRejected, "%s", reason)
 	default:
-		return 0, errAlreadyCommitted
+		return 0, id.RecordError(nil, errAlreadyCommitted)
 	}
 	for _, result := range outcomes {
 		op := &operations[result.index]

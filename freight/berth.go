@@ -1,6 +1,7 @@
 package freight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,80 +16,128 @@ type berthClaim struct {
 	bookingID    string
 	requestIndex int
 	skipLocked   bool
-	choices      []BerthWindow
+	// isOverlapping marks a claim that follows an earlier request of its booking for one of its windows.
+	isOverlapping bool
+	choices       []BerthWindow
 }
 
-// newBerthOperation returns the claim or the release of a berth request, addressed to its first choice.
-func newBerthOperation(kind operationKind, booking *Booking, requestIndex int) operation {
-	choices := booking.Berths[requestIndex].Choices
-	data := appendString(make([]byte, 0, 128), booking.ID)
-	data = appendWindows(appendBool(appendIndex(data, requestIndex), booking.SkipLocked), choices)
-	return operation{kind: kind, entryIndex: int32(requestIndex), key: GetWindowKey(choices[0]), data: string(data)}
+func newBerthClaim(booking *Booking, requestIndex int) berthClaim {
+	return berthClaim{bookingID: booking.ID, requestIndex: requestIndex, skipLocked: booking.SkipLocked,
+		choices: booking.Berths[requestIndex].Choices}
+}
+
+func (c berthClaim) AppendBinary(data []byte) ([]byte, error) {
+	data = appendIndex(appendString(data, c.bookingID), c.requestIndex)
+	return appendWindows(appendBool(appendBool(data, c.skipLocked), c.isOverlapping), c.choices), nil
+}
+
+func (c *berthClaim) UnmarshalBinary(data []byte) (err error) {
+	*c, err = decodeBerthClaim(string(data))
+	return err
 }
 
 func decodeBerthClaim(data string) (berthClaim, error) {
 	d := decoder{data: data}
-	claim := berthClaim{d.readString(), d.readIndex(MaxBerthRequests), d.readBool(), d.readWindows(MaxChoices)}
+	claim := berthClaim{d.readString(), d.readIndex(MaxBerthRequests), d.readBool(), d.readBool(), d.readWindows(MaxChoices)}
 	if len(claim.choices) == 0 {
 		d.markFailed()
 	}
 	return claim, d.finishDecoding("berth claim")
 }
 
-// claimWindow tries one choice in a subtransaction. If that aborts, it calls the next choice's shard.
-func claimWindow(ctx context.Context, tx *fencetx.Tx, op *operation) (outcome, error) {
-	claim, err := decodeBerthClaim(op.data)
-	if err != nil {
-		return outcome{}, err
+var skipLockedOptions = []fencetx.LockOption{fencetx.SkipLocked()}
+
+func (c berthClaim) getLockOptions() []fencetx.LockOption {
+	if c.skipLocked {
+		return skipLockedOptions
 	}
-	windowKey, choiceIndex := op.key, op.number
-	err = tx.RunChild(ctx, func(ctx context.Context, child *fencetx.Tx) error {
-		return takeWindow(ctx, child, windowKey, claim.bookingID, claim.skipLocked)
-	})
+	return nil
+}
+
+// queueClaim adds the insert of the first choice at key and, if there are others, their fallback. An insert that
+// finds a holder takes a shared lock, so bookings and holds that find the same window taken do not conflict.
+func queueClaim(batch *fencetx.Batch, key fencetx.Key, claim *berthClaim) (hasFallback bool) {
+	batch.QueueInsert(key, []byte(claim.bookingID), claim.getLockOptions()...)
+	if len(claim.choices) > 1 {
+		claimProcedure.QueueFallback(batch, claim)
+	}
+	return len(claim.choices) > 1
+}
+
+// getClaimOutcome returns the outcome of the steps that queueClaim added from stepIndex on.
+func getClaimOutcome(batch *fencetx.Batch, stepIndex int, hasFallback bool, bookingID string) (outcome, error) {
+	insertion, err := batch.GetInsertion(stepIndex)
+	status, err := classifyInsertion(insertion, err, bookingID)
+	if hasFallback && (status == outcomeRefused || err != nil) {
+		result, fallbackErr := claimProcedure.GetOutput(batch, stepIndex+1)
+		return result, cmp.Or(err, fallbackErr)
+	}
+	return outcome{status: status}, err
+}
+
+// classifyInsertion returns outcomeDone for a window that was free, outcomeExists for one that bookingID already
+// holds, and outcomeRefused for any other.
+func classifyInsertion(insertion fencetx.Insertion, err error, bookingID string) (outcomeStatus, error) {
 	switch {
-	case !errors.Is(err, errWindowTaken):
-		return outcome{number: choiceIndex}, err
-	case choiceIndex < 0 || choiceIndex+1 >= int64(len(claim.choices)):
-		return outcome{status: outcomeRefused}, nil
-	case choiceIndex > 0:
-		return claimNextChoice(ctx, tx, op, &claim)
+	case insertion.Exists && string(insertion.Existing) == bookingID:
+		return outcomeExists, nil
+	case insertion.Exists || errors.Is(err, fencetx.ErrSkipped):
+		return outcomeRefused, nil
+	default:
+		return outcomeDone, err
 	}
-
-	// The booking record is written in parallel with this call, so it cannot say which choice was taken.
-	// The fallback record does. Written before the nested call, it shares the log entry that the call waits
-	// for anyway; only a third or later choice has to write it again.
-	fallbackKey := getFallbackKey(claim.bookingID, claim.requestIndex, claim.choices)
-	if err := tx.Put(ctx, fallbackKey, []byte{1}); err != nil {
-		return outcome{}, err
-	}
-	result, err := claimNextChoice(ctx, tx, op, &claim)
-	if err == nil && result.number > 1 {
-		err = tx.Put(ctx, fallbackKey, []byte{byte(result.number)})
-	}
-	return result, err
 }
 
-func claimNextChoice(ctx context.Context, tx *fencetx.Tx, op *operation, claim *berthClaim) (outcome, error) {
-	next := operation{kind: operationClaim, key: GetWindowKey(claim.choices[op.number+1]), number: op.number + 1, data: op.data}
-	outcomes, err := executeOperations(ctx, tx, []operation{next})
-	if err != nil {
-		return outcome{}, err
+// claimWindow runs at the shard of the first choice. It takes the first free window after that one or, for an
+// overlapping claim, from that one on.
+func claimWindow(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome, error) {
+	for index, choice := range claim.choices {
+		if index == 0 && !claim.isOverlapping {
+			continue
+		}
+		// The booking record is written in parallel with this call, so the fallback record says which choice was
+		// taken. Written first, it shares the log entry that a call to another shard waits for anyway.
+		if index > 0 {
+			fallbackKey := getFallbackKey(claim.bookingID, claim.requestIndex, claim.choices)
+			if err := tx.Put(ctx, fallbackKey, []byte{byte(index)}); err != nil {
+				return outcome{}, err
+			}
+		}
+		insertion, err := tx.Insert(ctx, GetWindowKey(choice), []byte(claim.bookingID), claim.getLockOptions()...)
+		status, err := classifyInsertion(insertion, err, claim.bookingID)
+		if status == outcomeDone || status == outcomeExists && !claim.isOverlapping {
+			return outcome{status: status, number: int64(index)}, err
+		}
 	}
-	return outcomes[0], nil // The outcome is never omitted: its number or its status is not 0.
+	return outcome{status: outcomeRefused}, nil
 }
 
-// takeWindow returns errWindowTaken if the window has a holder. The lock is then shared, so that bookings
-// and holds that find the same window taken do not conflict with each other.
-func takeWindow(ctx context.Context, tx *fencetx.Tx, key fencetx.Key, bookingID string, skipLocked bool) error {
-	var options []fencetx.LockOption
-	if skipLocked {
-		options = []fencetx.LockOption{fencetx.SkipLocked()}
+// claimOverlapping serves, in order, the requests that share a window with an earlier one, and stores the index of
+// each window taken in choices. In parallel they would race.
+func claimOverlapping(ctx context.Context, tx *fencetx.Tx, booking *Booking, choices []byte) error {
+	for index := range booking.Berths {
+		if !overlapsEarlierRequest(booking.Berths, index) {
+			continue
+		}
+		claim := newBerthClaim(booking, index)
+		claim.isOverlapping = true
+		result, err := claimProcedure.Call(ctx, tx, GetWindowKey(claim.choices[0]), claim)
+		if err != nil {
+			return err
+		}
+		if result.status != outcomeDone {
+			return newBerthsTakenError(booking, index)
+		}
+		choices[index] = byte(result.number)
 	}
-	insertion, err := tx.Insert(ctx, key, []byte(bookingID), options...)
-	if insertion.Exists || errors.Is(err, fencetx.ErrSkipped) {
-		return errWindowTaken
-	}
-	return err
+	return nil
+}
+
+// newReleaseOperation returns the release of a berth request, addressed to its first choice.
+func newReleaseOperation(booking *Booking, requestIndex int) operation {
+	claim := newBerthClaim(booking, requestIndex)
+	data, _ := claim.AppendBinary(make([]byte, 0, 128))
+	return operation{kind: operationRelease, entryIndex: int32(requestIndex), key: GetWindowKey(claim.choices[0]), data: string(data)}
 }
 
 // releaseWindow touches no choice but the one that was taken, because a hold may have locked the others.

@@ -22,37 +22,44 @@ var planPool = sync.Pool{New: func() any { return &bookingPlan{} }}
 
 // runBooking is the root of a booking. It takes one wide-area round: the insert of the booking's ID runs in
 // parallel with every reservation. An existing ID aborts them all, and a rejection commits only the ID (rule N5).
-func runBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
+func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest, limiter *waitLimiter) (bookingState, error) {
 	booking := &request.booking
 	if err := booking.Validate(); err != nil {
 		return bookingState{}, err
 	}
 	choices := make([]byte, len(booking.Berths), MaxBerthRequests)
 	plan := planPool.Get().(*bookingPlan)
-	defer planPool.Put(plan)
-	plan.planBooking(&request)
-	id := plan.id
-	outcomes, err := executeWithID(ctx, tx, plan.operations, &id)
-	if id.Exists {
-		_, err := matchBookingRecord(booking, string(id.Existing))
-		return bookingState{}, cmp.Or(err, error(errAlreadyCommitted))
+	defer plan.releasePlan()
+	plan.planBooking(request)
+	outcomes, err := executeWithID(ctx, tx, plan.operations, &plan.id)
+	if plan.id.Exists {
+		return bookingState{}, plan.answerRepeat(outcomes, err)
 	}
 	err = interpretOutcomes(booking, plan.operations, outcomes, err, choices)
 	if err == nil && request.rejection != "" {
 		err = newError(errRejected, "%s", request.rejection)
 	}
-	// Parallel claims of one window would race, so such a request waits for the earlier ones.
-	for index := 0; index < len(booking.Berths) && err == nil; index++ {
-		if overlapsEarlierRequest(booking.Berths, index) {
-			claim := []operation{newBerthOperation(operationClaim, booking, index)}
-			outcomes, err = executeOperations(ctx, tx, claim)
-			err = interpretOutcomes(booking, claim, outcomes, err, choices)
+	if err == nil {
+		err = claimOverlapping(ctx, tx, booking, choices)
+	}
+	switch {
+	case errors.Is(err, errRejected):
+		err = plan.id.RecordError(append(encodeRejectionPrefix(booking), err.Error()...), err)
+	case errors.Is(err, fencetx.ErrConflict) && request.contention == contentionBrief:
+		err = errStockUncertain
+	case errors.Is(err, errStockUncertain):
+		isAdmitted := limiter.admitWaits(plan.operations, outcomes)
+		if isAdmitted {
+			err = errStockPending
 		}
 	}
-	if errors.Is(err, errRejected) {
-		err = id.RecordError(append(encodeRejectionPrefix(booking), err.Error()...), err)
-	}
 	return bookingState{status: StatusCommitted, choices: string(choices)}, err
+}
+
+// releasePlan drops the insertion, through which the pool would keep the transaction in memory.
+func (p *bookingPlan) releasePlan() {
+	p.id = idInsert{record: p.id.record}
+	planPool.Put(p)
 }
 
 // planBooking replaces the content of p, and reuses its memory.
@@ -63,9 +70,9 @@ func (p *bookingPlan) planBooking(request *bookRequest) {
 		operationCount += len(berth.Choices)
 	}
 	var keys keyBuilder
-	keys.names.Grow(typicalNameBytes * operationCount)
+	keys.names.Grow(typicalNameBytes*operationCount + len(booking.ID))
 
-	p.id.key = keys.buildKey("", bookingPrefix, booking.ID)
+	p.id.booking, p.id.key = *booking, keys.buildKey("", bookingPrefix, booking.ID)
 	p.id.record = appendBookingRecord(p.id.record[:0], StatusCommitted, booking)
 	p.operations = p.operations[:0]
 	if request.rejection != "" {
@@ -73,7 +80,7 @@ func (p *bookingPlan) planBooking(request *bookRequest) {
 	}
 	operations := slices.Grow(p.operations, operationCount)
 	addKind := operationAddNoWait
-	if request.isStockContended {
+	if request.contention != contentionUnknown {
 		addKind = operationAdd
 	}
 	operations = appendCounterOperations(operations, &keys, booking, addKind, -1)
@@ -84,7 +91,8 @@ func (p *bookingPlan) planBooking(request *bookRequest) {
 				choiceIndex: uint8(choiceIndex), key: keys.buildKey(choice.Site, berthPrefix, choice.Berth)})
 		}
 		if !overlapsEarlierRequest(booking.Berths, requestIndex) {
-			operations = append(operations, newBerthOperation(operationClaim, booking, requestIndex))
+			operations = append(operations, operation{kind: operationClaim, entryIndex: int32(requestIndex),
+				key: keys.buildWindowKey(berth.Choices[0])})
 		}
 	}
 	p.operations = operations
@@ -153,7 +161,7 @@ func matchBookingRecord(booking *Booking, record string) (Status, error) {
 }
 
 // inspectBooking runs in a snapshot after book aborted without an answer. In one round it finds the state
-// of an existing booking or, if request.isStockContended, a shortage that rejects an absent one. It returns
+// of an existing booking or, under contention, a shortage that rejects an absent one. It returns
 // StatusAbsent if it finds neither.
 func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
 	booking := &request.booking
@@ -162,7 +170,7 @@ func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (b
 	}
 	operations := appendFallbackReads([]operation{{kind: operationRead, key: GetBookingKey(booking.ID)}}, booking, 0)
 	firstCounterIndex := len(operations)
-	if request.isStockContended {
+	if request.contention != contentionUnknown {
 		operations = appendCounterOperations(operations, &keyBuilder{}, booking, operationReadCounter, 1)
 	}
 	values, err := readValues(ctx, tx, operations)

@@ -42,7 +42,7 @@ func cancelAtShard(ctx context.Context, tx *fencetx.Tx, input rawString) (record
 	keys.names.Grow(typicalNameBytes * cap(operations))
 	operations = appendCounterOperations(operations, &keys, booking, operationAdd, 1)
 	for index := range booking.Berths {
-		operations = append(operations, newBerthOperation(operationRelease, booking, index))
+		operations = append(operations, newReleaseOperation(booking, index))
 	}
 	outcomes, err := executeOperations(ctx, tx, operations)
 	if err != nil {

@@ -47,7 +47,15 @@ func (c *Client) Book(ctx context.Context, booking Booking) (Result, error) {
 // runBook runs the book procedure until the ID has a recorded answer. It continues the counts in result.
 func (c *Client) runBook(ctx context.Context, request bookRequest, result Result) (Result, error) {
 	attempt := func(request bookRequest) (bookingState, error) {
-		return runProcedure(ctx, c, bookProcedure, request, &result)
+		state, err := runProcedure(ctx, c, bookProcedure, request, &result)
+		if errors.Is(err, errStockPending) {
+			request.contention = contentionBrief
+			state, err = runProcedure(ctx, c, bookProcedure, request, &result)
+		}
+		if stored, isKnown := decodeRepeat(err); isKnown {
+			state, err, result.IsRepeat = stored, nil, true
+		}
+		return state, err
 	}
 	err := repeatWhileUnknown(ctx, func() error { return c.resolveBooking(ctx, request, &result, attempt) })
 	return finishResult(result, err)
@@ -57,8 +65,11 @@ func (c *Client) runBook(ctx context.Context, request bookRequest, result Result
 func (c *Client) resolveBooking(ctx context.Context, request bookRequest, result *Result, attempt func(bookRequest) (bookingState, error)) error {
 	for {
 		state, err := attempt(request)
-		if errors.Is(err, errAlreadyCommitted) || errors.Is(err, errStockUncertain) {
-			request.isStockContended = errors.Is(err, errStockUncertain)
+		if errors.Is(err, errAlreadyCommitted) || errors.Is(err, errStockUncertain) || errors.Is(err, errStockPending) {
+			request.contention = contentionLasting
+			if errors.Is(err, errAlreadyCommitted) {
+				request.contention = contentionUnknown
+			}
 			var info fencetx.RunInfo
 			state, err = inspectProcedure.Run(ctx, c.cluster, request, fencetx.WithSnapshot(), fencetx.WithInfo(&info))
 			switch {
@@ -91,6 +102,7 @@ func finishResult(result Result, err error) (Result, error) {
 		return result, err
 	}
 	result.Status, result.Reason, result.IsRepeat = StatusRejected, getRejectionReason(err), errors.Is(err, errAlreadyRejected)
+	result.Timestamp = 0
 	return result, nil
 }
 
@@ -209,10 +221,7 @@ func (c *Client) AdjustInventory(ctx context.Context, adjustmentID string, chang
 	err := repeatWhileUnknown(ctx, func() error {
 		_, err := runProcedure(ctx, c, adjustProcedure, ids.inventory, &result)
 		if errors.Is(err, errAlreadyCommitted) {
-			// The aborted attempt has no timestamp. Its node's clock has passed the commit, so an empty quote's does too.
-			var quote Quote
-			quote, err = c.Quote(ctx, Query{})
-			result.IsRepeat, result.Timestamp = true, quote.Timestamp
+			err, result.IsRepeat = nil, true
 		}
 		if err == nil {
 			result.Status = StatusCommitted

@@ -52,7 +52,7 @@ func checkRoundTrip[T encoding.BinaryAppender, P decodable[T]](t *rapid.T, expec
 
 func TestMessagesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		checkRoundTrip(t, bookRequest{drawBooking(t), rapid.Bool().Draw(t, "isStockContended"), rapid.String().Draw(t, "rejection")})
+		checkRoundTrip(t, bookRequest{drawBooking(t), contention(rapid.IntRange(0, 2).Draw(t, "contention")), rapid.String().Draw(t, "rejection")})
 		checkRoundTrip(t, bookingState{rapid.Make[Status]().Draw(t, "status"), rapid.String().Draw(t, "choices")})
 		checkRoundTrip(t, stringList(drawList[string](t, 10)))
 		checkRoundTrip(t, quoteRequest{Voyages: drawList[Record](t, 10), Berths: drawList[BerthWindow](t, 10), Accounts: drawList[Record](t, 10)})
@@ -140,7 +140,7 @@ func FuzzDecoders(f *testing.F) {
 	for _, message := range []encoding.BinaryAppender{
 		bookRequest{booking: exampleBooking}, stringList{"a", ""}, inventoryRequest{"id", []Item{{KindVoyage, "s1", "V1", -5}}},
 		quoteRequest{Berths: exampleBooking.Berths[0].Choices}, quoteResponse{Voyages: []int64{1 << 40}},
-		rawString(appendBookingRecord(nil, StatusCancelled, &exampleBooking)), rawString(newBerthOperation(operationClaim, &exampleBooking, 0).data),
+		rawString(appendBookingRecord(nil, StatusCancelled, &exampleBooking)), rawString(newReleaseOperation(&exampleBooking, 0).data),
 	} {
 		data, err := message.AppendBinary(nil)
 		if err != nil {

@@ -25,7 +25,8 @@ var (
 	errAlreadyCommitted = fencetx.NewError("already_committed", "the ID has already committed")
 	// errStockUncertain replaces the conflict of an Add, so that Procedure.Run does not retry it.
 	errStockUncertain = fencetx.NewError("stock_uncertain", "open transactions decide whether the quantity suffices")
-	errWindowTaken    = fencetx.NewError("window_taken", "the berth window is taken")
+	// errStockPending is errStockUncertain for a booking whose next attempt should wait for those transactions.
+	errStockPending = fencetx.NewError("stock_pending", "running transactions decide whether the quantity suffices")
 )
 
 // newError returns an error that matches target, with a formatted message.

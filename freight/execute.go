@@ -44,8 +44,6 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 		return classifyError(outcome{}, tx.Add(ctx, op.key, op.number, 0, math.MaxInt64))
 	case operationAddNoWait:
 		return classifyNoWaitError(tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, fencetx.NoWait()))
-	case operationClaim:
-		return claimWindow(ctx, tx, op)
 	case operationRelease:
 		return outcome{}, releaseWindow(ctx, tx, op)
 	case operationCreate:
@@ -57,19 +55,16 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 	}
 }
 
-// queueOperation adds op to batch as a step that needs no procedure, if there is one for its kind.
-func queueOperation(batch *fencetx.Batch, op *operation) (isQueued bool) {
+// queueOperation adds op, whose kind is at most operationAddNoWait, to batch as a step that needs no procedure.
+func queueOperation(batch *fencetx.Batch, op *operation) {
 	switch op.kind {
-	case operationRead, operationCheck, operationReadCounter:
-		batch.QueueGet(op.key)
 	case operationAdd:
 		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64)
 	case operationAddNoWait:
 		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64, fencetx.NoWait())
 	default:
-		return false
+		batch.QueueGet(op.key)
 	}
-	return true
 }
 
 // getStepOutcome is executeOperation for the step that queueOperation added for an operation of kind.

@@ -26,8 +26,8 @@ const (
 	// operationAddNoWait is operationAdd with outcomeUncertain where that would wait.
 	operationAddNoWait
 	_
-	// operationClaim takes the first free window of the berthClaim in data, from the choice at index
-	// number. outcome.number is the index of the choice taken.
+	// operationClaim takes the first free window of the berth request at entryIndex of idInsert.booking.
+	// outcome.number is the index of the choice at which it stopped.
 	operationClaim
 	// operationRelease frees the window that the berthClaim in data took.
 	operationRelease
@@ -87,6 +87,8 @@ func executeOperations(ctx context.Context, tx *fencetx.Tx, operations []operati
 type idInsert struct {
 	key    fencetx.Key
 	record []byte
+	// booking is zero for another kind of request.
+	booking Booking
 	fencetx.Insertion
 }
 
@@ -95,10 +97,12 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 	f := fanOutPool.Get().(*fanOut)
 	defer func() {
 		f.batch.Reset(nil)
-		f.operations = nil
+		f.operations, f.id, f.claim = nil, nil, berthClaim{}
 		fanOutPool.Put(f)
 	}()
-	if unknownSiteIndex := f.queueSteps(tx, operations); unknownSiteIndex >= 0 {
+	f.id = id
+	unknownSiteIndex := f.queueSteps(tx, operations)
+	if unknownSiteIndex >= 0 {
 		return []outcome{{index: unknownSiteIndex, status: outcomeUnknownSite}}, nil
 	}
 	if id != nil {
@@ -107,7 +111,7 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 	f.batch.Run(ctx)
 	var insertErr error
 	if id != nil {
-		id.Insertion, insertErr = f.batch.GetInsertion(len(f.steps))
+		id.Insertion, insertErr = f.batch.GetInsertion(f.stepCount)
 	}
 	outcomes, err := f.collectOutcomes()
 	return outcomes, cmp.Or(insertErr, err)
@@ -128,9 +132,13 @@ func readValues(ctx context.Context, tx *fencetx.Tx, reads []operation) ([]outco
 
 // fanOut is the reusable memory of executeOperations.
 type fanOut struct {
-	batch      fencetx.Batch
-	steps      []step
+	batch fencetx.Batch
+	steps []step
+	// stepCount also counts the fallbacks.
+	stepCount  int
 	operations []operation
+	id         *idInsert
+	claim      berthClaim
 	// input encodes the operations at inputIndexes.
 	input        operationList
 	inputIndexes []int32
@@ -140,12 +148,14 @@ var fanOutPool = sync.Pool{New: func() any { return &fanOut{} }}
 
 // step describes a step of the batch: one operation, or a call of executeProcedure.
 type step struct {
-	operationIndex int32
-	kind           operationKind
-	isOperation    bool
+	operationIndex, batchIndex int32
+	// kind is 0 for a call.
+	kind operationKind
+	// hasFallback reports that the batch has a second step for a claim.
+	hasFallback bool
 }
 
-// queueSteps adds one step for each shard. unknownSiteIndex is the index of the first operation whose site
+// queueSteps adds the steps of operations. unknownSiteIndex is the index of the first operation whose site
 // does not exist, or -1.
 func (f *fanOut) queueSteps(tx *fencetx.Tx, operations []operation) (unknownSiteIndex int) {
 	// Each entry has the shard in its upper half and the operation's index in its lower half.
@@ -160,44 +170,79 @@ func (f *fanOut) queueSteps(tx *fencetx.Tx, operations []operation) (unknownSite
 	slices.Sort(order)
 
 	f.batch.Reset(tx)
-	f.steps, f.operations, f.input.source = slices.Grow(f.steps[:0], len(order)), operations, f
+	f.steps, f.stepCount, f.operations, f.input.source = slices.Grow(f.steps[:0], len(order)), 0, operations, f
 	for len(order) > 0 {
-		count := 1
-		for count < len(order) && order[count]>>32 == order[0]>>32 {
-			count++
+		count, needsProcedure := 0, false
+		for ; count < len(order) && order[count]>>32 == order[0]>>32; count++ {
+			needsProcedure = needsProcedure || operations[int32(order[count])].kind > operationClaim
 		}
-		op := &operations[int32(order[0])]
-		isOperation := count == 1 && queueOperation(&f.batch, op)
-		if !isOperation {
-			f.inputIndexes = f.inputIndexes[:0]
-			for _, entry := range order[:count] {
-				f.inputIndexes = append(f.inputIndexes, int32(entry))
-			}
-			executeProcedure.Queue(&f.batch, op.key, &f.input)
-		}
-		f.steps, order = append(f.steps, step{operationIndex: int32(order[0]), kind: op.kind, isOperation: isOperation}), order[count:]
+		f.queueShard(order[:count], needsProcedure || count >= fencetx.MaxSequenceLength)
+		order = order[count:]
 	}
 	return -1
+}
+
+// queueShard adds the operations of one shard as a sequence, or as a call of executeProcedure. A claim is never
+// part of such a call, and ends its sequence.
+func (f *fanOut) queueShard(entries []uint64, needsProcedure bool) {
+	f.inputIndexes = f.inputIndexes[:0]
+	isSequenceOpen := false
+	for _, entry := range entries {
+		op := &f.operations[int32(entry)]
+		added := step{operationIndex: int32(entry), kind: op.kind}
+		if isSequenceOpen {
+			f.batch.ContinueSequence()
+		}
+		switch {
+		case op.kind == operationClaim:
+			f.claim = newBerthClaim(&f.id.booking, int(op.entryIndex))
+			added.hasFallback = queueClaim(&f.batch, op.key, &f.claim)
+		case needsProcedure:
+			f.inputIndexes = append(f.inputIndexes, int32(entry))
+			continue
+		default:
+			queueOperation(&f.batch, op)
+		}
+		f.addStep(added)
+		isSequenceOpen = op.kind != operationClaim
+	}
+	if len(f.inputIndexes) > 0 {
+		executeProcedure.Queue(&f.batch, f.operations[f.inputIndexes[0]].key, &f.input)
+		f.addStep(step{})
+	}
+}
+
+func (f *fanOut) addStep(added step) {
+	added.batchIndex = int32(f.stepCount)
+	f.steps = append(f.steps, added)
+	f.stepCount++
+	if added.hasFallback {
+		f.stepCount++
+	}
 }
 
 func (f *fanOut) collectOutcomes() ([]outcome, error) {
 	outcomes := make([]outcome, 0, 8)
 	var firstErr error
-	for stepIndex, s := range f.steps {
+	for _, s := range f.steps {
+		var result outcome
 		var err error
-		if s.isOperation {
-			var result outcome
-			if result, err = getStepOutcome(&f.batch, stepIndex, s.kind); result != (outcome{}) {
-				result.index = int(s.operationIndex)
-				outcomes = append(outcomes, result)
-			}
-		} else {
-			output, callErr := executeProcedure.GetOutput(&f.batch, stepIndex)
+		switch batchIndex := int(s.batchIndex); s.kind {
+		case 0:
+			output, callErr := executeProcedure.GetOutput(&f.batch, batchIndex)
 			d := decoder{data: string(output)}
 			for d.data != "" {
 				outcomes = append(outcomes, d.readOutcome(len(f.operations)-1))
 			}
 			err = cmp.Or(callErr, d.finishDecoding("outcome list"))
+		case operationClaim:
+			result, err = getClaimOutcome(&f.batch, batchIndex, s.hasFallback, f.id.booking.ID)
+		default:
+			result, err = getStepOutcome(&f.batch, batchIndex, s.kind)
+		}
+		if result != (outcome{}) {
+			result.index = int(s.operationIndex)
+			outcomes = append(outcomes, result)
 		}
 		if firstErr == nil {
 			firstErr = err
@@ -255,6 +300,14 @@ func (d *decoder) readOperation(op *operation) (index int) {
 func appendOutcome(data []byte, result outcome) []byte {
 	data = append(appendIndex(data, result.index), byte(result.status))
 	return appendString(binary.AppendVarint(data, result.number), result.data)
+}
+
+func (o *outcome) AppendBinary(data []byte) ([]byte, error) { return appendOutcome(data, *o), nil }
+
+func (o *outcome) UnmarshalBinary(data []byte) error {
+	d := decoder{data: string(data)}
+	*o = d.readOutcome(0)
+	return d.finishDecoding("outcome")
 }
 
 func (d *decoder) readOutcome(maxIndex int) outcome {

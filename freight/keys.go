@@ -37,7 +37,7 @@ func GetBerthKey(site, berth string) fencetx.Key {
 
 // GetWindowKey returns the key of the record that has the ID of the booking that holds window.
 func GetWindowKey(window BerthWindow) fencetx.Key {
-	return fencetx.Key{Site: window.Site, Name: joinNumber(windowPrefix, window.Berth, window.Window)}
+	return new(keyBuilder).buildWindowKey(window)
 }
 
 // GetBookingKey returns the key of a booking's global record.
@@ -48,13 +48,7 @@ func GetBookingKey(bookingID string) fencetx.Key {
 // getFallbackKey returns the key of the record that says which choice a berth request took. It is at
 // the first choice's site, where the fallback starts, so writing it costs no wide-area round trip.
 func getFallbackKey(bookingID string, requestIndex int, choices []BerthWindow) fencetx.Key {
-	return fencetx.Key{Site: choices[0].Site, Name: joinNumber(fallbackPrefix, bookingID, int64(requestIndex))}
-}
-
-// joinNumber is injective although id may contain the separator, because number cannot.
-func joinNumber(prefix, id string, number int64) string {
-	var digits [20]byte
-	return prefix + id + "/" + string(strconv.AppendInt(digits[:0], number, 10))
+	return new(keyBuilder).buildNumberedKey(choices[0].Site, fallbackPrefix, bookingID, int64(requestIndex))
 }
 
 // typicalNameBytes sizes a keyBuilder. Longer names cost another allocation.
@@ -69,6 +63,20 @@ func (b *keyBuilder) buildKey(site, prefix, id string) fencetx.Key {
 	start := b.names.Len()
 	b.names.WriteString(prefix)
 	b.names.WriteString(id)
+	return fencetx.Key{Site: site, Name: b.names.String()[start:]}
+}
+
+func (b *keyBuilder) buildWindowKey(window BerthWindow) fencetx.Key {
+	return b.buildNumberedKey(window.Site, windowPrefix, window.Berth, window.Window)
+}
+
+// buildNumberedKey is injective although id may contain the separator, because number cannot.
+func (b *keyBuilder) buildNumberedKey(site, prefix, id string, number int64) fencetx.Key {
+	suffix := strconv.AppendInt(append(make([]byte, 0, 24), '/'), number, 10)
+	b.names.Grow(len(prefix) + len(id) + len(suffix))
+	start := b.names.Len()
+	b.buildKey(site, prefix, id)
+	b.names.Write(suffix)
 	return fencetx.Key{Site: site, Name: b.names.String()[start:]}
 }
 

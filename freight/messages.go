@@ -45,22 +45,20 @@ func (d *decoder) readStrings(maxLength int) []string {
 
 // bookRequest is the input of the procedures that book and that inspect a booking.
 type bookRequest struct {
-	booking Booking
-	// isStockContended says that an earlier attempt ended with errStockUncertain. An inspection then reads
-	// the quantities, and a booking waits for the open transactions that decide them.
-	isStockContended bool
+	booking    Booking
+	contention contention
 	// rejection, if not empty, is the reason that a snapshot or a hold has found. A booking then only records it.
 	rejection string
 }
 
 func (r bookRequest) AppendBinary(data []byte) ([]byte, error) {
-	data = appendBool(appendBool(data, r.isStockContended), r.booking.SkipLocked)
+	data = appendBool(append(data, byte(r.contention)), r.booking.SkipLocked)
 	return appendString(appendContent(appendString(data, r.booking.ID), &r.booking), r.rejection), nil
 }
 
 func (r *bookRequest) UnmarshalBinary(data []byte) error {
 	d := decoder{data: string(data)}
-	r.isStockContended, r.booking.SkipLocked, r.booking.ID = d.readBool(), d.readBool(), d.readString()
+	r.contention, r.booking.SkipLocked, r.booking.ID = contention(d.readByte()), d.readBool(), d.readString()
 	d.readContent(&r.booking)
 	r.rejection = d.readString()
 	return d.finishDecoding("booking")

@@ -1,6 +1,10 @@
 package freight
 
-import "github.com/galloway-freight/fencetx"
+import (
+	"context"
+
+	"github.com/galloway-freight/fencetx"
+)
 
 // The procedures that a Client runs.
 var (
@@ -17,6 +21,7 @@ var (
 // The procedures that only other procedures call.
 var (
 	executeProcedure       = fencetx.NewProcedure[operationList, rawString]("freight.ops")
+	claimProcedure         = fencetx.NewProcedure[berthClaim, outcome]("freight.claim")
 	cancelAtShardProcedure = fencetx.NewProcedure[rawString, recordCount]("freight.cancel_at_shard")
 )
 
@@ -24,7 +29,10 @@ var (
 // freight records, so that a client can change them only through the procedures.
 func Register(registry *fencetx.Registry) {
 	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix, adjustmentPrefix)
-	bookProcedure.RegisterPublic(registry, runBooking)
+	limiter := newWaitLimiter()
+	bookProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
+		return runBooking(ctx, tx, &request, limiter)
+	})
 	inspectProcedure.RegisterPublic(registry, inspectBooking)
 	readProcedure.RegisterPublic(registry, readBookings)
 	cancelProcedure.RegisterPublic(registry, cancelBooking)
@@ -33,5 +41,6 @@ func Register(registry *fencetx.Registry) {
 	loadProcedure.RegisterPublic(registry, loadInventory)
 	findSpellingsProcedure.RegisterPublic(registry, findSpellings)
 	executeProcedure.Register(registry, executeAtShard)
+	claimProcedure.Register(registry, claimWindow)
 	cancelAtShardProcedure.Register(registry, cancelAtShard)
 }

@@ -14,7 +14,7 @@ const (
 	MaxSlotRequests = 1000
 	// MaxBerthRequests is the maximum length of Booking.Berths.
 	MaxBerthRequests = 32
-	// MaxChoices is the maximum length of BerthRequest.Choices. Each fallback nests one call deeper.
+	// MaxChoices is the maximum length of BerthRequest.Choices.
 	MaxChoices = 16
 	// MaxRecords is the maximum number of entries of a Query, of an adjustment and of ReadBookings.
 	MaxRecords = 5000

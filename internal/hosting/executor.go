@@ -46,6 +46,8 @@ type Call struct {
 	Shard ident.GroupID
 	// IsOperation reports that Arguments is the result of protocol.PutOperation. Shard must not be 0.
 	IsOperation bool
+	// IsSequence reports that Arguments and Procedure are those of a protocol.CallSequence. Shard must not be 0.
+	IsSequence bool
 	// IsLongRunning lets the call outlast one deadline.
 	IsLongRunning bool
 	Procedure     string

@@ -53,6 +53,8 @@ const (
 	CallFresh
 	// CallSerial marks a call of a transaction whose siblings access records one at a time.
 	CallSerial
+	// CallSequence runs the operations that Arguments encodes, and Procedure only as their fallback.
+	CallSequence
 )
 
 // Call starts a child activity at a shard's leader.
@@ -104,7 +106,7 @@ func (m *Call) Decode(r *wire.Reader) {
 
 // GetKeyHint returns the key of a record that the call will use. Its name is empty if none is known.
 func (m *Call) GetKeyHint() Key {
-	if m.Flags&CallOperation == 0 {
+	if m.Flags&(CallOperation|CallSequence) == 0 {
 		return Key{}
 	}
 	return GetOperationKey(m.Arguments)

@@ -157,6 +157,9 @@ func (s *scope) runRandomAction(running *[]runningChild) error {
 	var child runningChild
 	switch s.drawAction() {
 	case actionAccess:
+		if s.drawBool(sequenceProbability) {
+			return s.executeSequence(s.drawSequence())
+		}
 		return s.executeAccess(s.drawAccess(s.transaction, s.activity.GetShard()))
 	case actionReadPair:
 		return s.executeAccess(s.drawPairRead(s.activity.GetShard()))

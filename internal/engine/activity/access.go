@@ -134,7 +134,11 @@ func (w *accessWait) applyEffect() {
 		return
 	}
 	a.waits = nil
-	a.tree.finishOperation(&w.Access)
+	if a.tree.flags&protocol.CallSequence != 0 {
+		a.tree.resumeSequence(&w.Access)
+	} else {
+		a.tree.finishOperation(&w.Access)
+	}
 	// Only the shard finishes the wait of an operation's call, and it has no reference left then.
 	r.freedWaits = append(r.freedWaits, w)
 }

@@ -116,6 +116,9 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	if call.IsOperation {
 		c.flags |= protocol.CallOperation
 	}
+	if call.IsSequence {
+		c.flags |= protocol.CallSequence
+	}
 	if call.IsLongRunning {
 		c.flags = c.flags&^protocol.CallPrepare | protocol.CallLongRunning | protocol.CallTracked
 	}

@@ -10,11 +10,11 @@ import (
 
 // HandleCall hosts a call at leader.
 func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *protocol.Call) {
-	if call.Flags&protocol.CallOperation != 0 {
+	if call.Flags&(protocol.CallOperation|protocol.CallSequence) != 0 {
 		r.hostOperation(from, leader, call)
 		return
 	}
-	t := &tree{procedureBytes: call.ProcedureBytes}
+	t := &tree{}
 	r.initializeCallee(t, from, call)
 	if call.Flags&protocol.CallPrepareOnly == 0 {
 		if t.top.procedure = r.procedures[string(call.ProcedureBytes)]; t.top.procedure == nil {
@@ -32,7 +32,7 @@ func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Ca
 	t.runtime, t.id, t.caller, t.shard, t.flags = r, call.Activity.Transaction, from, call.Shard, call.Flags
 	t.age, t.quiesce, t.release, t.busyTime = call.Age, call.Quiesce, call.Release, -r.env.Clock.GetElapsed()
 	t.knowledge, t.ancestors, t.timeoutAt = call.Facts, call.Ancestors, call.TimeoutAt
-	t.top.tree, t.top.path, t.top.payload = t, call.Activity.Path, call.Arguments
+	t.top.tree, t.top.path, t.top.payload, t.procedureBytes = t, call.Activity.Path, call.Arguments, call.ProcedureBytes
 	if t.isTraced() {
 		r.tracer.BeginSpan(call.Activity, getCallName(call.Flags, string(call.ProcedureBytes)), call.Shard)
 	}
@@ -55,6 +55,8 @@ func (e *startEffect) applyEffect() {
 	switch {
 	case t.flags&protocol.CallOperation != 0:
 		t.runOperation()
+	case t.flags&protocol.CallSequence != 0:
+		t.runSequence()
 	case t.flags&protocol.CallPrepareOnly == 0:
 		a.spawnBody(a.procedure, a.payload)
 	case t.residency.CanVote():

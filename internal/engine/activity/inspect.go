@@ -121,7 +121,7 @@ func (c *Child) describeCall(now clock.Timestamp) inspection.Activity {
 // getCallName also names the calls that run no procedure.
 func getCallName(flags protocol.CallFlags, procedure string) string {
 	switch {
-	case flags&protocol.CallOperation != 0:
+	case flags&protocol.CallOperation != 0, flags&protocol.CallSequence != 0 && procedure == "":
 		return "fencetx.access"
 	case flags&protocol.CallPrepareOnly != 0:
 		return "fencetx.prepare"

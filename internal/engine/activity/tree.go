@@ -66,8 +66,10 @@ type tree struct {
 	// hasAccessed and hasWritten describe the operations at the hosting shard.
 	hasAccessed, hasWritten bool
 	isReplyPending          bool
-	// isRecyclable marks the call of an operation.
+	// isRecyclable marks a call that runs no user code.
 	isRecyclable bool
+	// sequenceResult has the results of the finished steps of a sequence.
+	sequenceResult []byte
 	// resultBuffer fits the result of an operation that reads a counter.
 	resultBuffer [1 + binary.MaxVarintLen64]byte
 }

@@ -1,0 +1,70 @@
+package freight
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+)
+
+func TestRepeatFindsItsStateInTheFirstRound(t *testing.T) {
+	registry := fencetx.NewRegistry()
+	Register(registry)
+	cluster := fencetxtest.Start(t, fencetx.Application{Registry: registry}, fencetxtest.Options{StableLeaders: true})
+	ctx, client := t.Context(), NewClient(cluster.GetClient(0))
+	if _, err := client.Load(ctx, []Item{{KindBerth, "site-02", "B", 0}, {KindBerth, "site-03", "B", 0}}, nil); err != nil {
+		t.Fatal(err)
+	}
+	requireResult := func(result Result, err error) Result {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result
+	}
+	const none = -1
+	for number, c := range []struct {
+		choiceCount, heldIndex, freedIndex int
+		isKnown                            bool
+	}{{1, 0, none, true}, {2, 0, none, true}, {2, 1, none, true}, {2, 1, 0, true}, {3, 2, none, true}, {3, 2, 1, true}, {3, 2, 0, false}} {
+		var choices []BerthWindow
+		for index := range c.choiceCount {
+			choices = append(choices, BerthWindow{fmt.Sprintf("site-0%d", 2+index%2), "B", int64(10*number + index)})
+		}
+		// Each booking takes the next choice.
+		booking, commit := Booking{Berths: []BerthRequest{{choices}}}, Result{}
+		for index := range c.heldIndex + 1 {
+			booking.ID = fmt.Sprint(number, "-", index)
+			commit = requireResult(client.Book(ctx, booking))
+		}
+		if c.freedIndex != none {
+			requireResult(client.Cancel(ctx, fmt.Sprint(number, "-", c.freedIndex)))
+		}
+		for _, expected := range []Result{{Status: StatusCommitted, Berths: choices[c.heldIndex:][:1]}, {Status: StatusCancelled}} {
+			_, err := bookProcedure.Run(ctx, client.cluster, bookRequest{booking: booking})
+			if _, isKnown := decodeRepeat(err); !errors.Is(err, errAlreadyCommitted) || isKnown != (c.isKnown || expected.Berths == nil) {
+				t.Errorf("case %+v: the first round of a repeat with status %s gave %v", c, expected.Status, err)
+			}
+			repeat := requireResult(client.Book(ctx, booking))
+			if repeat.Status != expected.Status || !slices.Equal(repeat.Berths, expected.Berths) || !repeat.IsRepeat || repeat.Timestamp < commit.Timestamp {
+				t.Errorf("case %+v: the repeat of %+v is %+v; expected %+v", c, commit, repeat, expected)
+			}
+			commit = requireResult(client.Cancel(ctx, booking.ID))
+		}
+		quote, err := client.Quote(ctx, Query{Berths: choices})
+		if err != nil || slices.Contains(quote.Berths, booking.ID) {
+			t.Errorf("case %+v: the holders after the cancel are %q, with error %v", c, quote.Berths, err)
+		}
+	}
+}
+
+func TestWaitLimiterAdmitsOneWaitInEachInterval(t *testing.T) {
+	limiter, key := newWaitLimiter(), GetVoyageKey("site-01", "V1")
+	actual := []bool{limiter.admitWait(key, 0), limiter.admitWait(key, minWaitInterval-1), limiter.admitWait(key, minWaitInterval)}
+	if expected := []bool{true, false, true}; !slices.Equal(actual, expected) {
+		t.Errorf("admissions are %v; expected %v", actual, expected)
+	}
+}

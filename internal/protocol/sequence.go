@@ -1,0 +1,59 @@
+package protocol
+
+import (
+	"bytes"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// A sequence is a call of several operations at one shard. Its arguments are the encoded operations and, if it names a
+// procedure, FallbackMarker and that procedure's input. Its result has one entry for each step that ran.
+
+// MaxSequenceLength bounds the steps of a sequence, which its shard runs without a pause.
+const MaxSequenceLength = 64
+
+// FallbackMarker is not the first byte of any operation.
+const FallbackMarker byte = 0xff
+
+// AppendStepResult appends the entry of a step that gave output or err.
+func AppendStepResult(data, output []byte, err *txerror.Error) []byte {
+	w := wire.Writer{Data: data}
+	if err != nil {
+		w.PutCount(0)
+		PutError(&w, err)
+		return w.Data
+	}
+	w.PutCount(len(output) + 1)
+	return append(w.Data, output...)
+}
+
+// ReadStepResult decodes the result of AppendStepResult. output is nil for a step that failed or did not run.
+func ReadStepResult(r *wire.Reader) (output []byte, err *txerror.Error) {
+	if !r.HasMore() {
+		return nil, nil
+	}
+	switch size := r.GetUint(); {
+	case size == 0:
+		return nil, GetError(r)
+	case size-1 > uint64(len(r.Data)):
+		return nil, txerror.New(txerror.Internal, "the result of a sequence is malformed")
+	default:
+		output, r.Data = r.Data[:size-1], r.Data[size-1:]
+		return output, nil
+	}
+}
+
+// IsStepResult reports whether err, which may be nil, is an answer to operation, after which its sequence continues.
+func IsStepResult(operation *Operation, err *txerror.Error) bool {
+	return err == nil || err.Code == txerror.NotFound || err.Code == txerror.OutOfBounds || err.Reason == ReasonSkipped ||
+		err.Code == txerror.Conflict && operation.NoWait
+}
+
+// NeedsFallback reports whether insert has skipped its record or found another value than its own.
+func NeedsFallback(insert *Operation, existing Value, err *txerror.Error) bool {
+	if err != nil {
+		return err.Reason == ReasonSkipped
+	}
+	return existing.Kind == ValueBytes && !bytes.Equal(existing.Bytes, insert.Value.Bytes)
+}
