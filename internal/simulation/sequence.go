@@ -63,8 +63,20 @@ func (s *scope) executeSequence(accesses []access) error {
 	case fallback == nil:
 	case output == nil && err == nil:
 		fallback.step.Received, fallback.step.Status, fallback.span.end = s.newSequence(), history.StatusFailed, lifetime.end
+	case err == nil:
+		s.moveReads(steps, fallback)
+		fallthrough
 	default:
 		s.recordChildResult(fallback, output, err, s.isFenced())
 	}
 	return callErr
+}
+
+// moveReads makes reads, which are steps of s, the first steps of the fallback that followed them.
+func (s *scope) moveReads(reads []*history.Step, fallback *scope) {
+	for _, read := range reads {
+		read.Finished, read.Received = read.Started, read.Started
+	}
+	s.step.Children = slices.DeleteFunc(s.step.Children, func(step *history.Step) bool { return slices.Contains(reads, step) })
+	fallback.step.Children = append(reads, fallback.step.Children...)
 }
