@@ -61,9 +61,10 @@ type Runtime struct {
 	pendingReleases map[ident.TransactionID]*pendingRelease
 
 	// These messages and lists are reused, because each is encoded as soon as it is filled.
-	call    protocol.Call
-	reply   protocol.Reply
-	writers []ident.GroupID
+	call       protocol.Call
+	reply      protocol.Reply
+	writers    []ident.GroupID
+	stepOutput [64]byte
 	// access serves the operations that need no wait.
 	access lock.Access
 

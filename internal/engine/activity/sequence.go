@@ -45,8 +45,7 @@ func (t *tree) finishSequenceStep(access *lock.Access) (hasNext bool) {
 	if t.sequenceResult == nil {
 		t.sequenceResult = t.resultBuffer[:0]
 	}
-	var buffer [64]byte
-	output := protocol.AppendOperationResult(buffer[:0], access.Value)
+	output := protocol.AppendOperationResult(t.runtime.stepOutput[:0], access.Value)
 	t.sequenceResult = protocol.AppendStepResult(t.sequenceResult, output, access.Err)
 	switch {
 	case len(t.sequenceResult) > protocol.MaxPayloadBytes:
