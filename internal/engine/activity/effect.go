@@ -17,9 +17,10 @@ type effectQueue struct {
 	effects    []effect
 	isApplying bool
 	// The freed values return to their pools after the last effect that could refer to them.
-	freedTrees    []*tree
-	freedChildren []*Child
-	freedWaits    []*accessWait
+	freedTrees      []*tree
+	freedChildren   []*Child
+	freedWaits      []*accessWait
+	freedRootMemory []*rootMemory
 }
 
 func (r *Runtime) queueEffect(e effect) { r.effects = append(r.effects, e) }
@@ -60,5 +61,10 @@ func (r *Runtime) recycleFreed() {
 		w.OnFinish = onFinish
 		r.waitPool.Put(w)
 	}
+	for _, m := range r.freedRootMemory {
+		m.clearLists()
+		r.rootMemoryPool.Put(m)
+	}
+	r.freedRootMemory = r.freedRootMemory[:0]
 	r.freedTrees, r.freedChildren, r.freedWaits = r.freedTrees[:0], r.freedChildren[:0], r.freedWaits[:0]
 }

@@ -93,6 +93,7 @@ func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol
 		t = r.beginSnapshot(request, timeout)
 	}
 	r.oneShotCount++
+	t.acquireMemory()
 	t.stages.AdmissionDelay = admissionDelay
 	t.observeStart(request.GetProcedureName())
 	t.listeners = append(t.listeners, done)

@@ -65,6 +65,8 @@ type root struct {
 	// listeners receive the outcome.
 	listeners     []func(protocol.Response)
 	firstListener [1]func(protocol.Response)
+	// memory is nil except in a one-shot transaction that has not ended.
+	memory *rootMemory
 	// session is nil in a one-shot transaction.
 	session *session
 	// final is nil unless the body has called SetFinalAnswer.
@@ -231,6 +233,7 @@ func (t *root) releaseParticipants(except protocol.ParticipantFlags) {
 	t.runtime.activities.removeActivity(&t.top)
 	if t.session == nil {
 		t.runtime.oneShotCount--
+		t.freeMemory()
 	}
 	if t.leader == nil {
 		return

@@ -68,9 +68,10 @@ type Runtime struct {
 	// access serves the operations that need no wait.
 	access lock.Access
 
-	childPool container.Pool[Child]
-	treePool  container.Pool[tree]
-	waitPool  container.Pool[accessWait]
+	childPool      container.Pool[Child]
+	treePool       container.Pool[tree]
+	waitPool       container.Pool[accessWait]
+	rootMemoryPool container.Pool[rootMemory]
 }
 
 // NewRuntime returns a runtime with no activity.

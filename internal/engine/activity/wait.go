@@ -44,7 +44,9 @@ func (a *Activity) getChildren(indexes childRange) []*Child {
 // childWait waits until children have finished or their parent has stopped running.
 type childWait struct {
 	childRange
+	// Either onDone or parker is nil.
 	onDone func()
+	parker Parker
 }
 
 // isDone also drops the finished children from the start of remaining.
@@ -58,16 +60,20 @@ func (a *Activity) isDone(remaining *childRange) bool {
 func (a *Activity) notifyAfter(children childRange, onDone func()) {
 	if a.isDone(&children) {
 		a.tree.runtime.queueFunction(onDone)
-		return
+	} else {
+		a.addChildWait(childWait{childRange: children, onDone: onDone})
 	}
-	for _, c := range a.getChildren(children) {
+}
+
+func (a *Activity) addChildWait(wait childWait) {
+	for _, c := range a.getChildren(wait.childRange) {
 		if c.isRunning() && !c.isAwaited {
 			c.isAwaited = true
 			a.awaitedCount++
 		}
 	}
 	w := a.getWaits()
-	w.children = append(w.children, childWait{childRange: children, onDone: onDone})
+	w.children = append(w.children, wait)
 	a.hasConcurrentWaits = len(w.children) > 1
 }
 
@@ -77,10 +83,13 @@ func (a *Activity) wakeWaiters() {
 	}
 	remaining := a.waits.children[:0]
 	for _, wait := range a.waits.children {
-		if a.isDone(&wait.childRange) {
-			a.tree.runtime.queueFunction(wait.onDone)
-		} else {
+		switch isDone := a.isDone(&wait.childRange); {
+		case !isDone:
 			remaining = append(remaining, wait)
+		case wait.parker != nil:
+			wait.parker.Unpark()
+		default:
+			a.tree.runtime.queueFunction(wait.onDone)
 		}
 	}
 	clear(a.waits.children[len(remaining):])
@@ -127,7 +136,7 @@ func (a *Activity) parkForChildren(caller *callerContext, children childRange) {
 	}
 	r := a.tree.runtime
 	parker := r.scheduler.NewParker()
-	a.notifyAfter(children, parker.Unpark)
+	a.addChildWait(childWait{childRange: children, parker: parker})
 	var onCancel func(cause *txerror.Error)
 	if awaited := children; caller.ctx != nil {
 		onCancel = func(cause *txerror.Error) {
