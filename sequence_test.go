@@ -15,6 +15,28 @@ type sequenceFixture struct {
 	counter, record fencetx.Key
 }
 
+func newSequenceFixture(ctx context.Context, t *testing.T, cluster *fencetxtest.Cluster) sequenceFixture {
+	_, counter, _ := newKeys(t)
+	f := sequenceFixture{cluster.Dial(0), counter, fencetx.Key{Site: counter.Site, Name: counter.Name + "/record"}}
+	requireNoError(t, runRoot(ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
+		return errors.Join(tx.PutCounter(ctx, f.counter, 5), tx.Put(ctx, f.record, []byte("first")))
+	}))
+	return f
+}
+
+func TestUndecodableFallbackCommits(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	f := newSequenceFixture(ctx, t, cluster)
+	checkError(t, runRoot(ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
+		batch, mistyped := f.newBatch(tx, "second"), fencetx.NewProcedure[[]byte, int](echoProcedure.GetName())
+		mistyped.QueueFallback(batch, new([]byte("output")))
+		batch.Run(ctx)
+		_, _ = mistyped.GetOutput(batch, 2)
+		return nil
+	}), &fencetx.Error{Code: fencetx.CodeInternal})
+	checkCounters(ctx, t, f.client, map[fencetx.Key]int64{f.counter: 5})
+}
+
 func TestSequences(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	for name, runCase := range map[string]func(context.Context, *testing.T, sequenceFixture){
@@ -25,12 +47,7 @@ func TestSequences(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, counter, _ := newKeys(t)
-			f := sequenceFixture{cluster.Dial(0), counter, fencetx.Key{Site: counter.Site, Name: counter.Name + "/record"}}
-			requireNoError(t, runRoot(ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
-				return errors.Join(tx.PutCounter(ctx, f.counter, 5), tx.Put(ctx, f.record, []byte("first")))
-			}))
-			runCase(ctx, t, f)
+			runCase(ctx, t, newSequenceFixture(ctx, t, cluster))
 		})
 	}
 }
@@ -87,13 +104,6 @@ func testSequenceFallback(ctx context.Context, t *testing.T, f sequenceFixture) 
 		}
 		return nil
 	}))
-	checkError(t, runRoot(ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
-		batch, mistyped := f.newBatch(tx, "second"), fencetx.NewProcedure[[]byte, int](echoProcedure.GetName())
-		mistyped.QueueFallback(batch, new([]byte("output")))
-		batch.Run(ctx)
-		_, _ = mistyped.GetOutput(batch, 2)
-		return nil
-	}), &fencetx.Error{Code: fencetx.CodeInternal})
 	checkCounters(ctx, t, f.client, map[fencetx.Key]int64{f.counter: 3})
 }
 

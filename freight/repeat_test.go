@@ -10,7 +10,8 @@ import (
 	"github.com/galloway-freight/fencetx/fencetxtest"
 )
 
-func TestRepeatFindsItsStateInTheFirstRound(t *testing.T) {
+// A repeat finds its state in the first round, unless its claims leave several choices possible.
+func TestRepeatReportsWrongWindow(t *testing.T) {
 	registry := fencetx.NewRegistry()
 	Register(registry)
 	cluster := fencetxtest.Start(t, fencetx.Application{Registry: registry}, fencetxtest.Options{StableLeaders: true})

@@ -39,8 +39,12 @@ func (s *scope) executeSequence(accesses []access) error {
 		hasFallback = hasFallback && next.operation.Kind == protocol.OperationGet
 	}
 	var fallback *scope
+	var readAt history.Sequence
 	if hasFallback {
-		fallback = s.newCall(&call, runRandomTree)
+		fallback = s.newCall(&call, func(child *scope) error {
+			readAt = s.newSequence()
+			return runRandomTree(child)
+		})
 		arguments.PutByte(protocol.FallbackMarker)
 	}
 	call.Arguments = slices.Concat(arguments.Data, call.Arguments)
@@ -64,7 +68,7 @@ func (s *scope) executeSequence(accesses []access) error {
 	case output == nil && err == nil:
 		fallback.step.Received, fallback.step.Status, fallback.span.end = s.newSequence(), history.StatusFailed, lifetime.end
 	case err == nil:
-		s.moveReads(steps, fallback)
+		s.moveReads(steps, readAt, fallback)
 		fallthrough
 	default:
 		s.recordChildResult(fallback, output, err, s.isFenced())
@@ -73,9 +77,9 @@ func (s *scope) executeSequence(accesses []access) error {
 }
 
 // moveReads makes reads, which are steps of s, the first steps of the fallback that followed them.
-func (s *scope) moveReads(reads []*history.Step, fallback *scope) {
+func (s *scope) moveReads(reads []*history.Step, readAt history.Sequence, fallback *scope) {
 	for _, read := range reads {
-		read.Finished, read.Received = read.Started, read.Started
+		read.Finished, read.Received = readAt, readAt
 	}
 	s.step.Children = slices.DeleteFunc(s.step.Children, func(step *history.Step) bool { return slices.Contains(reads, step) })
 	fallback.step.Children = append(reads, fallback.step.Children...)

@@ -10,6 +10,9 @@ func listInputMutants() []mutant {
 		newMutant("codec-drops-field", disableCondition("lossless/decode.go", "!isZeroTree(tree)")).withTestDirectory("."),
 		newMutant("spelling-creates-second-record", disableCondition("../freight/spelling.go", "hasOtherSpellings(name.id)")).
 			withTestDirectory("freight"),
+		newMutant("undecodable-fallback-commits", replaceText("../sequence.go", "batch.tx.executor.AddFailedChild(err)", "")).
+			withTestDirectory("."),
+		newMutant("repeat-reports-wrong-window", replaceText("../freight/repeat.go", "+2 == len", "+2 <= len")).withTestDirectory("freight"),
 		newMutant("inner-run-commits-alone", disableCondition("engine/activity/context.go", "key == (hosting.TransactionKey{})")).
 			withTestDirectory("."),
 	}
