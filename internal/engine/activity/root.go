@@ -233,7 +233,7 @@ func (t *root) releaseParticipants(except protocol.ParticipantFlags) {
 	t.runtime.activities.removeActivity(&t.top)
 	if t.session == nil {
 		t.runtime.oneShotCount--
-		t.freeMemory()
+		defer t.freeMemory()
 	}
 	if t.leader == nil {
 		return
