@@ -20,6 +20,8 @@ type codec[T any] struct {
 	decode func(data []byte, value *T) error
 	// canonicalize is nil if a value has only one encoding.
 	canonicalize hosting.Canonicalizer
+	// initialBytes sizes a new buffer. It is 0 if encode appends only once.
+	initialBytes int
 }
 
 type binaryValue interface {
@@ -54,6 +56,7 @@ func newCodec[T any]() codec[T] {
 	}
 	if result, ok := newMethodCodec[T](appendBinary, unmarshalBinary); ok {
 		checkBinaryReceiver(reflect.TypeFor[T]())
+		result.initialBytes = initialPayloadBytes
 		return result.addEmbeddingCheck()
 	}
 	if result, ok := newMethodCodec[T](lossless.AppendProto, lossless.UnmarshalProto); ok {

@@ -102,12 +102,17 @@ type callFrame[In, Out any] struct {
 
 // Start is Call without the wait. If ctx ends before the call has finished, the call fails.
 func (p *Procedure[In, Out]) Start(ctx context.Context, tx *Tx, at Key, input In, options ...CallOption) *Future[Out] {
-	frame := &callFrame[In, struct{}]{input: input}
-	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), frame.buffer[:0])
+	// Both escape to the heap, so they share one allocation.
+	frame := &struct {
+		future Future[Out]
+		input  In
+	}{input: input}
+	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), make([]byte, 0, p.input.initialBytes))
 	if err != nil {
 		return &Future[Out]{child: tx.executor.AddFailedChild(err)}
 	}
-	return &Future[Out]{child: tx.executor.StartCall(ctx, call), procedure: p}
+	frame.future = Future[Out]{child: tx.executor.StartCall(ctx, call), procedure: p}
+	return &frame.future
 }
 
 // Call is one call of Procedure.CallAll.

@@ -41,27 +41,27 @@ func (d *planDecoder) requireCondition(condition bool) {
 }
 
 func (d *planDecoder) skipSpace() {
-	for d.text != "" && d.text[0] <= ' ' && strings.IndexByte(" \t\r\n", d.text[0]) >= 0 {
+	const spaceSet uint64 = 1<<' ' | 1<<'\t' | 1<<'\r' | 1<<'\n'
+	for d.text != "" && spaceSet>>d.text[0]&1 != 0 {
 		d.text = d.text[1:]
 	}
 }
 
 // readToken consumes token if it is next, and reports that.
 func (d *planDecoder) readToken(token string) (isRead bool) {
-	d.skipSpace()
-	if d.text == "" || d.text[0] != token[0] {
-		return false
-	}
 	d.text, isRead = strings.CutPrefix(d.text, token)
 	return isRead
 }
 
 // readSeparator consumes what precedes the element at index of a container, or else the container's end.
-func (d *planDecoder) readSeparator(index int, end string) (hasElement bool) {
-	if d.readToken(end) {
+func (d *planDecoder) readSeparator(index int, end byte) (hasElement bool) {
+	d.skipSpace()
+	if d.text != "" && d.text[0] == end {
+		d.text = d.text[1:]
 		return false
 	}
 	d.requireCondition(index == 0 || d.readToken(","))
+	d.skipSpace()
 	return !d.isFailed
 }
 
@@ -132,7 +132,7 @@ func (d *planDecoder) decodeReference(p *plan, value reflect.Value, depth int) {
 		return
 	}
 	d.requireCondition(d.readToken("["))
-	for index := 0; d.readSeparator(index, "]"); index++ {
+	for index := 0; d.readSeparator(index, ']'); index++ {
 		if index == value.Cap() {
 			// A short list grows to 1, 4 and 16 elements, and a longer one as append does.
 			value.Grow(min(max(3*index, 1), 16))
@@ -149,7 +149,7 @@ func (d *planDecoder) decodeStruct(p *plan, value reflect.Value, depth int) {
 	d.requireCondition(d.readToken("{"))
 	var decodedFields uint64
 	fieldIndex := -1
-	for index := 0; d.readSeparator(index, "}"); index++ {
+	for index := 0; d.readSeparator(index, '}'); index++ {
 		fieldIndex = d.readLabel(p.fields, fieldIndex+1)
 		d.requireCondition(fieldIndex >= 0 && decodedFields>>fieldIndex&1 == 0)
 		if d.isFailed {
