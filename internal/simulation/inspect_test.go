@@ -202,3 +202,21 @@ func TestAnswersStopAtTheirLimits(t *testing.T) {
 	isDone = true
 	s.RunFor(time.Second)
 }
+
+func TestReadLocksAreReleasedWithoutAnInquiry(t *testing.T) {
+	for _, bodyErr := range []error{nil, txerror.New(txerror.Application, "rejected")} {
+		s := startScenario(t, protocol.NewSettings())
+		s.waitForResponse(s.submitTransaction(rootNode, func(root *activity.Activity) error {
+			_, err := s.readCounter(root, dataSite, "berth")
+			if count, _ := sumHolders(s); err != nil || count != 1 {
+				t.Errorf("the read gave %v and left %d lock holders; expected 1", err, count)
+			}
+			return bodyErr
+		}))
+		endedAt := s.GetTime()
+		s.waitUntil("no lock holder", func() bool { count, _ := sumHolders(s); return count == 0 })
+		if delay, limit := s.GetTime()-endedAt, protocol.NewSettings().Deadline/10; delay > limit {
+			t.Errorf("the lock was released %s after the result %v; expected at most %s", delay, bodyErr, limit)
+		}
+	}
+}

@@ -10,15 +10,20 @@ import (
 	"github.com/galloway-freight/fencetx/fencetxtest"
 )
 
-// A repeat finds its state in the first round, unless its claims leave several choices possible.
-func TestRepeatReportsWrongWindow(t *testing.T) {
+func startLoadedCluster(t *testing.T, items ...Item) *Client {
 	registry := fencetx.NewRegistry()
 	Register(registry)
 	cluster := fencetxtest.Start(t, fencetx.Application{Registry: registry}, fencetxtest.Options{StableLeaders: true})
-	ctx, client := t.Context(), NewClient(cluster.GetClient(0))
-	if _, err := client.Load(ctx, []Item{{KindBerth, "site-02", "B", 0}, {KindBerth, "site-03", "B", 0}}, nil); err != nil {
+	client := NewClient(cluster.GetClient(0))
+	if _, err := client.Load(t.Context(), items, nil); err != nil {
 		t.Fatal(err)
 	}
+	return client
+}
+
+// A repeat finds its state in the first round, unless its claims leave several choices possible.
+func TestRepeatReportsWrongWindow(t *testing.T) {
+	ctx, client := t.Context(), startLoadedCluster(t, Item{KindBerth, "site-02", "B", 0}, Item{KindBerth, "site-03", "B", 0})
 	requireResult := func(result Result, err error) Result {
 		t.Helper()
 		if err != nil {
@@ -60,6 +65,29 @@ func TestRepeatReportsWrongWindow(t *testing.T) {
 			t.Errorf("case %+v: the holders after the cancel are %q, with error %v", c, quote.Berths, err)
 		}
 	}
+}
+
+func TestAttemptsOnUncertainStock(t *testing.T) {
+	ctx, client := t.Context(), startLoadedCluster(t, Item{KindVoyage, "site-02", "V", 1})
+	slots := []SlotRequest{{"site-02", "V", 1}}
+	hold, err := client.Hold(ctx, Booking{ID: "held", Slots: slots})
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkAttempt := func(level contention, expected error) {
+		t.Helper()
+		request := bookRequest{booking: Booking{ID: "late", Slots: slots}, contention: level}
+		if _, err := bookProcedure.Run(ctx, client.cluster, request, fencetx.WithMaxAttempts(1)); !errors.Is(err, expected) {
+			t.Errorf("the attempt with contention %d gave %v; expected %v", level, err, expected)
+		}
+	}
+	checkAttempt(contentionUnknown, errStockPending)
+	checkAttempt(contentionBrief, errStockUncertain)
+	checkAttempt(contentionLasting, fencetx.ErrConflict)
+	if _, err := client.CommitHold(ctx, hold.HoldID); err != nil {
+		t.Fatal(err)
+	}
+	checkAttempt(contentionBrief, errRejected)
 }
 
 func TestWaitLimiterAdmitsOneWaitInEachInterval(t *testing.T) {
