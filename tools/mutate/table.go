@@ -232,7 +232,8 @@ func listLockMutants() []mutant {
 func listSnapshotMutants() []mutant {
 	return []mutant{
 		newMutant("snapshot-without-clock-merge", removeClockMerge, disableCondition("engine/shard/snapshot.go", "timestamp > now"),
-			replaceText("engine/shard/fresh.go", "timestamp <= l.env.Clock.GetNow()", "true")),
+			replaceText("engine/shard/fresh.go", "timestamp <= l.env.Clock.GetNow()", "true"),
+			replaceText("engine/shard/directread.go", "Push(confirmed.timestamp,", "Push(0,")),
 		newMutant("snapshot-skips-prepared", replaceText("engine/shard/snapshot.go", "record.FindUndecidedWriter(timestamp,", "record.FindUndecidedWriter(-1,")),
 		// A snapshot holds no lock to mix with, so each call takes a second snapshot.
 		newMutant("snapshot-mixed-with-locks",

@@ -1,5 +1,7 @@
 package main
 
+var removeDirectReadIndex = replaceText("engine/shard/directread.go", "l.requestReadIndex()", "0")
+
 func listDirectCallMutants() []mutant {
 	const directory = "internal/engine/shard"
 	const callFile, readFile, loadFile = "engine/shard/direct.go", "engine/shard/directread.go", "engine/shard/load.go"
@@ -7,7 +9,7 @@ func listDirectCallMutants() []mutant {
 		newMutant("direct-reply-before-replication", replaceText(callFile, " && l.batcher.IsApplied(d.replies.Get(0).batch)", "")),
 		newMutant("direct-call-skips-fence", replaceText(callFile, "l.env.Clock.GetNow() >= call.Quiesce || ", "")),
 		newMutant("direct-reply-outlives-locks", replaceText("engine/shard/transaction.go", "t.lastReply = pending.previous", "")),
-		newMutant("direct-read-skips-read-index", replaceText(readFile, "l.requestReadIndex()", "0")),
+		newMutant("direct-read-skips-read-index", removeDirectReadIndex),
 		newMutant("direct-read-omits-writers", replaceText(readFile, "reply.Writers = read.writerSet", "")),
 		newMutant("direct-read-skips-fence-after-wait", replaceText(readFile, "case !l.IsServing():", "case false:")),
 		newMutant("late-load-overwrites-commit", replaceText(loadFile, "if load.record.IsUnloaded {", "if true {")),

@@ -10,7 +10,7 @@ func listFreshnessMutants() []mutant {
 		newMutant("stale-snapshot-error", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if response.Err != nil {")),
 		newMutant("scan-omits-writers", replaceText("engine/shard/pin.go", "l.addWriters(p.writers, record, timestamp)", "")),
 		newMutant("repeat-skips-validation", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if isRefusal(response.Err) || s.runCount > 1 {")),
-		newMutant("deposed-shard-serves-snapshot", replaceText(shardFile, "r.RequireReadIndex()", "")),
+		newMutant("deposed-shard-serves-snapshot", replaceText(shardFile, "r.RequireReadIndex()", ""), removeDirectReadIndex),
 		newMutant("deposed-coordinator-answers-query",
 			insertBefore("engine/coordinator/lastcommit.go", "l.answers.Push(", "l.env.Links.Send(from, &message); ")),
 		newMutant("query-predates-snapshot", replaceText("engine/gateway/queries.go", "if !q.hasUnsentRound() {", "if q.rounds.GetLength() == 0 {")),
