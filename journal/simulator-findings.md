@@ -27,6 +27,10 @@ redirect a refused `Begin`, which also prevents bug 3.
 | 15 | 917013824, 917012906 | a decision was never delivered; a read never succeeded | The only relay of a site was cut off. A node of that site announced itself to the other sites only when it sent them something, and never to a removed node. | An idle node checks its relay twice a second, and a removed node dials directly. Test: `TestIdleNodeIsReachableWithoutItsRelays`. |
 | 16 | 917008879 | expiry without faults | After a slow first operation, the root caught up with its extension and stopped expediting rounds. Its long-running callee waited a period for the new quiesce time, and started a call with 0.9 s left. | The round is also expedited if the previous quiesce time was within half a deadline. The seed is its only test. |
 | 17 | 975007323 | the removal of a node took over 90 s | With 4 KB checkpoints on a slow disk, each window of a snapshot waited about 2 s behind the checkpoints of other groups. The log outgrew the retention in three transfers in a row, because bug 14's fix raises it only linearly. | A repeat doubles the retention: `TestRetentionDoublesWithEachRepeatedSnapshot`. Alone, that ended the repeats, and the seed still timed out in its ninth move. So a node that receives a snapshot also postpones concurrent checkpoints: `TestCheckpointsYieldToAnInboundSnapshot`. The seed's mean transfer took 3.3 s without that, 2.5 s with a postponement to twice `CheckpointBytes`, 1.6 s to four times (chosen) and 1.6 s without a limit. Each variant changes the seed's execution, so its pass is weak evidence. |
+| 18 | 9489, 25500247, 303900107, 303900551 | a learner never caught up | Both voters returned to old disks and lost only descriptor entries, which no mark counts. A removed replica had committed them, and was added again. Raft never replaces a committed entry. | The replica detects the conflict, has the leader check its last mark, and then starts empty. Counting descriptors in marks would have stopped a group that had lost no data. Test: `divergent-replica-returns`. |
+| 19 | 304000890, 304100079, 300700310, 300800123 | a repaired shard never served | A leader whose read had failed used up its executor's proposal round without a proposal. Only a proposal starts the next round, and the node led no other group. | Only a proposal uses up a round. Test: `failed-leader-uses-round`. |
+| 20 | 301300321 | damage without a cause | A node truncated the log of a deleted replica before the deletion was durable. After a crash the replica was back, with a gap in its log. | The truncation waits. Test: `truncation-precedes-deletion`. |
+| 21 | 302900504 | unavailability without faults | A long-running call started 85 ms before its root's quiesce time. The root gave it up, and blamed the shard's leader. | The error is "expired" if the shard has had less than one period. Test: `late-call-blames-shard`. |
 
 Seeds 425, 889 and 1790 hung like 1039 and stopped doing so after unrelated changes, before they were diagnosed. No seed has hung
 that way since fix 2.

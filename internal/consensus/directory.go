@@ -260,4 +260,5 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 	e.hasReplica = false
 	e.damage, e.isGenerationUnknown = replicaDamage{}, false
 	h.saveEntry(e, GetKeyRange(e.id))
+	h.deletionTicket = e.ticket
 }

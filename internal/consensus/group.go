@@ -64,6 +64,8 @@ type group struct {
 	durableIndex uint64
 	// isServing holds between Machine.BecomeLeader and Machine.StepDown.
 	isServing bool
+	// divergentTerm is the last term whose leader lacked a committed entry of this replica, or 0.
+	divergentTerm uint64
 
 	// firstPosition is the oldest write-ahead log record that a restart needs, or 0 if it needs none.
 	firstPosition, lastPosition storage.Position

@@ -38,6 +38,8 @@ type Host struct {
 	nodeRecord      nodeRecord
 	wal             sharedLog
 	durableTicket   storage.Ticket
+	// deletionTicket is the last batch that deleted a replica. Until it is durable, a restart needs that replica's log.
+	deletionTicket storage.Ticket
 	// damageTicket is the last batch that recorded or removed damage.
 	damageTicket   storage.Ticket
 	logDamage      storage.LogDamage

@@ -410,3 +410,36 @@ func TestSnapshotStartsAlthoughCheckpointsAreSlow(t *testing.T) {
 		return c.hasReplica(4) && c.getStatus(4).IsRecovered
 	})
 }
+
+func TestDiscardedReplicaKeepsProgress(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.changeMember(1, 3, learner)
+	c.runFor(time.Second)
+	c.getNode(3).host.DiscardReplica(1)
+	c.waitForRecovery(3)
+}
+
+// A checkpoint of group 2 becomes durable while the deletion of node 3's replica of group 1 is not.
+func TestTruncationPrecedesDeletion(t *testing.T) {
+	c := newCluster(t, 1, 3, 2, Config{CheckpointInterval: time.Hour})
+	c.waitUntilSettled()
+	c.addSpares(1)
+	c.commitProposals(1, 5)
+	c.waitForRecovery(3)
+	node := c.getNode(3)
+	node.isStoreStalled = true
+	node.host.groupsByID[2].startCheckpoint()
+	c.moveReplica(1, 3, 4)
+	c.waitUntil("node 3 deletes its replica", func() bool { return len(node.host.GetStatus()) == 1 })
+	for node.host.groupsByID[2].checkpoint != nil {
+		node.disk.CompleteBatch()
+		node.disk.PublishBatch()
+		c.runStep()
+	}
+	// A log discards truncated records at its next truncation.
+	node.disk.GetLog().Truncate(node.host.wal.durablePosition + 2)
+	c.restartNode(3, node.disk.Clone())
+	requireEqual(t, "first group of node 3", c.getStatus(3).Group, 1)
+	requireEqual(t, "damage", c.getStatus(3).Damage, "")
+	requireEqual(t, "proposals applied on node 3", c.getMachine(3).appliedCount, 5)
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -36,6 +38,16 @@ type positionReport struct {
 }
 
 func (m *member) hasReported() bool { return m.reportedAt != distantPast }
+
+func (g *group) handlePositionRequest(m *member, r *wire.Reader) {
+	hasJoined := r.GetBool()
+	g.processReady()
+	if r.Err == nil && !hasJoined && g.state == raft.StateLeader && m.matchIndex > 0 {
+		// After DiscardReplica, the member has an empty log in the same session.
+		g.resetProgress(m)
+	}
+	g.sendPositionReport(m)
+}
 
 func (g *group) sendPositionReport(m *member) {
 	// No log has a descriptor of epoch 0, so a crash could return this replica to the voters that it replaced.
@@ -91,7 +103,7 @@ func (g *group) advanceRecovery() {
 	if g.leader == 0 && h.now >= state.nextRequestAt {
 		state.nextRequestAt = h.now + h.config.HeartbeatInterval
 		for _, m := range g.members {
-			g.beginMessage(m, kindPositionRequest)
+			g.beginMessage(m, kindPositionRequest).PutBool(state.hasJoined)
 			g.sendMessage(m, false)
 		}
 		g.requestLogCopy()

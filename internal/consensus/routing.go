@@ -23,7 +23,7 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 			g.handleRaftMessage(m, message, flags)
 		}
 	case kindPositionRequest:
-		g.sendPositionReport(m)
+		g.handlePositionRequest(m, r)
 	case kindPositionReport:
 		g.handlePositionReport(m, r)
 	case kindSnapshotChunk:
@@ -53,6 +53,10 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		m.isAckUrgent = flags&flagUrgent != 0
 		g.host.wal.isUrgent = g.host.wal.isUrgent || m.isAckUrgent
 		g.recordLeaderContact(message.GetTerm())
+		g.detectDivergence(message)
+		if message.GetTerm() == g.divergentTerm {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		if message.GetCommit() > g.log.getLastIndex() {
 			return

@@ -155,6 +155,9 @@ func (h *Host) truncateLog() {
 	if !h.isDamageSaved() {
 		return
 	}
+	if h.deletionTicket > h.durableTicket {
+		return
+	}
 	position := h.wal.durablePosition + 1
 	if h.nodeRecord.position != 0 {
 		position = min(position, h.nodeRecord.position)

@@ -71,7 +71,7 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 	id, last, number, isFinal := getTransferID(r), getEntryID(r), r.GetUint(), r.GetBool()
 	chunk := r.Data
 	firstKey, lastKey := checkPairs(r)
-	if r.Err != nil || last.term == 0 || last.term > id.term {
+	if r.Err != nil || last.term == 0 || last.term > id.term || id.term == g.divergentTerm {
 		return
 	}
 	if !g.isInstallingSnapshot() {

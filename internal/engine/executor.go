@@ -220,11 +220,15 @@ func (e *Executor) advanceLeaders() (hasMore bool) {
 }
 
 func (e *Executor) proposeBatches() {
-	if e.proposedRound < e.round && slices.ContainsFunc(e.batchers, (*replication.Batcher).HasRecords) {
+	if e.proposedRound >= e.round || !slices.ContainsFunc(e.batchers, (*replication.Batcher).HasRecords) {
+		return
+	}
+	for _, batcher := range e.batchers {
+		batcher.Flush()
+	}
+	// The batcher of a failed leader proposes nothing, and the engine starts the next round only after a proposal.
+	if len(e.proposals) > 0 {
 		e.proposedRound = e.round
-		for _, batcher := range e.batchers {
-			batcher.Flush()
-		}
 	}
 }
 

@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // Rule F8: extension. A test that uses readRecord for its last read also requires the extension to succeed.
@@ -167,4 +169,22 @@ func testFailedParentOfLongCall(t *testing.T) {
 	host.Resume()
 	s.runFor(3 * deliveryDelay)
 	s.requireConsistentView(first, child.tryRead(x))
+}
+
+// An ordinary call has used almost the whole deadline, so the root gives up the next call before any round can cover it.
+func TestLateCallBlamesShard(t *testing.T) {
+	s := newScenario(t)
+	quiesceAt := s.cluster.GetTime() + deadline
+	root := s.beginRoot(nodeA)
+	slow := root.callShard(shardX)
+	slow.readRecord(x)
+	s.runFor(deadline - 300*time.Millisecond)
+	slow.returnFromBody(nil)
+	late := root.startCall(activity.Call{Shard: shardY, IsLongRunning: true, Timeout: deadline})
+	releaseLinks := s.holdLinks(nodeA, nodeY)
+	s.runFor(quiesceAt - 20*time.Millisecond - s.cluster.GetTime())
+	releaseLinks()
+	if err := txerror.Convert(late.receiveReply()); err == nil || err.Code != txerror.Expired || !strings.Contains(err.Message, "to be extended") {
+		t.Errorf("error = %v, expected the expiry of the call", err)
+	}
 }

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
@@ -351,5 +354,51 @@ func (s *scenario) requireSameInstance(node, reference ident.NodeID) {
 	s.runFor(progressTimeout)
 	if actual := s.cluster.GetNode(node).CloneDisk().GetInstance(); actual != expected {
 		s.t.Fatalf("node %d has instance %q, expected %q", node, actual, expected)
+	}
+}
+
+// Z has committed its own demotion, which X and Y lose. They keep only the descriptor that removes Z, and add Z again.
+func TestDivergentReplicaReturns(t *testing.T) {
+	s := newScenario(t, withReplicas(coordinatorB, nodeB, nodeY, nodeZ),
+		func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
+	s.runFor(progressTimeout)
+	rollBack := s.cloneDisks(nodeB, nodeY)
+	for _, peer := range []ident.NodeID{nodeB, nodeY} {
+		s.cutLink(nodeZ, peer)
+	}
+	getMemberState := func() topology.MemberState {
+		return s.getStatus(nodeZ).Topology.GetGroup(coordinatorB).Descriptor.GetMemberState(nodeZ)
+	}
+	isRemoved := s.runUntil(progressTimeout, func() bool { return getMemberState() == topology.MemberAbsent })
+	s.requireSetup(isRemoved, "Z is still a member")
+	rollBack()
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	if getMemberState() != topology.MemberVoter || s.hasLoss(nodeB, coordinatorB) {
+		t.Fatalf("Z is no voter, or B reports a loss: %+v", s.getStatus(nodeZ).Groups)
+	}
+	s.crashNode(nodeY)
+	writer := s.beginRoot(nodeB)
+	writer.writeRecords(1, x)
+	writer.commitTransaction()
+}
+
+// X leads nothing but its shard, so no other leader's proposal starts its next round.
+func TestFailedLeaderUsesRound(t *testing.T) {
+	s := newScenario(t)
+	root := s.beginRoot(nodeA)
+	root.readRecord(x)
+	s.runFor(deliveryDelay)
+	disk := s.cluster.GetNode(nodeX).GetDisk()
+	disk.DamageRange(consensus.GetKeyRange(shardX))
+	// The lock of x is in the leader's batch when the read of x2 fails.
+	root.startAccess(x, x.newPut(1))
+	root.tryRead(x2)
+	root.abortTransaction()
+	isRepaired := s.runUntil(progressTimeout, func() bool { return !disk.HasDamagedStore() })
+	s.requireSetup(isRepaired, "the store of X is still damaged")
+	s.runFor(progressTimeout)
+	if response := s.tryWriter(stepTimeout, 1, x2); response.Err != nil {
+		t.Errorf("a write at the repaired leader failed: %v", response.Err)
 	}
 }

@@ -17,7 +17,7 @@ func listMutants() []mutant {
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listInputMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listLargeTransactionMutants(), listDirectCallMutants(), listFreshnessMutants(), listCleanupMutants(), listProcessMutants(),
-		listLossMutants())
+		listLossMutants(), listSimulationMutants())
 }
 
 func listDeadlineMutants() []mutant {

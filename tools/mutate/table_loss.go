@@ -9,7 +9,7 @@ func listLossMutants() []mutant {
 		newMutant("evidence-not-stored", replaceText(evidence, "t.host.WriteNodeRecord(w.Data)", "")),
 		newMutant("leader-serves-before-evidence", replaceText("engine/progress/tracker.go", "g.needsEvidence = true", "_ = g")),
 		newMutant("evidence-replaced-unchecked",
-			replaceText(evidence, "t.sendEvidence(leader, group, current.Nonce)", "t.setEvidence(group, current)")),
+			replaceText(evidence, "t.sendEvidence(leader, group, current.Nonce, *t.getEvidence(group))", "t.setEvidence(group, current)")),
 		newMutant("repeated-term-hides-loss", replaceText(history, " && m.Nonce == other.Nonce", "")),
 		newMutant("deposed-leader-reports-loss",
 			insertBefore(guard, "w := beginEntry(entryEvidence)", "g.history.loss = Loss{Witness: witness, Evidence: evidence}; ")),

@@ -5,6 +5,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // urgentDivisor shortens the period of a root that has used half its deadline.
@@ -85,7 +86,7 @@ func (t *root) inspectCalls() (lowestRelease clock.Timestamp) {
 	t.top.visitCalls(func(c *Child) {
 		if c.isLongRunning() {
 			if c.mayFail && t.quiesce < min(horizon, t.timeoutAt) && !t.hasAcknowledged(c.shard, horizon) {
-				c.cancelCall(c.newLossError())
+				c.cancelCall(c.newExtensionError())
 			}
 			return
 		}
@@ -103,6 +104,16 @@ func (t *root) inspectCalls() (lowestRelease clock.Timestamp) {
 		t.releaseSlot()
 	}
 	return lowestRelease
+}
+
+// newExtensionError describes a long-running call whose shard has acknowledged no round before the root's quiesce time.
+func (c *Child) newExtensionError() *txerror.Error {
+	env := c.parent.tree.runtime.env
+	if !c.isSent || env.Clock.GetElapsed()-c.delivery.ChangedAt >= env.Settings.CohortPeriod {
+		return c.newLossError()
+	}
+	return txerror.New(txerror.Expired, "call %s to shard %s started too close to its transaction's quiesce time to be extended",
+		c.getID(), c.getShardName())
 }
 
 // hasAcknowledged reports whether shard has logged a release time of at least release for the transaction.

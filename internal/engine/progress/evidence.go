@@ -65,7 +65,7 @@ func (t *Tracker) setEvidence(group ident.GroupID, m Mark) {
 func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current Mark) {
 	switch held := t.getEvidence(group).Mark; {
 	case held != (Mark{}) && !held.isSameLeadership(current):
-		t.sendEvidence(leader, group, current.Nonce)
+		t.sendEvidence(leader, group, current.Nonce, *t.getEvidence(group))
 		return
 	case current.isAfter(held):
 		t.setEvidence(group, current)
@@ -79,5 +79,9 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 func (t *Tracker) handleReplacement(group ident.GroupID, checked, current Mark) {
 	if t.getEvidence(group).Mark == checked {
 		t.setEvidence(group, current)
+	}
+	term := t.host.GetDivergentTerm(group)
+	if term != 0 && term == current.Term && t.findGuard(group).history.getLastMark() == checked {
+		t.host.DiscardReplica(group)
 	}
 }

@@ -52,10 +52,10 @@ func (t *Tracker) sendQuery(to ident.NodeID, group ident.GroupID, nonce uint32) 
 	t.beginMessage(to, messageQuery, group).PutUint32(nonce)
 }
 
-func (t *Tracker) sendEvidence(to ident.NodeID, group ident.GroupID, nonce uint32) {
+func (t *Tracker) sendEvidence(to ident.NodeID, group ident.GroupID, nonce uint32, evidence Evidence) {
 	w := t.beginMessage(to, messageEvidence, group)
 	w.PutUint32(nonce)
-	putEvidence(w, *t.getEvidence(group))
+	putEvidence(w, evidence)
 }
 
 func (t *Tracker) sendReplacement(to ident.NodeID, group ident.GroupID, checked, current Mark) {
@@ -125,7 +125,7 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 	case messageMark:
 		t.handleMark(from, m.group, m.current)
 	case messageQuery:
-		t.sendEvidence(from, m.group, m.nonce)
+		t.sendEvidence(from, m.group, m.nonce, *t.getEvidence(m.group))
 	case messageEvidence:
 		if g := t.findGuard(m.group); g != nil {
 			g.handleEvidence(from, m.nonce, m.evidence)

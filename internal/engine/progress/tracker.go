@@ -134,8 +134,21 @@ func (t *Tracker) RunTimers() {
 		if g.state != stateFollowing {
 			g.runTimers()
 		}
+		t.reportDivergence(g)
 	}
 	t.storeDueEvidence()
+}
+
+// reportDivergence sends the last mark of a divergent replica to its leader, as evidence. The leader either reports
+// a loss, and the replica stays for the operator, or confirms that its history has every entry of the replica's machine.
+func (t *Tracker) reportDivergence(g *Guard) {
+	term, held := t.host.GetDivergentTerm(g.group), t.getEvidence(g.group)
+	if term == 0 || held.Term != term {
+		return
+	}
+	if leader, _ := t.host.GetLeader(g.group); leader != 0 {
+		t.sendEvidence(leader, g.group, held.Nonce, Evidence{Mark: g.history.getLastMark(), ReceivedAt: g.history.loggedAt})
+	}
 }
 
 // updateOwnEvidence treats the leader's node like any other witness.

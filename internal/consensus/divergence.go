@@ -1,0 +1,57 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// A restarted voter needs no report from a removed replica. If all voters have old disks, that replica may therefore
+// hold committed entries which the group has replaced. Raft cannot repair such a log once the replica is added again.
+
+// conflictsWithCommitted reports that a log with the entry id lacks an entry that this replica knows as committed.
+func (g *group) conflictsWithCommitted(id entryID) bool {
+	switch {
+	case id.index > g.commitIndex:
+		return false
+	case id.index < g.log.base.index:
+		return id.term > g.log.base.term
+	default:
+		return g.log.getID(id.index) != id
+	}
+}
+
+// detectDivergence examines an append. The library would acknowledge its commit index without comparing any entry.
+func (g *group) detectDivergence(message *raftpb.Message) {
+	if message.GetTerm() < g.term || message.GetTerm() == g.divergentTerm {
+		return
+	}
+	id := entryID{term: message.GetLogTerm(), index: message.GetIndex()}
+	if id.index < g.commitIndex && len(message.Entries) > 0 {
+		entry := message.Entries[min(g.commitIndex-id.index, uint64(len(message.Entries)))-1]
+		id = entryID{term: entry.GetTerm(), index: entry.GetIndex()}
+	}
+	if g.conflictsWithCommitted(id) {
+		g.divergentTerm = message.GetTerm()
+		g.logger.Error("the replica has committed entries that the leader lacks", "term", g.divergentTerm, "index", id.index)
+	}
+}
+
+// GetDivergentTerm returns the current term of group if its leader lacks a committed entry of the local replica, or
+// else 0. The replica accepts no entry or snapshot of that term.
+func (h *Host) GetDivergentTerm(group ident.GroupID) uint64 {
+	if g := h.groupsByID[group]; g != nil && g.divergentTerm == g.term {
+		return g.term
+	}
+	return 0
+}
+
+// DiscardReplica deletes the replica of a hosted group, and starts an empty one if the node is a member. It does
+// nothing while an operator recovers the group from that replica.
+func (h *Host) DiscardReplica(group ident.GroupID) {
+	g := h.groupsByID[group]
+	if g.directoryEntry.forced == nil && g.salvageTicket == 0 {
+		h.deleteReplica(g.directoryEntry)
+		h.markUnsettled(g.directoryEntry)
+	}
+}

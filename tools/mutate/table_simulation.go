@@ -1,0 +1,15 @@
+package main
+
+// listSimulationMutants returns the mutants that restore faults which the simulator has found.
+func listSimulationMutants() []mutant {
+	const consensusTests = "internal/consensus"
+	return []mutant{
+		newMutant("failed-leader-uses-round", replaceText("engine/executor.go", "if len(e.proposals) > 0 {", "if true {")),
+		newMutant("late-call-blames-shard", replaceText("engine/activity/extension.go", "c.cancelCall(c.newExtensionError())", "c.cancelCall(c.newLossError())")),
+		newMutant("divergent-replica-returns", replaceText("consensus/routing.go", "g.detectDivergence(message)", "")),
+		newMutant("discarded-replica-keeps-progress",
+			disableCondition("consensus/recovery.go", "m.matchIndex > 0")).withTestDirectory(consensusTests),
+		newMutant("truncation-precedes-deletion",
+			replaceText("consensus/directory.go", "h.deletionTicket = e.ticket", "")).withTestDirectory(consensusTests),
+	}
+}
