@@ -11,6 +11,6 @@ figures describe the commit at which it was written; [the manual](../README.md#m
 | Storage | [write-ahead log](write-ahead-log.md), [checkpoint store](checkpoint-store.md), [damage and repair](damage-and-repair.md), [data growth](data-growth.md), [scans and backup](scan-and-backup.md) |
 | Speed | [baseline](baseline.md), [separate machines](separate-machines.md), [three threads](engine-threads.md), [CPU per booking](cpu-per-booking.md), [the cost of a call](call-path.md), [the shard's data path](shard-data-path.md), [garbage collection](garbage-collection.md), [batching](batching.md), [admission](admission.md), [node runtime](node-runtime.md), [transport](transport.md), [uneven workloads](uneven-workloads.md) |
 | Large clusters | [scaling](scaling.md), [relays](relaying.md) |
-| Operation | [limits and failures of the process](process-limits.md), [cluster version](cluster-version.md) |
+| Operation | [limits and failures of the process](process-limits.md), [bounded work](bounded-work.md), [cluster version](cluster-version.md) |
 | Interfaces | [library](library-api.md), [exact inputs](exact-inputs.md), [TypeScript client](typescript-client.md), [authentication](client-authentication.md), [observability](observability.md) |
 | Checks | [queued effects and poison](invariants.md), [simulator findings](simulator-findings.md), [mutation run](mutation-run.md), [independent check](independent-check.md), [load generator](benchmark-generator.md), [measuring tails](measuring-tails.md) |

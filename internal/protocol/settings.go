@@ -108,6 +108,6 @@ func NewSettings() Settings {
 		CacheBytes:             64 << 20,
 		StepBudget:             8192,
 		MaxRunningTransactions: 100_000,
-		MaxOpenTransactions:    500_000,
+		MaxOpenTransactions:    200_000,
 	}
 }

@@ -101,14 +101,13 @@ func checkLargeWrites(f *fixture) {
 		return putAll(ctx, tx, maxCount)
 	}, fencetx.WithIdempotent()))
 	f.requireNoError(f.client.RunTransaction(f.ctx, func(ctx context.Context, tx *fencetx.Tx) error {
-		for index := range maxCount {
-			if actual, err := tx.Get(ctx, getKey(index)); err != nil {
-				return err
-			} else if !bytes.Equal(actual, value) {
-				return fmt.Errorf("record %d has %d bytes that differ from the %d written", index, len(actual), len(value))
+		return runInParallel(4*maxCount, 4*maxCount, func(index int) error {
+			actual, err := tx.Get(ctx, getKey(index%maxCount))
+			if err == nil && !bytes.Equal(actual, value) {
+				return fmt.Errorf("record %d has %d bytes that differ from the %d written", index%maxCount, len(actual), len(value))
 			}
-		}
-		return nil
+			return err
+		})
 	}, fencetx.WithIdempotent()))
 }
 
@@ -248,7 +247,9 @@ func checkOpenTransactions(f *fixture) {
 			endedCount++
 		}
 	}
-	f.Logf("%d of %d transactions have ended early", endedCount, len(sessions))
+	if *isFull && endedCount > 0 {
+		f.Errorf("%d of %d transactions have ended early", endedCount, len(sessions))
+	}
 	f.requireNoError(client.Close())
 	f.requireSum(len(sessions), 0)
 }

@@ -3,6 +3,7 @@ package activity
 import (
 	"bytes"
 
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -44,5 +45,20 @@ func (t *tree) runOperation() {
 }
 
 func (t *tree) finishOperation(access *lock.Access) {
+	if len(access.Value.Bytes) > link.MaxUnlimitedBytes {
+		t.top.handleReturn(t.runtime.largeResult.encodeValue(access.Value), access.Err)
+		return
+	}
 	t.top.handleReturn(protocol.AppendOperationResult(t.resultBuffer[:0], access.Value), access.Err)
+}
+
+// sharedResult lets the readers of a large value that one step grants share one copy of it.
+type sharedResult struct{ value, result []byte }
+
+func (s *sharedResult) encodeValue(value protocol.Value) []byte {
+	// Values are immutable, so the same memory has the same content.
+	if len(s.value) != len(value.Bytes) || &s.value[0] != &value.Bytes[0] {
+		s.value, s.result = value.Bytes, protocol.AppendOperationResult(nil, value)
+	}
+	return s.result
 }

@@ -50,7 +50,8 @@ type Runtime struct {
 	effectQueue
 	activities activityIndex
 	capacity
-	renewals container.List[*renewalBatch]
+	largeResult sharedResult
+	renewals    container.List[*renewalBatch]
 	// bodyCounts is indexed by coordinator. It counts the running bodies of each term that has had any.
 	bodyCounts       [][]termCount
 	oneShotCount     int

@@ -160,6 +160,7 @@ func (l *Leader) requestRecord(key protocol.Key, mode readMode) *lock.Record {
 		if record.IsUnloaded {
 			l.loadValue(&record.Record, mode)
 		}
+		l.stepBytes += len(record.Value.Bytes)
 		// An insertion reads the absent record and then writes it, which predicts no later use.
 		if record.Value.Kind != protocol.ValueAbsent {
 			record.hitCount = min(record.hitCount+1, maxHitCount)

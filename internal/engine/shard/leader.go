@@ -23,8 +23,8 @@ const (
 	inspectionInterval = 25 * time.Millisecond
 	// handoverTimeout is how long running activities may delay a handover.
 	handoverTimeout = 200 * time.Millisecond
-	// maxStartedBytes bounds the deferred calls that start in one step.
-	maxStartedBytes = 1 << 20
+	// maxStepBytes is the value of Leader.stepBytes from which calls wait for the next step.
+	maxStepBytes = 1 << 20
 	// probationMargin lets an insertion commit, so that its version is dropped before its probation ends.
 	probationMargin = time.Second
 	// MaxStaleness is how far a snapshot's timestamp may be below the clock when it is chosen.
@@ -77,6 +77,8 @@ type Leader struct {
 	longPool     container.Pool[longState]
 	// origins is indexed by coordinator, and originList has its non-nil elements.
 	origins, originList []*origin
+	// stepBytes is the size of the values accessed and of the deferred calls started since the last Advance.
+	stepBytes int
 	// restoration is nil once the table has the locks of the log.
 	restoration *restoration
 	// commits has the pending commits of all coordinators.
@@ -142,16 +144,17 @@ func (l *Leader) IsServing() bool {
 func (l *Leader) canStartCalls() bool {
 	store := &l.replica.store
 	isStoreCongested := store.flushing.byteCount > 0 && store.dirty.byteCount > 2*l.env.Settings.CheckpointBytes
-	return l.IsServing() && !isStoreCongested && !l.batcher.IsCongested()
+	return l.IsServing() && !isStoreCongested && !l.batcher.IsCongested() && l.stepBytes < maxStepBytes
 }
 
-func (l *Leader) canStartDeferredCall() bool { return l.deferred.GetLength() > 0 && l.canStartCalls() }
-
-// startDeferredCalls bounds the arguments of one step, because the calls congest the log only after it.
+// startDeferredCalls counts the arguments and the record of each call in advance, because the calls run only after it.
 func (l *Leader) startDeferredCalls() {
-	for byteCount := 0; byteCount < maxStartedBytes && l.canStartDeferredCall(); {
+	for l.stepBytes = 0; l.deferred.GetLength() > 0 && l.canStartCalls(); {
 		r := l.deferred.GetFront()
-		byteCount += r.argumentBytes + lock.BytesPerUnit
+		l.stepBytes += len(r.arguments) + lock.BytesPerUnit
+		if r.isOperation {
+			l.requestRecord(protocol.GetOperationKey(r.arguments), readInBackground)
+		}
 		r.startResident()
 	}
 }
@@ -258,7 +261,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.evictRecords()
 	l.renewLease()
 	hasMore = l.advanceKeyOrder() || l.loads.hasFinishedRead()
-	return hasMore || l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.canStartDeferredCall()
+	return hasMore || l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.deferred.GetLength() > 0 && l.stepBytes >= maxStepBytes
 }
 
 // GetBatcher returns the batcher whose records the caller must propose.

@@ -67,6 +67,7 @@ func (l *Leader) loadValue(record *lock.Record, mode readMode) {
 func (l *Leader) setLoadedValue(record *lock.Record, value protocol.Value) {
 	record.Value, record.IsUnloaded = value, false
 	l.cache.byteCount += len(value.Bytes)
+	l.stepBytes += len(value.Bytes)
 }
 
 // advanceLoads installs the finished reads and repeats their accesses in the order of arrival, within the budget.
@@ -77,7 +78,7 @@ func (l *Leader) advanceLoads() {
 		if load.record.IsUnloaded {
 			l.installLoad(load)
 		}
-		l.table.Budget.Spend(1 + len(load.waiters))
+		l.table.Budget.Spend(1 + len(load.waiters) + len(load.record.Value.Bytes)/lock.BytesPerUnit)
 		for _, waiter := range load.waiters {
 			if waiter.wait != nil {
 				waiter.repeatAccess()

@@ -27,9 +27,11 @@ type Residency struct {
 	resident Resident
 	leader   *Leader
 	// transaction is nil in a snapshot transaction.
-	transaction                     *transaction
-	leaderLink, transactionLink     container.Link[*Residency]
-	argumentBytes, awaitedLoadCount int
+	transaction                 *transaction
+	leaderLink, transactionLink container.Link[*Residency]
+	arguments                   []byte
+	isOperation                 bool
+	awaitedLoadCount            int32
 	// readIndexBatch is the entry of the last RequireReadIndex, or 0.
 	readIndexBatch uint64
 	// freshAt is the timestamp of a fresh snapshot, or 0.
@@ -41,7 +43,7 @@ type Residency struct {
 
 // Admit hosts the activity that call starts, and calls resident.Start now or once the lease holds.
 func (l *Leader) Admit(r *Residency, resident Resident, call *protocol.Call) {
-	r.resident, r.leader, r.argumentBytes = resident, l, len(call.Arguments)
+	r.resident, r.leader, r.arguments, r.isOperation = resident, l, call.Arguments, call.Flags&protocol.CallOperation != 0
 	if call.Flags&protocol.CallSnapshot == 0 {
 		t := l.joinTransaction(call)
 		if t.isCommitting {

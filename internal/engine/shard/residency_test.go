@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 type startRecorder struct {
@@ -41,5 +42,25 @@ func TestCallsWaitWhileStoreIsBehind(t *testing.T) {
 	r.EndCheckpoint()
 	if r.leader.Advance(); !resident.isStarted {
 		t.Error("the call still waits after the end of the checkpoint")
+	}
+}
+
+func TestReadsOfLargeValuesStartInSeparateSteps(t *testing.T) {
+	r := newTestReplica(t, nil)
+	r.BecomeLeader(1)
+	var w wire.Writer
+	protocol.PutOperation(&w, &protocol.Operation{Kind: protocol.OperationGet, Key: protocol.Key{Name: "x"}})
+	r.leader.loadRecord(protocol.Key{Name: "x"}).Value = protocol.Value{Kind: protocol.ValueBytes, Bytes: make([]byte, protocol.MaxValueBytes)}
+	residents := make([]startRecorder, 5)
+	for index := range residents {
+		r.leader.Admit(&Residency{}, &residents[index], &protocol.Call{Flags: protocol.CallSnapshot | protocol.CallOperation, Arguments: w.Data})
+	}
+	r.commitProposals()
+	r.node.AdvanceClock(time.Millisecond)
+	for index := range len(residents) - 1 {
+		hasMore := r.leader.Advance()
+		if !hasMore || !residents[index].isStarted || residents[index+1].isStarted {
+			t.Fatalf("step %d has hasMore=%t and the calls %+v, expected one more started call", index, hasMore, residents)
+		}
 	}
 }

@@ -1,0 +1,61 @@
+# Bounded work
+
+## Problem
+
+In 0.1.0, valid requests stopped nodes. A commit of 600,000 deletions stalled its shard's leader past the election timeout, and each successor then stalled
+while it restored the locks from the store. Writes that waited for a lock skipped the byte limit, so that one entry could exceed a frame. A fan-out with 100 results
+of 1 MiB reset its link on every attempt. Bursts of large quotes, and spinning procedures, caused elections.
+
+The figures below are single runs on a shared 32-core virtual machine at load averages of 20 to 125, with two processors a node. They show causes, not speeds.
+
+## Large transactions
+
+| option | verdict |
+| --- | --- |
+| A limit of some thousand locks | Not built. It breaks documented programs, and 4,096 commits of 1,000 locks in one message stall just as long. |
+| Log the decision at the shard, and install a record when someone touches it | Not built. Every access would search the unfinished commits. |
+| **Treat unfinished work as a late message** | Chosen. The protocol already tolerates any delay of a fact, a release or a commit, so it needs no new state in recovery. |
+
+An abort is the exception: its end is logged at once and its locks drain afterwards, because a transaction may lose all its locks and take new ones under the same ID.
+The simulator draws budgets of 1 to 5 locks in three seeds of five, so that its small transactions take these paths.
+
+`BenchmarkLargeTransaction` has a million locks. The longest step was 9 ms for the vote and 12 ms for the commit. The restoration took 3 s in all, and one of its steps
+272 ms, which we attribute to the collector.
+
+Two guesses were wrong. A sweep did not replace the index of subtrees: without it, 4,096 failed children never finished within their deadline, so the index is now built in
+parts. And an access that refreshed its own lock on every attempt woke its own wait for ever, which the simulator found as a hang.
+
+## The log
+
+Commit and vote timestamps, and a record for each delta, add bytes. Release times and votes in units of 1 ms, relative to one base in each entry, pay for them.
+A repeated delta refers to the counter's first in the entry, so replicas still store a hot counter once. `BenchmarkDataPath` logs 83.9 bytes a call, and 86.0 in 0.1.0,
+at 4,155 against 4,193 ns.
+
+## Bulk messages
+
+| step | result |
+| --- | --- |
+| Count the transport's queue exactly | Not built: 200 results would still overflow it. |
+| A backlog in the link, with payloads above 64 KiB by reference | 100 results of 4 MiB took one attempt. 4,096 of 60 KB took 25, with 38 elections, because one step copied them all. |
+| **By reference above 1 KiB** | One attempt each, and no election. |
+
+A limit on all unfinished children at first made 200 fan-outs of 4,096 calls run without an end, presumably because each got some of its children. It now refuses a fan-out only as it becomes wide.
+
+## Large quotes and spinning procedures
+
+Go has no priorities, so the loop waits 10 ms for each runnable goroutine. Four bursts of 100 to 1,000 quotes with 5,000 entries caused 12 elections and a peak of 2.3 GiB.
+With a charge for the decoded form, and turns in the codec, they caused none, with 0.7 GiB. 87 of each burst run and the others are refused. We did not measure the two changes apart.
+
+For spinning procedures, a cap on running tasks would let a few of them starve all others. The node instead adds a processor for each, so that the kernel schedules
+them. 50 such procedures caused no election, and the longest unrelated write took 379 ms.
+
+## Open transactions
+
+500,000 at one coordinator, the former limit, did not hold: in every run more than half of them expired although their client was renewing them. Renewals in steps of 8,192
+handles did not change that. The default is now 200,000.
+
+## What remains
+
+- A checkpoint starts on the loop and copies a shard's logged locks, at most 64 MiB. With a million locks its start took up to 145 ms, and some runs at high load had elections.
+- A coordinator's step-down and a full extension round take time in proportion to the open transactions.
+- Small calls wait behind a link's backlog, and a relay has no window for the frames that it forwards.
