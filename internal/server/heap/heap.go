@@ -35,11 +35,11 @@ const (
 func Tune(ctx context.Context) {
 	softLimit := getSoftLimit()
 	// The kernel may fill a huge page that the runtime counts as released, so half of the heap at most gets them.
-	adviseHugePages(softLimit / 2)
+	chunks := adviseHugePages(softLimit / 2)
 	debug.SetMemoryLimit(int64(softLimit))
 	go measureOccupancy(ctx)
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, softLimit)
+		go paceCollector(ctx, softLimit, &prefaulter{chunks: chunks, populateChunk: populateChunk})
 	}
 }
 
@@ -50,9 +50,10 @@ func getSoftLimit() uint64 { return resource.GetMemoryLimit() / 4 * 3 }
 // paceCollector starts a collection when the heap has grown by minGrowthBytes or GOGC=100, whichever is
 // larger. The runtime would start one a few megabytes below its goal, and make a goroutine that then allocates
 // those megabytes, as a checkpoint does, mark the whole heap. A distant goal keeps the marking in the background.
-func paceCollector(ctx context.Context, softLimit uint64) {
+func paceCollector(ctx context.Context, softLimit uint64, pages *prefaulter) {
 	defer debug.SetGCPercent(defaultGCPercent)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/gc/heap/allocs:bytes"}}
 	ticker := time.NewTicker(tuningInterval)
 	defer ticker.Stop()
 	growthShare := 1 - rand.Float64()*(1-maxJitter)
@@ -76,6 +77,8 @@ func paceCollector(ctx context.Context, softLimit uint64) {
 			collectGarbage()
 			collectedAt, growthShare = time.Now(), 1-maxJitter*rand.Float64()
 		}
+		// The heap's address range also has the stacks, partly used spans and what is allocated during a collection.
+		pages.populateAhead(samples[3].Value.Uint64(), heapBytes, (scaledBytes+growthBytes)*9/8)
 		select {
 		case <-ctx.Done():
 			return
@@ -84,12 +87,21 @@ func paceCollector(ctx context.Context, softLimit uint64) {
 	}
 }
 
-// collectGarbage gives a process with one processor a second for the collection, if the machine has one. The marking
-// would otherwise stop the node's loop for a quarter of the time, in slices of up to 20 ms (journal/garbage-collection.md).
+// countMarkProcessors returns the lowest GOMAXPROCS, from processorCount, at which the runtime marks on dedicated
+// processors only. At other values each processor also marks in slices of up to 20 ms, ahead of its runnable goroutines.
+func countMarkProcessors(processorCount int) int {
+	if processorCount == 6 {
+		return 7
+	}
+	return max(processorCount, 4)
+}
+
+// collectGarbage marks on a thread of its own, if the machine has several cores (journal/garbage-collection.md).
 func collectGarbage() {
-	if runtime.GOMAXPROCS(0) == 1 && runtime.NumCPU() > 1 {
-		resource.AddProcessors(1)
-		defer resource.AddProcessors(-1)
+	processorCount := runtime.GOMAXPROCS(0)
+	if extraCount := countMarkProcessors(processorCount) - processorCount; extraCount > 0 && runtime.NumCPU() > 1 {
+		resource.AddProcessors(extraCount)
+		defer resource.AddProcessors(-extraCount)
 	}
 	stopInterrupts := startMarkInterrupts()
 	defer stopInterrupts()
