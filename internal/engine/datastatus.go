@@ -38,7 +38,10 @@ func (e *Engine) addDataStatus(status *Status) {
 }
 
 // addRestoreStatus skips a replica that cannot read its marker, which fails at its next call.
+// It requires the engine's mutex, for the followers.
 func (e *Executor) addRestoreStatus(status *Status) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	for _, replica := range e.shards {
 		marker, err := replica.GetRestoreMarker()
 		if err == nil && marker.IsUnfinished() && slices.Contains(e.env.Topology.GetGroup(replica.GetGroup()).Replicas, e.env.Self) {

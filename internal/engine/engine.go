@@ -1,5 +1,6 @@
 // Package engine is the whole protocol of one node, as three deterministic state machines with a mutex each:
-// the Engine has the links and Raft, one Executor has the shards, and another has the coordinators.
+// the Engine has the links, Raft and the shards' followers, one Executor has the shards' leaders, and another has the
+// coordinators.
 //
 // It has no goroutine and no I/O of its own. Its driver, the node runtime or the simulator, supplies
 // the clock, the disk, the network and the schedulers of user code, and passes it frames and requests. After each
@@ -21,6 +22,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
@@ -110,6 +112,8 @@ type Engine struct {
 	rounds   proposalRounds
 	messages link.Output
 	raft     protocol.Raft
+	// followerEnv is for the shard replicas that the loop runs. It has no links, routes or timers.
+	followerEnv environment.Environment
 
 	instance     instance.Resolver
 	saveInstance func(instance.ID) error
@@ -144,6 +148,8 @@ func New(config Config) (*Engine, error) {
 		store: config.Store, onCommit: config.OnCommit, onTopology: config.OnTopology}
 	e.incarnation, e.clock = e.newIncarnation(), clock.New(config.Clock, settings.GetPolicy().UsesWallClock)
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
+	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
+		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure}
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame})
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -14,13 +15,18 @@ type leaderTerm struct {
 	term   uint64
 }
 
-// machine is the consensus.Machine of a replica that an executor runs. It queues entries, and makes every
-// other call after them, under the executor's mutex.
+// machine is the consensus.Machine of a replica. While an executor runs the replica, machine queues entries, and makes
+// every other call after them, under the executor's mutex.
+//
+// A shard's follower answers no message, so the loop runs it, under the engine's mutex and with its own clock and
+// revocations. The executor may only find that the replica has no leader.
 type machine struct {
 	engine  *Engine
 	port    *port
 	group   ident.GroupID
 	replica consensus.Machine
+	// shard is replica, or nil for a coordinator.
+	shard *shard.Replica
 	// leadership counts the calls of StepDown. It and isLeading change under both mutexes.
 	leadership uint64
 	isLeading  bool
@@ -31,12 +37,25 @@ type machine struct {
 
 func (m *machine) lockExecutor() *sync.Mutex { return &m.engine.lockExecutor(m.port).mutex }
 
+func (m *machine) isOnLoop() bool { return m.shard != nil && !m.isLeading }
+
+// lockReplica returns once every queued entry is applied. The caller may use the replica until it calls unlock.
+func (m *machine) lockReplica() (unlock func()) {
+	if m.isOnLoop() {
+		return func() {}
+	}
+	return m.lockExecutor().Unlock
+}
+
 func (m *machine) Restore(state []byte, records consensus.Records) error {
 	defer m.lockExecutor().Unlock()
 	return m.replica.Restore(state, records)
 }
 
 func (m *machine) Apply(term uint64, data []byte) error {
+	if m.isOnLoop() {
+		return m.replica.Apply(term, data)
+	}
 	queue := &m.port.events
 	if m.isLeading {
 		queue = &m.port.commits
@@ -47,6 +66,9 @@ func (m *machine) Apply(term uint64, data []byte) error {
 
 // waitForApply is consensus.GroupConfig.WaitForApply.
 func (m *machine) waitForApply() error {
+	if m.isOnLoop() {
+		return nil
+	}
 	defer m.lockExecutor().Unlock()
 	return m.port.executor.err
 }
@@ -54,6 +76,9 @@ func (m *machine) waitForApply() error {
 func (m *machine) BecomeLeader(term uint64) {
 	defer m.lockExecutor().Unlock()
 	m.isLeading, m.knownLeader = true, leaderTerm{leader: m.engine.self, term: term}
+	if m.shard != nil {
+		m.shard.SetEnvironment(&m.port.executor.env)
+	}
 	m.replica.BecomeLeader(term)
 	m.port.executor.wakeLoop()
 }
@@ -62,6 +87,10 @@ func (m *machine) StepDown() {
 	defer m.lockExecutor().Unlock()
 	m.isLeading = false
 	m.replica.StepDown()
+	if m.shard != nil {
+		// The loop has the clock readings and the revocations of the leader's entries, from the output that proposed them.
+		m.shard.SetEnvironment(&m.engine.followerEnv)
+	}
 	m.leadership++
 	m.port.executor.wakeLoop()
 }
@@ -77,12 +106,12 @@ func (m *machine) CancelHandover() {
 }
 
 func (m *machine) BeginCheckpoint() ([]byte, iter.Seq[storage.Write]) {
-	defer m.lockExecutor().Unlock()
+	defer m.lockReplica()()
 	return m.replica.BeginCheckpoint()
 }
 
 func (m *machine) EndCheckpoint() {
-	defer m.lockExecutor().Unlock()
+	defer m.lockReplica()()
 	m.replica.EndCheckpoint()
 }
 

@@ -61,6 +61,7 @@ func (e *Engine) GetStatus() Status {
 		}
 	}
 	e.addDataStatus(&status)
+	e.ports[shardIndex].executor.addRestoreStatus(&status)
 	e.mutex.Unlock()
 	for _, group := range status.Groups {
 		status.IsReady = status.IsReady && (!group.Role.IsVoter() || group.IsRecovered && group.Leader != 0)
@@ -94,7 +95,6 @@ func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*pro
 			status.PendingDecisions += replica.GetUndeliveredCount()
 		}
 	}
-	e.addRestoreStatus(status)
 	e.addUsage(byTerm)
 }
 

@@ -90,7 +90,7 @@ func (e *Engine) setTopology(next *topology.Topology) {
 	if next.GetNode(e.self).IsRemoved && !e.topology.GetNode(e.self).IsRemoved {
 		e.logger.Warn("this node is removed from the cluster and can be stopped")
 	}
-	e.topology = next
+	e.topology, e.followerEnv.Topology = next, next
 	e.revocations.SetGroupCount(len(next.Groups))
 	for _, p := range e.ports {
 		e.lockExecutor(p).setTopology(next)
@@ -162,8 +162,8 @@ func (e *Engine) openMachine(id ident.GroupID) (consensus.Machine, func() error)
 	executor := e.lockExecutor(m.port)
 	defer executor.mutex.Unlock()
 	if group.Role == topology.RoleShard {
-		replica := shard.NewReplica(&executor.env, group.ID)
-		m.replica, executor.shards = replica, append(executor.shards, replica)
+		m.shard = shard.NewReplica(&e.followerEnv, group.ID)
+		m.replica, executor.shards = m.shard, append(executor.shards, m.shard)
 	} else {
 		replica, index := coordinator.NewReplica(&executor.env, group.ID), len(executor.coordinators)
 		if group.Site == e.topology.GetNode(e.self).Site {

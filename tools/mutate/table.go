@@ -258,7 +258,8 @@ func listExecutorMutants() []mutant {
 		newMutant("executor-output-without-revocation", insertAfter(mailboxFile, writeOutput, "; m.outputFence.revocations.Data = nil")),
 		newMutant("leader-skips-queued-entries", skipQueuedEntries("m.isLeading, m.knownLeader = true")),
 		newMutant("stale-proposal-after-reelection", replaceText("engine/rounds.go", "entry.leadership == entry.machine.leadership", "true")).withTestDirectory(directory),
-		newMutant("checkpoint-skips-queued-entries", removeWaitForApply, skipQueuedEntries("return m.replica.BeginCheckpoint()")).withTestDirectory(directory),
+		newMutant("checkpoint-skips-queued-entries", removeWaitForApply,
+			replaceText(machineFile, "return m.lockExecutor().Unlock", "return func() {}")).withTestDirectory(directory),
 		newMutant("checkpoint-after-failed-apply", removeWaitForApply).withTestDirectory(directory),
 		newMutant("stale-outbox-reaches-new-incarnation", disableCondition("engine/link/link.go", "addressee != l.incarnation")).withTestDirectory("internal/engine/link"),
 	}

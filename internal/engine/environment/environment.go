@@ -19,7 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// Environment is used only under its executor's mutex.
+// Environment is used only under the mutex of its executor or, for the shards' followers, of the loop.
 type Environment struct {
 	Self        ident.NodeID
 	Topology    *topology.Topology

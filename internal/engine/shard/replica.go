@@ -20,6 +20,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -45,6 +46,9 @@ type Replica struct {
 func NewReplica(env *environment.Environment, group ident.GroupID) *Replica {
 	return &Replica{env: env, group: group}
 }
+
+// SetEnvironment moves a replica that does not lead to another thread. A follower uses no links, routes or timers.
+func (s *Replica) SetEnvironment(env *environment.Environment) { s.env = env }
 
 // GetGroup returns the shard's ID.
 func (s *Replica) GetGroup() ident.GroupID { return s.group }
@@ -202,6 +206,10 @@ func (s *Replica) StepDown() {
 	leader := s.leader
 	s.leader = nil
 	leader.endTerm()
+	if invariant.IsExhaustive {
+		// The follower runs on another thread than whatever still refers to the leader.
+		leader.replica = nil
+	}
 }
 
 // PrepareHandover implements consensus.Machine.
