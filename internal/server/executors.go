@@ -3,9 +3,9 @@ package server
 import (
 	"context"
 	"log/slog"
+	"math"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +27,7 @@ const (
 )
 
 // executorPool runs the engine's executors. Under light load the loop's goroutine runs them in turn, which wakes no
-// other thread. Under heavy load each runs on its own goroutine, in parallel with the loop.
+// other thread. Under heavy load each runs on its scheduler's workers, in parallel with the loop.
 type executorPool struct {
 	runners [engine.ExecutorCount]*executorRunner
 	// parallelUtilization is config.Tuning.ParallelUtilization.
@@ -36,20 +36,17 @@ type executorPool struct {
 	isMultiprocessor bool
 	isParallel       bool
 	measuredAt       time.Duration
-	goroutines       sync.WaitGroup
 	// loop has the loop's iterations without the steps of executors.
 	loop utilization
 }
 
+// executorRunner implements scheduler.Driver.
 type executorRunner struct {
-	// mutex is held during a step.
-	mutex     sync.Mutex
 	executor  *engine.Executor
 	scheduler *scheduler.Scheduler
-	// requests holds a request for one more step.
-	requests chan struct{}
-	stall    stallDetector
-	isClosed atomic.Bool
+	wakeLoop  func()
+	stepStart time.Time
+	stall     stallDetector
 	utilization
 }
 
@@ -74,21 +71,16 @@ func (u *utilization) endInterval(interval time.Duration) int64 {
 func newExecutorPool(parallelUtilization float64) (pool *executorPool, schedulers [engine.ExecutorCount]activity.Scheduler) {
 	pool = &executorPool{parallelUtilization: parallelUtilization, isMultiprocessor: runtime.GOMAXPROCS(0) > 1}
 	for index := range pool.runners {
-		pool.runners[index] = &executorRunner{scheduler: scheduler.New(), requests: make(chan struct{}, 1)}
+		pool.runners[index] = &executorRunner{scheduler: scheduler.New()}
 		schedulers[index] = pool.runners[index].scheduler
 	}
 	return pool, schedulers
 }
 
-// startGoroutines precedes the first runExecutors. wakeLoop asks for an iteration of the loop.
-func (p *executorPool) startGoroutines(executors [engine.ExecutorCount]*engine.Executor, wakeLoop func()) {
+// setExecutors precedes the first runExecutors. wakeLoop asks for an iteration of the loop.
+func (p *executorPool) setExecutors(executors [engine.ExecutorCount]*engine.Executor, wakeLoop func()) {
 	for index, r := range p.runners {
-		r.executor = executors[index]
-		p.goroutines.Go(func() {
-			for range r.requests {
-				r.runUntilIdle(wakeLoop)
-			}
-		})
+		r.executor, r.wakeLoop = executors[index], wakeLoop
 	}
 }
 
@@ -100,21 +92,25 @@ func (p *executorPool) compensateSpinningTasks(ctx context.Context, logger *slog
 	scheduler.CompensateSpinningTasks(ctx, logger, schedulers...)
 }
 
-// runExecutors runs or starts a step of each executor. It reports whether a step that it ran has left work.
-func (p *executorPool) runExecutors(now time.Duration) (hasMore bool) {
+// runExecutors runs or starts a step of each executor. It returns the time until it must be called again.
+func (p *executorPool) runExecutors(now time.Duration) (timeout time.Duration) {
 	p.updateMode(now)
+	timeout = math.MaxInt64
 	for _, r := range p.runners {
-		if !p.isParallel {
-			_, isUnfinished := r.runStep(serialStepBudget)
-			hasMore = hasMore || isUnfinished
+		if p.isParallel || r.scheduler.IsStepping() {
+			r.scheduler.RequestStep(r)
+			timeout = min(timeout, scheduler.ProgressInterval)
 			continue
 		}
-		select {
-		case r.requests <- struct{}{}:
-		default:
+		r.receiveInput(serialStepBudget)
+		// The input has made tasks runnable. Their calls and replies should leave in this step.
+		r.scheduler.Yield(yieldTimeout)
+		_, hasMore := r.advanceExecutor()
+		if hasMore {
+			timeout = 0
 		}
 	}
-	return hasMore
+	return timeout
 }
 
 func (p *executorPool) updateMode(now time.Duration) {
@@ -130,25 +126,31 @@ func (p *executorPool) updateMode(now time.Duration) {
 	p.measuredAt, p.isParallel = now, float64(busyTime) > p.parallelUtilization*float64(interval) && p.isMultiprocessor
 }
 
-func (r *executorRunner) runUntilIdle(wakeLoop func()) {
-	for hasOutput, hasMore := false, true; hasMore && !r.isClosed.Load(); {
-		if hasOutput, hasMore = r.runStep(parallelStepBudget); hasOutput {
-			wakeLoop()
-		}
-	}
+// BeginStep implements scheduler.Driver.
+func (r *executorRunner) BeginStep() (timeout time.Duration) {
+	r.receiveInput(parallelStepBudget)
+	return yieldTimeout
 }
 
-func (r *executorRunner) runStep(budget int) (hasOutput, hasMore bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	start := time.Now()
-	r.stall.startStep(start)
-	defer r.stall.endStep()
+// EndStep implements scheduler.Driver.
+func (r *executorRunner) EndStep() (hasMore bool) {
+	hasOutput, hasMore := r.advanceExecutor()
+	if hasOutput {
+		r.wakeLoop()
+	}
+	return hasMore
+}
+
+func (r *executorRunner) receiveInput(budget int) {
+	r.stepStart = time.Now()
+	r.stall.startStep(r.stepStart)
 	r.executor.Receive(budget)
-	// The input has made tasks runnable. Their calls and replies should leave in this step.
-	r.scheduler.Yield(yieldTimeout)
+}
+
+func (r *executorRunner) advanceExecutor() (hasOutput, hasMore bool) {
 	hasOutput, hasMore = r.executor.Advance()
-	r.busyTime.Add(int64(time.Since(start)))
+	r.busyTime.Add(int64(time.Since(r.stepStart)))
+	r.stall.endStep()
 	return hasOutput, hasMore || r.scheduler.HasRunnableTasks()
 }
 
@@ -159,11 +161,6 @@ func (p *executorPool) isStalled() bool {
 
 // Close follows Engine.Close and the last runExecutors.
 func (p *executorPool) Close() {
-	for _, r := range p.runners {
-		r.isClosed.Store(true)
-		close(r.requests)
-	}
-	p.goroutines.Wait()
 	for _, r := range p.runners {
 		r.scheduler.Close()
 	}

@@ -28,7 +28,7 @@ func (s *Server) runLoop() error {
 		s.transport.Poll(handler)
 		s.engine.Distribute()
 		pollEnd := time.Since(origin)
-		hasMore := s.executors.runExecutors(pollEnd)
+		executorTimeout := s.executors.runExecutors(pollEnd)
 		executorsEnd := time.Since(origin)
 		timeout, err := s.engine.Flush()
 		if errors.Is(err, instance.ErrSuperseded) {
@@ -40,7 +40,7 @@ func (s *Server) runLoop() error {
 		if err := s.transport.GetFailure(); err != nil {
 			return err
 		}
-		timeout = min(timeout, s.transport.Flush())
+		timeout = min(timeout, executorTimeout, s.transport.Flush())
 		end := time.Since(origin)
 		if end-previousEnd > slowIterationThreshold {
 			s.logger.Warn("loop iteration was slow", "wait", start-previousEnd, "input", pollEnd-start, "executors", executorsEnd-pollEnd, "output", end-executorsEnd)
@@ -54,7 +54,7 @@ func (s *Server) runLoop() error {
 		}
 		// Under load, input has arrived during the sleep and Wait returns at once. Otherwise it blocks
 		// and the bucket refills.
-		if timeout > 0 && !hasMore {
+		if timeout > 0 {
 			s.transport.Wait(timeout)
 		}
 	}

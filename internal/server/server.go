@@ -177,7 +177,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 	if s.engine, err = engine.New(engineConfig); err != nil {
 		return fmt.Errorf("recover from %s: %w", s.config.DataDirectory, err)
 	}
-	s.executors.startGoroutines(s.engine.GetExecutors(), s.transport.Wake)
+	s.executors.setExecutors(s.engine.GetExecutors(), s.transport.Wake)
 	// The engine closes before the client port, so that every pending request gets its error as a response.
 	s.closers = append(s.closers, func() error {
 		s.engine.Close()

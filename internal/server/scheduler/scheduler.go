@@ -5,6 +5,9 @@
 // worker. If that repeatedly makes little progress, because tasks block or compute, the scheduler turns
 // parallel for a while: a worker that takes a task first makes sure that a spare one has been woken.
 //
+// Each switch between goroutines wakes an idle thread. A driver under load therefore calls RequestStep, with which
+// one worker runs both the driver's code and the tasks.
+//
 // Invariant: a task that blocks, or calls runtime.Goexit, delays the others by at most one Yield.
 package scheduler
 
@@ -22,8 +25,8 @@ const (
 	maxIdleWorkers = 512
 	// maxIdleQueueCapacity bounds the queue memory that remains after a burst.
 	maxIdleQueueCapacity = 1 << 14
-	// A Yield ends early if, after a progressInterval, no task has started in the second half of it.
-	progressInterval = 2 * time.Millisecond
+	// ProgressInterval separates the checks for a blocked task, which ends a Yield early.
+	ProgressInterval = 2 * time.Millisecond
 	// A Yield has stalled if it ends that way, or times out with a mean task duration above maxShortTaskDuration.
 	// One stall is usually a descheduled thread; maxStallCount in a row make the scheduler parallel for parallelPeriod.
 	maxShortTaskDuration = 125 * time.Microsecond
@@ -32,7 +35,7 @@ const (
 )
 
 // Scheduler runs tasks on pooled goroutines. Its methods are safe for concurrent use, but only one
-// goroutine at a time may call Yield.
+// goroutine at a time may call Yield or RequestStep, and Yield only while IsStepping is false.
 type Scheduler struct {
 	mutex sync.Mutex
 	// queue[head:] holds the tasks that have not started, and the parkers of those that may resume.
@@ -44,12 +47,17 @@ type Scheduler struct {
 	isClosed               bool
 	isYielding, isParallel bool
 	// These times are relative to origin. progressTime is that of the last task switch within a Yield.
-	yieldDeadline, progressTime, parallelUntil time.Duration
-	startedCount, stallCount                   int
-	counts                                     taskCounts
-	isSaturated                                atomic.Bool
+	yieldStart, yieldDeadline, progressTime, parallelUntil time.Duration
 
-	// yieldDone receives one value whenever isYielding becomes false.
+	driver          Driver
+	phase           stepPhase
+	isStepRequested bool
+
+	startedCount, stallCount int
+	counts                   taskCounts
+	isSaturated              atomic.Bool
+
+	// yieldDone receives one value whenever isYielding becomes false within Yield.
 	yieldDone  chan struct{}
 	yieldTimer *time.Timer
 	origin     time.Time
@@ -80,9 +88,9 @@ func (s *Scheduler) Spawn(task activity.Task) {
 	s.mutex.Unlock()
 }
 
-// ensureSpare wakes a worker for the queued tasks, unless one is on its way. The caller holds the mutex.
+// ensureSpare wakes a worker for the queued tasks or the due step, unless one is on its way. The caller holds the mutex.
 func (s *Scheduler) ensureSpare() {
-	if s.hasSpare || s.head == len(s.queue) {
+	if s.hasSpare || s.head == len(s.queue) && !s.isStepDue() {
 		return
 	}
 	s.hasSpare = true
@@ -101,6 +109,10 @@ func (s *Scheduler) runWorker() {
 		s.mutex.Lock()
 		s.hasSpare = false
 		for s.continueYield() {
+			if s.isStepDue() {
+				s.advanceStep()
+				continue
+			}
 			task := s.takeTask()
 			if p, isParked := task.(*parker); isParked {
 				s.counts.unparkedCount++
@@ -136,26 +148,56 @@ func (s *Scheduler) runTask(task activity.Task) {
 	hasReturned = true
 }
 
-// continueYield ends a Yield that is complete or overdue, and reports whether a task may start. The workers
-// check the deadline because, on one processor, no timer fires while they run. The caller holds the mutex.
+// continueYield ends a Yield that is complete or overdue, and reports whether a task or a part of a step may start.
+// The workers check the deadline because, on one processor, no timer fires while they run. The caller holds the mutex.
 func (s *Scheduler) continueYield() bool {
 	if s.isYielding {
 		s.progressTime = time.Since(s.origin)
 	}
 	if s.isYielding && (s.head == len(s.queue) || s.progressTime >= s.yieldDeadline && s.startedCount > 0) {
-		if s.endYield(); s.isParallel {
+		s.endYield(false)
+		if s.isParallel {
 			s.mutex.Unlock()
 			runtime.Gosched()
 			s.mutex.Lock()
 		}
 	}
-	return s.head < len(s.queue) && (s.isYielding || s.isParallel)
+	return s.isStepDue() || s.head < len(s.queue) && (s.isYielding || s.isParallel)
 }
 
-func (s *Scheduler) endYield() {
-	if s.isYielding {
-		s.isYielding = false
+// beginYield lets the queued tasks start, if there are any. The caller holds the mutex.
+func (s *Scheduler) beginYield(timeout time.Duration) {
+	now := time.Since(s.origin)
+	s.isParallel, s.isYielding = s.isClosed || now < s.parallelUntil, s.head < len(s.queue)
+	s.yieldStart, s.progressTime, s.yieldDeadline, s.startedCount = now, now, now+timeout, 0
+}
+
+func (s *Scheduler) endYield(isBlocked bool) {
+	if !s.isYielding {
+		return
+	}
+	s.isYielding = false
+	if s.phase == phaseYielding {
+		s.phase = phaseYielded
+	} else {
 		s.yieldDone <- struct{}{}
+	}
+	if !s.isParallel {
+		s.countStall(isBlocked)
+	}
+}
+
+func (s *Scheduler) countStall(isBlocked bool) {
+	now := time.Since(s.origin)
+	hasShortTasks := time.Duration(s.startedCount)*maxShortTaskDuration >= s.yieldDeadline-s.yieldStart
+	if !isBlocked && (now < s.yieldDeadline || hasShortTasks) {
+		s.stallCount = 0
+		return
+	}
+	s.stallCount++
+	if s.stallCount >= maxStallCount {
+		s.isParallel, s.parallelUntil, s.stallCount = true, now+parallelPeriod, 0
+		s.ensureSpare()
 	}
 }
 
@@ -166,13 +208,13 @@ func (s *Scheduler) takeTask() activity.Task {
 	s.head++
 	s.startedCount++
 	if s.isParallel && s.head == len(s.queue) {
-		s.endYield()
+		s.endYield(false)
+	}
+	if s.isParallel {
+		s.ensureSpare()
 	}
 	switch {
 	case s.head < len(s.queue):
-		if s.isParallel {
-			s.ensureSpare()
-		}
 	case cap(s.queue) > maxIdleQueueCapacity:
 		s.queue, s.head = nil, 0
 	default:
@@ -193,27 +235,15 @@ func (s *Scheduler) HasRunnableTasks() bool {
 func (s *Scheduler) Yield(timeout time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Since(s.origin)
-	if s.isParallel = s.isClosed || now < s.parallelUntil; s.head == len(s.queue) {
-		return
-	}
-	s.isYielding, s.yieldDeadline, s.startedCount = true, now+timeout, 0
-	s.ensureSpare()
-	isBlocked := s.waitForYieldEnd(min(timeout, progressInterval))
-	switch now = time.Since(s.origin); {
-	case s.isParallel:
-	case !isBlocked && (now < s.yieldDeadline || time.Duration(s.startedCount)*maxShortTaskDuration >= timeout):
-		s.stallCount = 0
-	default:
-		if s.stallCount++; s.stallCount >= maxStallCount {
-			s.isParallel, s.parallelUntil, s.stallCount = true, now+parallelPeriod, 0
-			s.ensureSpare()
-		}
+	s.beginYield(timeout)
+	if s.isYielding {
+		s.ensureSpare()
+		s.waitForYieldEnd(min(timeout, ProgressInterval))
 	}
 }
 
 // waitForYieldEnd releases the mutex until the Yield has ended. It checks the workers' progress after each interval.
-func (s *Scheduler) waitForYieldEnd(interval time.Duration) (isBlocked bool) {
+func (s *Scheduler) waitForYieldEnd(interval time.Duration) {
 	for {
 		s.yieldTimer.Reset(interval)
 		s.mutex.Unlock()
@@ -221,12 +251,12 @@ func (s *Scheduler) waitForYieldEnd(interval time.Duration) (isBlocked bool) {
 		case <-s.yieldDone:
 			s.yieldTimer.Stop()
 			s.mutex.Lock()
-			return isBlocked
+			return
 		case <-s.yieldTimer.C:
 			s.mutex.Lock()
 			now := time.Since(s.origin)
-			if isBlocked = isBlocked || now-s.progressTime >= interval/2; isBlocked || now >= s.yieldDeadline {
-				s.endYield()
+			if isBlocked := now-s.progressTime >= interval/2; isBlocked || now >= s.yieldDeadline {
+				s.endYield(isBlocked)
 			}
 		}
 	}

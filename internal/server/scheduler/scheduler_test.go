@@ -96,8 +96,8 @@ func TestBlockedTaskEndsYieldBeforeItsTimeout(t *testing.T) {
 		scheduler.Spawn(taskFunc(func() { <-t.Context().Done() }))
 		startTime := time.Now()
 		scheduler.Yield(time.Hour)
-		if elapsed := time.Since(startTime); elapsed != progressInterval {
-			t.Errorf("Yield returned after %s of simulated time; expected %s", elapsed, progressInterval)
+		if elapsed := time.Since(startTime); elapsed != ProgressInterval {
+			t.Errorf("Yield returned after %s of simulated time; expected %s", elapsed, ProgressInterval)
 		}
 	})
 }
@@ -198,7 +198,7 @@ func TestOnlyConsecutiveStallsMakeTheSchedulerParallel(t *testing.T) {
 
 func TestYieldEndsAtItsTimeoutWhileTasksRemain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const timeout = 3 * progressInterval
+		const timeout = 3 * ProgressInterval
 		scheduler := newScheduler(t)
 		var hasYielded atomic.Bool
 		var task taskFunc
