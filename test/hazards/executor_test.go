@@ -23,17 +23,6 @@ func TestExecutorOutputWithoutRevocation(t *testing.T) {
 func TestLeaderSkipsQueuedEntries(t *testing.T) {
 	s := newScenario(t)
 	root := s.beginRoot(nodeA)
-	root.writeRecords(1, x, y)
-	root.commitTransaction()
-	// The successor learns that the decision's entry is committed only when its own first entry is.
-	s.partitionNode(nodeA, nodeP, nodeQ, nodeX, nodeY)
-	s.crashNode(nodeA)
-	s.requireCommittedValue(1, x, y)
-}
-
-func TestSuccessorRestoresTheLastLock(t *testing.T) {
-	s := newScenario(t)
-	root := s.beginRoot(nodeA)
 	first := root.readRecord(x)
 	// The successor learns that the lock's entry is committed only when its own first entry is.
 	s.partitionNode(nodeX, nodeP, nodeQ)

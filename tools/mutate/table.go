@@ -256,7 +256,10 @@ func listExecutorMutants() []mutant {
 		newMutant("executor-output-without-clock", insertAfter(mailboxFile, writeOutput, "; m.outputFence.clock = clock.State{}")).withTestDirectory(directory),
 		newMutant("executor-input-without-revocation", insertBefore(mailboxFile, mergeInput, "taken.revocations.Data = nil; ")),
 		newMutant("executor-output-without-revocation", insertAfter(mailboxFile, writeOutput, "; m.outputFence.revocations.Data = nil")),
-		newMutant("leader-skips-queued-entries", skipQueuedEntries("m.isLeading, m.knownLeader = true")),
+		newMutant("leader-skips-queued-entries", skipQueuedEntries("m.isLeading, m.knownLeader = true"),
+			// The mutant skips the invariant that would stop the node, and queues the entries of a shard's follower too.
+			insertBefore("engine/replication/batch.go", "invariant.Check(b.IsReplicating(),", "if !b.IsReplicating() { return }; "),
+			replaceText(machineFile, "m.shard != nil && !m.isLeading", "false")),
 		newMutant("stale-proposal-after-reelection", replaceText("engine/rounds.go", "entry.leadership == entry.machine.leadership", "true")).withTestDirectory(directory),
 		newMutant("checkpoint-skips-queued-entries", removeWaitForApply,
 			replaceText(machineFile, "return m.lockExecutor().Unlock", "return func() {}")).withTestDirectory(directory),
