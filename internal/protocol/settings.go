@@ -73,6 +73,8 @@ type Settings struct {
 	CheckpointBytes    int
 	// CacheBytes bounds the unlocked records that one shard leader keeps in memory.
 	CacheBytes int
+	// MaxBulkBytes bounds the large inputs and outputs that wait for one link, and the outputs that wait for one caller.
+	MaxBulkBytes int
 	// StepBudget is the number of locks that a shard leader restores, commits or releases in one step of its executor.
 	StepBudget int
 	// MaxRunningTransactions bounds the one-shot transactions that one node hosts.
@@ -106,6 +108,7 @@ func NewSettings() Settings {
 		CheckpointInterval:     20 * time.Second,
 		CheckpointBytes:        32 << 20,
 		CacheBytes:             64 << 20,
+		MaxBulkBytes:           512 << 20,
 		StepBudget:             8192,
 		MaxRunningTransactions: 100_000,
 		MaxOpenTransactions:    200_000,

@@ -168,6 +168,13 @@ func checkFanOuts(f *fixture) {
 	f.startFailover()
 	_, err := runFanOut.Run(f.ctx, f.client, fanOut{Count: fencetx.MaxRunningChildren + 1}, fencetx.WithIdempotent())
 	f.requireError(err, fencetx.ErrInvalidArgument)
+	if *isFull {
+		// The caller's limit or that of the link refuses it, whichever is reached first.
+		_, err = runFanOut.Run(f.ctx, f.client, fanOut{Count: 1000, OutputBytes: 1 << 20}, fencetx.WithIdempotent(), fencetx.WithMaxAttempts(3))
+		if !errors.Is(err, fencetx.ErrOverloaded) {
+			f.requireError(err, fencetx.ErrInvalidArgument)
+		}
+	}
 	f.requireNoError(runInParallel(scaleCount(200), 200, func(int) error {
 		_, err := runFanOut.Run(f.ctx, f.client, fanOut{Count: fencetx.MaxRunningChildren}, fencetx.WithIdempotent())
 		return err

@@ -13,6 +13,9 @@ const (
 	// minMemoryScale keeps checkpoints and snapshot chunks large enough to be efficient.
 	minMemoryScale = 1.0 / 32
 
+	// minBulkBytes admits a fan-out with 100 records of the maximum size.
+	minBulkBytes = 128 << 20
+
 	defaultBlockCacheBytes = 32 << 20
 )
 

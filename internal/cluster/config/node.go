@@ -252,6 +252,7 @@ func (n *Node) GetSettings() protocol.Settings {
 	settings.CheckpointInterval = cmp.Or(tuning.CheckpointInterval.Duration, settings.CheckpointInterval)
 	settings.CheckpointBytes = cmp.Or(int(tuning.CheckpointBytes), settings.CheckpointBytes)
 	settings.CacheBytes = cmp.Or(int(tuning.CacheBytes), settings.CacheBytes)
+	settings.MaxBulkBytes = max(2*int(cmp.Or(tuning.MaxPendingBytes, defaultMaxPendingBytes)), minBulkBytes)
 	settings.MaxRunningTransactions = cmp.Or(int(tuning.MaxRunningTransactions), settings.MaxRunningTransactions)
 	settings.MaxOpenTransactions = cmp.Or(int(tuning.MaxOpenTransactions), settings.MaxOpenTransactions)
 	return settings

@@ -92,9 +92,29 @@ func (a *Activity) checkFanOutCapacity() *txerror.Error {
 
 // checkLinkCapacity returns an error if the link to peer does not admit payload.
 func (r *Runtime) checkLinkCapacity(peer ident.NodeID, payload []byte) *txerror.Error {
-	if r.env.Links.CanSend(peer, payload) {
+	if r.env.Links.CanSend(peer, payload, r.env.Settings.MaxBulkBytes) {
 		return nil
 	}
 	return r.refuseRequest(countRetryAfter, "has reached the limit of %d bytes of unsent inputs and outputs for node %s",
-		link.MaxBacklogBytes, r.env.Topology.GetNode(peer).Name)
+		r.env.Settings.MaxBulkBytes, r.env.Topology.GetNode(peer).Name)
+}
+
+// countOutput follows the completion of a call with output. It fails a tree whose parallel calls have returned too much.
+func (c *Child) countOutput(output []byte) {
+	t := c.parent.tree
+	if len(output) > link.MaxUnlimitedBytes {
+		t.outputBytes += len(output)
+	}
+	if limit := t.runtime.env.Settings.MaxBulkBytes; c.parent.runningCount == 0 {
+		t.outputBytes = 0
+	} else if t.outputBytes > limit {
+		t.fenceTree(txerror.New(txerror.InvalidArgument, "parallel calls have returned %d bytes, above the limit %d", t.outputBytes, limit))
+	}
+}
+
+// uncountOutput follows the receipt of output by the caller's code.
+func (t *tree) uncountOutput(output []byte) {
+	if len(output) > link.MaxUnlimitedBytes {
+		t.outputBytes = max(t.outputBytes-len(output), 0)
+	}
 }

@@ -52,6 +52,9 @@ func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result)
 		a.decodeOutputs(a.getChildren(started), calls, results)
 	}
 	a.blockedCount--
+	for index := 0; a.tree.outputBytes > 0 && index < len(results); index++ {
+		a.tree.uncountOutput(results[index].Output)
+	}
 	for index, c := range a.getChildren(started) {
 		if c != nil {
 			results[index].Err = c.reportBatchResult(results[index].Err)

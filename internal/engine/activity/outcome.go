@@ -154,6 +154,7 @@ func (c *Child) reportResult() ([]byte, *txerror.Error) {
 		c.acceptChild()
 	}
 	c.forgetIfKnown()
+	c.parent.tree.uncountOutput(c.payload)
 	return c.payload, c.err
 }
 

@@ -64,6 +64,7 @@ func (c *Child) applyReply(reply *protocol.Reply) {
 	case reply.Status == protocol.ReplySucceeded:
 		c.hasWrites = reply.HasWrites
 		c.completeChild(reply.Result)
+		c.countOutput(reply.Result)
 	case reply.Status == protocol.ReplyFailed:
 		c.hasWrites = reply.HasWrites
 		c.failChild(c.getDataFailureStatus(), reply.Err)

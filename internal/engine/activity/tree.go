@@ -46,6 +46,8 @@ type tree struct {
 	timeoutAt     clock.Timestamp
 	localDeadline *time.Time
 	timer         timer.Timer
+	// outputBytes is the size of the large outputs that have arrived and that no caller has received.
+	outputBytes int
 	// knowledge lacks the facts in settledMask, until flushSettled.
 	knowledge nesting.Knowledge
 	// newFailures is nil unless reportFailures is queued.

@@ -23,9 +23,7 @@ const (
 	stepBytes = 2 << 20
 	// backlogInterval separates the calls of Flush while a link has a backlog.
 	backlogInterval = time.Millisecond
-	// MaxBacklogBytes is the backlog above which Outbox.CanSend refuses large payloads.
-	MaxBacklogBytes = 512 << 20
-	// maxQueuedCopyBytes bounds the other messages in a backlog. Above it they are lost.
+	// maxQueuedCopyBytes bounds the copied bytes in a backlog. Above it they are lost.
 	maxQueuedCopyBytes = 128 << 20
 	// typicalTrailerBytes is the capacity that a frame reserves for its trailer.
 	typicalTrailerBytes = 512

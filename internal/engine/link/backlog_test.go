@@ -58,13 +58,14 @@ func TestBacklogKeepsItsOrderWaitsForTransportAndYieldsToRaft(t *testing.T) {
 
 func TestFullBacklogRefusesOnlyLargePayloadsUntilItShrinks(t *testing.T) {
 	sender, receiver := newConnectedPair(t)
+	const limit = 64 << 20
 	result := make([]byte, 4<<20)
-	for sequence := range link.MaxBacklogBytes/len(result) + 2 {
+	for sequence := range limit/len(result) + 2 {
 		sender.Links.Send(2, newReply(sequence, result))
 	}
 	// The third frame takes the backlog below the limit, because the other fields of the replies count too.
 	for frameCount := range 4 {
-		if actual := sender.Links.CanSend(2, result); actual != (frameCount == 3) || !sender.Links.CanSend(2, result[:link.MaxUnlimitedBytes]) {
+		if actual := sender.Links.CanSend(2, result, limit); actual != (frameCount == 3) || !sender.Links.CanSend(2, result[:link.MaxUnlimitedBytes], limit) {
 			t.Fatalf("after %d frames CanSend is %t for a large result, or false for a small one", frameCount, actual)
 		}
 		sender.DeliverTo(receiver)

@@ -118,8 +118,8 @@ func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
 }
 
 // CanSend reports whether the backlog of the link to peer admits a call's arguments or a reply's result.
-func (o *Outbox) CanSend(peer ident.NodeID, payload []byte) bool {
-	return len(payload) <= MaxUnlimitedBytes || o.getPeerState(peer).BacklogBytes <= MaxBacklogBytes
+func (o *Outbox) CanSend(peer ident.NodeID, payload []byte, maxBacklogBytes int) bool {
+	return len(payload) <= MaxUnlimitedBytes || o.getPeerState(peer).BacklogBytes <= maxBacklogBytes
 }
 
 // Connect returns the incarnation to which Send addresses messages for peer. If the link is not

@@ -115,7 +115,7 @@ func (l *Leader) finishDirectRead(read *directRead) {
 		l.expireDirectRead(read)
 	case !l.IsServing():
 		l.abortDirectRead(read, txerror.New(txerror.Unavailable, "the lease of shard %s has ended", l.getName()))
-	case !env.Links.CanSend(read.caller, reply.Result):
+	case !env.Links.CanSend(read.caller, reply.Result, env.Settings.MaxBulkBytes):
 		l.abortDirectRead(read, txerror.New(txerror.Overloaded, "shard %s has too many unsent bytes for a result of %d",
 			l.getName(), len(reply.Result)))
 	default:

@@ -258,7 +258,8 @@ func BenchmarkShortTasks(b *testing.B) {
 }
 
 func TestOnlySpinningTasksGetProcessors(t *testing.T) {
-	const spinningCount, blockedCount = 3, 2 * maxExtraProcessors
+	const spinningCount, blockedCount = maxQueueLength + 1, 2 * maxExtraProcessors
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	scheduler, initialCount := newScheduler(t), runtime.GOMAXPROCS(0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var compensation sync.WaitGroup

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"runtime/metrics"
 	"time"
 
@@ -14,8 +15,11 @@ const (
 	sampleInterval = 50 * time.Millisecond
 	// maxExtraProcessors bounds the threads that compete with the node's loop for the machine's processors.
 	maxExtraProcessors = 64
-	// saturationCount is the number of spinning tasks from which IsSaturated is true.
-	saturationCount = 32
+	// Processors are added only after growthSampleCount samples in a row with more than maxQueueLength spinning tasks
+	// for each. In an overload, tasks that merely queue for their executor's mutex look like spinning ones.
+	growthSampleCount, maxQueueLength = 2, 4
+	// IsSaturated is true after saturationSampleCount samples in a row with saturationCount spinning tasks.
+	saturationSampleCount, saturationCount = 20, 32
 	// shrinkSampleCount is the number of samples after which unused processors are removed. Each change stops the world.
 	shrinkSampleCount = 20
 )
@@ -63,14 +67,14 @@ func (s *Scheduler) sampleLongTasks() int {
 // IsSaturated implements activity.Scheduler.
 func (s *Scheduler) IsSaturated() bool { return s.isSaturated.Load() }
 
-// CompensateSpinningTasks adds one to GOMAXPROCS for each task of schedulers that spins, until ctx ends.
+// CompensateSpinningTasks adds one to GOMAXPROCS for each task of schedulers that spins, while they delay other goroutines and until ctx ends.
 //
 // Go has no priorities, so the node's loop would wait 10 ms for each such task whenever it is preempted or polls a
 // socket, and its peers would elect other leaders. The kernel prefers a thread that mostly sleeps (journal/bounded-work.md).
 func CompensateSpinningTasks(ctx context.Context, logger *slog.Logger, schedulers ...*Scheduler) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
-	extraCount, surplusSampleCount := 0, 0
+	var extraCount, surplusSampleCount, congestedSampleCount, saturatedSampleCount int
 	setExtraCount := func(count int) {
 		if count != extraCount {
 			resource.AddProcessors(count - extraCount)
@@ -84,30 +88,40 @@ func CompensateSpinningTasks(ctx context.Context, logger *slog.Logger, scheduler
 			return
 		case <-ticker.C:
 		}
-		count := countSpinningTasks(schedulers)
-		if count >= saturationCount && extraCount < saturationCount {
+		count, isCongested := countSpinningTasks(schedulers)
+		congestedSampleCount = countConsecutive(congestedSampleCount, isCongested)
+		saturatedSampleCount = countConsecutive(saturatedSampleCount, count >= saturationCount)
+		if saturatedSampleCount == saturationSampleCount {
 			logger.Warn("many procedures compute without pause", "count", count)
 		}
 		for _, s := range schedulers {
-			s.isSaturated.Store(count >= saturationCount)
+			s.isSaturated.Store(saturatedSampleCount >= saturationSampleCount)
 		}
-		surplusSampleCount++
-		if count >= extraCount || surplusSampleCount == shrinkSampleCount {
+		surplusSampleCount = countConsecutive(surplusSampleCount, count < extraCount)
+		if congestedSampleCount >= growthSampleCount || surplusSampleCount == shrinkSampleCount {
 			setExtraCount(min(count, maxExtraProcessors))
 		}
 	}
 }
 
+func countConsecutive(count int, condition bool) int {
+	if !condition {
+		return 0
+	}
+	return count + 1
+}
+
 // countSpinningTasks tells spinning tasks from blocked ones by the number of goroutines that need a processor.
-func countSpinningTasks(schedulers []*Scheduler) (count int) {
+func countSpinningTasks(schedulers []*Scheduler) (count int, isCongested bool) {
 	for _, s := range schedulers {
 		count += s.sampleLongTasks()
 	}
 	if count == 0 {
-		return 0
+		return 0, false
 	}
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}}
 	metrics.Read(samples)
 	// One of the running goroutines is the caller.
-	return min(count, max(int(samples[0].Value.Uint64()+samples[1].Value.Uint64())-1, 0))
+	count = min(count, max(int(samples[0].Value.Uint64()+samples[1].Value.Uint64())-1, 0))
+	return count, count > maxQueueLength*runtime.GOMAXPROCS(0)
 }
