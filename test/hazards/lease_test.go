@@ -3,6 +3,8 @@ package hazards
 import (
 	"testing"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // Rule F4: leases and replicated locks.
@@ -12,11 +14,19 @@ import (
 func (s *scenario) readAtDeposedLeader() {
 	s.t.Helper()
 	reader := s.beginRoot(nodeA).callShard(shardX)
+	child := reader.callShard(shardY)
 	// A slow clock keeps X from resigning for lack of a quorum.
 	s.setClockRate(nodeX, 0.25)
 	s.partitionNode(nodeX, nodeB, nodeP, nodeQ)
+	// A node that hears X would answer with the successor's progress, which also stops X.
+	for _, receiver := range []ident.NodeID{nodeA, nodeY, nodeZ} {
+		s.holdLinks(receiver, nodeX)
+	}
 	s.commitWriter(x, y)
-	s.requireConsistentView(reader.tryRead(y), reader.tryRead(x))
+	first := child.readRecord(y)
+	child.returnFromBody(nil)
+	first.err = child.receiveReply()
+	s.requireConsistentView(first, reader.tryRead(x))
 }
 
 func TestNoLease(t *testing.T) { newScenario(t).readAtDeposedLeader() }

@@ -22,7 +22,7 @@ func listMutants() []mutant {
 
 func listDeadlineMutants() []mutant {
 	return []mutant{
-		newMutant("no-clock-merge", removeClockMerge),
+		newMutant("no-clock-merge", removeClockMerge, replaceText("engine/shard/commit.go", "Check(timestamp <= now", "Check(true")),
 		newMutant("restart-resumes-above-deadlines",
 			insertBefore("engine/shard/restore.go", "if h.flags&headerPrepared != 0 {", "l.env.Clock.Merge(h.release); ")),
 		newMutant("clock-doubt-stops-clock", insertAfter("protocol/clock/monitor.go", "case m.isRateDoubt():", " return 0;")),
