@@ -22,6 +22,8 @@ func (s *scenario) readAtDeposedLeader() {
 	for _, receiver := range []ident.NodeID{nodeA, nodeY, nodeZ} {
 		s.holdLinks(receiver, nodeX)
 	}
+	// The root aborts when it learns of the failover, and that must not reach the reader.
+	s.holdLinks(nodeX, nodeA)
 	s.commitWriter(x, y)
 	first := child.readRecord(y)
 	child.returnFromBody(nil)
