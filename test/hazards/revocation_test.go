@@ -37,6 +37,8 @@ func TestRevocationNotCarried(t *testing.T) {
 func TestRevocationDeltaLost(t *testing.T) {
 	s := newScenario(t)
 	requireCallFenced := s.stallAbort(s.beginRoot(nodeA))
+	// X and Z send Y their progress, and would deliver the revocation with it.
+	s.partitionNode(nodeY, nodeX, nodeZ)
 	for _, sender := range []ident.NodeID{nodeB, nodeP, nodeQ} {
 		s.cutLink(sender, nodeY)
 	}
@@ -46,7 +48,7 @@ func TestRevocationDeltaLost(t *testing.T) {
 	attempt.startAccess(y, y.newPut(1))
 	s.runFor(2 * deliveryDelay)
 	s.restoreLinks()
-	s.partitionNode(nodeA, nodeY)
+	s.partitionNode(nodeY, nodeA, nodeX, nodeZ)
 	s.cluster.GetLink(nodeB, nodeY).Reset()
 	attempt.abortTransaction()
 	s.commitWriter(x, y)

@@ -129,6 +129,7 @@ func listRevocationMutants() []mutant {
 		newMutant("revocation-expires-at-old-quiesce", replaceText("engine/activity/root.go", "Expiry: t.quiesce", "Expiry: t.age.Add(env.Policy.Deadline)")),
 		newMutant("revocation-before-term-entry",
 			insertAfter("consensus/group.go", "g.beginLeadership()", "; g.isServing = true; g.machine.BecomeLeader(g.term)"),
+			insertAfter("engine/replication/batch.go", "func (b *Batcher) CountApplied() {", " if !b.IsReplicating() { return };"),
 			disableCondition("consensus/group.go", "entry.GetTerm() == g.term")),
 		newMutant("revocation-overtakes-commit-list", disableCondition("engine/shard/outcomes.go", "t.IsPrepared() && t.ID.Term >= o.completeTerm")),
 	}
