@@ -58,13 +58,14 @@ func TestFinishedTakenAsAccepted(t *testing.T) {
 	s := newScenario(t)
 	root := s.beginRoot(nodeA)
 	child := root.callWithTimeout(shardX, 200*time.Millisecond)
-	child.writeRecords(1, x)
+	// The root never learns of Y, so only the retry's call can tell it of the failure.
+	child.writeRecords(1, y)
 	releaseLinks := s.holdLinks(nodeA, nodeX)
 	child.returnFromBody(nil)
 	s.requireSetup(child.receiveReply() != nil, "the call has not timed out")
 	releaseLinks()
-	if retry := root.tryRead(x); retry.err != nil || retry.value != 0 {
-		t.Fatalf("the retry of an aborted child read x=%d with error %v, expected x=0", retry.value, retry.err)
+	if retry := root.tryRead(y); retry.err != nil || retry.value != 0 {
+		t.Fatalf("the retry of an aborted child read y=%d with error %v, expected y=0", retry.value, retry.err)
 	}
 }
 

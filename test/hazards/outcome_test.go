@@ -117,6 +117,8 @@ func TestExtensionProlongsFailedDescendant(t *testing.T) {
 	s := newScenario(t)
 	parent := s.beginRoot(nodeA).callLongRunning(shardX)
 	parent.callWithTimeout(shardY, cohortPeriod).writeRecords(1, z)
+	// Z can then learn of the failure only from the root.
+	s.partitionNode(nodeZ, nodeX, nodeY)
 	s.requireReleasedWithin(deadline, z)
 	parent.readRecord(x)
 }
