@@ -15,6 +15,7 @@ encodings have entries of their own.
 | "Only a killed command leaves the partial file" | Each killed backup left a copy of the records. | The next replacement removes those that no process has locked. | `TestReplaceRemovesOnlyAbandonedPartialFiles` |
 | An overflow is `invalid_field` | A gRPC retry of an adjustment or a cancel reported it as definite, although it depends on the data. Found by reading. | It is `outcome_unknown` there. | `TestOverflowDecidesNoEarlierAttempt` |
 | The proto said that a rejected ID "stays usable" | It does not. | The comment | |
+| "A removed node's certificate stays valid" | It could run any transaction and had the operator right. | The client port refuses it. Peers give it only the topology and descriptors; a refused handshake would have kept it from deleting its replicas. | `TestRemovedNodeIsTrusted`, `TestFailedMachineIsReplaced` |
 
 | option for the repeated hold | verdict |
 | --- | --- |
@@ -28,7 +29,7 @@ encodings have entries of their own.
 
 | caveat | verdict |
 | --- | --- |
-| A removed node's certificate stays valid, and its log may hold records | A leak if its disk is not destroyed. A refusal on the client port alone would not close it, because the node learns of its removal over the peer port. |
+| A removed node's log may hold records | A leak if its disk is not destroyed. |
 | `export` and `load` move no booking, window or used ID to another cluster | A loss if they replace `backup` and `restore`. Rejected and adjustment IDs are stored as digests, which only a backup has. |
 | A `Hold` without `skipLocked` that fails after a lost call waits only 250 ms for its release | Until its release time, another ID's `skipLocked` booking can skip its windows. |
 | Bookings, rejected IDs and keys stay on disk; a key's age is on one wall clock | Needs a design for retention. |

@@ -152,6 +152,14 @@ func (h *Host) sendDigests(to ident.NodeID) {
 	h.config.Send(to, w.Data, false)
 }
 
+// AnswerDirectoryPull is Step for a node that may only read the descriptors. It ignores any other payload.
+func (h *Host) AnswerDirectoryPull(from ident.NodeID, payload []byte) {
+	r := wire.Reader{Data: payload}
+	if r.GetByte() == messageVersion && messageKind(r.GetByte()) == kindDirectoryDigests {
+		h.handleDirectoryDigests(from, &r)
+	}
+}
+
 func (h *Host) handleDirectoryDigests(from ident.NodeID, r *wire.Reader) {
 	hasPulled := r.GetBool()
 	for page := range slices.Chunk(h.directory.entries, pageLength) {

@@ -18,8 +18,13 @@ func (e *Engine) HandleFrame(from ident.NodeID, frame []byte) {
 }
 
 func (e *Engine) deliverFrame(source ident.NodeID, frame []byte) {
-	if e.isPeer(source) {
-		body := e.links.Receive(source, frame)
+	if !e.isPeer(source) {
+		return
+	}
+	body := e.links.Receive(source, frame)
+	if e.isExpelled(source) {
+		e.answerExpelledNode(source, body)
+	} else {
 		e.distributeMessages(source, e.links.GetPeerState(source), body)
 	}
 }

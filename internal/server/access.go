@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net/http"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
+	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -123,13 +125,24 @@ func (s *Server) authenticateRequest(request *http.Request) (*auth.Caller, error
 		return auth.Anonymous, nil
 	case len(request.TLS.PeerCertificates) > 0:
 		// Only the configuration for peerServerName asks for a certificate, and it accepts only a node's.
-		if !s.certificates.HasTrustedIssuer(request.TLS.PeerCertificates[0]) {
-			return nil, txerror.New(txerror.Unauthenticated, "the CA of this connection's certificate is no longer trusted")
-		}
-		return auth.Peer, nil
+		return s.authenticatePeer(request.TLS.PeerCertificates[0])
 	default:
 		return s.authenticator.AuthenticateRequest(request)
 	}
+}
+
+func (s *Server) authenticatePeer(certificate *x509.Certificate) (*auth.Caller, error) {
+	if !s.certificates.HasTrustedIssuer(certificate) {
+		return nil, txerror.New(txerror.Unauthenticated, "the CA of this connection's certificate is no longer trusted")
+	}
+	identity, err := certs.GetIdentity(certificate)
+	if err != nil {
+		return nil, txerror.New(txerror.Unauthenticated, "%v", err)
+	}
+	if node := s.GetTopology().GetNode(identity.NodeID); node != nil && node.IsRemoved {
+		return nil, txerror.New(txerror.Unauthenticated, "the certificate belongs to node %s, which is removed", node.Name)
+	}
+	return s.peerCallers.GetOrCreateCaller(identity.NodeID), nil
 }
 
 func isSharedPath(path string) bool {

@@ -75,7 +75,8 @@ type Server struct {
 	clientTLS     *tls.Config
 	authenticator *auth.Authenticator
 	// peerClient calls the client ports of other nodes.
-	peerClient *http.Client
+	peerClient  *http.Client
+	peerCallers auth.PeerSet
 
 	iterationCount atomic.Uint64
 	loopStall      stallDetector

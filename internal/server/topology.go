@@ -29,6 +29,11 @@ func (s *Server) handleTopology(next *topology.Topology) {
 	for _, node := range next.Nodes[knownCount:] {
 		s.transport.AddPeer(node.ID, s.describePeer(node.ID))
 	}
+	for _, node := range next.Nodes {
+		if node.IsRemoved {
+			s.peerCallers.RevokeCaller(node.ID)
+		}
+	}
 }
 
 func (s *Server) describePeer(id ident.NodeID) transport.Peer {
@@ -53,7 +58,8 @@ func (a adminService) ChangeTopology(ctx context.Context, request *connect.Reque
 		return nil, newArgumentError("%w", err)
 	}
 	cluster := a.server.config.Live.GetCluster()
-	controller := membership.Controller{Topology: cluster.GetTopology(), Cluster: controlledCluster{a.server.engine, ctx, a.server}, CheckTopology: cluster.CheckTopology}
+	controller := membership.Controller{Self: a.server.config.ID, Topology: cluster.GetTopology(),
+		Cluster: controlledCluster{a.server.engine, ctx, a.server}, CheckTopology: cluster.CheckTopology}
 	progress, err := controller.Advance(membership.Goal{Change: goal, Source: request.Msg.Source, SkipsHandover: request.Msg.SkipHandover})
 	if err != nil {
 		return nil, newArgumentError("%w", err)

@@ -225,7 +225,8 @@ func (s *simulation) checkFinalState(nodes []*harness.Node) {
 	s.waitUntilAbsent(func() string { return findLeak(nodes) })
 	s.faults.checkIntegrity()
 	s.runTask("the final state", func() {
-		node := drawElement(s.faults.generator, nodes...)
+		isRemoved := func(node *harness.Node) bool { return s.faults.topology.GetNode(node.GetID()).IsRemoved }
+		node := drawElement(s.faults.generator, slices.DeleteFunc(slices.Clone(nodes), isRemoved)...)
 		s.workload.readAllRecords(node, false)
 		s.workload.readAllRecords(node, true)
 	})

@@ -133,8 +133,11 @@ func (c *changer) reachGoal(goal membership.Goal) {
 			continue
 		}
 		layout := node.GetEngine().GetTopology()
-		progress, err := membership.Controller{Topology: layout, Cluster: controlledCluster{c, node.GetEngine(), node}}.Advance(goal)
+		progress, err := membership.Controller{Self: node.GetID(), Topology: layout, Cluster: controlledCluster{c, node.GetEngine(), node}}.Advance(goal)
 		c.cluster.Tracef("topology step at node %d in version %d: %+v", node.GetID(), layout.GetVersion(), progress)
+		if err != nil && layout.GetNode(node.GetID()).IsRemoved {
+			continue
+		}
 		if err != nil {
 			c.cluster.Failf("goal %+v failed: %v", goal, err)
 		}

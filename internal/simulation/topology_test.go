@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -136,5 +137,39 @@ func TestSnapshotThatOmitsASite(t *testing.T) {
 	}
 	if _, err := scan.OpenCluster(t.Context(), run, s.topology.GetInitial()); err == nil || !strings.Contains(err.Error(), "site added has joined") {
 		t.Errorf("error = %v, expected it to name the added site", err)
+	}
+}
+
+// The removed node hears nothing, and so acts like one that ignores its removal.
+func TestRemovedNodeIsTrusted(t *testing.T) {
+	s := startScenario(t, protocol.NewSettings())
+	removed := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "removed"})
+	writeValue := func(value int64) activityBody {
+		return func(root *activity.Activity) error { return s.writeCounter(root, 3, "x", value) }
+	}
+	s.commitTransaction(removed.GetID(), writeValue(1))
+	for id := ident.NodeID(1); id <= siteCount; id++ {
+		s.GetLink(id, removed.GetID()).Hold()
+	}
+	if err := s.proposeChange(s.topology, topology.Change{Kind: topology.ChangeRemoveNode, Node: "removed"}); err != nil {
+		t.Fatal(err)
+	}
+	s.RunFor(2 * time.Second)
+	call := s.submitTransaction(removed.GetID(), writeValue(2))
+	group := s.topology.FindGroup("site-3/shard-1")
+	removed.GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: []ident.NodeID{3, 6, 7}})
+	s.RunFor(time.Second)
+	s.requireCounter(1, 3, "x", 1)
+	if d := s.GetNode(3).GetEngine().GetTopology().FindDescriptor(group.ID); d.Epoch != 0 {
+		t.Errorf("the removed node has changed a descriptor to %+v", *d)
+	}
+
+	for id := ident.NodeID(1); id <= siteCount; id++ {
+		s.GetLink(id, removed.GetID()).Release()
+	}
+	s.waitForResponse(call)
+	s.waitUntil("the node learns of its removal", func() bool { return removed.GetEngine().GetTopology().FindNode("removed").IsRemoved })
+	if err := s.waitForResponse(s.submitTransaction(removed.GetID(), writeValue(3))).Err; err == nil || err.Code != txerror.Unavailable {
+		t.Errorf("error = %v at the removed node, expected unavailable", err)
 	}
 }

@@ -6,6 +6,8 @@ func listSimulationMutants() []mutant {
 	return []mutant{
 		newMutant("failed-leader-uses-round", replaceText("engine/executor.go", "if len(e.proposals) > 0 {", "if true {")),
 		newMutant("late-call-blames-shard", replaceText("engine/activity/extension.go", "c.cancelCall(c.newExtensionError())", "c.cancelCall(c.newLossError())")),
+		newMutant("removed-node-is-trusted",
+			replaceText("engine/network.go", "e.isExpelled(source)", "false")).withTestDirectory("internal/simulation"),
 		newMutant("divergent-replica-returns", replaceText("consensus/routing.go", "g.detectDivergence(message)", "")),
 		newMutant("discarded-replica-keeps-progress",
 			disableCondition("consensus/recovery.go", "m.matchIndex > 0")).withTestDirectory(consensusTests),

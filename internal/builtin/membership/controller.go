@@ -53,6 +53,8 @@ type Progress struct {
 // Controller takes one step from a committed topology, which need not be the newest. Several
 // controllers may run at once, and any of them may stop at any time.
 type Controller struct {
+	// Self is the node that takes the step.
+	Self     ident.NodeID
 	Topology *topology.Topology
 	Cluster  Cluster
 	// CheckTopology, if not nil, may refuse the result of a change.
@@ -64,8 +66,11 @@ type Controller struct {
 // Advance requests the moves that goal needs, or commits one change. The caller repeats it, with the newest
 // topology that it knows, until the result is done. An error reports that goal is impossible.
 func (c Controller) Advance(goal Goal) (Progress, error) {
+	if self := c.Topology.GetNode(c.Self); self != nil && self.IsRemoved {
+		return c.confirmOwnRemoval(self, goal.Change)
+	}
 	c.states = map[ident.NodeID]*NodeState{}
-	work, err := planner{layout: c.Topology, probe: c.Cluster.ProbeNode}.planGoal(goal)
+	work, err := planner{self: c.Self, layout: c.Topology, probe: c.Cluster.ProbeNode}.planGoal(goal)
 	if err == nil && len(work.moves)+len(work.awaited) > 0 {
 		return c.advanceMoves(work, goal.SkipsHandover), nil
 	}
@@ -83,6 +88,16 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 		return Progress{WaitReason: reason}, nil
 	}
 	return c.commitTopology(next), nil
+}
+
+// confirmOwnRemoval is the only step of a removed node, which can run no transaction.
+func (c Controller) confirmOwnRemoval(self *topology.Node, change topology.Change) (Progress, error) {
+	site := &c.Topology.Sites[self.Site]
+	if change.Kind == topology.ChangeRemoveNode && change.Node == self.Name ||
+		change.Kind == topology.ChangeRemoveSite && change.Site == site.Name && len(site.Nodes) == 0 {
+		return Progress{IsDone: true}, nil
+	}
+	return Progress{}, fmt.Errorf("node %s is removed from the cluster; send the command to another node", self.Name)
 }
 
 // confirmError returns err unless a later version or descriptor exists, which may make goal possible.

@@ -38,6 +38,7 @@ type plan struct {
 
 // planner derives plans from one node's directory, which may be out of date.
 type planner struct {
+	self   ident.NodeID
 	layout *topology.Topology
 	probe  Prober
 }
@@ -152,7 +153,7 @@ func (p planner) planRebalance() (result plan) {
 	return result
 }
 
-// planRemoval moves the replicas of all of leaving, and removes the first of them.
+// planRemoval moves the replicas of all of leaving, and removes one of them.
 func (p planner) planRemoval(leaving []ident.NodeID) (result plan, err error) {
 	if len(leaving) == 0 {
 		return plan{}, nil
@@ -162,7 +163,8 @@ func (p planner) planRemoval(leaving []ident.NodeID) (result plan, err error) {
 	remainingSites := slices.DeleteFunc(slices.Clone(layout.Sites), func(site topology.Site) bool {
 		return len(excludeNodes(site.Nodes, leaving...)) == 0
 	})
-	first := layout.GetNode(leaving[0])
+	// A removed node can commit no further change.
+	first := layout.GetNode(cmp.Or(findNode(leaving, func(id ident.NodeID) bool { return id != p.self }), p.self))
 	if len(remainingSites) < topology.ReplicaCount {
 		return plan{}, fmt.Errorf("site %s would have no node, and a cluster needs nodes at %d sites; add its replacement first",
 			layout.Sites[first.Site].Name, topology.ReplicaCount)

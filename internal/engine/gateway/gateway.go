@@ -86,6 +86,10 @@ func (g *Gateway) Submit(request *protocol.Request, done func(protocol.Response)
 		done(protocol.Response{Err: err})
 		return nil
 	}
+	if self := g.env.Topology.GetNode(g.env.Self); self.IsRemoved {
+		done(protocol.Response{Err: txerror.New(txerror.Unavailable, "node %s is removed from the cluster", self.Name)})
+		return nil
+	}
 	switch request.Kind {
 	case protocol.RequestRunSnapshot:
 		return g.submitSnapshot(request, done)

@@ -129,15 +129,13 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 	}
 	received := l.received[metadata.sender]
 	previous := received.sequence
-	if r.Err != nil || metadata.sender == 0 || metadata.sequence <= previous || !s.config.Clock.Observe(l.peer, metadata.sample) {
+	if r.Err != nil || metadata.sender == 0 || metadata.sequence <= previous {
 		return nil, false
 	}
-	s.mergeChanges(&r, l)
-	if s.config.Revocations.Merge(&r); r.Err != nil {
+	isMerged := s.mergeTrailer(&r, l, &metadata)
+	if !isMerged {
 		return nil, false
 	}
-	l.lastHeard, s.hasHeard = s.config.Clock.GetElapsed(), true
-	s.lastHeard = l.lastHeard
 
 	wasConnected := l.isConnected()
 	hasRestarted := l.incarnation != 0 && l.incarnation != metadata.sender
@@ -157,6 +155,9 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 	hasRevocations := metadata.baseVersion <= l.peerVersion
 	if isAddressed && !hasRevocations && len(body) > 0 {
 		hasGap, hasLoss, received.lostSequence = true, true, metadata.sequence
+	}
+	if l.isExpelled && len(body) > 0 {
+		hasGap, received.lostSequence = true, metadata.sequence
 	}
 	received.sequence = metadata.sequence
 	l.received[metadata.sender] = received
@@ -178,7 +179,7 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 	if hasRestarted || !wasConnected {
 		s.config.Listener.HandleConnect(l.peer)
 	}
-	if s.config.Section != nil {
+	if s.config.Section != nil && !l.isExpelled {
 		s.sectionReader = r
 		s.config.Section.MergeSection(&s.sectionReader, l.peer)
 	}
@@ -186,4 +187,23 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 		return nil, len(body) == 0
 	}
 	return body, true
+}
+
+// mergeTrailer merges the sender's clock, topology and revocations, and reports whether the frame may be used.
+func (s *Set) mergeTrailer(r *wire.Reader, l *link, metadata *trailer) bool {
+	if l.isExpelled {
+		s.mergeChanges(r, l)
+		return r.Err == nil
+	}
+	if !s.config.Clock.Observe(l.peer, metadata.sample) {
+		return false
+	}
+	s.mergeChanges(r, l)
+	s.config.Revocations.Merge(r)
+	if r.Err != nil {
+		return false
+	}
+	l.lastHeard, s.hasHeard = s.config.Clock.GetElapsed(), true
+	s.lastHeard = l.lastHeard
+	return true
 }

@@ -94,6 +94,7 @@ type link struct {
 	// sentVersion is the newest revocation in the frames after resendSequence, or 0. Later frames omit
 	// it, until the peer reports the loss of one of those.
 	sentVersion, resendSequence uint64
+	isExpelled                  bool
 	// topologyVersion is that of the peer's last frame.
 	topologyVersion int
 

@@ -3,6 +3,7 @@ package link
 import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -16,6 +17,17 @@ func (s *Set) SetTopology(nodeCount int, changes []topology.Change, hasNoRaftPee
 	s.links = container.Extend(s.links, nodeCount+1)
 	s.hasOutdatedPeer = true
 	s.RepeatChanges()
+}
+
+// SetExpelled makes Receive merge nothing from the frames of peer, and report their messages to it as lost. The
+// caller must not trust those messages.
+func (s *Set) SetExpelled(peer ident.NodeID, isExpelled bool) {
+	s.getLink(peer).isExpelled = isExpelled
+}
+
+// IsExpelled returns the last argument of SetExpelled for peer.
+func (s *Set) IsExpelled(peer ident.NodeID) bool {
+	return s.links[peer] != nil && s.links[peer].isExpelled
 }
 
 // RepeatChanges sends a frame to each connected peer that has not confirmed the node's topology.
@@ -47,7 +59,7 @@ func (s *Set) encodeChanges(w *wire.Writer, l *link) {
 func (s *Set) mergeChanges(r *wire.Reader, l *link) {
 	version, changes, ownVersion := int(r.GetUint32()), topology.GetChanges(r), len(s.config.Changes)
 	// A frame for an earlier incarnation may omit changes which that one had.
-	if newCount := version - ownVersion; r.Err == nil && newCount > 0 && newCount <= len(changes) {
+	if newCount := version - ownVersion; r.Err == nil && newCount > 0 && newCount <= len(changes) && !l.isExpelled {
 		// SetTopology must not send the changes back.
 		l.topologyVersion = version
 		if s.config.Listener.HandleChanges(changes[len(changes)-newCount:]) != nil {

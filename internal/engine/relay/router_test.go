@@ -211,3 +211,21 @@ func TestInvalidEnvelopesAreDropped(t *testing.T) {
 		t.Errorf("%d frames were dropped and %d delivered, expected 3 and 0", droppedCount, len(n.delivered))
 	}
 }
+
+func TestExpelledNodeSendsOnlyItsOwnFrames(t *testing.T) {
+	n := newNetwork(t)
+	receiver, sender := n.routers[destinationID-1], n.routers[sourceID-1]
+	receiver.config.IsExpelled = func(peer ident.NodeID) bool { return peer == sourceID }
+	for _, source := range []ident.NodeID{replicaPeerID, sourceID} {
+		sender.queueEnvelope(destinationID, envelope{source: source, destination: destinationID, frame: []byte("frame")})
+	}
+	sender.Flush(time.Second)
+	for _, p := range n.inFlight {
+		if p.to == destinationID {
+			receiver.Receive(p.from, p.data)
+		}
+	}
+	if len(n.delivered) != 1 || n.delivered[0].from != sourceID {
+		t.Errorf("delivered frames are %v, expected only that of node %d", n.delivered, sourceID)
+	}
+}

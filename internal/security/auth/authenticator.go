@@ -24,12 +24,14 @@ type Caller struct {
 	revoke   context.CancelFunc
 }
 
-var (
-	// Anonymous is every caller of a node that does not authenticate, and the node's own code.
-	Anonymous = &Caller{rights: knownRights, validity: context.Background()}
-	// Peer is another node that gathers status. No client can have its name.
-	Peer = &Caller{Name: "(node)", rights: []Right{RightOperator}, validity: context.Background()}
-)
+// Anonymous is every caller of a node that does not authenticate, and the node's own code.
+var Anonymous = &Caller{rights: knownRights, validity: context.Background()}
+
+func newRevocableCaller(name string, rights []Right) *Caller {
+	caller := &Caller{Name: name, rights: rights}
+	caller.validity, caller.revoke = context.WithCancel(context.Background())
+	return caller
+}
 
 // HasRight reports whether the caller has right, or one that includes it.
 func (c *Caller) HasRight(right Right) bool {
@@ -113,8 +115,7 @@ func (a *Authenticator) reloadClients() (isChanged bool, err error) {
 		rights := slices.Sorted(slices.Values(client.Rights))
 		caller := previous[client.TokenHash]
 		if caller == nil || caller.Name != client.Name || !slices.Equal(caller.rights, rights) {
-			caller, isChanged = &Caller{Name: client.Name, rights: rights}, true
-			caller.validity, caller.revoke = context.WithCancel(context.Background())
+			caller, isChanged = newRevocableCaller(client.Name, rights), true
 		}
 		next[client.TokenHash] = caller
 	}
