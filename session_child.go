@@ -58,19 +58,44 @@ func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild
 	ctx, cancel := context.WithCancel(ctx)
 	c := s.addChild(cancel)
 	c.caller = auth.GetCaller(ctx)
-	go func() {
-		hasReturned := false
-		defer func() {
-			if !hasReturned {
-				c.runErr = txerror.New(CodeInternal, "subtransaction panicked: %v", cmp.Or(recover(), any("runtime.Goexit")))
-			}
-			cancel()
-			close(c.done)
-		}()
-		c.result, c.runErr = run(ctx, c.id)
-		hasReturned = true
-	}()
+	go runRecovering(func() (err error) {
+		c.result, err = run(ctx, c.id)
+		return err
+	}, func(err error) {
+		c.runErr = err
+		cancel()
+		close(c.done)
+	})
 	return c
+}
+
+// runRecovering passes the result of run to finish. A panic or runtime.Goexit becomes an error.
+func runRecovering(run func() error, finish func(error)) {
+	var err error
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			err = txerror.New(CodeInternal, "subtransaction panicked: %v", cmp.Or(recover(), any("runtime.Goexit")))
+		}
+		finish(err)
+	}()
+	err = run()
+	hasReturned = true
+}
+
+// detachBody returns a function that runs body on another goroutine, and waits for it only until its context ends.
+// The subtransaction then aborts at once, so a body that ignores its context does not delay its parent.
+func detachBody(body func(context.Context, *Tx) error) func(context.Context, *Tx) error {
+	return func(ctx context.Context, tx *Tx) error {
+		result := make(chan error, 1)
+		go runRecovering(func() error { return body(ctx, tx) }, func(err error) { result <- err })
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return txerror.ConvertContext(ctx)
+		}
+	}
 }
 
 // waitUntilDone also waits after ctx has ended, because only the result tells whether the child has succeeded.

@@ -88,7 +88,7 @@ func (e sessionExecutor) runSubtransaction(ctx context.Context, id uint64, body 
 
 func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) hosting.Child {
 	c := e.session.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
-		return nil, e.runSubtransaction(ctx, id, body)
+		return nil, e.runSubtransaction(ctx, id, detachBody(body))
 	})
 	c.hasBody = true
 	return c
