@@ -1,6 +1,7 @@
 package fencetx_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -246,4 +247,85 @@ func TestSiblingDeadlockNeedsOneRetry(t *testing.T) {
 	requireNoError(t, runRoot(ctx, client, runSiblings, fencetx.WithMaxAttempts(2)))
 	requireNoError(t, client.RunTransaction(ctx, runSiblings, fencetx.WithMaxAttempts(2)))
 	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 2 * siblingCount})
+}
+
+// runInBothModes runs body as a procedure and as an interactive transaction.
+func runInBothModes(ctx context.Context, t *testing.T, client *fencetx.Client, body func(context.Context, *fencetx.Tx) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	requireNoError(t, runRoot(ctx, client, body))
+	requireNoError(t, client.RunTransaction(ctx, body))
+}
+
+// The first attempt always deadlocks, because each child waits for the other's read.
+func TestSerialRetryProceedsBesideAnEndlessFuture(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: sessionDeadline, StableLeaders: true})
+	undone, written, contended := newKeys(t)
+	runInBothModes(ctx, t, cluster.GetClient(0), func(ctx context.Context, tx *fencetx.Tx) error {
+		if err := runDeadlockingChildren(ctx, tx, contended, sessionDeadline/5); err != nil {
+			return err
+		}
+		hasWritten := make(chan struct{})
+		endless := tx.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+			err := tx.PutCounter(ctx, undone, 1)
+			close(hasWritten)
+			<-ctx.Done()
+			return err
+		})
+		defer endless.Cancel()
+		<-hasWritten
+		return tx.PutCounter(ctx, written, 1)
+	})
+	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{undone: absent, written: 1, contended: 4})
+}
+
+func TestSlowSiblingsRunOneAtATimeInTheEnd(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: sessionDeadline, StableLeaders: true})
+	_, _, contended := newKeys(t)
+	runInBothModes(ctx, t, cluster.GetClient(0), func(ctx context.Context, tx *fencetx.Tx) error {
+		return runDeadlockingChildren(ctx, tx, contended, sessionDeadline*3/4)
+	})
+	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{contended: 4})
+}
+
+// runDeadlockingChildren increments key in two children. Each waits up to timeout for the other between its read and its write.
+func runDeadlockingChildren(ctx context.Context, tx *fencetx.Tx, key fencetx.Key, timeout time.Duration) error {
+	rendezvous := make(chan struct{})
+	body := func(ctx context.Context, tx *fencetx.Tx) error {
+		value, err := tx.GetCounter(ctx, key)
+		if err != nil && !errors.Is(err, fencetx.ErrNotFound) {
+			return err
+		}
+		select {
+		case rendezvous <- struct{}{}:
+		case <-rendezvous:
+		case <-time.After(timeout):
+		}
+		return tx.PutCounter(ctx, key, value+1)
+	}
+	first, second := tx.StartChild(ctx, body), tx.StartChild(ctx, body)
+	_, firstErr := first.Wait(ctx)
+	_, secondErr := second.Wait(ctx)
+	return cmp.Or(firstErr, secondErr)
+}
+
+func TestParentDoesNotWaitForACanceledBody(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	_, written, undone := newKeys(t)
+	unblocked, unblock := context.WithTimeout(ctx, 30*time.Second)
+	defer unblock()
+	runInBothModes(ctx, t, cluster.GetClient(0), func(ctx context.Context, tx *fencetx.Tx) error {
+		hasWritten := make(chan struct{})
+		child := tx.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+			err := tx.PutCounter(ctx, undone, 1)
+			close(hasWritten)
+			<-unblocked.Done()
+			return err
+		})
+		<-hasWritten
+		child.Cancel()
+		return tx.PutCounter(ctx, written, 1)
+	})
+	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{written: 1, undone: absent})
 }

@@ -27,6 +27,14 @@ The lock gates operations and not the start of a child, because a client may ope
 node remembers the transaction by its age, which a retry keeps, so no client needed a change. Restarting the root inside the engine would have
 broken `WithMaxAttempts(1)`. The unary `Run`, whose callers often drop the age, repeats once by itself.
 
+A future that ran until it was cancelled kept that lock, and so blocked the parent that would have cancelled it.
+
+| option | result |
+| --- | --- |
+| Let an ancestor's operation pass the lock | Not built. A hedged pair of calls would still block. |
+| Fail the wait, and make the next retry parallel | Not built. A program with both patterns would alternate for ever. |
+| **Exempt a child that blocks a relative for half a deadline** | Chosen. Slower siblings can deadlock again, so a root doubles the time after each deadlock. A called activity does not know the count, and keeps the first time. |
+
 ## A starving writer
 
 One-shot work does not wait for an open interactive transaction. Three clients that kept reading a record for 200 ms each made a writer fail 176

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"time"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -15,6 +17,7 @@ type attempt struct {
 	age         clock.Timestamp
 	// hasDeadlock reports that the client has received the error of a deadlock among siblings.
 	hasDeadlock bool
+	finishedAt  time.Duration
 }
 
 func isSiblingDeadlock(err *txerror.Error) bool {
@@ -32,10 +35,14 @@ func (w *workload) drawRetryNode(previous attempt) *harness.Node {
 // finishAttempt checks that a serial retry had no deadlock, and returns what the next transaction keeps of current.
 func (w *workload) finishAttempt(previous, current attempt) attempt {
 	id := current.transaction.id
+	current.finishedAt = w.cluster.GetTime()
 	if previous.hasDeadlock && previous.age == current.age &&
 		previous.transaction.id.Coordinator == id.Coordinator && previous.transaction.id.Term == id.Term {
 		w.countChildEvent("serial_retry")
-		if current.hasDeadlock {
+		// A child that blocks its relatives for half a deadline runs concurrently again.
+		mayHaveExemption := current.finishedAt-previous.finishedAt >= w.settings.Deadline/2 || w.faults.config.HasClockFaults
+		previous.finishedAt = current.finishedAt
+		if current.hasDeadlock && !mayHaveExemption {
 			w.cluster.Failf("siblings deadlocked in the serial retry %s", current.transaction)
 		}
 		// Deadlocks are rare, so each is followed by several serial transactions.

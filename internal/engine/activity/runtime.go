@@ -57,8 +57,8 @@ type Runtime struct {
 	oneShotCount     int
 	snapshotSequence uint64
 	abortCauses      container.RecentMap[ident.TransactionID, abortCause]
-	// deadlockedAges has the ages of the transactions whose retries are serial.
-	deadlockedAges  container.RecentMap[clock.Timestamp, bool]
+	// deadlockCounts has the number of deadlocks among siblings for the age of each transaction whose retries are serial.
+	deadlockCounts  container.RecentMap[clock.Timestamp, int]
 	pendingReleases map[ident.TransactionID]*pendingRelease
 
 	// These messages and lists are reused, because each is encoded as soon as it is filled.
