@@ -30,7 +30,7 @@ type checkpointState struct {
 	// manifest is the durable one.
 	manifest        manifest
 	stateChunkCount int
-	// storedBytes estimates the size of the checkpoint, and so of a snapshot.
+	// storedBytes estimates the compressed size of the checkpoint, which is a lower bound for a snapshot.
 	storedBytes int
 	// checkpoint is nil unless one is being written.
 	checkpoint *pendingCheckpoint

@@ -19,8 +19,8 @@ import (
 const (
 	// digestEntryTag is the whole data of a digest entry.
 	digestEntryTag = 0xFD
-	// digestBytesPerInterval is the size of a checkpoint that adds one DigestInterval between its digests.
-	digestBytesPerInterval = 16 << 20
+	// digestBytesPerInterval is the stored size of a checkpoint that adds one DigestInterval between digests.
+	digestBytesPerInterval = 8 << 20
 	maxDigestIntervals     = 360
 	// A node hashes at most this much in one tick, which takes about 0.1 ms.
 	digestPairsPerTick, digestBytesPerTick = 256, 64 << 10

@@ -32,8 +32,18 @@ func generateCheckpoint(random *rand.Rand) storage.Batch {
 	return batch
 }
 
+// measureGets returns the mean CPU time of a Get in nanoseconds.
+func measureGets(b *testing.B, store *Store, keys [][]byte) float64 {
+	initialCPU := storagetest.GetCPUTime(b)
+	for _, key := range keys {
+		_, err := store.Get(key)
+		storagetest.RequireNoError(b, err)
+	}
+	return float64(storagetest.GetCPUTime(b)-initialCPU) / float64(len(keys))
+}
+
 // BenchmarkCheckpoint reports the CPU time per key, sorting and compactions included, and then the
-// time to get an absent key. Compaction cost depends on the batch count: use -benchtime=25x.
+// times to get an absent and a stored key. Compaction cost depends on the batch count: use -benchtime=25x.
 func BenchmarkCheckpoint(b *testing.B) {
 	const getCount = 100_000
 	directory, random := b.TempDir(), rand.New(rand.NewPCG(1, 1))
@@ -41,10 +51,14 @@ func BenchmarkCheckpoint(b *testing.B) {
 	store, err := Open(directory, Options{})
 	storagetest.RequireNoError(b, err)
 	var cpuTime time.Duration
+	var storedKeys [][]byte
 	keyCount := 0
 	for b.Loop() {
 		batch := generateCheckpoint(random)
 		keyCount += len(batch.Writes)
+		for index := 0; index < 4000; index += 2 {
+			storedKeys = append(storedKeys, batch.Writes[index].Key)
+		}
 		initialCPU := storagetest.GetCPUTime(b)
 		store.Commit(batch)
 		for isBusy := true; isBusy; {
@@ -61,12 +75,8 @@ func BenchmarkCheckpoint(b *testing.B) {
 	for index := range absentKeys {
 		absentKeys[index] = generateBookingKey(random)
 	}
-	start := time.Now()
-	for _, key := range absentKeys {
-		_, err := store.Get(key)
-		storagetest.RequireNoError(b, err)
-	}
-	b.ReportMetric(float64(time.Since(start).Nanoseconds())/getCount, "ns/absent-get")
+	b.ReportMetric(measureGets(b, store, absentKeys), "cpu-ns/absent-get")
+	b.ReportMetric(measureGets(b, store, storedKeys), "cpu-ns/stored-get")
 	b.ReportMetric(float64(cpuTime.Nanoseconds())/float64(keyCount), "cpu-ns/key")
 	b.ReportMetric(float64(store.db.Metrics().Total().TablesSize>>20), "MiB")
 	storagetest.RequireNoError(b, store.Close())

@@ -16,7 +16,7 @@ const (
 	minFilterWordCount = 16 << 10
 	filterGrowthFactor = 4
 	// tableBytesPerWord sizes the first filter of an existing store.
-	tableBytesPerWord = 512
+	tableBytesPerWord = 256
 	// keysPerScanStep bounds the time for which the scan delays a batch or Close.
 	keysPerScanStep = 16 << 10
 	// maxStagedKeys is the number of additions whose cache misses are overlapped.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/galloway-freight/fencetx/internal/resource"
@@ -89,7 +90,9 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	// The other levels inherit this.
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	result.Experimental.EnableColumnarBlocks = func() bool { return false }
-	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
+		return pebble.UniformDBCompressionSettings(sstable.SnappyCompression)
+	})
 	result.EnsureDefaults()
 	return result
 }

@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"crypto/rand"
 	"sync/atomic"
 	"testing"
 
@@ -40,6 +41,7 @@ func TestCompactionOutputReachesPacer(t *testing.T) {
 	s.db, err = pebble.Open(s.directory, s.pebbleOptions)
 	storagetest.RequireNoError(t, err)
 	value := make([]byte, 10_000)
+	_, _ = rand.Read(value) // incompressible
 	for range 2 {
 		storagetest.RequireNoError(t, s.ingestBatch(&storage.Batch{Writes: []storage.Write{{Key: []byte("key"), Value: value}}}))
 	}
