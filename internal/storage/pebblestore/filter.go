@@ -14,7 +14,8 @@ const (
 	// maxKeysPerWord is the load at which a filter of the maximum size is not worth the rest of its scan.
 	maxKeysPerWord     = 16
 	minFilterWordCount = 16 << 10
-	filterGrowthFactor = 4
+	// filterGrowthFactor is large because each growth scans the whole store.
+	filterGrowthFactor = 16
 	// tableBytesPerWord sizes the first filter of an existing store.
 	tableBytesPerWord = 256
 	// keysPerScanStep bounds the time for which the scan delays a batch or Close.
