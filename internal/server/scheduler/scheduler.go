@@ -6,7 +6,7 @@
 // parallel for a while: a worker that takes a task first makes sure that a spare one has been woken.
 //
 // Each switch between goroutines wakes an idle thread. A driver under load therefore calls RequestStep, with which
-// one worker runs both the driver's code and the tasks.
+// one worker runs both the driver's code and the tasks. Tasks are coroutines of the worker, so it also stays when they park.
 //
 // Invariant: a task that blocks, or calls runtime.Goexit, delays the others by at most one Yield.
 package scheduler
@@ -18,19 +18,24 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/server/scheduler/goroutine"
 )
 
 const (
 	// maxIdleWorkers bounds the goroutines that remain after a burst of blocked tasks.
 	maxIdleWorkers = 512
+	// maxIdleCoroutines exceeds the fluctuation of the number of parked tasks under load.
+	maxIdleCoroutines = 2048
 	// maxIdleQueueCapacity bounds the queue memory that remains after a burst.
 	maxIdleQueueCapacity = 1 << 14
 	// ProgressInterval separates the checks for a blocked task, which ends a Yield early.
 	ProgressInterval = 2 * time.Millisecond
 	// A Yield has stalled if it ends that way, or times out with a mean task duration above maxShortTaskDuration.
-	// One stall is usually a descheduled thread; maxStallCount in a row make the scheduler parallel for parallelPeriod.
+	// On a busy machine most stalls are a descheduled thread. maxStallCount in a row make the scheduler parallel for
+	// parallelPeriod, and so do renewalStallCount directly after such a period.
 	maxShortTaskDuration = 125 * time.Microsecond
-	maxStallCount        = 3
+	maxStallCount        = 8
+	renewalStallCount    = 2
 	parallelPeriod       = 100 * time.Millisecond
 )
 
@@ -48,6 +53,11 @@ type Scheduler struct {
 	isYielding, isParallel bool
 	// These times are relative to origin. progressTime is that of the last task switch within a Yield.
 	yieldStart, yieldDeadline, progressTime, parallelUntil time.Duration
+
+	// hasCoroutines is goroutine.IsSupported. lastCoroutine is the one that a worker resumed last.
+	hasCoroutines  bool
+	lastCoroutine  atomic.Pointer[coroutine]
+	idleCoroutines []*coroutine
 
 	driver          Driver
 	phase           stepPhase
@@ -67,7 +77,8 @@ type Scheduler struct {
 
 // New returns a Scheduler with no workers.
 func New() *Scheduler {
-	s := &Scheduler{yieldDone: make(chan struct{}, 1), yieldTimer: time.NewTimer(0), origin: time.Now()}
+	s := &Scheduler{yieldDone: make(chan struct{}, 1), yieldTimer: time.NewTimer(0), origin: time.Now(),
+		hasCoroutines: goroutine.IsSupported()}
 	s.yieldTimer.Stop()
 	s.parkers.New = func() any { return &parker{scheduler: s, resume: make(chan struct{}, 1)} }
 	return s
@@ -113,16 +124,10 @@ func (s *Scheduler) runWorker() {
 				s.advanceStep()
 				continue
 			}
-			task := s.takeTask()
-			if p, isParked := task.(*parker); isParked {
-				s.counts.unparkedCount++
-				// The resumed task's own worker takes over the queue, which keeps the work on this processor.
-				if p.Run(); !s.isParallel {
-					break
-				}
-				continue
+			isReplaced := s.runTask(s.takeTask())
+			if isReplaced {
+				break
 			}
-			s.runTask(task)
 		}
 		if s.isClosed || len(s.idleWorkers) >= maxIdleWorkers {
 			s.mutex.Unlock()
@@ -133,19 +138,23 @@ func (s *Scheduler) runWorker() {
 	}
 }
 
-// runTask releases the mutex while task runs. After a runtime.Goexit it stays released.
-func (s *Scheduler) runTask(task activity.Task) {
-	sampleNumber, hasReturned := s.counts.countStart(), false
-	s.mutex.Unlock()
-	defer func() {
-		s.mutex.Lock()
-		s.counts.countEnd(sampleNumber)
-		if !hasReturned {
-			s.mutex.Unlock()
-		}
-	}()
-	task.Run()
-	hasReturned = true
+// runTask starts or resumes task. With isReplaced, the worker of a resumed task takes over the queue, which keeps the
+// work on this processor. The caller holds the mutex.
+func (s *Scheduler) runTask(task activity.Task) (isReplaced bool) {
+	p, isParked := task.(*parker)
+	if !isParked {
+		c := s.acquireCoroutine()
+		c.task = task
+		s.runCoroutine(c)
+		return false
+	}
+	if p.suspended == nil {
+		s.counts.unparkedCount++
+		p.Run()
+		return !s.isParallel
+	}
+	s.runCoroutine(p.suspended)
+	return false
 }
 
 // continueYield ends a Yield that is complete or overdue, and reports whether a task or a part of a step may start.
@@ -196,7 +205,7 @@ func (s *Scheduler) countStall(isBlocked bool) {
 	}
 	s.stallCount++
 	if s.stallCount >= maxStallCount {
-		s.isParallel, s.parallelUntil, s.stallCount = true, now+parallelPeriod, 0
+		s.isParallel, s.parallelUntil, s.stallCount = true, now+parallelPeriod, maxStallCount-renewalStallCount
 		s.ensureSpare()
 	}
 }
@@ -270,7 +279,10 @@ func (s *Scheduler) Close() {
 	for _, wake := range s.idleWorkers {
 		close(wake)
 	}
-	s.idleWorkers = nil
+	for _, c := range s.idleCoroutines {
+		c.stop()
+	}
+	s.idleWorkers, s.idleCoroutines = nil, nil
 	s.ensureSpare()
 }
 
@@ -281,22 +293,39 @@ type parker struct {
 	scheduler *Scheduler
 	// hasArrival is set by the first of Park and Unpark, and reset by Park before it returns.
 	hasArrival atomic.Bool
-	resume     chan struct{}
+	// suspended is the coroutine of the parked task. Without one, the task waits for resume.
+	suspended *coroutine
+	resume    chan struct{}
 }
 
 // Park implements activity.Parker.
 func (p *parker) Park() {
-	if s := p.scheduler; !p.hasArrival.Swap(true) {
-		s.mutex.Lock()
-		s.counts.countPark()
-		if s.continueYield() {
-			s.ensureSpare()
-		}
-		s.mutex.Unlock()
-		<-p.resume
+	if !p.hasArrival.Load() {
+		p.waitForUnpark()
 	}
+	p.suspended = nil
 	p.hasArrival.Store(false)
 	p.scheduler.parkers.Put(p)
+}
+
+func (p *parker) waitForUnpark() {
+	s := p.scheduler
+	if c := s.lastCoroutine.Load(); c.canSuspend() {
+		p.suspended = c
+		c.suspend(p)
+		return
+	}
+	isUnparked := p.hasArrival.Swap(true)
+	if isUnparked {
+		return
+	}
+	s.mutex.Lock()
+	s.counts.countPark()
+	if s.continueYield() {
+		s.ensureSpare()
+	}
+	s.mutex.Unlock()
+	<-p.resume
 }
 
 // Unpark implements activity.Parker.
@@ -306,5 +335,5 @@ func (p *parker) Unpark() {
 	}
 }
 
-// Run implements activity.Task by resuming the parked task. It does not block.
+// Run implements activity.Task by resuming a parked task that has not suspended a coroutine. It does not block.
 func (p *parker) Run() { p.resume <- struct{}{} }

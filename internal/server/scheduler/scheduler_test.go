@@ -247,11 +247,11 @@ func BenchmarkShortTasks(b *testing.B) {
 				tasks.Add(1)
 				spawnTask(task)
 				if count%64 == 0 {
-					scheduler.Yield(time.Second)
+					yieldUntil(scheduler, func() bool { return !scheduler.HasRunnableTasks() })
 					tasks.Wait()
 				}
 			}
-			scheduler.Yield(time.Second)
+			yieldUntil(scheduler, func() bool { return !scheduler.HasRunnableTasks() })
 			tasks.Wait()
 		})
 	}

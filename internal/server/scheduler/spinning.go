@@ -28,6 +28,7 @@ const (
 type taskCounts struct {
 	sampleNumber uint64
 	// unfinishedCount counts the started tasks, and recentCount those of them that started since the last sample.
+	// A task ends when it suspends its coroutine, and starts again when it resumes.
 	unfinishedCount, recentCount int
 	// unparkedCount counts the started tasks that are not parked. minUnparkedCount is its minimum since the last sample.
 	unparkedCount, minUnparkedCount int
@@ -88,6 +89,8 @@ func CompensateSpinningTasks(ctx context.Context, logger *slog.Logger, scheduler
 			return
 		case <-ticker.C:
 		}
+		// After a late tick, the next interval would be too short.
+		ticker.Reset(sampleInterval)
 		count, isCongested := countSpinningTasks(schedulers)
 		congestedSampleCount = countConsecutive(congestedSampleCount, isCongested)
 		saturatedSampleCount = countConsecutive(saturatedSampleCount, count >= saturationCount)
