@@ -119,7 +119,10 @@ func (f *metadataFile) Sync() error {
 			return errors.Join(err, file.Sync())
 		})
 	}
-	f.pending = nil
+	// Several goroutines sync a directory at once.
+	if f.pending != nil {
+		f.pending = nil
+	}
 	return nil
 }
 
