@@ -39,6 +39,9 @@ at 4,155 against 4,193 ns.
 | A backlog in the link, with payloads above 64 KiB by reference | 100 results of 4 MiB took one attempt. 4,096 of 60 KB took 25, with 38 elections, because one step copied them all. |
 | **By reference above 1 KiB** | One attempt each, and no election. |
 
+A batch of 4,096 reads of 1 MiB still took nodes with `GOMEMLIMIT=1GiB` to 1.5 GB. With reads paced by their size, and the limits on a backlog and on a caller's
+outputs derived from the node's memory, it is refused in 0.7 s at a peak of 0.8 GB.
+
 A limit on all unfinished children at first made 200 fan-outs of 4,096 calls run without an end, presumably because each got some of its children. It now refuses a fan-out only as it becomes wide.
 
 ## Large quotes and spinning procedures
@@ -47,7 +50,8 @@ Go has no priorities, so the loop waits 10 ms for each runnable goroutine. Four 
 With a charge for the decoded form, and turns in the codec, they caused none, with 0.7 GiB. 87 of each burst run and the others are refused. We did not measure the two changes apart.
 
 For spinning procedures, a cap on running tasks would let a few of them starve all others. The node instead adds a processor for each, so that the kernel schedules
-them. 50 such procedures caused no election, and the longest unrelated write took 379 ms.
+them. 50 such procedures caused no election, and the longest unrelated write took 379 ms. The first version also took
+tasks that queued for their mutex on a slow machine for spinning ones, so it now waits for more than four a processor in two samples.
 
 ## Open transactions
 
@@ -58,4 +62,5 @@ handles did not change that. The default is now 200,000.
 
 - A checkpoint starts on the loop and copies a shard's logged locks, at most 64 MiB. With a million locks its start took up to 145 ms, and some runs at high load had elections.
 - A coordinator's step-down and a full extension round take time in proportion to the open transactions.
+- Two later runs of the large fan-outs, at load averages above 100, had 4 and 12 elections. We have not separated the machine from the code.
 - Small calls wait behind a link's backlog, and a relay has no window for the frames that it forwards.
