@@ -50,7 +50,10 @@ func releaseTurn() {
 
 func (c codec) Name() string { return c.subtype }
 
-func (c codec) Marshal(value any) ([]byte, error) {
+func (c codec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
+
+// MarshalAppend lets Connect pass a pooled buffer.
+func (c codec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
 	message, err := convertMessage(value)
 	if err != nil {
 		return nil, err
@@ -60,9 +63,9 @@ func (c codec) Marshal(value any) ([]byte, error) {
 		defer releaseTurn()
 	}
 	if c.subtype == binarySubtype {
-		return proto.Marshal(message)
+		return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message)
 	}
-	return protojson.Marshal(message)
+	return protojson.MarshalOptions{}.MarshalAppend(buffer, message)
 }
 
 func (c codec) Unmarshal(data []byte, value any) error {

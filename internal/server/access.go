@@ -78,11 +78,17 @@ func (s *Server) newAdminClient(id ident.NodeID) *admin.Client {
 
 // authorizeRequests serves the routes of mux to the callers that may use them. Every route other than the
 // health checks, metrics, reflection and applicationPattern needs the operator right, so a new endpoint is protected by default.
-func (s *Server) authorizeRequests(mux *http.ServeMux) http.Handler {
+func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler) http.Handler {
 	crossOrigin := http.NewCrossOriginProtection()
 	limited := limit.Handler{Next: mux, Budget: s.budget, MaxBodyBytes: exchange.MaxMessageBytes, WriteTimeout: s.config.Tuning.ClientIOTimeout.Duration}
+	applicationMethods := findApplicationMethods(mux)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, pattern := mux.Handler(request)
+		pattern, limited := applicationPattern, limited
+		if request.Method == http.MethodPost && applicationMethods[request.RequestURI] {
+			limited.Next = application
+		} else {
+			_, pattern = mux.Handler(request)
+		}
 		if pattern == livenessPattern || pattern == readinessPattern || pattern == healthCheckPattern {
 			// A probe must not fail because the budget is exhausted.
 			limit.SetShortDeadline(writer)

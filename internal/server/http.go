@@ -134,7 +134,7 @@ func (s *Server) Serve(handler http.Handler) error {
 	mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
 	mux.Handle(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec()))
 	s.mountServiceDescriptions(mux, handler)
-	s.httpServer.Handler = s.checkHost(s.authorizeRequests(mux))
+	s.httpServer.Handler = s.checkHost(s.authorizeRequests(mux, handler))
 	go func() {
 		if err := s.acceptClients(); !errors.Is(err, http.ErrServerClosed) {
 			s.logger.Error("the client port stopped accepting connections", "error", err)

@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
-	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
@@ -42,25 +41,39 @@ func (s *Server) mountServiceDescriptions(mux *http.ServeMux, application http.H
 // listServices returns the protobuf services in this binary that have a route in mux. A ServeMux cannot
 // list its routes, and asking it spares an application a second list of its services.
 func listServices(mux *http.ServeMux) (names []string) {
+	for _, route := range listMethodRoutes(mux) {
+		if strings.Contains(route.pattern, "/"+route.service+"/") {
+			names = append(names, route.service)
+		}
+	}
+	return slices.Compact(names)
+}
+
+// findApplicationMethods returns the paths of the methods that mux passes to the application, so that their requests
+// need no search of mux.
+func findApplicationMethods(mux *http.ServeMux) map[string]bool {
+	paths := map[string]bool{}
+	for _, route := range listMethodRoutes(mux) {
+		paths[route.path] = route.pattern == applicationPattern
+	}
+	return paths
+}
+
+// methodRoute is a protobuf method, and the pattern of a ServeMux that matches a POST to it.
+type methodRoute struct{ service, path, pattern string }
+
+func listMethodRoutes(mux *http.ServeMux) (routes []methodRoute) {
 	for file := range protoregistry.GlobalFiles.RangeFiles {
-		for index := range file.Services().Len() {
-			if service := file.Services().Get(index); hasRoute(mux, service) {
-				names = append(names, string(service.FullName()))
+		for serviceIndex := range file.Services().Len() {
+			service := file.Services().Get(serviceIndex)
+			for index := range service.Methods().Len() {
+				path := fmt.Sprintf("/%s/%s", service.FullName(), service.Methods().Get(index).Name())
+				_, pattern := mux.Handler(&http.Request{Method: http.MethodPost, URL: &url.URL{Path: path}})
+				routes = append(routes, methodRoute{string(service.FullName()), path, pattern})
 			}
 		}
 	}
-	return names
-}
-
-func hasRoute(mux *http.ServeMux, service protoreflect.ServiceDescriptor) bool {
-	prefix := "/" + string(service.FullName()) + "/"
-	for index := range service.Methods().Len() {
-		path := prefix + string(service.Methods().Get(index).Name())
-		if _, pattern := mux.Handler(&http.Request{Method: http.MethodPost, URL: &url.URL{Path: path}}); strings.Contains(pattern, prefix) {
-			return true
-		}
-	}
-	return false
+	return routes
 }
 
 // healthChecker reports the node's readiness for each of its services, and for the empty name.

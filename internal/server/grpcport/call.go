@@ -116,8 +116,22 @@ func convertMetadata(source metadata.MD) http.Header {
 				header.Add(name, connect.EncodeBinaryHeader([]byte(value)))
 			}
 		default:
-			header[http.CanonicalHeaderKey(name)] = values
+			header[getCanonicalName(name)] = values
 		}
 	}
 	return header
+}
+
+// getCanonicalName spares the names that every call has a copy and a lookup.
+func getCanonicalName(name string) string {
+	switch name {
+	case "content-type":
+		return "Content-Type"
+	case "user-agent":
+		return "User-Agent"
+	case "authorization":
+		return "Authorization"
+	default:
+		return http.CanonicalHeaderKey(name)
+	}
 }

@@ -102,7 +102,7 @@ func (p *port) sendIncompleteRequest(ctx context.Context, client *http.Client, r
 	}
 }
 
-func TestIncompleteRequestsAreBounded(t *testing.T) {
+func TestIncompleteRequestsAreUnbounded(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		ioTimeout    time.Duration
 		requestCount int

@@ -104,6 +104,9 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 	b.connection.addReceivingBytes(heldBytes)
 	count, err := b.ReadCloser.Read(buffer)
 	b.connection.addReceivingBytes(-heldBytes)
+	if count == 0 {
+		return 0, err
+	}
 	remaining := b.remainingBytes.Load()
 	expansion := GetExpansionBytes(b.readBytes+int64(count)) - GetExpansionBytes(b.readBytes)
 	b.readBytes += int64(count)
