@@ -3,15 +3,21 @@ package fencetx_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
 func writeBackup(ctx context.Context, t *testing.T, client *fencetx.Client) []byte {
@@ -42,6 +48,24 @@ func checkRefusedDuringRestore(ctx context.Context, t *testing.T, client *fencet
 		}
 		_, err = collectRecords(client.Scan(ctx, fencetx.Key{Site: site}))
 		checkError(t, err, fencetx.ErrInvalidArgument)
+	}
+}
+
+func checkGRPCRefusedDuringRestore(ctx context.Context, t *testing.T, urls ...string) {
+	t.Helper()
+	transport := &http.Transport{Protocols: &http.Protocols{}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	arguments, err := json.Marshal(increment{Key: fencetx.Key{Name: "counter"}, Delta: 1})
+	requireNoError(t, err)
+	for _, url := range urls {
+		service := rpc.NewTransactionServiceClient(&http.Client{Transport: transport}, url, connect.WithGRPC())
+		for isRefused := false; !isRefused; isRefused = errors.Is(connecterror.Decode(err, true), errRestoreUnfinished) {
+			_, err = service.Run(ctx, connect.NewRequest(&rpc.RunRequest{Procedure: incrementProcedure.GetName(), Arguments: arguments}))
+			if err == nil || ctx.Err() != nil {
+				t.Fatalf("a write at %s returned %v, expected a refusal", url, err)
+			}
+		}
 	}
 }
 
@@ -105,6 +129,7 @@ func TestBackupAndRestore(t *testing.T) {
 		for index := range 6 {
 			checkRefusedDuringRestore(ctx, t, target.GetClient(index))
 		}
+		checkGRPCRefusedDuringRestore(ctx, t, target.GetURL(0), target.GetGRPCURL(0))
 		checkError(t, restoreBackup(ctx, client, otherBackup, nil), fencetx.ErrTargetNotEmpty)
 		requireNoError(t, restoreBackup(ctx, client, backup, nil))
 		for site, records := range model {

@@ -19,7 +19,7 @@ func TestClientDoesNotLinkNode(t *testing.T) {
 	clientDependencies := listDependencies(t, ".", "./freight", "./connecterror")
 	nodeDependencies := listDependencies(t, "./node")
 	for _, path := range []string{"cockroachdb/pebble", "go.etcd.io/raft", "github.com/prometheus", "go.opentelemetry.io",
-		"fencetx/internal/engine", "fencetx/internal/server", "fencetx/internal/storage"} {
+		"google.golang.org/grpc", "fencetx/internal/engine", "fencetx/internal/server", "fencetx/internal/storage"} {
 		if strings.Contains(clientDependencies, path) {
 			t.Errorf("a client links %s", path)
 		}
