@@ -31,6 +31,8 @@ redirect a refused `Begin`, which also prevents bug 3.
 | 19 | 304000890, 304100079, 300700310, 300800123 | a repaired shard never served | A leader whose read had failed used up its executor's proposal round without a proposal. Only a proposal starts the next round, and the node led no other group. | Only a proposal uses up a round. Test: `failed-leader-uses-round`. |
 | 20 | 301300321 | damage without a cause | A node truncated the log of a deleted replica before the deletion was durable. After a crash the replica was back, with a gap in its log. | The truncation waits. Test: `truncation-precedes-deletion`. |
 | 21 | 302900504 | unavailability without faults | A long-running call started 85 ms before its root's quiesce time. The root gave it up, and blamed the shard's leader. | The error is "expired" if the shard has had less than one period. Test: `late-call-blames-shard`. |
+| 22 | 402700242, 404600259 | a node never had a descriptor | Damage took a node's topology and left a descriptor with an added node. The node could not use it, and did not try again when the topology arrived. | Each new version takes the known descriptors. Test: `descriptor-precedes-its-node`. |
+| 23 | 404500198 | a call got no response in 90 s | In a serial retry, the commit of a subtransaction was lost, so it kept the serial lock while the client renewed the transaction. | The [exemption](sibling-conflicts.md#other-deadlocks) after half a deadline. The check for a second deadlock therefore covers only shorter retries, in seeds without clock faults. Test: `open-child-blocks-serial-retry`. |
 
 Seeds 425, 889 and 1790 hung like 1039 and stopped doing so after unrelated changes, before they were diagnosed. No seed has hung
 that way since fix 2.
@@ -84,6 +86,7 @@ shorten the first, but a member without locks would then be forgotten while its 
 - Seeds 913006374 and 914008139: a client's child timed out while the response to its last read was being forwarded. A sibling, which had waited for the child's
   lock, wrote before that response arrived, so the checker ordered the two wrongly. A child with a timeout now sends its operations to the root's node.
 - Seed 915001562 (no faults): a slow transaction slept past the default timeout of 30 s, which the check did not know.
+- Seed 11660: the simulated operator forced a recovery at a node that had not joined, which the real command skips.
 - Seed 910000015: the only node that had adopted a topology version crashed, so the simulator drew its next goal from the previous version.
 
 ## Runs

@@ -33,6 +33,7 @@ func (g *group) detectDivergence(message *raftpb.Message) {
 	}
 	if g.conflictsWithCommitted(id) {
 		g.divergentTerm = message.GetTerm()
+		g.host.divergenceCount++
 		g.logger.Error("the replica has committed entries that the leader lacks", "term", g.divergentTerm, "index", id.index)
 	}
 }
@@ -45,6 +46,9 @@ func (h *Host) GetDivergentTerm(group ident.GroupID) uint64 {
 	}
 	return 0
 }
+
+// GetDivergenceCount returns how often a leader has lacked a committed entry of a local replica, since the start.
+func (h *Host) GetDivergenceCount() int { return h.divergenceCount }
 
 // DiscardReplica deletes the replica of a hosted group, and starts an empty one if the node is a member. It does
 // nothing while an operator recovers the group from that replica.

@@ -41,12 +41,13 @@ type Host struct {
 	// deletionTicket is the last batch that deleted a replica. Until it is durable, a restart needs that replica's log.
 	deletionTicket storage.Ticket
 	// damageTicket is the last batch that recorded or removed damage.
-	damageTicket   storage.Ticket
-	logDamage      storage.LogDamage
-	lastTransferID uint64
-	encoder        wire.Writer
-	isDraining     bool
-	err            error
+	damageTicket    storage.Ticket
+	logDamage       storage.LogDamage
+	lastTransferID  uint64
+	divergenceCount int
+	encoder         wire.Writer
+	isDraining      bool
+	err             error
 }
 
 // NewHost restores every machine from its checkpoint and applies the committed entries of the log.

@@ -16,6 +16,8 @@ type DataStatus struct {
 	// AwaitedPeers has the nodes that a node without a valid Instance has not heard.
 	AwaitedPeers []ident.NodeID
 	Integrity    storage.Integrity
+	// DivergenceCount is the result of consensus.Host.GetDivergenceCount.
+	DivergenceCount int
 	// Progress has an element for each replica.
 	Progress map[ident.GroupID]progress.Status
 	// UnfinishedRestore is the ID of the backup whose restore one of the node's shards waits for, or "".
@@ -23,7 +25,7 @@ type DataStatus struct {
 }
 
 func (e *Engine) addDataStatus(status *Status) {
-	status.Integrity = e.store.GetIntegrity()
+	status.Integrity, status.DivergenceCount = e.store.GetIntegrity(), e.host.GetDivergenceCount()
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
 	if !status.Instance.IsValid() {
 		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.listInstancePeers())

@@ -40,7 +40,8 @@ func loadTopology(store storage.Store, configured *topology.Topology) (durable, 
 
 // adoptTopology requires that next is committed and follows the current version.
 func (e *Engine) adoptTopology(next *topology.Topology) {
-	e.setTopology(next)
+	// The host may have descriptors that the previous version could not use, because it lacked one of their nodes.
+	e.setTopology(next.MergeDescriptors(e.host.GetDescriptor))
 	e.setGossipPeers()
 	e.storeTopology()
 }

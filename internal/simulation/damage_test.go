@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
 // The leader of X has x only in its checkpoint, and a transaction's read is the first to meet the damage.
@@ -39,5 +41,21 @@ func TestFailedReadIsServed(t *testing.T) {
 	s.waitUntil("the repair", func() bool { return !node.GetDisk().HasDamagedStore() && isSettled() })
 	if response := s.waitForResponse(s.GetNode(1).Submit(&request)); response.Err != nil || values[len(values)-1] != 1 {
 		t.Fatalf("the reads of x are %v and the last error is %v, expected 1 from the repaired leader", values, response.Err)
+	}
+}
+
+// Node 1 restarts without its stored topology, and with a descriptor that names the added node.
+func TestDescriptorPrecedesItsNode(t *testing.T) {
+	s := startScenario(t, protocol.NewSettings())
+	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
+	group := s.moveShardHome(4, added.GetID())
+	s.RunFor(time.Second)
+	node := s.GetNode(1)
+	node.Crash(true)
+	node.GetDisk().DamageRange(storage.GetPointRange([]byte("t")))
+	node.Start()
+	s.RunFor(3 * time.Second)
+	if d := node.GetEngine().GetTopology().FindDescriptor(group); !d.HasVoter(added.GetID()) {
+		t.Errorf("node 1 routes by descriptor %+v, expected one with node %d", *d, added.GetID())
 	}
 }

@@ -34,6 +34,9 @@ func (s *simulation) checkNoAlarm() {
 			continue
 		}
 		status := node.GetEngine().GetStatus()
+		if status.DivergenceCount > 0 {
+			s.cluster.Failf("a leader has lacked a committed entry of node %d", node.GetID())
+		}
 		for _, group := range status.Groups {
 			if loss := status.Progress[group.Group].Loss; loss.Witness != 0 {
 				s.cluster.Failf("false alarm: node %d reports the loss %+v in group %d", node.GetID(), loss, group.Group)

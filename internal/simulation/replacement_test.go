@@ -22,6 +22,17 @@ func (s *scenario) waitForDescriptors(description string, isExpected func(*topol
 	})
 }
 
+// moveShardHome moves the first replica of the shard of site to target, and returns the shard.
+func (s *scenario) moveShardHome(site int, target ident.NodeID) ident.GroupID {
+	s.t.Helper()
+	group := s.topology.GetGroup(s.getShard(site))
+	next := append([]ident.NodeID{target}, group.Replicas[1:]...)
+	s.GetNode(1).GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: next})
+	s.RunFor(time.Second)
+	s.waitForDescriptors("the move", (*topology.Descriptor).IsPlaced)
+	return group.ID
+}
+
 func (s *scenario) requireCounter(node ident.NodeID, site int, name string, expected int64) {
 	s.t.Helper()
 	var value int64
@@ -93,11 +104,7 @@ func TestOldDisksOfAllFormerMembers(t *testing.T) {
 func TestReadyBeforeReplicasAreKnown(t *testing.T) {
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
-	group := s.topology.FindGroup("site-4/shard-1")
-	next := append([]ident.NodeID{added.GetID()}, group.Replicas[1:]...)
-	s.GetNode(1).GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: next})
-	s.RunFor(time.Second)
-	s.waitForDescriptors("the move", (*topology.Descriptor).IsPlaced)
+	s.moveShardHome(4, added.GetID())
 	added.Crash(true)
 	added.ReplaceDisk(memdisk.New())
 	added.Start()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -156,8 +157,8 @@ func TestLostCallWithTimeoutAbortsParent(t *testing.T) {
 	}
 }
 
-func TestSiblingDeadlockRepeats(t *testing.T) {
-	s := newScenario(t)
+// runDeadlockingSiblings returns a body whose three children each increment z, and the age of its failed first attempt.
+func (s *scenario) runDeadlockingSiblings() (func(*activity.Activity) error, clock.Timestamp) {
 	increment := s.registerBody(func(a *activity.Activity) error {
 		value, err := a.Access(a.GetContext(), shardZ, z.newGet())
 		if err == nil {
@@ -173,8 +174,32 @@ func TestSiblingDeadlockRepeats(t *testing.T) {
 	}
 	first := s.waitForResponse(s.submitBody(nodeA, protocol.Request{Kind: protocol.RequestRun}, runSiblings))
 	s.requireSetup(first.Err != nil && first.Err.Reason == protocol.ReasonSiblingDeadlock, "the first attempt has the error %v", first.Err)
-	if retry := s.waitForResponse(s.submitBody(nodeA, protocol.Request{Kind: protocol.RequestRun, Age: first.Age}, runSiblings)); retry.Err != nil {
+	return runSiblings, first.Age
+}
+
+func TestSiblingDeadlockRepeats(t *testing.T) {
+	s := newScenario(t)
+	runSiblings, age := s.runDeadlockingSiblings()
+	if retry := s.waitForResponse(s.submitBody(nodeA, protocol.Request{Kind: protocol.RequestRun, Age: age}, runSiblings)); retry.Err != nil {
 		t.Fatalf("the retry failed: %v", retry.Err)
 	}
 	s.requireCommittedValue(3, z)
+}
+
+func TestOpenChildBlocksSerialRetry(t *testing.T) {
+	s := newScenario(t)
+	_, age := s.runDeadlockingSiblings()
+	root := s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestRun, Age: age}).waitUntilStarted()
+	child := root.callShard(0)
+	child.readRecord(x)
+	read := root.startAccess(y, y.newGet())
+	s.runFor(deadline / 3)
+	s.requireSetup(!read.isDone(), "the retry is not serial")
+	// The child's own operations must not restart the timer, nor take the lock again afterwards.
+	child.readRecord(x2)
+	s.runFor(deadline / 3)
+	child.readRecord(z)
+	if second := root.tryRead(y); read.err != nil || second.err != nil {
+		t.Fatalf("the parent's reads have the errors %v and %v, expected none", read.err, second.err)
+	}
 }
