@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
 	"github.com/galloway-freight/fencetx/node"
 )
@@ -49,6 +50,7 @@ func runNode(ctx context.Context, configPath string, application fencetx.Applica
 	// The collector is paced during the drain too.
 	tuningContext, stopTuning := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopTuning()
+	resource.ReserveKernelCore()
 	heap.Tune(tuningContext)
 	started, err := node.Start(context.WithoutCancel(ctx), configPath, application)
 	if err != nil {

@@ -10,7 +10,7 @@ Profiles, execution traces and the kernel's statistics showed costs that belong 
 | Functions that first touch a page, while a cold heap grows to 1 GiB | About 7% of CPU, on the loop and the executors |
 | Go's scheduler and channels | About 8% of CPU, for 10,000 goroutine switches a second. A switch wakes a thread whenever a processor is idle. |
 | The executors' goroutines, runnable and waiting for a thread | 160 to 230 ms in a second |
-| Entries of two followers | About 8% of the shard executor, taking two thirds of all applied entries |
+| Entries of two followers | About 8% of the shard executor |
 | Threads on the kernel's run queue | 0.5 to 1.9 s in a second, against 1.0 to 1.4 s of running |
 | Marking | Only 50 to 90 ms in 20 s, but nearly all in fractional workers, which run ahead of runnable goroutines |
 
@@ -23,7 +23,8 @@ We had expected mark assists to matter. They had one sample in 5,457.
 | A background thread populates the heap 10 s ahead of the allocation rate | On the 40 machines, `memmove` and `memclr` fell from 8.0% of CPU to 3.4%. Populating took 1.5%. |
 | `GOMAXPROCS` is at least 4 during a collection, which gives one dedicated marker | Not measured by itself |
 | The loop runs the shards' followers, and one goroutine runs an executor's steps and tasks | With 10 nodes of 3 processors at 28,000 a second, the shard executor fell from 33 to 37% busy to 31 to 33%, and the loop rose from 10% to 12%. |
-| Tasks are coroutines | COROUTINES |
+| Tasks are coroutines | In one pair on the 40 machines, p50/p99 fell from 185/334 ms to 178/315, and time slices from 8,800 a second to 7,750. CPU stayed at 0.69 ms, with the profiler on only after. |
+| A node leaves one core to the kernel | In one run with `GOMAXPROCS=2` on the same machines: 175/292 ms, 0.633 ms of CPU, and run-queue waits of 0.55 s a second against 0.94. Not measured above 3 cores. |
 | Eight stalls in a row make the scheduler parallel, not three | Descheduled threads had turned a slow node parallel, and its tasks then queued for one mutex. Not measured by itself. |
 
 The first three rows did not lower the total. In three pairs of runs on one 32-core AMD EPYC machine, the median node CPU a booking was 0.304 ms before and 0.303 after
@@ -40,7 +41,7 @@ unlocking a thread at startup, so it assumes no layout. Any other caller, and ev
 
 | option | result |
 | --- | --- |
-| `GOMAXPROCS=5` on 3 cores | p50 224 ms against 220, and 0.805 ms of CPU against 0.758. Goroutines do not lack processors. |
+| `GOMAXPROCS=5` on 3 cores | p50 224 ms against 220, and 0.805 ms of CPU against 0.758. We had guessed that goroutines lack processors. |
 | `tick-interval` of 4 ms | 8% less CPU, and a p50 of 240 ms against 201 to 213 |
 | A third executor for the followers | Not built. It adds a wake-up in each tick, and the loop has time to spare. |
 | An executor for each group | Not built. By default a node leads one shard and one coordinator, so it would gain nothing until shards split by load. `Quiesce`, `RaiseQuiesce` and nested replies would also need the address of an executor: one that never received a call must not acknowledge its `Quiesce`. |
