@@ -250,6 +250,8 @@ func listExecutorMutants() []mutant {
 	skipQueuedEntries := func(call string) edit {
 		return replaceText(machineFile, "defer m.lockExecutor().Unlock()\n\t"+call, call)
 	}
+	// This invariant would stop the node before the anomaly.
+	allowForeignEntries := insertBefore("engine/replication/batch.go", "invariant.Check(b.IsReplicating(),", "if !b.IsReplicating() { return }; ")
 	removeWaitForApply := disableCondition("consensus/checkpoint.go", "g.waitForApply != nil")
 	return []mutant{
 		newMutant("executor-input-before-clock", insertAfter(mailboxFile, "m.inputFence, e.round = fence{}, m.round", "; m.inputFence.clock, taken.clock = taken.clock, clock.State{}"),
@@ -257,11 +259,11 @@ func listExecutorMutants() []mutant {
 		newMutant("executor-output-without-clock", insertAfter(mailboxFile, writeOutput, "; m.outputFence.clock = clock.State{}")).withTestDirectory(directory),
 		newMutant("executor-input-without-revocation", insertBefore(mailboxFile, mergeInput, "taken.revocations.Data = nil; ")),
 		newMutant("executor-output-without-revocation", insertAfter(mailboxFile, writeOutput, "; m.outputFence.revocations.Data = nil")),
-		newMutant("leader-skips-queued-entries", skipQueuedEntries("m.isLeading, m.knownLeader = true"),
-			// The mutant skips the invariant that would stop the node, and queues the entries of a shard's follower too.
-			insertBefore("engine/replication/batch.go", "invariant.Check(b.IsReplicating(),", "if !b.IsReplicating() { return }; "),
+		newMutant("leader-skips-queued-entries", skipQueuedEntries("m.isLeading, m.knownLeader = true"), allowForeignEntries,
+			// The mutant queues the entries of a shard's follower too.
 			replaceText(machineFile, "m.shard != nil && !m.isLeading", "false")),
-		newMutant("stale-proposal-after-reelection", replaceText("engine/rounds.go", "entry.leadership == entry.machine.leadership", "true")).withTestDirectory(directory),
+		newMutant("stale-proposal-after-reelection", replaceText("engine/rounds.go", "entry.leadership == entry.machine.leadership", "true"),
+			allowForeignEntries).withTestDirectory(directory),
 		newMutant("checkpoint-skips-queued-entries", removeWaitForApply,
 			replaceText(machineFile, "return m.lockExecutor().Unlock", "return func() {}")).withTestDirectory(directory),
 		newMutant("checkpoint-after-failed-apply", removeWaitForApply).withTestDirectory(directory),
