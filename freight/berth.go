@@ -54,14 +54,17 @@ func (c berthClaim) getLockOptions() []fencetx.LockOption {
 	return nil
 }
 
-// queueClaim adds the insert of the first choice at key and, if there are others, their fallback. An insert that
+// queueClaim adds the insert of the first choice of op and, if there are others, their fallback. An insert that
 // finds a holder takes a shared lock, so bookings and holds that find the same window taken do not conflict.
-func queueClaim(batch *fencetx.Batch, key fencetx.Key, claim *berthClaim) (hasFallback bool) {
-	batch.QueueInsert(key, []byte(claim.bookingID), claim.getLockOptions()...)
-	if len(claim.choices) > 1 {
-		claimProcedure.QueueFallback(batch, claim)
+func (f *fanOut) queueClaim(op *operation) (hasFallback bool) {
+	f.claim = newBerthClaim(&f.id.booking, int(op.entryIndex))
+	f.holder = append(f.holder[:0], f.claim.bookingID...)
+	f.batch.QueueInsert(op.key, f.holder, f.claim.getLockOptions()...)
+	hasFallback = len(f.claim.choices) > 1
+	if hasFallback {
+		claimProcedure.QueueFallback(&f.batch, &f.claim)
 	}
-	return len(claim.choices) > 1
+	return hasFallback
 }
 
 // getClaimOutcome returns the outcome of the steps that queueClaim added from stepIndex on.

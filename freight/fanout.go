@@ -138,7 +138,9 @@ type fanOut struct {
 	stepCount  int
 	operations []operation
 	id         *idInsert
-	claim      berthClaim
+	// claim and holder are the fallback's input and the inserted value of the latest claim.
+	claim  berthClaim
+	holder []byte
 	// input encodes the operations at inputIndexes.
 	input        operationList
 	inputIndexes []int32
@@ -195,8 +197,7 @@ func (f *fanOut) queueShard(entries []uint64, needsProcedure bool) {
 		}
 		switch {
 		case op.kind == operationClaim:
-			f.claim = newBerthClaim(&f.id.booking, int(op.entryIndex))
-			added.hasFallback = queueClaim(&f.batch, op.key, &f.claim)
+			added.hasFallback = f.queueClaim(op)
 		case needsProcedure:
 			f.inputIndexes = append(f.inputIndexes, int32(entry))
 			continue
