@@ -20,7 +20,7 @@ const (
 	contentionBrief
 )
 
-// minWaitInterval is the time between two errStockPending of one node for one record.
+// minWaitInterval is how long a node must have seen no uncertain outcome of a record before it reports errStockPending.
 const minWaitInterval = 250 * time.Millisecond
 
 // waitLimiter selects the bookings that wait for an uncertain quantity, which takes one round less than a snapshot.
@@ -47,6 +47,6 @@ func (l *waitLimiter) admitWaits(operations []operation, outcomes []outcome) boo
 
 func (l *waitLimiter) admitWait(key fencetx.Key, now time.Duration) bool {
 	entry := &l.nextWaitAt[maphash.Comparable(l.seed, key)%uint64(len(l.nextWaitAt))]
-	next := entry.Load()
-	return int64(now) >= next && entry.CompareAndSwap(next, int64(now+minWaitInterval))
+	previous := entry.Swap(int64(now + minWaitInterval))
+	return int64(now) >= previous
 }

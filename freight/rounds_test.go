@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
@@ -90,10 +91,13 @@ func TestAttemptsOnUncertainStock(t *testing.T) {
 	checkAttempt(contentionBrief, errRejected)
 }
 
-func TestWaitLimiterAdmitsOneWaitInEachInterval(t *testing.T) {
+func TestWaitLimiterAdmitsAWaitOnlyAfterAnIdleInterval(t *testing.T) {
 	limiter, key := newWaitLimiter(), GetVoyageKey("site-01", "V1")
-	actual := []bool{limiter.admitWait(key, 0), limiter.admitWait(key, minWaitInterval-1), limiter.admitWait(key, minWaitInterval)}
-	if expected := []bool{true, false, true}; !slices.Equal(actual, expected) {
+	var actual []bool
+	for _, now := range []time.Duration{0, minWaitInterval - 1, minWaitInterval, 2 * minWaitInterval} {
+		actual = append(actual, limiter.admitWait(key, now))
+	}
+	if expected := []bool{true, false, false, true}; !slices.Equal(actual, expected) {
 		t.Errorf("admissions are %v; expected %v", actual, expected)
 	}
 }

@@ -45,8 +45,12 @@ are simulated, so they have the round trips and the batching but no processor or
 | All: p99, p99.9 | 60,946 | 218, 456 | 180, 341 |
 
 **The p99.9** was the bookings whose stock was uncertain: an attempt, a snapshot and another attempt. Waiting in the second attempt takes two rounds, but if every
-request for a popular sold-out record waited, they would queue with its refunds. So a node lets one in 250 ms for each record wait. Ten others still took three
+request for a popular sold-out record waited, they would queue with its refunds. In the table, a node let one booking in 250 ms wait for each record. Ten others took three
 rounds, and 24 repeats that conflicted or waited took about 470 ms. A second attempt that does not wait was not built: the same transactions are often still open.
+
+That rate limit was too generous. A booking now waits only if its node has seen no uncertain outcome of the record for 250 ms. In `sell-out` on 6 sites at 1,500/s,
+with the three builds side by side on an overloaded machine, the bookings' p99 was 1,245 ms without waits, 1,469 ms with the rate limit, and 945 ms now. An earlier
+pair of runs gave 986 ms without waits and 2,345 ms with the rate limit.
 
 **A repeat** needs the choice that each berth request took. Reading the fallback records in the first round would cost every booking two more locks. Instead a
 claim stops at a window with the booking's own ID. If it finds a free one first and only one choice is left, that is the answer. The error is recorded, which
@@ -65,3 +69,6 @@ codec, and gives up on anything irregular, so the rules and errors exist once. A
 | Encode | 11 µs, 102 allocations | 3.6 µs, 1 |
 | Decode | 27 µs, 46 | 8.5 µs, 6 |
 | Canonicalize | 107 µs, 647 | 12 µs, 7 |
+
+In the engines alone, a booking of `application` still takes 2.1 times the CPU of one of `plain`, and 557 allocations against 108. Each of its 19 calls has a task
+and a tree, where the built-in booking has operations.
