@@ -72,3 +72,16 @@ codec, and gives up on anything irregular, so the rules and errors exist once. A
 
 In the engines alone, a booking of `application` still takes 2.1 times the CPU of one of `plain`, and 557 allocations against 108. Each of its 19 calls has a task
 and a tree, where the built-in booking has operations.
+
+## Whole cluster
+
+40 sites on 32 idle cores at 20,000/s, one run of 8 s each, 7fce0de against 2f78607. The latter still had the rate limit, and also has the shard's direct calls
+and changes to batching, so the gains in CPU are shared. At this rate the fixed cost of frames and syncs is large, which flatters the ratio of `application` to `plain`.
+
+| scenario | node CPU a booking (ms) | bookings' p50, p99, p99.9 (ms) | bytes between nodes |
+| --- | --- | --- | --- |
+| `plain` | 0.83 to 0.79 | 156, 192, 270 to 149, 178, 246 | 6,251 to 6,257 |
+| `application` | 1.38 to 1.05 | 289, 5,005, 5,038 to 158, 207, 261 | 13,215 to 13,322 |
+| `mix` | 0.98 to 0.92 | 158, 201, 435 to 153, 195, 284 | 7,537 to 7,520 |
+
+The repeats of `mix` went from a p50 of 283 ms to 155, and a p99 of 550 ms to 520.
