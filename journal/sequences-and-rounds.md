@@ -50,7 +50,7 @@ rounds, and 24 repeats that conflicted or waited took about 470 ms. A second att
 
 That rate limit was too generous. A booking now waits only if its node has seen no uncertain outcome of the record for 250 ms. In `sell-out` on 6 sites at 1,500/s,
 with the three builds side by side on an overloaded machine, the bookings' p99 was 1,245 ms without waits, 1,469 ms with the rate limit, and 945 ms now. An earlier
-pair of runs gave 986 ms without waits and 2,345 ms with the rate limit.
+pair of runs gave 986 ms without waits and 2,345 ms with the rate limit. The table's last row is now 181, 375.
 
 **A repeat** needs the choice that each berth request took. Reading the fallback records in the first round would cost every booking two more locks. Instead a
 claim stops at a window with the booking's own ID. If it finds a free one first and only one choice is left, that is the answer. The error is recorded, which
