@@ -4,9 +4,10 @@ import "slices"
 
 // The edits that several mutants share.
 var (
-	removeClockMerge    = replaceText("protocol/clock/monitor.go", "c.Merge(sample.Now)", "")
-	removeSequenceCheck = disableCondition("engine/link/frame.go", "metadata.sequence <= previous")
-	removeShortcutGuard = replaceText("engine/activity/root.go", "t.hasAnnounced ||", "")
+	removeClockMerge     = replaceText("protocol/clock/monitor.go", "c.Merge(sample.Now)", "")
+	removeMergeAssertion = replaceText("engine/shard/commit.go", "Check(timestamp <= now", "Check(true")
+	removeSequenceCheck  = disableCondition("engine/link/frame.go", "metadata.sequence <= previous")
+	removeShortcutGuard  = replaceText("engine/activity/root.go", "t.hasAnnounced ||", "")
 	// The timer of an activity only prompts its fence check, but that hides the removal of another check.
 	removeQuiesceTimer = insertAfter("engine/activity/tree.go", "func (t *tree) HandleTimer() {", " return;")
 )
@@ -22,7 +23,7 @@ func listMutants() []mutant {
 
 func listDeadlineMutants() []mutant {
 	return []mutant{
-		newMutant("no-clock-merge", removeClockMerge, replaceText("engine/shard/commit.go", "Check(timestamp <= now", "Check(true")),
+		newMutant("no-clock-merge", removeClockMerge, removeMergeAssertion),
 		newMutant("restart-resumes-above-deadlines",
 			insertBefore("engine/shard/restore.go", "if h.flags&headerPrepared != 0 {", "l.env.Clock.Merge(h.release); ")),
 		newMutant("clock-doubt-stops-clock", insertAfter("protocol/clock/monitor.go", "case m.isRateDoubt():", " return 0;")),
@@ -185,7 +186,7 @@ func listCommitMutants() []mutant {
 			insertBefore("engine/activity/reply.go", "p.limitRelease(c.release)",
 				"if t := c.parent.tree; t.root != nil && t.top.err == nil && reported.Flags&protocol.ParticipantPrepared != 0 { t.root.timestamp = t.runtime.env.Clock.Tick() }; "),
 			replaceText("engine/activity/root.go", tick, "if t.timestamp == 0 { "+tick+" }")),
-		newMutant("commit-timestamp-ahead-of-clock", replaceText("engine/activity/root.go", tick, "t.timestamp = t.quiesce - 1")),
+		newMutant("commit-timestamp-ahead-of-clock", replaceText("engine/activity/root.go", tick, "t.timestamp = t.quiesce - 1"), removeMergeAssertion),
 		// A follower claims that its prefix of the log is complete.
 		newMutant("follower-presumes-abort", insertBefore("engine/coordinator/replica.go", "index := sort.Search(", "if c.leader == nil { message.Closed = c.env.Clock.GetNow() }; ")),
 		newMutant("abort-answer-before-quiesce", replaceText("engine/activity/root.go", "env.Revocations.Add(", "_ = (")),
