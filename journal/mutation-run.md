@@ -87,3 +87,15 @@ applied index. None of the 76 mutants touched that code, so nine were added, wit
   a proposal waits for far less than two elections, no seed has an entry that fails to apply, and a message waits for less than a restart.
 - Wrong guess: a checkpoint without `WaitForApply` loses entries. `BeginCheckpoint` drains the queue too, so that mutant needs both edits.
   `WaitForApply` alone keeps a checkpoint from covering an entry that failed.
+
+## New mechanisms mask old tests
+
+After the work on answers, membership, loss and damage, each author had confirmed the mutants whose lines they had moved. A full run still found nine that were no longer caught.
+None of their lines had changed, and every test passed.
+
+| mutants | cause | remedy |
+| --- | --- | --- |
+| The three of the lease | Any node that heard the deposed leader answered with its successor's progress, which stopped it before the lease mattered. | The test holds the old leader's outgoing frames. |
+| `revocation-delta-lost` | Frames with progress marks delivered the revocation from other nodes. | Those links are cut too. |
+| `finished-taken-as-accepted`, `extension-prolongs-failed-descendant` | A failure is now reported to known participants at once. | The shard is unknown to the caller, or cut off from it. |
+| `no-clock-merge`, `revocation-before-term-entry`, `commit-timestamp-ahead-of-clock` | A new assertion panicked before the anomaly. | The mutant removes the assertion too. |
