@@ -19,6 +19,9 @@ overload's limit on lag. Both are fixed, and idle workers beyond 16,384 now end.
 With a collection forced every 3 s at 10,000 bookings a second, marking took 20 to 40 ms on 32 shared cores and 95 to 425 ms of CPU, for about
 25 MB of live heap and 8 to 26 MB of stacks. Lag was 7 ms at p99 and at most 34 ms (one run, load average 86; the cluster refused most requests).
 
+On machines of 6 cores at 21,000 bookings a second each, a generator allocated 2.9 KB a booking and collected every 17 s. One traced collection took 91 ms, and
+lag reached 125 to 370 ms. Three runs of ten were void. The reserve now covers a minute.
+
 Wrong guess: that a distant heap goal prevents assists. They were up to 45% of the marking, probably because each of thousands of goroutines owes
 a minimum assist at its first allocation. Only a client without a goroutine for each request would remove that; it was not built.
 

@@ -311,11 +311,11 @@ func (r *run) getPeakRate() (rate float64) {
 	return rate / float64(r.partition.Count)
 }
 
-// reserveMemory makes the generator's collections about 30 s apart. Each scans the stack of every operation in
-// flight and delays arrivals by about 100 ms, which counts as the cluster's latency.
+// reserveMemory makes the generator's collections a whole run or maxInterval apart. Each scans the stack of every
+// operation in flight and delays arrivals by about 100 ms, which counts as the cluster's latency.
 func (r *run) reserveMemory(context.Context) error {
-	const bytesPerBookingRate, stockClientFactor, maxBytes = 64 << 10, 8, 6 << 30
-	byteCount := r.getPeakRate() * bytesPerBookingRate
+	const bytesPerBooking, maxInterval, stockClientFactor, maxBytes = 4 << 10, time.Minute, 8, 8 << 30
+	byteCount := r.getPeakRate() * min(r.warmUp+r.duration, maxInterval).Seconds() * bytesPerBooking
 	if r.senders != nil {
 		byteCount *= stockClientFactor
 	}

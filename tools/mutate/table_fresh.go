@@ -15,7 +15,8 @@ func listFreshnessMutants() []mutant {
 			insertBefore("engine/coordinator/lastcommit.go", "l.answers.Push(", "l.env.Links.Send(from, &message); ")),
 		newMutant("query-predates-snapshot", replaceText("engine/gateway/queries.go", "if !q.hasUnsentRound() {", "if q.rounds.GetLength() == 0 {")),
 		newMutant("checkpoint-forgets-last-commit", replaceText("engine/coordinator/replica.go", "c.lastCommit = c.closed", "")),
-		newMutant("margin-advances-clock", insertBefore(shardFile, "r.RequireReadIndex()", "l.env.Clock.Merge(timestamp); ")),
+		newMutant("margin-advances-clock", insertBefore(shardFile, "r.RequireReadIndex()", "l.env.Clock.Merge(timestamp); "),
+			insertBefore("engine/shard/directread.go", "reads.unconfirmed.Push(", "env.Clock.Merge(call.Age); ")),
 	}
 }
 
