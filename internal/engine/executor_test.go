@@ -110,7 +110,7 @@ func TestCheckpointSkipsQueuedEntries(t *testing.T) {
 
 func TestCheckpointAfterFailedApply(t *testing.T) {
 	c := startCheckpointingCluster(t)
-	c.engines[0].host.Propose(environmenttest.Coordinator, []byte{replication.FormatVersion + 1})
+	c.engines[0].host.Propose(environmenttest.Coordinator, []byte{replication.FormatVersion + 2})
 	c.isErrorExpected = true
 	c.runUntil("failure of the first node", func() bool { return c.engines[0].err != nil })
 	c.crashEngines()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container/timer"
+	"github.com/galloway-freight/fencetx/internal/engine/replication"
 )
 
 // proposalRounds makes all leaders of a node propose together, so that their entries share a frame and a follower's sync.
@@ -15,6 +16,8 @@ type proposalRounds struct {
 	isUsed    bool
 	pacer     timer.Pacer
 	proposals []proposal
+	// compressor runs on the loop, because the shard executor is the busier thread.
+	compressor replication.Compressor
 }
 
 // getRoundDelay returns the time until the next round starts, at most limit.
@@ -50,7 +53,7 @@ func (e *Engine) proposeEntries(limit time.Duration) time.Duration {
 	}
 	for _, entry := range r.proposals {
 		if entry.leadership == entry.machine.leadership {
-			e.host.Propose(entry.machine.group, entry.data)
+			e.host.Propose(entry.machine.group, r.compressor.CompressEntry(entry.data))
 		}
 	}
 	clearElements(&r.proposals)

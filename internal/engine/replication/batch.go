@@ -50,9 +50,13 @@ func BeginCheckpoint(env *environment.Environment) *wire.Writer {
 // Read merges the header of an entry or a checkpoint and passes each record to apply, with its first
 // byte consumed. It returns the header's clock reading.
 func Read(env *environment.Environment, data []byte, apply func(kind byte, r *wire.Reader, reading clock.Timestamp)) (clock.Timestamp, error) {
-	r := &wire.Reader{Data: data}
+	content, err := decompressEntry(data)
+	if err != nil {
+		return 0, fmt.Errorf("compressed entry of %d bytes: %w", len(data), err)
+	}
+	r := &wire.Reader{Data: content}
 	if version := r.GetByte(); version != FormatVersion {
-		return 0, fmt.Errorf("replicated state has format version %d, and this release reads version %d", version, FormatVersion)
+		return 0, fmt.Errorf("replicated state has format version %d, and this release reads versions up to %d", version, compressedVersion)
 	}
 	reading := protocol.GetTimestamp(r)
 	env.Clock.MergeDurable(reading)
