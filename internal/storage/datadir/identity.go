@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,13 @@ type identity struct {
 	NodeName      string `json:"node_name"`
 	// Instance is absent until the node has joined the cluster.
 	Instance instance.ID `json:"instance,omitzero"`
+	// Checksum is the result of computeChecksum. Version 1 has none.
+	Checksum uint32 `json:"checksum,omitzero"`
+}
+
+// computeChecksum omits NodeName, so that an operator can repair the file with another node's copy.
+func (i identity) computeChecksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %s", i.FormatVersion, i.Instance.CreatedAt, i.Instance.Nonce, i.ClusterID))
 }
 
 func writeIdentity(fs vfs.FS, path string, value identity) error {
@@ -32,6 +40,7 @@ func writeIdentity(fs vfs.FS, path string, value identity) error {
 	if err != nil {
 		return err
 	}
+	value.Checksum = value.computeChecksum()
 	return errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close())
 }
 
@@ -53,6 +62,8 @@ func verifyIdentity(fs vfs.FS, path string, expected identity) (identity, error)
 		err = fmt.Errorf("%s is invalid: %w; "+identityAdvice, identityName, err, expected.NodeName)
 	case actual.FormatVersion < minFormatVersion:
 		err = fmt.Errorf("%s is invalid: format_version is %d; "+identityAdvice, identityName, actual.FormatVersion, expected.NodeName)
+	case actual.Checksum != 0 && actual.Checksum != actual.computeChecksum():
+		err = fmt.Errorf("%s is invalid: checksum mismatch; "+identityAdvice, identityName, expected.NodeName)
 	case actual.ClusterID != expected.ClusterID:
 		err = fmt.Errorf("belongs to cluster %q, but this node is configured for cluster %q", actual.ClusterID, expected.ClusterID)
 	case actual.NodeName != expected.NodeName:
