@@ -55,10 +55,10 @@ func newTopologyCommand() *cobra.Command {
 	command.AddCommand(
 		&cobra.Command{Use: "show", Short: "List the nodes of each group's replicas", Args: cobra.NoArgs, RunE: t.showTopology},
 		t.newAddNodeCommand(), t.newAddSiteCommand(),
-		t.newMoveCommand("remove-node NODE", "Move a node's replicas to other nodes, of its site if there are any, and remove it", func(arguments []string) topology.Change {
+		t.newRemoveCommand("remove-node NODE", "Move a node's replicas to other nodes, of its site if there are any, and remove it", func(arguments []string) topology.Change {
 			return topology.Change{Kind: topology.ChangeRemoveNode, Node: arguments[0]}
 		}),
-		t.newMoveCommand("remove-site SITE", "Move a site's replicas to other sites, and remove its nodes", func(arguments []string) topology.Change {
+		t.newRemoveCommand("remove-site SITE", "Move a site's replicas to other sites, and remove its nodes", func(arguments []string) topology.Change {
 			return topology.Change{Kind: topology.ChangeRemoveSite, Site: arguments[0]}
 		}),
 		move,
@@ -117,6 +117,44 @@ func (t *topologyCommands) newMoveCommand(usage, summary string, getGoal func(ar
 		return PrintResult(command, result, fmt.Sprintf("Done after %d changes.", len(result.Changes)))
 	}
 	return command
+}
+
+// newRemoveCommand is newMoveCommand for a removal, which it also records in the deployment's cluster file.
+// A cluster that is rebuilt from a file without the removal waits for the removed node.
+func (t *topologyCommands) newRemoveCommand(usage, summary string, getGoal func(arguments []string) topology.Change) *cobra.Command {
+	command := t.newMoveCommand(usage, summary, getGoal)
+	directory := addDirectoryFlag(command)
+	command.PostRun = func(command *cobra.Command, _ []string) {
+		if err := t.recordChanges(command, *directory); err != nil {
+			command.PrintErrf("Warning: the deployment's cluster.toml lacks the removal; repeat the command with --deployment-dir: %v\n", err)
+		}
+	}
+	return command
+}
+
+func (t *topologyCommands) recordChanges(command *cobra.Command, directory string) error {
+	ctx, cancel := t.remote.NewContext(command)
+	defer cancel()
+	identity, changes, err := t.fetchChanges(ctx)
+	if err != nil {
+		return err
+	}
+	return provision.RecordChanges(directory, identity, changes)
+}
+
+// fetchChanges returns the running cluster's storage identity and its committed changes.
+func (t *topologyCommands) fetchChanges(ctx context.Context) (identity string, changes []topology.Change, err error) {
+	response, err := t.remote.newAdminClient().GetTopology(ctx)
+	if err != nil {
+		return "", nil, err
+	}
+	changes = make([]topology.Change, len(response.Changes))
+	for index, message := range response.Changes {
+		if changes[index], err = admin.DecodeChange(message); err != nil {
+			return "", nil, err
+		}
+	}
+	return response.Identity, changes, nil
 }
 
 // reachGoal prints each change, and each reason for a long wait, to stderr.
@@ -209,14 +247,8 @@ func (t *topologyCommands) addNode(command *cobra.Command, change topology.Chang
 	if err != nil {
 		return err
 	}
-	if response, err = client.GetTopology(ctx); err != nil {
+	if _, file.Changes, err = t.fetchChanges(ctx); err != nil {
 		return err
-	}
-	file.Changes = make([]topology.Change, len(response.Changes))
-	for index, message := range response.Changes {
-		if file.Changes[index], err = admin.DecodeChange(message); err != nil {
-			return err
-		}
 	}
 	if result.Directory, err = provision.AddNode(directory, file, change.Node); err != nil {
 		return err

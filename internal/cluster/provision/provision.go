@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
@@ -136,6 +137,29 @@ func AddNode(directory string, topology *config.Topology, name string) (nodeDire
 		_, err = initializeClients(directory, &topology.Cluster)
 	}
 	return nodeDirectory, err
+}
+
+// RecordChanges adds committed changes to the cluster file of directory, which must hold the cluster with the
+// given storage identity.
+func RecordChanges(directory, identity string, changes []topology.Change) error {
+	unlock, err := lockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	path := filepath.Join(directory, clusterFileName)
+	cluster, err := config.LoadCluster(path)
+	if err != nil {
+		return err
+	}
+	if stored := cluster.GetStorageIdentity(); stored != identity {
+		return txerror.New(txerror.InvalidArgument, "the running cluster is %q, but directory %s holds %q", identity, directory, stored)
+	}
+	cluster.Changes = changes
+	if _, err := checkDirectory(directory, cluster); err != nil {
+		return err
+	}
+	return config.WriteFile(path, cluster)
 }
 
 // lockDirectory excludes a concurrent command, whose change of the clients file could undo a revocation.
