@@ -46,6 +46,10 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 			problems = append(problems, fmt.Sprintf("node %s has a new data directory, and waits for %s to learn the cluster's instance",
 				node.Name, strings.Join(node.AwaitedPeers, ", ")))
 		}
+		if node.UnknownPeerId != 0 {
+			problems = append(problems, fmt.Sprintf("node %s does not know the running node with ID %d, which may have data; "+
+				"restart %[1]s with the deployment's current cluster.toml", node.Name, node.UnknownPeerId))
+		}
 		if node.UnfinishedRestore != "" {
 			bySubject[""] = fmt.Sprintf("the restore of backup %s is unfinished, so applications are refused; repeat it unless it is running",
 				node.UnfinishedRestore)

@@ -70,6 +70,8 @@ type Config struct {
 	// exchanged a message. SaveInstance returns when the ID is durable.
 	Instance     instance.ID
 	SaveInstance func(instance.ID) error
+	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. No instance is created meanwhile.
+	KnowsAllPeers func() bool
 	// Send transmits a frame, which it copies. It is called only from Flush.
 	Send func(peer ident.NodeID, frame []byte)
 	// GetQueuedBytes returns the size of the frames for peer that Send has not written yet. It may be nil.
@@ -115,9 +117,10 @@ type Engine struct {
 	// followerEnv is for the shard replicas that the loop runs. It has no links, routes or timers.
 	followerEnv environment.Environment
 
-	instance     instance.Resolver
-	saveInstance func(instance.ID) error
-	progress     *progress.Tracker
+	instance      instance.Resolver
+	saveInstance  func(instance.ID) error
+	knowsAllPeers func() bool
+	progress      *progress.Tracker
 
 	// expulsionTimes has the local time from which each removed node is expelled.
 	expulsionTimes map[ident.NodeID]time.Duration
@@ -157,6 +160,7 @@ func New(config Config) (*Engine, error) {
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsExpelled: e.isExpelled})
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
+	e.knowsAllPeers = config.KnowsAllPeers
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger})
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),

@@ -43,7 +43,9 @@ func (e *Engine) resolveInstance() {
 		e.links.Connect(peer)
 	}
 	id := e.instance.SelectExisting(peers, e.clock.GetElapsed())
-	if e.self == e.topology.ListMembers()[0].ID && e.instance.IsClusterNew(peers) {
+	// A node that was added after the cluster file was written may have the data of an existing instance.
+	knowsAllPeers := e.knowsAllPeers == nil || e.knowsAllPeers()
+	if e.self == e.topology.ListMembers()[0].ID && e.instance.IsClusterNew(peers) && knowsAllPeers {
 		id = instance.ID{CreatedAt: e.clock.GetWall().Milliseconds(), Nonce: e.random.Uint64() | 1}
 	}
 	if !id.IsValid() {

@@ -168,7 +168,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.directory.SaveInstance,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
-		Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology,
+		Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology, KnowsAllPeers: s.transport.KnowsAllPeers,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err

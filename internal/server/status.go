@@ -60,6 +60,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		DamagedFileCount: uint64(status.Integrity.DamagedFileCount),
 	}
 	addDataStatus(result, &status)
+	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
 	s.addVersions(result)
 	s.addCertificates(result)
 	return result

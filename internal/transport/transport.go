@@ -66,6 +66,7 @@ type Transport struct {
 	versions         atomic.Pointer[version.Range]
 	isIssuerCheckDue atomic.Bool
 	failure          atomic.Pointer[error]
+	lastUnknownDial  atomic.Pointer[unknownDial]
 
 	// updatedLinks holds the links whose update Poll has yet to apply.
 	updateMutex  sync.Mutex

@@ -658,10 +658,12 @@ type NodeStatus struct {
 	// The nodes that a node without an instance has not heard.
 	AwaitedPeers []string `protobuf:"bytes,61,rep,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
 	// The ID of the backup whose unfinished restore keeps applications from the node's shards.
-	UnfinishedRestore string       `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
-	Scrub             *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	UnfinishedRestore string `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
+	// A running node of the cluster that the topology of this node lacks, or 0.
+	UnknownPeerId uint32       `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
+	Scrub         *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -909,6 +911,13 @@ func (x *NodeStatus) GetUnfinishedRestore() string {
 		return x.UnfinishedRestore
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetUnknownPeerId() uint32 {
+	if x != nil {
+		return x.UnknownPeerId
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetScrub() *ScrubStatus {
@@ -3257,7 +3266,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xb4\n" +
+	"waitingFor\"\xdc\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -3301,7 +3310,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x11certificate_error\x18- \x01(\tR\x10certificateError\x12\x1a\n" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
-	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x123\n" +
+	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +
+	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x123\n" +
 	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
