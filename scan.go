@@ -106,6 +106,10 @@ func yieldError(err error) iter.Seq2[protocol.Record, error] {
 	return func(yield func(protocol.Record, error) bool) { yield(protocol.Record{}, err) }
 }
 
+func convertScanContext(ctx context.Context) error {
+	return addContextError(ctx, txerror.ConvertContext(ctx))
+}
+
 // iterateRecords validates prefix, and converts the records that start returns. It calls start once for each iteration.
 func iterateRecords(ctx context.Context, layout *topology.Topology, prefix Key, start func(scan.Range) iter.Seq2[protocol.Record, error]) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
@@ -117,12 +121,15 @@ func iterateRecords(ctx context.Context, layout *topology.Topology, prefix Key, 
 		case len(prefix.Name) > MaxKeyBytes:
 			yield(Record{}, txerror.New(CodeInvalidArgument, "prefix %.64q has %d bytes, above the limit %d", prefix.Name, len(prefix.Name), MaxKeyBytes))
 			return
+		case ctx.Err() != nil:
+			yield(Record{}, convertScanContext(ctx))
+			return
 		case prefix.Site == "":
 			keyRange.Prefix = protocol.NewPrefix(protocol.SpaceGlobal, prefix.Name)
 		}
 		for record, err := range start(keyRange) {
 			if err == nil && ctx.Err() != nil {
-				err = addContextError(ctx, txerror.Convert(context.Cause(ctx)))
+				err = convertScanContext(ctx)
 			}
 			if err != nil {
 				yield(Record{}, err)

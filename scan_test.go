@@ -103,6 +103,16 @@ func TestScanYieldsPrefixInOrder(t *testing.T) {
 	}
 }
 
+func TestEmptyScanFailsWithACancelledContext(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{})
+	checkError(t, runRoot(ctx, cluster.Dial(), func(ctx context.Context, tx *fencetx.Tx) error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		cancel(fencetx.ErrNotFound)
+		_, err := collectRecords(tx.Scan(ctx, fencetx.Key{Site: "site-02"}))
+		return err
+	}, fencetx.WithSnapshot()), fencetx.ErrCanceled)
+}
+
 func TestScanRefusesInvalidUse(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{})
 	client := cluster.Dial()
