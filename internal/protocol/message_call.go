@@ -55,6 +55,8 @@ const (
 	CallSerial
 	// CallSequence runs the operations that Arguments encodes, and Procedure only as their fallback.
 	CallSequence
+	// CallContextTimeout marks a call of a procedure whose TimeoutAt is the deadline of a caller's context.
+	CallContextTimeout
 )
 
 // Call starts a child activity at a shard's leader.

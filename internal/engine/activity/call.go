@@ -126,6 +126,10 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 		c.ensureExtra().facts = facts
 	}
 	c.setDeadlines(call.Timeout)
+	inheritsContextTimeout := t.flags&protocol.CallContextTimeout != 0 && c.timeoutAt == t.timeoutAt
+	if (c.hasContextTimeout || inheritsContextTimeout) && !call.IsOperation && !call.IsSequence {
+		c.flags |= protocol.CallContextTimeout
+	}
 	t.runtime.activities.registerCaller(c.parent)
 	// Otherwise the call expires with its tree, unless an extension sets the timer first.
 	if call.Timeout > 0 {

@@ -136,6 +136,8 @@ func (t *tree) describeExpiry(now clock.Timestamp) *txerror.Error {
 		return txerror.New(txerror.Expired, "transaction %s was not renewed within the deadline %s", t.id, t.runtime.env.Settings.Deadline)
 	case t.root != nil && now >= t.timeoutAt:
 		return txerror.NewTimeout(txerror.Expired, "transaction %s reached its timeout %s", t.id, t.root.timeout)
+	case now >= t.timeoutAt && t.flags&protocol.CallContextTimeout != 0:
+		return txerror.NewTimeout(txerror.Canceled, "activity %s reached the deadline of its caller's context", t.top.getID())
 	case now >= t.timeoutAt:
 		return txerror.NewTimeout(txerror.Expired, "activity %s reached its timeout", t.top.getID())
 	default:
