@@ -33,6 +33,26 @@ func restoreBackup(ctx context.Context, client *fencetx.Client, backup []byte, o
 	return err
 }
 
+// rereadNotifier calls onSecondEnd when it reaches its end after a Seek.
+type rereadNotifier struct {
+	*bytes.Reader
+	onSecondEnd func()
+	isRereading bool
+}
+
+func (r *rereadNotifier) Seek(offset int64, whence int) (int64, error) {
+	r.isRereading = true
+	return r.Reader.Seek(offset, whence)
+}
+
+func (r *rereadNotifier) Read(buffer []byte) (int, error) {
+	if r.isRereading && r.Len() == 0 {
+		r.isRereading = false
+		r.onSecondEnd()
+	}
+	return r.Reader.Read(buffer)
+}
+
 var errRestoreUnfinished = &fencetx.Error{Code: fencetx.CodeUnavailable, Reason: "restore_unfinished"}
 
 // checkRefusedDuringRestore retries while a restarted node refuses for another reason.
@@ -143,6 +163,19 @@ func TestBackupAndRestore(t *testing.T) {
 		checkError(t, restoreBackup(ctx, client, backup, nil), fencetx.ErrTargetNotEmpty)
 		if summary, err := client.WriteBackup(ctx, io.Discard, nil); err != nil || summary.RecordCount != 303 {
 			t.Errorf("a backup of the restored cluster has %d records, with error %v, expected 303", summary.RecordCount, err)
+		}
+	})
+
+	t.Run("a second restore finishes first", func(t *testing.T) {
+		ctx, target := startCluster(t, fencetxtest.Options{StableLeaders: true})
+		client := target.Dial()
+		// The second restore runs once the first has written its records, and before it compares them.
+		input := &rereadNotifier{Reader: bytes.NewReader(backup), onSecondEnd: func() {
+			requireNoError(t, restoreBackup(ctx, client, backup, nil))
+			putRecords(ctx, t, client, generateRecords("site-03")[:1])
+		}}
+		if _, err := client.Restore(ctx, input, nil); err == nil || !strings.Contains(err.Error(), "has finished") {
+			t.Errorf("error is %v, expected a report of the finished restore", err)
 		}
 	})
 

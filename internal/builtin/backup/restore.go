@@ -77,7 +77,7 @@ func (c Cluster) Restore(ctx context.Context, input io.ReadSeeker) (Summary, err
 		err = c.writeRecords(ctx, input, summary)
 	}
 	if err == nil {
-		err = c.compareRecords(ctx, expected)
+		err = c.compareRecords(ctx, summary.ID, expected)
 	}
 	if err == nil {
 		err = c.setMarker(ctx, protocol.RestoreFinished, summary.ID)
@@ -183,12 +183,16 @@ func (c Cluster) writeRecords(ctx context.Context, input io.Reader, summary Summ
 }
 
 // compareRecords reads the cluster back.
-func (c Cluster) compareRecords(ctx context.Context, expected digest) error {
-	snapshot, _, err := c.openSnapshot(ctx)
+func (c Cluster) compareRecords(ctx context.Context, backupID string, expected digest) error {
+	snapshot, current, err := c.openSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
+	// Applications may have written since a concurrent restore finished.
+	if err := checkUnfinished(current, backupID); err != nil {
+		return err
+	}
 	var actual digest
 	err = c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
 		actual.addRecords(site, records)
