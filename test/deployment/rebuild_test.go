@@ -18,7 +18,7 @@ func (d *deployment) wipeNodes(indexes ...int) {
 	}
 }
 
-func TestEmptiedNodesFormNoClusterWhileAnAddedNodeRuns(t *testing.T) {
+func TestInstanceCreatedBesideAddedNode(t *testing.T) {
 	d := startDeployment(t, "", 0)
 	added := d.addNode("add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilHealthy(0, 4)
