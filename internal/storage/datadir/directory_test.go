@@ -205,3 +205,15 @@ func TestStallBlocksWritesUntilItEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteDelayPostponesWrites(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	directory := openDirectory(t, "node", newOptions(vfs.NewMem()))
+	directory.SetWriteDelay(delay)
+	start := time.Now()
+	startWrites(directory)
+	waitForWrites(t, directory)
+	if elapsed := time.Since(start); elapsed < delay {
+		t.Errorf("the writes took %s, expected at least %s", elapsed, delay)
+	}
+}
