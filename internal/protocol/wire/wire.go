@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"unsafe"
 
 	"github.com/galloway-freight/fencetx/internal/invariant"
@@ -108,6 +109,17 @@ func (r *Reader) GetUint() uint64 {
 		r.Data = data[1:]
 		return uint64(data[0])
 	}
+	if data := r.Data; len(data) >= 8 {
+		// A loop over the bytes would mispredict its exit. This finds the last byte in one word, and packs the 7-bit groups.
+		word := binary.LittleEndian.Uint64(data)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			r.Data = data[bits.TrailingZeros64(ends)/8+1:]
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
 	value, length := binary.Uvarint(r.Data)
 	if length <= 0 {
 		r.Fail()
@@ -157,6 +169,11 @@ func (r *Reader) GetFixed() uint64 {
 
 // GetBytes reads a length-prefixed byte string. The result aliases the input.
 func (r *Reader) GetBytes() []byte {
+	if data := r.Data; len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		r.Data = data[end:]
+		return data[1:end:end]
+	}
 	length := r.GetCount()
 	value := r.Data[:length:length]
 	r.Data = r.Data[length:]

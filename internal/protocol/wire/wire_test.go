@@ -2,8 +2,10 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
@@ -68,6 +70,50 @@ func TestGetBytesCannotGrowIntoLaterInput(t *testing.T) {
 	r := Reader{Data: []byte{1, 'a', 'b'}}
 	if value := r.GetBytes(); string(value) != "a" || cap(value) != 1 {
 		t.Errorf("GetBytes returned %q with capacity %d, expected \"a\" with capacity 1", value, cap(value))
+	}
+}
+
+func TestGetUintMatchesStandardLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		data, continuedCount := make([]byte, random.IntN(14)), random.IntN(12)
+		for index := range data {
+			data[index] = byte(random.Uint32())
+			if index < continuedCount {
+				data[index] |= 0x80
+			}
+		}
+		expected, length := binary.Uvarint(data)
+		r := Reader{Data: data}
+		actual := r.GetUint()
+		if actual != expected || (r.Err == nil) != (length > 0) || length > 0 && len(r.Data) != len(data)-length {
+			t.Fatalf("% x decodes to %d with error %v and %d bytes left, expected %d with length %d",
+				data, actual, r.Err, len(r.Data), expected, length)
+		}
+	}
+}
+
+// BenchmarkReader measures a record of two small integers, two of unpredictable length and two short byte strings.
+func BenchmarkReader(b *testing.B) {
+	var w Writer
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		w.PutUint32(random.Uint32N(80))
+		w.PutUint32(1)
+		w.PutUint(random.Uint64N(100_000))
+		w.PutInt(random.Int64N(200_000_000))
+		w.PutBytes(make([]byte, 8))
+		w.PutBytes(make([]byte, random.IntN(30)))
+	}
+	var r Reader
+	for b.Loop() {
+		if !r.HasMore() {
+			r.Data = w.Data
+		}
+		_, _, _, _, _, _ = r.GetUint32(), r.GetUint32(), r.GetUint(), r.GetInt(), r.GetBytes(), r.GetBytes()
+	}
+	if r.Err != nil {
+		b.Fatal(r.Err)
 	}
 }
 
