@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
@@ -26,7 +27,10 @@ func newMessages() (all messages) {
 
 func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
 	r := &e.reader
+	// Another core has written body.
+	readAhead := prefetch.NewReadAhead(body)
 	for frame := (wire.Reader{Data: body}); frame.HasMore(); {
+		readAhead.AdvanceWindow(len(frame.Data))
 		receivers, kind, fields := link.GetMessage(&frame)
 		if receivers&e.receiver == 0 {
 			continue

@@ -30,7 +30,6 @@ const (
 	// maxUnappliedBytes is the size of the entries in flight above which a leader postpones what work it can. A lease
 	// renewal waits behind them.
 	maxUnappliedBytes = 4 * maxBatchBytes
-	readAheadBytes    = 1024
 	headerBytes       = 16
 )
 
@@ -61,13 +60,9 @@ func Read(env *environment.Environment, data []byte, apply func(kind byte, r *wi
 	reading := protocol.GetTimestamp(r)
 	env.Clock.MergeDurable(reading)
 	env.Revocations.Merge(r)
-	for unfetched := r.Data; r.HasMore(); {
-		// An entry has left the cache while it was replicated, and the processor's own prefetcher stops at each page.
-		if len(r.Data) < len(unfetched)+readAheadBytes && len(unfetched) > 0 {
-			length := min(len(unfetched), readAheadBytes)
-			prefetch.Slice(unfetched[:length])
-			unfetched = unfetched[length:]
-		}
+	// An entry has left the cache while it was replicated.
+	for readAhead := prefetch.NewReadAhead(r.Data); r.HasMore(); {
+		readAhead.AdvanceWindow(len(r.Data))
 		apply(r.GetByte(), r, reading)
 	}
 	if r.Err != nil {
