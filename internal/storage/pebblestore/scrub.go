@@ -3,6 +3,8 @@ package pebblestore
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,11 +16,11 @@ import (
 )
 
 const (
-	// scrubRate is in bytes a second.
-	scrubRate      = 4 << 20
-	scrubReadBytes = 256 << 10
-	// The pause after a pass is scrubPauseFactor times its duration, and at least Options.ScrubPause.
-	scrubPauseFactor  = 4
+	// The rates are in bytes a second. The first pass is faster, because damage is likeliest after a crash. The later
+	// ones are even, because nodes that share a disk start their passes together.
+	firstScrubRate, steadyScrubRate = 4 << 20, 1 << 20
+
+	scrubReadBytes    = 256 << 10
 	defaultScrubPause = 10 * time.Second
 )
 
@@ -35,12 +37,11 @@ func (c *scrubCounters) getProgress() float64 {
 
 func (s *Store) runScrub() {
 	buffer := fsutil.AllocateAligned(scrubReadBytes)
-	for {
-		start := time.Now()
-		err := s.scrubTables(buffer)
+	for rate := firstScrubRate; ; rate = steadyScrubRate {
+		err := s.scrubTables(buffer, rate)
 		if err == nil {
 			s.scrub.passCount.Add(1)
-			err = s.pauseScrub(max(s.options.ScrubPause, scrubPauseFactor*time.Since(start)))
+			err = s.pauseScrub(s.options.ScrubPause)
 		}
 		if err != nil {
 			s.handleBackgroundError(err)
@@ -58,26 +59,27 @@ func (s *Store) pauseScrub(duration time.Duration) error {
 	}
 }
 
-func (s *Store) paceScrub(byteCount int) error {
+func (s *Store) paceScrub(byteCount, rate int) error {
 	s.scrub.byteCount.Add(int64(byteCount))
-	return s.pauseScrub(time.Duration(byteCount) * time.Second / scrubRate)
+	return s.pauseScrub(time.Duration(byteCount) * time.Second / time.Duration(rate))
 }
 
-func (s *Store) scrubTables(buffer []byte) error {
+func (s *Store) scrubTables(buffer []byte, rate int) error {
 	tableSizes, passBytes := s.getTableSizes(), int64(0)
 	for _, size := range tableSizes {
 		passBytes += size
 	}
 	s.scrub.passedBytes.Store(0)
 	s.scrub.passBytes.Store(passBytes)
-	for name, size := range tableSizes {
+	// A fixed order keeps two reads of a table about one pass apart.
+	for _, name := range slices.Sorted(maps.Keys(tableSizes)) {
 		path, db := s.getPath(name), s.getDatabase()
 		// A reopening may have replaced the file meanwhile. One that a compaction has removed is reported and ignored.
-		err := s.scrubTable(path, buffer)
+		err := s.scrubTable(path, buffer, rate)
 		if err != nil && s.getDatabase() == db && !errors.Is(s.reportReadError(path, err), storage.ErrDamaged) {
 			return fmt.Errorf("scrub %s: %w", path, err)
 		}
-		s.scrub.passedBytes.Add(size)
+		s.scrub.passedBytes.Add(tableSizes[name])
 	}
 	return nil
 }
@@ -88,7 +90,7 @@ func (s *Store) getDatabase() *pebble.DB {
 	return s.db
 }
 
-func (s *Store) scrubTable(path string, buffer []byte) error {
+func (s *Store) scrubTable(path string, buffer []byte, rate int) error {
 	checksums, err := readChecksums(s.options.FS, path)
 	if err != nil {
 		return err
@@ -96,7 +98,7 @@ func (s *Store) scrubTable(path string, buffer []byte) error {
 	if checksums == nil {
 		// The lock keeps quarantineTable from replacing the file in between.
 		byteCount, err := readDatabase(s, func(*pebble.DB) (int, error) { return s.adoptTable(path) })
-		return errors.Join(err, s.paceScrub(byteCount))
+		return errors.Join(err, s.paceScrub(byteCount, rate))
 	}
 	file, err := s.options.FS.Open(path)
 	if err != nil {
@@ -107,7 +109,7 @@ func (s *Store) scrubTable(path string, buffer []byte) error {
 	for offset := int64(0); offset < checksums.size && err == nil; offset += int64(len(buffer)) {
 		var pages []byte
 		if pages, err = checksums.readPages(file, buffer, offset); err == nil {
-			err = s.paceScrub(len(pages))
+			err = s.paceScrub(len(pages), rate)
 		}
 	}
 	return errors.Join(err, file.Close())
