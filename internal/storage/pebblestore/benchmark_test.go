@@ -43,7 +43,7 @@ func measureGets(b *testing.B, store *Store, keys [][]byte) float64 {
 }
 
 // BenchmarkCheckpoint reports the CPU time per key, sorting and compactions included, and then the
-// times to get an absent and a stored key. Compaction cost depends on the batch count: use -benchtime=25x.
+// times to get an absent and a stored key. Compaction cost depends on the batch count: use -benchtime=33x.
 func BenchmarkCheckpoint(b *testing.B) {
 	const getCount = 100_000
 	directory, random := b.TempDir(), rand.New(rand.NewPCG(1, 1))

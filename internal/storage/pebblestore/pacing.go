@@ -18,10 +18,10 @@ const (
 	rescanPause = 10 * time.Millisecond
 
 	// compactionSublevels is the depth of level 0 at which its compaction starts.
-	compactionSublevels = 8
+	compactionSublevels = 16
 	// compactionPeriod is the time over which the pending compactions are spread. It is a little less than
 	// compactionSublevels default checkpoint intervals, and halves with each further sublevelsPerDoubling.
-	compactionPeriod     = 2 * time.Minute
+	compactionPeriod     = 4 * time.Minute
 	sublevelsPerDoubling = 4
 	// The compaction rates are in bytes a second.
 	minCompactionRate, maxCompactionRate = 1 << 20, 1 << 40

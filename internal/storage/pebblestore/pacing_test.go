@@ -13,7 +13,7 @@ import (
 )
 
 func TestCompactionRateGrowsWithPendingBytesAndSublevels(t *testing.T) {
-	const pendingBytes = 1200 << 20
+	const pendingBytes = 2400 << 20
 	for _, test := range []struct {
 		pendingBytes  int64
 		sublevelCount int
