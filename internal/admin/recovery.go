@@ -26,7 +26,12 @@ func (c *Client) RecoverGroup(ctx context.Context, request *adminv1.RecoverGroup
 // DescribeLoss says which commits a log that ends at logTime lacks, according to evidence. Either may be nil.
 func DescribeLoss(logTime *timestamppb.Timestamp, evidence *adminv1.LossEvidence) string {
 	commits := "all commits"
-	if logTime != nil {
+	switch {
+	case logTime == nil:
+	case evidence != nil && logTime.AsTime().After(evidence.ReceiveTime.AsTime()):
+		// The group served between the loss and the arrival of the evidence, so logTime does not date the loss.
+		commits = "commits of any age"
+	default:
 		commits = "commits after " + logTime.AsTime().Format(time.RFC3339)
 	}
 	if evidence == nil {

@@ -70,7 +70,8 @@ type Config struct {
 	// exchanged a message. SaveInstance returns when the ID is durable.
 	Instance     instance.ID
 	SaveInstance func(instance.ID) error
-	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. No instance is created meanwhile.
+	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
+	// an instance, or evidence of a loss.
 	KnowsAllPeers func() bool
 	// Send transmits a frame, which it copies. It is called only from Flush.
 	Send func(peer ident.NodeID, frame []byte)
@@ -162,7 +163,7 @@ func New(config Config) (*Engine, error) {
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
 	e.knowsAllPeers = config.KnowsAllPeers
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
-		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger})
+		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers})
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
 		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval,

@@ -8,13 +8,17 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 )
 
+func (d *deployment) getDataDirectory(index int) string {
+	node, err := config.LoadNode(d.nodes[index].getConfigPath())
+	checkNoError(d.t, err)
+	return node.DataDirectory
+}
+
 // wipeNodes kills the nodes and deletes their data directories.
 func (d *deployment) wipeNodes(indexes ...int) {
 	for _, index := range indexes {
 		d.crashNode(index)
-		node, err := config.LoadNode(d.nodes[index].getConfigPath())
-		checkNoError(d.t, err)
-		checkNoError(d.t, os.RemoveAll(node.DataDirectory))
+		checkNoError(d.t, os.RemoveAll(d.getDataDirectory(index)))
 	}
 }
 
@@ -32,6 +36,26 @@ func TestInstanceCreatedBesideAddedNode(t *testing.T) {
 
 	d.crashNode(added)
 	d.waitUntilHealthy(0, 3)
+}
+
+func TestLeaderServesBesideUnknownNode(t *testing.T) {
+	d := startDeployment(t, "", 0)
+	var copies []string
+	for index := range sites {
+		d.crashNode(index)
+		copies = append(copies, t.TempDir())
+		checkNoError(t, os.CopyFS(copies[index], os.DirFS(d.getDataDirectory(index))))
+		d.startNode(index, "1")
+	}
+	d.addNode("add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
+	d.waitUntilHealthy(0, 4)
+	d.wipeNodes(0, 1, 2)
+	for index := range sites {
+		checkNoError(t, os.CopyFS(d.getDataDirectory(index), os.DirFS(copies[index])))
+		d.startNode(index, "1")
+	}
+	d.waitForStatusText("node-0 does not know the running node with ID 4")
+	d.runAsOperator(3, "backup", filepath.Join(t.TempDir(), "cluster.backup"), "--timeout", "5s")
 }
 
 func TestRebuiltClusterNeedsNoRemovedNode(t *testing.T) {

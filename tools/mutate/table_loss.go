@@ -26,6 +26,7 @@ func listLossMutants() []mutant {
 			replaceText("engine/instance/resolver.go", "!r.hasCandidate && len(r.ListSilent(peers)) == 0", "!r.hasCandidate && len(r.ListSilent(peers)) <= 1")),
 		newMutant("instance-created-beside-added-node",
 			replaceText("transport/unknown.go", " && t.GetUnknownPeer() == 0", "")).withTestDirectory("test/deployment"),
+		newMutant("leader-serves-beside-unknown-node", replaceText(guard, "g.witnessCount > 0", "false")).withTestDirectory("test/deployment"),
 		newMutant("call-during-restore", replaceText("engine/shard/gate.go", "!isAllowedDuringRestore(call)", "false")),
 		newMutant("transaction-outlasts-restore-start", replaceText("engine/shard/gate.go", "gate.drainedTerm != l.term", "false")),
 		newMutant("snapshot-precedes-restore-end", disableCondition("engine/shard/gate.go", "call.Age < gate.incompleteUntil")),

@@ -123,6 +123,9 @@ func (g *Guard) CancelHandover() {
 }
 
 func (g *Guard) hasHeardWitnesses() bool {
+	if knowsAllPeers := g.tracker.config.KnowsAllPeers; g.witnessCount > 0 && knowsAllPeers != nil && !knowsAllPeers() {
+		return false
+	}
 	waitTime := g.tracker.config.Clock.GetElapsed() - g.electedAt
 	hasMajority := 2*len(g.unanswered) <= g.witnessCount
 	return len(g.unanswered) == 0 || hasMajority && waitTime >= minorityTimeout || waitTime >= majorityTimeout

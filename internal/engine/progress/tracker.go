@@ -27,6 +27,8 @@ type Config struct {
 	Clock           *clock.Clock
 	Random          *rand.Rand
 	Logger          *slog.Logger
+	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks, and that no leader can ask.
+	KnowsAllPeers func() bool
 }
 
 // Tracker has the guards of a node's replicas, and the node's evidence of all groups. It is not safe for concurrent use.
