@@ -37,10 +37,15 @@ func (f *Framer) WriteFrame(control uint32, payload []byte) error {
 	return err
 }
 
-// AwaitFrame waits for the header of the next frame, and reports whether its payload has arrived too.
-func (f *Framer) AwaitFrame() (isComplete bool, err error) {
+// AwaitFrame waits for the header of the next frame. It returns the most memory that ReadFrame
+// takes for the payload, and reports whether that has arrived too.
+func (f *Framer) AwaitFrame() (byteCount int64, isComplete bool, err error) {
 	header, err := f.reader.Peek(headerBytes)
-	return err == nil && int64(f.reader.Buffered()) >= headerBytes+int64(binary.LittleEndian.Uint32(header)), err
+	if err != nil {
+		return 0, false, err
+	}
+	length := binary.LittleEndian.Uint32(header)
+	return int64(min(length, f.maxPayloadBytes)), int64(f.reader.Buffered()) >= headerBytes+int64(length), nil
 }
 
 // ReadFrame returns the next frame. The caller may keep payload.

@@ -161,6 +161,43 @@ func (c *Connection) ReleaseReceivingBytes(byteCount int64) {
 	c.listener.Budget.ReleaseBytes(byteCount)
 }
 
+// getFrameCharge is 0 for a small frame, because the limit on streams bounds the sum of those.
+func (c *Connection) getFrameCharge(byteCount int64) int64 {
+	if c == nil || byteCount < minStalledBytes {
+		return 0
+	}
+	return min(byteCount, c.listener.Budget.maxBytes/frameDivisor)
+}
+
+// ReserveFrame waits for the memory of a frame of byteCount bytes, whose requests cannot be refused until it is
+// read. Unless it fails, ReleaseFrame must follow.
+func (c *Connection) ReserveFrame(ctx context.Context, byteCount int64) error {
+	charge := c.getFrameCharge(byteCount)
+	if charge == 0 {
+		return nil
+	}
+	budget := c.listener.Budget
+	isAcquired := budget.frames.TryAcquire(charge)
+	if !isAcquired {
+		budget.frameWaiterCount.Add(1)
+		defer budget.frameWaiterCount.Add(-1)
+		budget.relievePressure()
+		if err := budget.frames.Acquire(ctx, charge); err != nil {
+			return err
+		}
+	}
+	c.addReceivingBytes(byteCount)
+	return nil
+}
+
+// ReleaseFrame returns the memory that ReserveFrame took for byteCount.
+func (c *Connection) ReleaseFrame(byteCount int64) {
+	if charge := c.getFrameCharge(byteCount); charge > 0 {
+		c.addReceivingBytes(-byteCount)
+		c.listener.Budget.frames.Release(charge)
+	}
+}
+
 // AddUnsentBytes adds byteCount, which may be negative, to the size of the responses that wait for the client.
 func (c *Connection) AddUnsentBytes(byteCount int64) {
 	c.UpdateUnsentBytes(func(current int64) int64 { return current + byteCount })
@@ -207,7 +244,9 @@ func (b *Budget) listConnections() []*Connection {
 	return slices.Collect(maps.Keys(b.connections))
 }
 
-func (b *Budget) hasRequestPressure() bool { return b.usedBytes.Load() > b.maxBytes/2 }
+func (b *Budget) hasRequestPressure() bool {
+	return b.usedBytes.Load() > b.maxBytes/2 || b.frameWaiterCount.Load() > 0
+}
 
 func (b *Budget) hasResponsePressure() bool { return b.unsentBytes.Load() > b.maxBytes }
 

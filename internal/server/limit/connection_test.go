@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -94,5 +95,27 @@ func TestBacklogRefusesAndThenEvictsOnlyItsOwnClient(t *testing.T) {
 	small.AddUnsentBytes(1)
 	if remaining := budget.listConnections(); len(remaining) != 1 || remaining[0] != small || budget.unsentBytes.Load() != 1 {
 		t.Errorf("%d connections with %d unsent bytes remain, expected 1 and 1", len(remaining), budget.unsentBytes.Load())
+	}
+}
+
+func TestLargeFrameWaitsAndEvictsAStalledOne(t *testing.T) {
+	server, budget, evictions := startAccountedServer(t, 0)
+	sendText(t, server, "")
+	sendText(t, server, "")
+	waitUntil(t, "two connections", func() bool { return len(budget.listConnections()) == 2 })
+	connections := budget.listConnections()
+	stalled, waiting := connections[0], connections[1]
+	if err := errors.Join(stalled.ReserveFrame(t.Context(), testBudgetBytes), waiting.ReserveFrame(t.Context(), minStalledBytes-1)); err != nil {
+		t.Fatal(err)
+	}
+	result := make(chan error, 1)
+	go func() { result <- waiting.ReserveFrame(t.Context(), minStalledBytes) }()
+	waitUntil(t, "an eviction", func() bool { return len(evictions) > 0 })
+	if evicted := <-evictions; evicted != stalled.RemoteAddr().String() || len(result) > 0 {
+		t.Errorf("evicted %s with %d further frames reserved, expected %s and 0", evicted, len(result), stalled.RemoteAddr())
+	}
+	stalled.ReleaseFrame(testBudgetBytes)
+	if err := <-result; err != nil {
+		t.Error(err)
 	}
 }

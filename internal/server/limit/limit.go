@@ -1,6 +1,6 @@
 // Package limit bounds what the clients of one node can occupy: connections, memory and time.
 //
-// Invariant: nothing here queues. A connection or request past a limit is refused at once, before it has
+// Invariant: no request queues here. A connection or request past a limit is refused at once, before it has
 // any effect. Whoever acquires bytes of a Budget must release them. A client that stops reading or sending
 // loses its own connection once others need the memory.
 package limit
@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -22,6 +24,8 @@ const (
 	smallRequestBytes, expansionFactor, maxExpansionBytes = 4 << 10, 32, 2 << 20
 	// reservedDivisor is the inverse of the share of a Budget that no expansion takes, so that small requests pass.
 	reservedDivisor = 4
+	// frameDivisor is the ratio of a Budget to the additional memory for the frames that streams are receiving.
+	frameDivisor = 4
 )
 
 // GetExpansionBytes estimates the memory of the decoded form and the calls of a request of byteCount bytes.
@@ -36,6 +40,9 @@ type Budget struct {
 	// unsentBytes is the sum of Connection.unsentBytes. It refuses no request, because any one client can raise it.
 	unsentBytes atomic.Int64
 	isSweeping  atomic.Bool
+	// frames has the bytes for the large frames that streams are receiving.
+	frames           *semaphore.Weighted
+	frameWaiterCount atomic.Int64
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -43,7 +50,7 @@ type Budget struct {
 
 // NewBudget returns a Budget of maxBytes.
 func NewBudget(maxBytes int64) *Budget {
-	return &Budget{maxBytes: maxBytes, connections: map[*Connection]struct{}{}}
+	return &Budget{maxBytes: maxBytes, frames: semaphore.NewWeighted(maxBytes / frameDivisor), connections: map[*Connection]struct{}{}}
 }
 
 // AcquireBytes takes byteCount bytes, or returns an Overloaded error and takes none.

@@ -142,12 +142,16 @@ func (s *Service) getControlWord() uint32 {
 func (s *Service) getIODeadline() time.Time { return time.Now().Add(s.tuning.ClientIOTimeout.Duration) }
 
 // readFrame lets the stream be idle for any time between frames, but not within one.
-func (c *clientStream) readFrame(framer *exchange.Framer) (interval uint32, batch []byte, err error) {
-	isComplete, err := framer.AwaitFrame()
+func (c *clientStream) readFrame(ctx context.Context, framer *exchange.Framer) (interval uint32, batch []byte, err error) {
+	byteCount, isComplete, err := framer.AwaitFrame()
 	if err != nil {
 		return 0, nil, err
 	}
 	if !isComplete {
+		if err := c.account.ReserveFrame(ctx, byteCount); err != nil {
+			return 0, nil, err
+		}
+		defer c.account.ReleaseFrame(byteCount)
 		// A deadline fails only on a closed connection, which ReadFrame reports.
 		_ = c.connection.SetReadDeadline(c.service.getIODeadline())
 		defer func() { _ = c.connection.SetReadDeadline(time.Time{}) }()
@@ -157,7 +161,7 @@ func (c *clientStream) readFrame(framer *exchange.Framer) (interval uint32, batc
 
 func (c *clientStream) receiveBatches(ctx context.Context, framer *exchange.Framer) error {
 	for {
-		interval, batch, err := c.readFrame(framer)
+		interval, batch, err := c.readFrame(ctx, framer)
 		if err != nil {
 			return err
 		}
