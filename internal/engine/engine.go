@@ -85,6 +85,8 @@ type Config struct {
 	// Seed must be secret and must differ in each run of the node.
 	Seed   [32]byte
 	Logger *slog.Logger
+	// GetMemoryPressure is called from any goroutine. It may be nil.
+	GetMemoryPressure func() protocol.MemoryPressure
 	// Tracer may be nil.
 	Tracer activity.Tracer
 	// OnCommit, if not nil, observes the decisions that the node's coordinator replicas apply, with repeats.

@@ -79,7 +79,7 @@ func (e *Engine) newExecutor(config *Config, role topology.Role, receiver link.R
 	_, _ = e.random.Read(seed[:]) // It never returns an error.
 	*env = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: config.Settings, Policy: config.Settings.GetPolicy(),
 		Logger: e.logger, Random: rand.NewChaCha8(seed), Clock: &clock.Clock{}, Gate: admission.NewGate(groupCount),
-		Propose: executor.addProposal, Fail: executor.reportFailure}
+		Propose: executor.addProposal, Fail: executor.reportFailure, GetMemoryPressure: config.GetMemoryPressure}
 	env.Revocations = revocation.NewSet(env.Clock, groupCount, executor.handleRevocation)
 	env.Links = link.NewOutbox(config.Self, e.incarnation, env.Clock)
 	env.Routes = route.NewTable(config.Topology, env.Links, env.Clock)
@@ -212,7 +212,7 @@ func (e *Executor) advanceLeaders() (hasMore bool) {
 	}
 	for _, replica := range e.coordinators {
 		if leader := replica.GetLeader(); leader != nil {
-			leader.Advance()
+			hasMore = leader.Advance() || hasMore
 			e.batchers = append(e.batchers, leader.GetBatcher())
 		}
 	}

@@ -21,13 +21,33 @@ const (
 	MaxShardBytes = 16 << 20
 )
 
-// Limits on all transactions at one shard. An operation past a limit fails with txerror.Conflict.
+// ShardLimits bounds all transactions at one shard. An operation past a limit fails with txerror.Conflict. 0 is no limit.
+type ShardLimits struct {
+	// MaxBytes bounds the locks and writes, which each checkpoint copies.
+	MaxBytes int
+	// MaxLocks bounds the memory of the lock table, and the time in which a new leader restores it.
+	MaxLocks int
+}
+
+// MemoryPressure says which work a node refuses because of its live data.
+type MemoryPressure uint8
+
+// The levels of memory pressure.
 const (
-	// MaxShardTotalBytes bounds the locks and writes, which each checkpoint copies.
-	MaxShardTotalBytes = 4 * MaxShardBytes
-	// MaxShardTotalLocks bounds the memory of the lock table, and the time in which a new leader restores it.
-	MaxShardTotalLocks = 2_000_000
+	MemoryNormal MemoryPressure = iota
+	// MemoryHigh refuses new interactive transactions, which hold their memory longest.
+	MemoryHigh
+	// MemoryCritical refuses all new transactions, and the growth of large ones.
+	MemoryCritical
 )
+
+// MemoryRetryDelay is the retry hint of a transaction that memory pressure refuses.
+const MemoryRetryDelay = 250 * time.Millisecond
+
+// RefusesTransaction reports whether the node takes no new transaction of the given kind.
+func (p MemoryPressure) RefusesTransaction(isInteractive bool) bool {
+	return p == MemoryCritical || p == MemoryHigh && isInteractive
+}
 
 // Elimination selects how orphans are eliminated.
 type Elimination uint8
@@ -73,9 +93,13 @@ type Settings struct {
 	CheckpointBytes    int
 	// CacheBytes bounds the unlocked records that one shard leader keeps in memory.
 	CacheBytes int
+	// VersionBytes bounds the replaced values that one shard leader keeps. Above it, old snapshots are refused sooner.
+	VersionBytes int
+	ShardLimits  ShardLimits
 	// MaxBulkBytes bounds the large inputs and outputs that wait for one link, and the outputs that wait for one caller.
 	MaxBulkBytes int
 	// StepBudget is the number of locks that a shard leader restores, commits or releases in one step of its executor.
+	// The steps of an extension round and of a coordinator's step-down are in proportion.
 	StepBudget int
 	// MaxRunningTransactions bounds the one-shot transactions that one node hosts.
 	MaxRunningTransactions int
@@ -108,6 +132,8 @@ func NewSettings() Settings {
 		CheckpointInterval:     20 * time.Second,
 		CheckpointBytes:        32 << 20,
 		CacheBytes:             64 << 20,
+		VersionBytes:           128 << 20,
+		ShardLimits:            ShardLimits{MaxBytes: 4 * MaxShardBytes, MaxLocks: 2_000_000},
 		MaxBulkBytes:           512 << 20,
 		StepBudget:             8192,
 		MaxRunningTransactions: 100_000,

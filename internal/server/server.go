@@ -36,7 +36,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/internal/server/grpcport"
-	"github.com/galloway-freight/fencetx/internal/server/heap"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 	"github.com/galloway-freight/fencetx/internal/storage/datadir"
@@ -168,7 +167,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.directory.SaveInstance,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
-		Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology, KnowsAllPeers: s.transport.KnowsAllPeers,
+		Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
@@ -230,7 +229,7 @@ func (s *Server) closeResources() error {
 // Submit starts request. done runs exactly once, under an executor's mutex and possibly before Submit
 // returns, so it must neither block nor call the Server.
 func (s *Server) Submit(request *protocol.Request, done func(protocol.Response)) (ticket engine.Ticket) {
-	if err := checkMemory(request.Kind, heap.GetOccupancy()); err != nil {
+	if err := checkMemory(request.Kind); err != nil {
 		s.logger.Warn("a new transaction was refused", "error", err)
 		done(protocol.Response{Err: err, Age: request.Age})
 		return ticket

@@ -118,8 +118,12 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 		var response struct{ Handle string }
 		checkNoError(t, json.Unmarshal([]byte(text), &response))
 		handles = append(handles, response.Handle)
-		checkResponse(t, http.StatusOK, client, url+"Put", fmt.Sprintf(
+		status, text = sendRequest(client, url+"Put", fmt.Sprintf(
 			`{"handle": %q, "key": {"site": %q, "name": "example/%d"}, "value": {"data": %q}}`, response.Handle, sites[0], len(handles), value))
+		if status != http.StatusOK {
+			// The transaction is new to its shard.
+			checkContains(t, text, "memory limit")
+		}
 	}
 	for _, handle := range handles {
 		checkResponse(t, http.StatusOK, client, url+"Abort", fmt.Sprintf(`{"handle": %q}`, handle))

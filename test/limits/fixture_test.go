@@ -27,6 +27,7 @@ const (
 
 	caseTimeout   = 3 * time.Minute
 	pauseDuration = time.Second
+	retryDelay    = 20 * time.Millisecond
 	// maxWriteDuration bounds an unrelated write at targetSite, with -full.
 	maxWriteDuration = 5 * time.Second
 	// electionsPerFailover lets the paused node's shard and coordinator move away and back.
@@ -80,10 +81,31 @@ func startCluster(t *testing.T) *fixture {
 		}
 		f.requireNoError(f.cluster.Stop())
 	})
-	f.client, err = fencetx.Dial(ctx, fencetx.ClientConfig{URLs: []string{f.cluster.Nodes[clientIndex].URL}})
-	f.requireNoError(err)
-	t.Cleanup(func() { _ = f.client.Close() })
+	f.client = f.dialClient()
 	return f
+}
+
+func (f *fixture) getClientConfig() fencetx.ClientConfig {
+	return fencetx.ClientConfig{URLs: []string{f.cluster.Nodes[clientIndex].URL}, DisableDiscovery: true, FailureTimeout: caseTimeout}
+}
+
+// dialClient returns a client of the node of clientSite, which is closed at the end of the case.
+func (f *fixture) dialClient() *fencetx.Client {
+	client, err := fencetx.Dial(f.Context(), f.getClientConfig())
+	f.requireNoError(err)
+	f.Cleanup(func() { _ = client.Close() }) // The case may have closed it.
+	return client
+}
+
+// retryTransaction repeats an idempotent attempt while its error permits that.
+func (f *fixture) retryTransaction(runAttempt func() error) error {
+	for {
+		err := runAttempt()
+		if err == nil || f.ctx.Err() != nil || fencetx.GetRetryClass(err) == fencetx.RetryNever {
+			return err
+		}
+		time.Sleep(retryDelay)
+	}
 }
 
 // findLogLines returns the lines of all nodes' logs that contain text, by time.
@@ -118,6 +140,20 @@ func (f *fixture) measureWrites(stop <-chan struct{}) (longest time.Duration) {
 			return longest
 		case <-time.After(20 * time.Millisecond):
 		}
+	}
+}
+
+type limitCase struct {
+	name string
+	run  func(*fixture)
+}
+
+func (f *fixture) runCases(cases []limitCase) {
+	for index, c := range cases {
+		if *isFull {
+			f.runCase(c.name, string(rune('g'+index)), false, c.run)
+		}
+		f.runCase(c.name+" with a failover", string(rune('G'+index)), true, c.run)
 	}
 }
 

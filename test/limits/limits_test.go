@@ -20,20 +20,11 @@ import (
 const recordsPerCall = 5000
 
 func TestTransactionsAtTheirLimits(t *testing.T) {
-	f := startCluster(t)
-	for index, test := range []struct {
-		name string
-		run  func(*fixture)
-	}{
+	startCluster(t).runCases([]limitCase{
 		{"locks at one shard", checkManyLocks}, {"writes at one shard", checkLargeWrites}, {"locks of all transactions", checkShardTotal},
 		{"depth and failed children", checkNesting}, {"fan-out", checkFanOuts}, {"subtransactions", checkSubtransactions},
 		{"freight requests", checkFreightRequests}, {"open transactions", checkOpenTransactions},
-	} {
-		if *isFull {
-			f.runCase(test.name, string(rune('g'+index)), false, test.run)
-		}
-		f.runCase(test.name+" with a failover", string(rune('G'+index)), true, test.run)
-	}
+	})
 }
 
 // callForRange calls procedure for the first count records of the case, in parts.
@@ -114,16 +105,22 @@ func checkLargeWrites(f *fixture) {
 // checkShardTotal fills the shard with the read locks of transactions that then expire.
 func checkShardTotal(f *fixture) {
 	const sessionCount = 4
-	count := scaleCount(protocol.MaxShardTotalLocks/sessionCount - 100)
+	count := scaleCount(protocol.NewSettings().ShardLimits.MaxLocks/sessionCount - 100)
 	lockRecords := func() error {
 		session, err := f.client.Begin(f.ctx)
-		f.requireNoError(err)
-		f.Cleanup(func() { _ = session.Abort(context.WithoutCancel(f.ctx)) }) // It may have expired.
+		if err != nil {
+			return err
+		}
+		abortSession := func() { _ = session.Abort(context.WithoutCancel(f.ctx)) } // It may have expired.
+		f.Cleanup(abortSession)
 		_, err = callForRange(f.ctx, f, session.Tx, sumCounters, count)
+		if err != nil {
+			abortSession()
+		}
 		return err
 	}
 	for range sessionCount {
-		f.requireNoError(lockRecords())
+		f.requireNoError(f.retryTransaction(lockRecords))
 	}
 	if *isFull {
 		f.requireError(lockRecords(), fencetx.ErrConflict)
@@ -192,7 +189,7 @@ func runInParallel(count, concurrency int, run func(index int) error) error {
 
 func checkSubtransactions(f *fixture) {
 	count := scaleCount(65_536)
-	f.requireNoError(retryTransaction(func() error {
+	f.requireNoError(f.retryTransaction(func() error {
 		session, err := f.client.Begin(f.ctx)
 		if err != nil {
 			return err
@@ -221,24 +218,13 @@ func checkSubtransactions(f *fixture) {
 	f.requireSum(count, count)
 }
 
-// retryTransaction repeats an idempotent attempt while its error permits that.
-func retryTransaction(runAttempt func() error) error {
-	for {
-		if err := runAttempt(); err == nil || fencetx.GetRetryClass(err) == fencetx.RetryNever {
-			return err
-		}
-	}
-}
-
 // checkOpenTransactions opens transactions that each hold a lock at the shard, and lets them expire together.
 func checkOpenTransactions(f *fixture) {
-	client, err := fencetx.Dial(f.ctx, fencetx.ClientConfig{URLs: []string{f.cluster.Nodes[clientIndex].URL}})
-	f.requireNoError(err)
-	defer func() { _ = client.Close() }()
+	client := f.dialClient()
 	// The unrelated writes need the remainder.
 	sessions := make([]*fencetx.Session, scaleCount(protocol.NewSettings().MaxOpenTransactions-100))
 	f.requireNoError(runInParallel(len(sessions), 256, func(index int) error {
-		return retryTransaction(func() (err error) {
+		return f.retryTransaction(func() (err error) {
 			sessions[index], err = client.Begin(f.ctx)
 			if records := (recordRange{Prefix: f.prefix, First: index, Count: 1}); err == nil {
 				_, err = createCounters.Call(f.ctx, sessions[index].Tx, records.getKey(0), records)

@@ -16,6 +16,9 @@ const (
 	// minBulkBytes admits a fan-out with 100 records of the maximum size.
 	minBulkBytes = 128 << 20
 
+	// minShardBytes admits one transaction of the maximum size.
+	minShardBytes = protocol.MaxShardBytes + 2*protocol.MaxValueBytes
+
 	defaultBlockCacheBytes = 32 << 20
 )
 
@@ -31,5 +34,8 @@ func (t *Tuning) fitMemory(limitBytes uint64, replicaCount int) {
 	t.MaxRunningTransactions = cmp.Or(t.MaxRunningTransactions, uint32(scaleSize(defaults.MaxRunningTransactions, nodeScale)))
 	t.MaxOpenTransactions = cmp.Or(t.MaxOpenTransactions, uint32(scaleSize(defaults.MaxOpenTransactions, replicaScale)))
 	t.CacheBytes = cmp.Or(t.CacheBytes, uint64(scaleSize(defaults.CacheBytes, replicaScale)))
+	t.VersionBytes = cmp.Or(t.VersionBytes, uint32(scaleSize(defaults.VersionBytes, replicaScale)))
+	t.MaxShardLocks = cmp.Or(t.MaxShardLocks, uint32(scaleSize(defaults.ShardLimits.MaxLocks, replicaScale)))
+	t.MaxShardBytes = cmp.Or(t.MaxShardBytes, max(uint32(scaleSize(defaults.ShardLimits.MaxBytes, replicaScale)), minShardBytes))
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, uint32(scaleSize(defaults.CheckpointBytes, replicaScale)))
 }

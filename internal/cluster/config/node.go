@@ -90,6 +90,10 @@ type Tuning struct {
 	CacheBytes             uint64   `toml:"cache-bytes,omitempty"`
 	MaxRunningTransactions uint32   `toml:"max-running-transactions,omitempty"`
 	MaxOpenTransactions    uint32   `toml:"max-open-transactions,omitempty"`
+	VersionBytes           uint32   `toml:"version-bytes,omitempty"`
+	// MaxShardLocks and MaxShardBytes set protocol.Settings.ShardLimits.
+	MaxShardLocks uint32 `toml:"max-shard-locks,omitempty"`
+	MaxShardBytes uint32 `toml:"max-shard-bytes,omitempty"`
 }
 
 const (
@@ -252,6 +256,9 @@ func (n *Node) GetSettings() protocol.Settings {
 	settings.CheckpointInterval = cmp.Or(tuning.CheckpointInterval.Duration, settings.CheckpointInterval)
 	settings.CheckpointBytes = cmp.Or(int(tuning.CheckpointBytes), settings.CheckpointBytes)
 	settings.CacheBytes = cmp.Or(int(tuning.CacheBytes), settings.CacheBytes)
+	settings.VersionBytes = cmp.Or(int(tuning.VersionBytes), settings.VersionBytes)
+	settings.ShardLimits.MaxLocks = cmp.Or(int(tuning.MaxShardLocks), settings.ShardLimits.MaxLocks)
+	settings.ShardLimits.MaxBytes = cmp.Or(int(tuning.MaxShardBytes), settings.ShardLimits.MaxBytes)
 	settings.MaxBulkBytes = max(2*int(cmp.Or(tuning.MaxPendingBytes, defaultMaxPendingBytes)), minBulkBytes)
 	settings.MaxRunningTransactions = cmp.Or(int(tuning.MaxRunningTransactions), settings.MaxRunningTransactions)
 	settings.MaxOpenTransactions = cmp.Or(int(tuning.MaxOpenTransactions), settings.MaxOpenTransactions)

@@ -166,6 +166,11 @@ func (t *root) finishPreparing() (isFinished bool) {
 			return false
 		}
 	}
+	if cause := t.getStepDownCause(); cause != nil {
+		// A commit would end with an unknown outcome.
+		t.fenceTree(cause)
+		return false
+	}
 	// The commit timestamp is above every reply's clock and below the quiesce time (rule F9). A
 	// failed check finishes the root as aborted.
 	t.timestamp = t.runtime.env.Clock.Tick()
@@ -251,6 +256,14 @@ func (t *root) releaseParticipants(except protocol.ParticipantFlags) {
 func (t *root) HandleStepDown(cause *txerror.Error) {
 	t.fenceTree(cause)
 	t.runtime.queueFunction(func() { t.finishStepDown(cause) })
+}
+
+// getStepDownCause is not nil once the term has ended, which may be some steps before HandleStepDown.
+func (t *root) getStepDownCause() *txerror.Error {
+	if t.leader == nil {
+		return nil
+	}
+	return t.leader.GetStepDownCause()
 }
 
 func (t *root) finishStepDown(cause *txerror.Error) {

@@ -41,7 +41,7 @@ type Config struct {
 // Runtime has the activities of one node.
 type Runtime struct {
 	env        *environment.Environment
-	mutex      *sync.Mutex
+	mutex      taskMutex
 	wake       func()
 	scheduler  Scheduler
 	procedures map[string]Procedure
@@ -77,7 +77,8 @@ type Runtime struct {
 
 // NewRuntime returns a runtime with no activity.
 func NewRuntime(config Config) *Runtime {
-	r := &Runtime{env: config.Environment, mutex: config.Mutex, wake: config.Wake, scheduler: config.Scheduler, procedures: config.Procedures, tracer: config.Tracer,
+	r := &Runtime{env: config.Environment, mutex: taskMutex{executor: config.Mutex}, wake: config.Wake,
+		scheduler: config.Scheduler, procedures: config.Procedures, tracer: config.Tracer,
 		activities: activityIndex{indexed: map[protocol.ActivityID]*Activity{}}, bodyCounts: make([][]termCount, len(config.Environment.Topology.Groups)+1)}
 	// A random start keeps the IDs of snapshot transactions distinct from those of earlier incarnations.
 	r.snapshotSequence = r.env.Random.Uint64() >> 16
@@ -136,6 +137,9 @@ func (r *Runtime) Reset(cause *txerror.Error) {
 	r.FinishStep()
 	r.env.Gate.RefuseAll()
 	for _, a := range r.activities.listAll() {
+		if t := a.tree.root; t != nil && a == &t.top && t.getStepDownCause() != nil {
+			t.HandleStepDown(t.getStepDownCause())
+		}
 		a.tree.fenceTree(cause)
 		a.tree.top.visitCalls(func(c *Child) { c.abandonCall(cause) })
 	}

@@ -31,12 +31,19 @@ type cohort struct {
 	// isUrgent sends the next round without waiting for the period.
 	isUrgent     bool
 	unackedSince time.Duration
+
+	// unsent is the round that continueRound has yet to finish, or nil. A full one
+	// has yet to name the first unnamedCount of members.
+	unsent       *protocol.Extend
+	unnamedCount int
 }
 
 // Membership is one transaction's enrolment at one shard.
 type Membership struct {
 	cohort *cohort
 	entry  *Entry
+	// enrolRound is the last round that began before Enrol.
+	enrolRound uint64
 	// joinRound is the first round that extends the member, or 0 before it.
 	joinRound         uint64
 	link, failingLink container.Link[*Membership]
@@ -44,8 +51,11 @@ type Membership struct {
 
 // Enrol makes the rounds to shard extend the transaction's release time, until Leave.
 func (l *Leader) Enrol(entry *Entry, shard ident.GroupID) *Membership {
-	m := &Membership{cohort: &l.getStream(shard).cohort, entry: entry}
-	m.cohort.joining.PushBack(&m.link, m)
+	// A leader that has stepped down gets no later topology.
+	l.streams = container.Extend(l.streams, int(shard)+1)
+	c := &l.getStream(shard).cohort
+	m := &Membership{cohort: c, entry: entry, enrolRound: c.round}
+	c.joining.PushBack(&m.link, m)
 	m.ReportFailures()
 	return m
 }
@@ -78,7 +88,7 @@ func (m *Membership) ReportFailures() {
 func (m *Membership) Expedite() { m.cohort.isUrgent = true }
 
 func (c *cohort) sendDueRound(now time.Duration, isRoundDue bool) {
-	if c.joining.GetLength()+c.members.GetLength()+len(c.leaves) == 0 {
+	if c.unsent != nil || c.joining.GetLength()+c.members.GetLength()+len(c.leaves) == 0 {
 		return
 	}
 	routes, shard := c.stream.leader.env.Routes, c.stream.shard
@@ -92,34 +102,63 @@ func (c *cohort) sendDueRound(now time.Duration, isRoundDue bool) {
 	}
 	// An urgent round waits for the previous one, so that a silent shard is not flooded.
 	if isRoundDue || c.needsFull || (c.isUrgent && c.ackedRound == c.round) {
-		c.sendRound()
+		c.beginRound()
 	}
 }
 
-func (c *cohort) sendRound() {
+func (c *cohort) beginRound() {
 	l := c.stream.leader
 	c.round++
-	message := &protocol.Extend{Pair: protocol.Pair{Coordinator: l.replica.group, Shard: c.stream.shard}, Term: l.term, Round: c.round,
+	c.unsent = &protocol.Extend{Pair: protocol.Pair{Coordinator: l.replica.group, Shard: c.stream.shard}, Term: l.term, Round: c.round,
 		Release: l.env.Clock.GetNow().Add(l.env.Policy.Deadline), IsFull: c.needsFull, Leaves: c.leaves}
 	if c.needsFull {
-		c.fullRound = c.round
-		for m := range c.members.Iterate() {
-			message.Joins = append(message.Joins, m.entry.ID.Sequence)
-			m.ReportFailures()
+		c.fullRound, c.unnamedCount = c.round, c.members.GetLength()
+	}
+	c.leaves, c.needsFull, c.isUrgent = nil, false, false
+	l.unsentRounds.Push(c)
+}
+
+// advanceRounds names at most StepBudget members, and sends the rounds that are then complete.
+func (l *Leader) advanceRounds() {
+	for budget := l.env.Settings.StepBudget; budget > 0 && l.unsentRounds.GetLength() > 0; budget-- {
+		isComplete := (*l.unsentRounds.Get(0)).continueRound()
+		if isComplete {
+			l.unsentRounds.Pop().sendRound()
 		}
 	}
-	for m := range c.joining.Iterate() {
+}
+
+// continueRound names one member. A transaction that has enrolled since the round began waits for the next,
+// which may carry the end of its earlier membership.
+func (c *cohort) continueRound() (isComplete bool) {
+	var m *Membership
+	// After a Leave the count is too high, so that another member is named twice.
+	c.unnamedCount = min(c.unnamedCount, c.members.GetLength())
+	switch {
+	case c.unnamedCount > 0:
+		m = c.members.GetFront()
+		m.ReportFailures()
+		c.unnamedCount--
+	case c.joining.GetLength() > 0 && c.joining.GetFront().enrolRound < c.round:
+		m = c.joining.GetFront()
 		m.joinRound = c.round
-		message.Joins = append(message.Joins, m.entry.ID.Sequence)
-		c.members.PushBack(&m.link, m)
+	default:
+		return true
 	}
+	c.unsent.Joins = append(c.unsent.Joins, m.entry.ID.Sequence)
+	c.members.PushBack(&m.link, m)
+	return false
+}
+
+func (c *cohort) sendRound() {
+	message := c.unsent
 	for byteCount := 0; c.failing.GetLength() > 0 && byteCount < maxMessageBytes; {
 		entry := c.failing.PopFront().entry
 		byteCount += nesting.GetMaxEncodedBytes(entry.root.GetFailures())
 		message.Failures = append(message.Failures, protocol.MemberFailures{Sequence: entry.ID.Sequence, Failures: entry.root.GetFailures()})
 	}
-	c.leaves, c.needsFull, c.isUrgent = nil, false, c.failing.GetLength() > 0
-	l.env.Links.Send(c.node, message)
+	c.unsent, c.isUrgent = nil, c.isUrgent || c.failing.GetLength() > 0
+	c.stream.leader.env.Links.Send(c.node, message)
 }
 
 // HandleExtendAck records the release time that a shard has logged.

@@ -20,6 +20,9 @@ import (
 // handoverTimeout is how long running one-shot transactions may delay a handover.
 const handoverTimeout = 500 * time.Millisecond
 
+// A step-down notifies StepBudget/rootUnits roots in each stepDownInterval.
+const rootUnits, stepDownInterval = 4, time.Millisecond
+
 // Root is the root activity of a transaction that the leader coordinates. It calls the leader only in later steps.
 type Root interface {
 	// HandleCommit reports that the decision is committed.
@@ -69,6 +72,9 @@ type Leader struct {
 	// isEnded reports a step-down, after which a release could contradict a proposed commit.
 	isEnded   bool
 	termStart clock.Timestamp
+	// stepDownCause is nil until isEnded. From then on, order has the roots that stepDownTimer has yet to notify.
+	stepDownCause *txerror.Error
+	stepDownTimer timer.Timer
 
 	sequence         uint64
 	entries          map[uint64]*Entry
@@ -82,6 +88,7 @@ type Leader struct {
 	// dirty has the streams with something to send, and unclosed those that wait for an entry.
 	dirty, unclosed               container.List[*stream]
 	inspectionTicker, roundTicker timer.Ticker
+	unsentRounds                  container.Queue[*cohort]
 	promptThrottle                timer.Throttle
 }
 
@@ -115,6 +122,9 @@ func (l *Leader) GetTermStart() clock.Timestamp { return l.termStart }
 
 // HasSteppedDown reports whether the term has ended.
 func (l *Leader) HasSteppedDown() bool { return l.isEnded }
+
+// GetStepDownCause returns the argument that each root gets in HandleStepDown, or nil until the term ends.
+func (l *Leader) GetStepDownCause() *txerror.Error { return l.stepDownCause }
 
 // IsAccepting reports whether the leader takes a new interactive or one-shot transaction.
 func (l *Leader) IsAccepting(isInteractive bool) bool {
@@ -191,7 +201,9 @@ func (l *Leader) ConfirmTerm(entry *Entry) {
 // Release tells shard to release a transaction that is quiesced, and that has aborted or has committed
 // without writes there.
 func (l *Leader) Release(entry *Entry, shard ident.GroupID) {
-	l.getStream(shard).queueRelease(entry.ID.Sequence)
+	if !l.isEnded {
+		l.getStream(shard).queueRelease(entry.ID.Sequence)
+	}
 }
 
 // End removes entry. From then on a shard that asks is told to release the transaction.
@@ -218,14 +230,27 @@ func (l *Leader) endTerm() {
 	l.isEnded = true
 	l.batcher.Close()
 	l.handover.phase = handoverOneShot
-	cause := txerror.New(txerror.Unavailable, "the leader of coordinator %s stepped down in term %d", l.env.Topology.GetGroup(l.replica.group).Name, l.term)
-	for entry := range l.order.Iterate() {
-		entry.root.HandleStepDown(cause)
+	l.stepDownCause = txerror.New(txerror.Unavailable, "the leader of coordinator %s stepped down in term %d",
+		l.env.Topology.GetGroup(l.replica.group).Name, l.term)
+	(*stepDown)(l).HandleTimer()
+}
+
+// stepDown receives the expiry of Leader.stepDownTimer.
+type stepDown Leader
+
+// HandleTimer notifies the next roots. The others are in the state of those of a leader that has not noticed its
+// successor: nothing that they propose commits, and no round extends them.
+func (s *stepDown) HandleTimer() {
+	for budget := s.env.Settings.StepBudget; budget > 0 && s.order.GetLength() > 0; budget -= rootUnits {
+		s.order.PopFront().root.HandleStepDown(s.stepDownCause)
+	}
+	if s.order.GetLength() > 0 {
+		s.env.Timers.Set(&s.stepDownTimer, s.env.Clock.GetNow().Add(stepDownInterval), s)
 	}
 }
 
-// Advance sends the outcomes and extension rounds that are due.
-func (l *Leader) Advance() {
+// Advance sends the outcomes and extension rounds that are due, and reports whether work remains.
+func (l *Leader) Advance() (hasMore bool) {
 	now, period := l.env.Clock.GetElapsed(), l.env.Settings.CohortPeriod
 	if l.inspectionTicker.Fire(now, period/10) {
 		isRoundDue := l.roundTicker.Fire(now, period)
@@ -234,7 +259,9 @@ func (l *Leader) Advance() {
 			s.cohort.sendDueRound(now, isRoundDue)
 		}
 	}
+	l.advanceRounds()
 	l.FlushOutcomes()
+	return l.unsentRounds.GetLength() > 0
 }
 
 // FlushOutcomes sends the queued commits and releases.

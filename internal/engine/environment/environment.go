@@ -39,6 +39,8 @@ type Environment struct {
 	Propose func(group ident.GroupID, data []byte)
 	// DrainDeadline is the Clock.GetElapsed at which a draining node stops waiting for interactive transactions, or 0.
 	DrainDeadline time.Duration
+	// GetMemoryPressure may be nil.
+	GetMemoryPressure func() protocol.MemoryPressure
 	// Fail stops the node.
 	Fail func(err error)
 	// Accesses finds the hot records of the shards that the node leads.

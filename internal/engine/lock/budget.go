@@ -9,8 +9,11 @@ import (
 const BytesPerUnit = 128
 
 // A transaction with at most these locks and bytes is exempt from the limits on a shard's total, so that large
-// transactions cannot exclude it. The limits on the number of transactions bound the sum of such.
+// transactions cannot exclude it. Table.MemoryPressure bounds the sum of such.
 const maxSmallLockCount, maxSmallBytes = 16, 4 << 10
+
+var errMemoryFull = &txerror.Error{Code: txerror.Overloaded, RetryAfter: protocol.MemoryRetryDelay,
+	Message: "the shard takes no new transaction, because its node is near its memory limit"}
 
 // Budget bounds the work of one step of the engine. A unit is a visit to one lock.
 type Budget struct {
@@ -39,18 +42,28 @@ func (table *Table) countChangedBytes(t *Transaction, byteCount int) {
 	table.changedBytes += byteCount
 }
 
+func (table *Table) isFull() bool {
+	limits := table.Limits
+	return limits.MaxBytes > 0 && table.changedBytes > limits.MaxBytes || limits.MaxLocks > 0 && table.holderCount >= limits.MaxLocks
+}
+
 // checkLimits returns an error if t may take no further lock.
 func (table *Table) checkLimits(t *Transaction) *txerror.Error {
 	switch {
+	case table.MemoryPressure.RefusesTransaction(t.IsInteractive) && !t.HasLocks():
+		return errMemoryFull
 	case t.changedBytes <= maxSmallBytes && len(t.holders) < maxSmallLockCount:
 		return nil
 	case t.changedBytes > protocol.MaxShardBytes:
 		return txerror.New(txerror.InvalidArgument, "transaction has %d bytes of locks and writes at one shard, above the limit %d",
 			t.changedBytes, protocol.MaxShardBytes)
-	case table.changedBytes > protocol.MaxShardTotalBytes || table.holderCount >= protocol.MaxShardTotalLocks:
+	case table.isFull():
 		// A repeat of the operation alone could wait for ever for others that do the same.
 		return txerror.New(txerror.Conflict, "the transactions at one shard have %d locks of %d bytes, and its limits are %d and %d",
-			table.holderCount, table.changedBytes, protocol.MaxShardTotalLocks, protocol.MaxShardTotalBytes)
+			table.holderCount, table.changedBytes, table.Limits.MaxLocks, table.Limits.MaxBytes)
+	case table.MemoryPressure == protocol.MemoryCritical:
+		return txerror.New(txerror.Conflict, "transaction has %d locks of %d bytes at a shard whose node is near its memory limit",
+			len(t.holders), t.changedBytes)
 	default:
 		return nil
 	}

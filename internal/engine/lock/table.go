@@ -3,6 +3,7 @@ package lock
 import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -10,6 +11,9 @@ import (
 type Table struct {
 	// Budget is shared with the table's owner, who renews it.
 	Budget Budget
+	// The owner sets Limits and MemoryPressure.
+	Limits         protocol.ShardLimits
+	MemoryPressure protocol.MemoryPressure
 	// sweeps has the transactions for which IsSweeping is true.
 	sweeps container.List[*Transaction]
 	// holderCount and changedBytes are sums over all transactions.

@@ -137,8 +137,9 @@ func FuzzRestore(f *testing.F) {
 }
 
 func TestFullShardRefusesOnlyLargeTransactions(t *testing.T) {
-	const recordCount = protocol.MaxShardTotalBytes / protocol.MaxValueBytes
+	const recordCount = 4
 	f, records := newFixture(t, 0), make([]Record, recordCount)
+	f.table.Limits.MaxBytes = recordCount * protocol.MaxValueBytes
 	put := protocol.Operation{Kind: protocol.OperationPut, Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: make([]byte, protocol.MaxValueBytes)}}
 	var large []*Transaction
 	for index := range records {
@@ -150,6 +151,18 @@ func TestFullShardRefusesOnlyLargeTransactions(t *testing.T) {
 	f.requireResult(f.submitOperation(newTransaction(recordCount+1), "", newGet()), succeeded)
 	f.table.Release(large[1])
 	f.requireResult(f.submitOperation(large[0], "", newGet()), succeeded)
+	f.table.MemoryPressure = protocol.MemoryCritical
+	f.requireResult(f.submitOperation(large[0], "", newGet()), txerror.Conflict)
+}
+
+func TestMemoryPressureRefusesOnlyNewTransactions(t *testing.T) {
+	f, admitted, interactive := newFixture(t, 0), newTransaction(1), newTransaction(2)
+	f.table.MemoryPressure, interactive.IsInteractive = protocol.MemoryHigh, true
+	f.requireResult(f.submitOperation(interactive, "", newGet()), txerror.Overloaded)
+	f.requireResult(f.submitOperation(admitted, "", newGet()), succeeded)
+	f.table.MemoryPressure = protocol.MemoryCritical
+	f.requireResult(f.submitOperation(newTransaction(3), "", newGet()), txerror.Overloaded)
+	f.requireResult(f.submitOperation(admitted, "", newGet()), succeeded)
 }
 
 func TestLoggedFactsAreBounded(t *testing.T) {

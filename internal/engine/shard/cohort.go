@@ -15,96 +15,143 @@ type cohort struct {
 	release clock.Timestamp
 	// callers has the members with callees, and others the rest, so that a round does not visit them.
 	callers, others container.List[*transaction]
+	// unnamed has the members that the full round in progress has not named yet.
+	unnamed container.List[*transaction]
 }
 
 func (c *cohort) addMember(t *transaction) {
-	if len(t.getCallees()) > 0 {
-		c.callers.PushBack(&t.getLongState().memberLink, t)
-	} else {
-		c.others.PushBack(&t.getLongState().memberLink, t)
+	switch long := t.getLongState(); {
+	case long.isUnnamed:
+	case len(long.callees) > 0:
+		c.callers.PushBack(&long.memberLink, t)
+	default:
+		c.others.PushBack(&long.memberLink, t)
 	}
+}
+
+func (c *cohort) markUnnamed(t *transaction) {
+	t.long.isUnnamed = true
+	c.unnamed.PushBack(&t.long.memberLink, t)
 }
 
 // removeMember fixes the release time of t at its current value.
 func (l *Leader) removeMember(t *transaction) {
 	t.release, t.isHeaderDirty = t.getRelease(), true
 	t.long.memberLink.Remove()
+	t.long.isUnnamed = false
 	l.logTransaction(t)
 	l.endIfUnused(t)
 }
 
-// extendAck is an acknowledgement that waits for its round to be committed.
-type extendAck struct {
-	leader  *Leader
-	to      ident.NodeID
-	message protocol.ExtendAck
+// extensionRound is a round from its arrival to its acknowledgement. It is applied in steps, and only the last
+// raises the cohort's release time, so an unfinished round is no more than a late message.
+type extensionRound struct {
+	origin *origin
+	from   ident.NodeID
+	// message has the elements that are not applied yet.
+	message   protocol.Extend
+	isStarted bool
+	ack       protocol.ExtendAck
 }
 
-func (a *extendAck) HandleDurable() { a.leader.env.Links.Send(a.to, &a.message) }
+func (r *extensionRound) HandleDurable() { r.origin.leader.env.Links.Send(r.from, &r.ack) }
 
-// HandleExtend applies an extension round. It needs no lease, so that holds survive a failover.
+func (r *extensionRound) getID(sequence uint64) ident.TransactionID {
+	return ident.TransactionID{Coordinator: r.origin.coordinator, Term: r.message.Term, Sequence: sequence}
+}
+
+// HandleExtend applies an extension round, and keeps the lists of message. It needs no lease, so that holds survive a failover.
 func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
-	o := l.getOrigin(message.Coordinator)
-	c := &o.cohort
-	getID := func(sequence uint64) ident.TransactionID {
-		return ident.TransactionID{Coordinator: o.coordinator, Term: message.Term, Sequence: sequence}
+	l.rounds.Push(&extensionRound{origin: l.getOrigin(message.Coordinator), from: from, message: *message,
+		ack: protocol.ExtendAck{Pair: message.Pair, Term: message.Term, Round: message.Round, Release: message.Release}})
+	l.advanceRounds()
+}
+
+// advanceRounds continues the rounds in the order of their arrival, within roundBudget.
+func (l *Leader) advanceRounds() {
+	for l.rounds.GetLength() > 0 && l.roundBudget.CanAfford(1) {
+		isFinished := l.continueRound(*l.rounds.Get(0))
+		if isFinished {
+			l.rounds.Pop()
+		}
 	}
-	if l.env.Revocations.Covers(getID(0)) {
-		return
+}
+
+func (l *Leader) continueRound(r *extensionRound) (isFinished bool) {
+	c, message := &r.origin.cohort, &r.message
+	if l.env.Revocations.Covers(r.getID(0)) {
+		return true
 	}
-	ack := &extendAck{leader: l, to: from, message: protocol.ExtendAck{Pair: message.Pair, Term: message.Term, Round: message.Round, Release: message.Release}}
-	if !message.IsFull && (message.Term != c.term || message.Round != c.round+1) {
-		ack.message.HasGap = true
-		ack.HandleDurable()
-		return
+	if !r.isStarted && !message.IsFull && (message.Term != c.term || message.Round != c.round+1) {
+		r.ack.HasGap = true
+		r.HandleDurable()
+		return true
 	}
-	if message.IsFull {
-		l.removeAbsentMembers(c, message)
+	for r.isStarted = true; l.roundBudget.CanAfford(1); l.roundBudget.Spend(transactionUnits) {
+		hasChanged := l.applyNextChange(r)
+		if !hasChanged {
+			l.finishRound(r)
+			return true
+		}
 	}
-	for _, sequence := range message.Leaves {
-		if t := l.transactions.Get(getID(sequence)); t != nil && t.isMember() {
+	return false
+}
+
+// applyNextChange applies what r says about one transaction, and reports false if nothing remains.
+func (l *Leader) applyNextChange(r *extensionRound) (hasChanged bool) {
+	c, message := &r.origin.cohort, &r.message
+	// Once every member is unnamed, the rest of a full round is like any other.
+	message.IsFull = message.IsFull && c.callers.GetLength()+c.others.GetLength() > 0
+	switch {
+	case message.IsFull && c.callers.GetLength() > 0:
+		c.markUnnamed(c.callers.GetFront())
+	case message.IsFull:
+		c.markUnnamed(c.others.GetFront())
+	case len(message.Leaves) > 0:
+		if t := l.transactions.Get(r.getID(message.Leaves[0])); t != nil && t.isMember() {
 			l.removeMember(t)
 		}
-	}
-	for _, sequence := range message.Joins {
-		if id := getID(sequence); !l.env.Revocations.Covers(id) {
+		message.Leaves = message.Leaves[1:]
+	case len(message.Joins) > 0:
+		if id := r.getID(message.Joins[0]); !l.env.Revocations.Covers(id) {
 			l.addMember(id, message.Release)
 		}
-	}
-	for _, member := range message.Failures {
-		if t := l.findUndecided(getID(member.Sequence)); t != nil {
-			l.applyFacts(t, member.Failures)
+		message.Joins = message.Joins[1:]
+	case c.unnamed.GetLength() > 0:
+		l.removeMember(c.unnamed.GetFront())
+	case len(message.Failures) > 0:
+		if t := l.findUndecided(r.getID(message.Failures[0].Sequence)); t != nil {
+			l.applyFacts(t, message.Failures[0].Failures)
 		}
+		message.Failures = message.Failures[1:]
+	default:
+		return false
 	}
+	return true
+}
+
+func (l *Leader) finishRound(r *extensionRound) {
+	c, message := &r.origin.cohort, &r.message
 	c.term, c.round, c.release = message.Term, message.Round, max(c.release, message.Release)
-	putCoordinatorTime(l.batcher.BeginRecord(recordCohort), o.coordinator, c.release)
+	putCoordinatorTime(l.batcher.BeginRecord(recordCohort), r.origin.coordinator, c.release)
 	for t := range c.callers.Iterate() {
-		ack.message.Callees = append(ack.message.Callees, protocol.MemberCallees{Sequence: t.ID.Sequence, Shards: t.getCallees()})
+		r.ack.Callees = append(r.ack.Callees, protocol.MemberCallees{Sequence: t.ID.Sequence, Shards: t.getCallees()})
 	}
-	l.waitDurable(durableWait{batch: l.batcher.GetOpenBatch(), waiter: ack})
+	l.waitDurable(durableWait{batch: l.batcher.GetOpenBatch(), waiter: r})
 }
 
 // addMember records the release time even if the transaction has no lock, because its call may be in flight.
 func (l *Leader) addMember(id ident.TransactionID, release clock.Timestamp) {
-	if t := l.transactions.Get(id); t != nil && (t.isCommitting || t.isMember() && !t.IsInDoubt()) {
+	existing := l.transactions.Get(id)
+	if existing != nil && existing.isMember() {
+		existing.long.isUnnamed = false
+		existing.origin.cohort.addMember(existing)
+	}
+	if existing != nil && (existing.isCommitting || existing.isMember() && !existing.IsInDoubt()) {
 		return
 	}
 	t := l.getTransaction(id, release)
 	t.origin.cohort.addMember(t)
 	t.isHeaderDirty = true
 	l.logTransaction(t)
-}
-
-func (l *Leader) removeAbsentMembers(c *cohort, message *protocol.Extend) {
-	isPresent := make(map[uint64]bool, len(message.Joins))
-	for _, sequence := range message.Joins {
-		isPresent[sequence] = true
-	}
-	for _, members := range [...]*container.List[*transaction]{&c.callers, &c.others} {
-		for t := range members.Iterate() {
-			if t.ID.Term != message.Term || !isPresent[t.ID.Sequence] {
-				l.removeMember(t)
-			}
-		}
-	}
 }

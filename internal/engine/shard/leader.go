@@ -83,6 +83,9 @@ type Leader struct {
 	restoration *restoration
 	// commits has the pending commits of all coordinators.
 	commits container.List[*pendingCommit]
+	// rounds has the unfinished extension rounds of all coordinators.
+	rounds      container.Queue[*extensionRound]
+	roundBudget lock.Budget
 	// revoked has the transactions that a revocation covers and that Advance has yet to handle.
 	revoked container.Queue[ident.TransactionID]
 
@@ -110,7 +113,8 @@ func newLeader(replica *Replica, term uint64) *Leader {
 		origins: make([]*origin, len(env.Topology.Groups)+1)}
 	l.loads.byRecord = map[*lock.Record]*pendingLoad{}
 	l.versions.oldest = env.Clock.GetNow()
-	l.table.Budget.Limit = env.Settings.StepBudget
+	l.table.Budget.Limit, l.roundBudget.Limit = env.Settings.StepBudget, env.Settings.StepBudget
+	l.table.Limits = env.Settings.ShardLimits
 	l.beginRestoration()
 	return l
 }
@@ -226,8 +230,10 @@ func (l *Leader) waitDurable(wait durableWait) {
 }
 
 // Advance does the work that applied entries, released locks and the clock have enabled. It reports
-// whether work remains. Sweeps, pending commits and the messages until the next call each have a budget.
+// whether work remains. Rounds, sweeps, pending commits and the messages until the next call each have a budget.
 func (l *Leader) Advance() (hasMore bool) {
+	l.roundBudget.Renew()
+	l.advanceRounds()
 	l.table.Budget.Renew()
 	l.advanceSweeps()
 	if l.canAdvanceCommits() {
@@ -248,19 +254,22 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.releaseRevoked()
 	if l.inspectionTicker.Fire(l.env.Clock.GetElapsed(), inspectionInterval) {
 		now := l.env.Clock.GetNow()
+		if l.env.GetMemoryPressure != nil {
+			l.table.MemoryPressure = l.env.GetMemoryPressure()
+		}
 		l.table.Inspect(now, (*inquirer)(l))
 		l.expireDirectReads(now)
 		for _, o := range l.originList {
 			o.sendDueMessages()
 		}
 		horizon := now.Add(-l.env.Settings.Deadline - MaxStaleness)
-		l.versions.trimVersions(horizon)
+		l.versions.trimVersions(horizon, l.env.Settings.VersionBytes)
 		l.endProbations(horizon.Add(-probationMargin))
 	}
 	l.table.Advance()
 	l.evictRecords()
 	l.renewLease()
-	hasMore = l.advanceKeyOrder() || l.loads.hasFinishedRead()
+	hasMore = l.advanceKeyOrder() || l.loads.hasFinishedRead() || l.rounds.GetLength() > 0
 	return hasMore || l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.deferred.GetLength() > 0 && l.stepBytes >= maxStepBytes
 }
 

@@ -44,6 +44,8 @@ type longState struct {
 	// callees has the shards that tracked activities have called from here.
 	callees                 []ident.GroupID
 	memberLink, inDoubtLink container.Link[*transaction]
+	// isUnnamed reports that memberLink is in cohort.unnamed.
+	isUnnamed bool
 	// sweepWaits has the replies and calls of a prepared transaction that wait for the end of its sweep.
 	sweepWaits []durableWait
 }

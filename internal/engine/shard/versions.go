@@ -10,9 +10,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// maxVersionBytes bounds the versions of one shard. Above it, old snapshots are refused sooner.
-const maxVersionBytes = 128 << 20
-
 // versionBytes is the size of a version, and replacedOverheadBytes that of a replacedBytes.
 const versionBytes, replacedOverheadBytes = 32, 32
 
@@ -168,9 +165,9 @@ func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp)
 	return value
 }
 
-// trimVersions drops the versions that were installed before horizon.
-func (l *versionLog) trimVersions(horizon clock.Timestamp) {
-	for l.droppedCount < l.lastNumber && (l.getVersion(l.droppedCount+1).installedAt < horizon || l.byteCount > maxVersionBytes) {
+// trimVersions drops the versions that were installed before horizon, and the oldest above maxBytes.
+func (l *versionLog) trimVersions(horizon clock.Timestamp, maxBytes int) {
+	for l.droppedCount < l.lastNumber && (l.getVersion(l.droppedCount+1).installedAt < horizon || l.byteCount > maxBytes) {
 		l.oldest, l.byteCount = max(l.oldest, l.getVersion(l.droppedCount+1).installedAt), l.byteCount-versionBytes
 		if l.droppedCount++; l.droppedCount%versionsPerChunk == 0 {
 			l.spareChunk = l.chunks.Pop()

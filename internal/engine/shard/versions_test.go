@@ -26,7 +26,7 @@ func TestVersionsMatchSumOfDeltas(t *testing.T) {
 		if commits[index] = append(commits[index], next); now%10 != 0 {
 			continue
 		}
-		versions.trimVersions(now - 100 - now%(4*maxRunDistance)/2)
+		versions.trimVersions(now-100-now%(4*maxRunDistance)/2, 1<<30)
 		index = random.IntN(len(records))
 		timestamp, expected := versions.oldest+clock.Timestamp(random.Int64N(int64(now-versions.oldest))), int64(0)
 		for _, c := range commits[index] {
@@ -38,7 +38,7 @@ func TestVersionsMatchSumOfDeltas(t *testing.T) {
 			t.Fatalf("at %d, record %d is %d at timestamp %d, expected %d", now, index, actual, timestamp, expected)
 		}
 	}
-	if versions.trimVersions(clock.Never); versions.byteCount != 0 {
+	if versions.trimVersions(clock.Never, 1<<30); versions.byteCount != 0 {
 		t.Errorf("byteCount is %d without versions, expected 0", versions.byteCount)
 	}
 }
