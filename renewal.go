@@ -3,11 +3,11 @@ package fencetx
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
@@ -131,8 +131,9 @@ func (c *Client) sendQuery(ctx context.Context, request protocol.Request) (proto
 
 // renewer renews all open Sessions of a Client in one request per period.
 type renewer struct {
-	mutex    sync.Mutex
-	sessions map[*Session]struct{}
+	mutex sync.Mutex
+	// sessions is in the order of Begin, which is also that of the transactions in their coordinator's memory.
+	sessions container.List[*Session]
 	// cancel ends the goroutine that the first addSession starts.
 	cancel     context.CancelFunc
 	isStopped  bool
@@ -147,22 +148,22 @@ func (r *renewer) addSession(session *Session) {
 	}
 	if r.cancel == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		r.sessions, r.cancel = map[*Session]struct{}{}, cancel
+		r.cancel = cancel
 		r.goroutines.Go(func() { r.runRenewals(ctx, session.client, session.deadline) })
 	}
-	r.sessions[session] = struct{}{}
+	r.sessions.PushBack(&session.renewalLink, session)
 }
 
 func (r *renewer) removeSession(session *Session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.sessions, session)
+	session.renewalLink.Remove()
 }
 
 func (r *renewer) getSessions() []*Session {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.Collect(maps.Keys(r.sessions))
+	return slices.Collect(r.sessions.Iterate())
 }
 
 // groupSessions separates the principals, because one request renews the handles of only one.

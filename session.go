@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
@@ -47,6 +48,8 @@ type Session struct {
 	blockedCount atomic.Int32
 	// hasBegunCommit is set before Commit reads failure.
 	hasBegunCommit atomic.Bool
+	// renewalLink belongs to the renewer of client.
+	renewalLink container.Link[*Session]
 
 	mutex sync.Mutex
 	// failure is why the Session must not commit.

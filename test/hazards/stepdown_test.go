@@ -7,7 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
-func TestStepDownAbortsEveryTransactionInSteps(t *testing.T) {
+func TestStepDownStopsEarly(t *testing.T) {
 	const transactionCount, budget = 100, 8
 	s := newScenario(t, func(config *harness.Config) { config.Settings.StepBudget = budget })
 	for range transactionCount {

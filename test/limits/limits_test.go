@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -233,15 +234,12 @@ func checkOpenTransactions(f *fixture) {
 		})
 	}))
 	f.startFailover()
-	time.Sleep(pauseDuration + sessions[0].GetDeadline())
-	endedCount := 0
-	for _, session := range sessions {
-		if session.GetContext().Err() != nil {
-			endedCount++
+	if *isFull {
+		time.Sleep(pauseDuration + sessions[0].GetDeadline())
+		ended := slices.DeleteFunc(slices.Clone(sessions), func(session *fencetx.Session) bool { return session.GetContext().Err() == nil })
+		if len(ended) > 0 {
+			f.Errorf("%d of %d transactions have ended early, the first with: %v", len(ended), len(sessions), context.Cause(ended[0].GetContext()))
 		}
-	}
-	if *isFull && endedCount > 0 {
-		f.Errorf("%d of %d transactions have ended early", endedCount, len(sessions))
 	}
 	f.requireNoError(client.Close())
 	f.requireSum(len(sessions), 0)
@@ -268,14 +266,19 @@ func checkFreightRequests(f *fixture) {
 	_, err := client.Load(f.ctx, items, nil)
 	f.requireNoError(err)
 	f.startFailover()
-	_, err = client.Book(f.ctx, booking)
-	f.requireNoError(err)
-	f.requireNoError(runInParallel(scaleCount(300), 300, func(int) error {
-		quote, err := client.Quote(f.ctx, query)
-		if err == nil && (quote.Voyages[maxSlots-1] != 1 || quote.Voyages[maxSlots] != 2) {
-			return fmt.Errorf("the last booked voyage and the next have %v slots, expected 1 and 2", quote.Voyages[maxSlots-1:][:2])
-		}
+	// The freight client returns a refusal with a long retry hint to its caller.
+	f.requireNoError(f.retryTransaction(func() error {
+		_, err := client.Book(f.ctx, booking)
 		return err
+	}))
+	f.requireNoError(runInParallel(scaleCount(300), 300, func(int) error {
+		return f.retryTransaction(func() error {
+			quote, err := client.Quote(f.ctx, query)
+			if err == nil && (quote.Voyages[maxSlots-1] != 1 || quote.Voyages[maxSlots] != 2) {
+				return fmt.Errorf("the last booked voyage and the next have %v slots, expected 1 and 2", quote.Voyages[maxSlots-1:][:2])
+			}
+			return err
+		})
 	}))
 }
 

@@ -15,6 +15,7 @@ func listLargeTransactionMutants() []mutant {
 		newMutant("join-precedes-its-leave",
 			replaceText("engine/coordinator/cohort.go", " && c.joining.GetFront().enrolRound < c.round", "")).withTestDirectory("internal/engine/coordinator"),
 		newMutant("callee-keeps-unnamed-member", replaceText("engine/shard/cohort.go", "case long.isUnnamed:", "")).withTestDirectory(directory),
+		newMutant("step-down-stops-early", replaceText("engine/coordinator/leader.go", "if s.order.GetLength() > 0", "if false")),
 		newMutant("waiting-writes-exceed-limit",
 			replaceText("engine/lock/access.go", "table.checkLimits(t); err != nil", "table.checkLimits(t); err != nil && record.locks == nil")).withTestDirectory(directory),
 	}

@@ -7,8 +7,9 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// handlesPerStep is the part of a renewal that one step handles, in about 5 ms.
-const handlesPerStep = 8192
+// handlesPerStep is the part of a renewal that one step handles, in about 1 ms. Each transaction also needs a timer in
+// each period, so a value above the step's budget of timers lets renewals starve the extension.
+const handlesPerStep = 1024
 
 // renewalBatch is a RequestRenew in progress.
 type renewalBatch struct {

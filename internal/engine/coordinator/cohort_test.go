@@ -10,7 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-func TestRoundIsBuiltInStepsAndKeepsALeaveBeforeItsJoin(t *testing.T) {
+func TestJoinPrecedesItsLeave(t *testing.T) {
 	const budget, memberCount = 8, 100
 	replica, node := newTestReplica(t, nil)
 	node.Settings.StepBudget = budget

@@ -7,7 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
-func TestRoundIsAppliedInStepsAndExtendsOnlyItsMembers(t *testing.T) {
+func TestCalleeKeepsUnnamedMember(t *testing.T) {
 	f := newLargeFixture(t)
 	round := protocol.Extend{Pair: protocol.Pair{Coordinator: testID.Coordinator, Shard: f.group}, Term: testID.Term, Round: 1,
 		Release: f.node.Clock.GetNow().Add(time.Minute), IsFull: true}

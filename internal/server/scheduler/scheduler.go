@@ -37,6 +37,8 @@ const (
 	maxStallCount        = 8
 	renewalStallCount    = 2
 	parallelPeriod       = 100 * time.Millisecond
+	// maxCallerDelay is twice the longest interval between the calls of Yield or RequestStep of a caller that gets a processor.
+	maxCallerDelay = 20 * time.Millisecond
 )
 
 // Scheduler runs tasks on pooled goroutines. Its methods are safe for concurrent use, but only one
@@ -53,6 +55,8 @@ type Scheduler struct {
 	isYielding, isParallel bool
 	// These times are relative to origin. progressTime is that of the last task switch within a Yield.
 	yieldStart, yieldDeadline, progressTime, parallelUntil time.Duration
+	// callTime is that of the last call of Yield or RequestStep while isParallel, or of the start of that.
+	callTime time.Duration
 
 	// hasCoroutines is goroutine.IsSupported. lastCoroutine is the one that a worker resumed last.
 	hasCoroutines  bool
@@ -171,7 +175,20 @@ func (s *Scheduler) continueYield() bool {
 			s.mutex.Lock()
 		}
 	}
-	return s.isStepDue() || s.head < len(s.queue) && (s.isYielding || s.isParallel)
+	return s.isStepDue() || s.head < len(s.queue) && (s.isYielding || s.isParallel) && !s.isCallerStarved()
+}
+
+// isCallerStarved reports that the parallel tasks delay the caller of Yield or RequestStep. Go has no priorities,
+// so no further task starts until its next call.
+func (s *Scheduler) isCallerStarved() bool {
+	return s.isParallel && !s.isClosed && time.Since(s.origin)-s.callTime > maxCallerDelay
+}
+
+func (s *Scheduler) recordCall() {
+	if s.isParallel {
+		s.callTime = time.Since(s.origin)
+		s.ensureSpare()
+	}
 }
 
 // beginYield lets the queued tasks start, if there are any. The caller holds the mutex.
@@ -206,6 +223,7 @@ func (s *Scheduler) countStall(isBlocked bool) {
 	s.stallCount++
 	if s.stallCount >= maxStallCount {
 		s.isParallel, s.parallelUntil, s.stallCount = true, now+parallelPeriod, maxStallCount-renewalStallCount
+		s.callTime = now
 		s.ensureSpare()
 	}
 }
@@ -244,6 +262,7 @@ func (s *Scheduler) HasRunnableTasks() bool {
 func (s *Scheduler) Yield(timeout time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.recordCall()
 	s.beginYield(timeout)
 	if s.isYielding {
 		s.ensureSpare()

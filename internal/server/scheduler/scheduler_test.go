@@ -292,3 +292,23 @@ func TestOnlySpinningTasksGetProcessors(t *testing.T) {
 	isSpinning.Store(false)
 	waitForExtraCount(0, 0)
 }
+
+func TestParallelTasksWaitForAStarvedCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := newScheduler(t)
+		for range maxStallCount {
+			scheduler.Spawn(taskFunc(func() { <-t.Context().Done() }))
+		}
+		yieldUntilParallel(scheduler)
+		time.Sleep(2 * maxCallerDelay)
+		var hasRun atomic.Bool
+		scheduler.Spawn(taskFunc(func() { hasRun.Store(true) }))
+		synctest.Wait()
+		hasRunEarly := hasRun.Load()
+		scheduler.Yield(time.Millisecond)
+		synctest.Wait()
+		if hasRunEarly || !hasRun.Load() {
+			t.Errorf("the task ran before the next Yield: %t, and after it: %t; expected only after it", hasRunEarly, hasRun.Load())
+		}
+	})
+}

@@ -28,6 +28,7 @@ func (s *Scheduler) RequestStep(driver Driver) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.driver, s.isStepRequested = driver, true
+	s.recordCall()
 	if s.phase == phaseYielding && time.Since(s.origin)-s.progressTime >= ProgressInterval {
 		s.endYield(true)
 	}
