@@ -142,7 +142,7 @@ func (c *traceCollector) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-// findBookingTrace returns nil if a committed booking has one tree of spans that covers nodeCount nodes and a local subtransaction.
+// findBookingTrace returns nil if a committed booking has one tree of spans that covers nodeCount nodes and a sequence.
 func (c *traceCollector) findBookingTrace(nodeCount int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -152,17 +152,17 @@ func (c *traceCollector) findBookingTrace(nodeCount int) error {
 	if rootIndex < 0 {
 		return fmt.Errorf("no root of a booking is among the spans %v", c.spans)
 	}
-	tree, nodes, hasSubtransaction := []*tracev1.Span{c.spans[rootIndex]}, map[string]bool{}, false
+	tree, nodes, hasSequence := []*tracev1.Span{c.spans[rootIndex]}, map[string]bool{}, false
 	for index := 0; index < len(tree); index++ {
 		parent := tree[index]
-		nodes[c.resources[parent]], hasSubtransaction = true, hasSubtransaction || parent.Name == "fencetx.subtransaction"
+		nodes[c.resources[parent]], hasSequence = true, hasSequence || parent.Name == "fencetx.sequence"
 		for _, span := range c.spans {
 			if slices.Equal(span.TraceId, parent.TraceId) && slices.Equal(span.ParentSpanId, parent.SpanId) {
 				tree = append(tree, span)
 			}
 		}
 	}
-	if len(nodes) != nodeCount || !hasSubtransaction {
+	if len(nodes) != nodeCount || !hasSequence {
 		return fmt.Errorf("the booking's spans are %v, on %d nodes", tree, len(nodes))
 	}
 	return nil

@@ -121,8 +121,11 @@ func (c *Child) describeCall(now clock.Timestamp) inspection.Activity {
 // getCallName also names the calls that run no procedure.
 func getCallName(flags protocol.CallFlags, procedure string) string {
 	switch {
-	case flags&protocol.CallOperation != 0, flags&protocol.CallSequence != 0 && procedure == "":
+	case flags&protocol.CallOperation != 0:
 		return "fencetx.access"
+	case flags&protocol.CallSequence != 0:
+		// procedure is only the fallback, which most sequences never run.
+		return "fencetx.sequence"
 	case flags&protocol.CallPrepareOnly != 0:
 		return "fencetx.prepare"
 	default:
