@@ -214,7 +214,10 @@ func (c *testCluster) proposeData(node *testNode, groupIndex int, data []byte) {
 	machine := node.machines[groupIndex]
 	machine.requireCondition(machine.leaderTerm != 0, "the test proposes without a leadership")
 	machine.pendingProposals = append(machine.pendingProposals, data)
-	node.host.Propose(ident.GroupID(groupIndex+1), data)
+	// The engine reuses its buffer, and relies on the copy that the Raft library makes.
+	buffer := slices.Clone(data)
+	node.host.Propose(ident.GroupID(groupIndex+1), buffer)
+	clear(buffer)
 }
 
 func (c *testCluster) advanceNode(node *testNode, elapsed time.Duration) {

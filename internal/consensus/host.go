@@ -133,8 +133,8 @@ func (h *Host) handleGroupMessage(from ident.NodeID, kind messageKind, r *wire.R
 	}
 }
 
-// Propose appends data, which is not empty and starts with neither 0xFF nor 0xFD, to the log of a group. It has an effect
-// only between BecomeLeader and StepDown. If Raft drops the proposal, Propose calls StepDown.
+// Propose appends a copy of data, which is not empty and starts with neither 0xFF nor 0xFD, to the log of a group. It has
+// an effect only between BecomeLeader and StepDown. If Raft drops the proposal, Propose calls StepDown.
 func (h *Host) Propose(group ident.GroupID, data []byte) {
 	g := h.groupsByID[group]
 	if g == nil || !g.isServing || len(data) == 0 {

@@ -60,3 +60,12 @@ func fillScalars(valueType reflect.Type, memory []byte) {
 		}
 	}
 }
+
+// PoisonBytes overwrites data, whose memory is about to be reused, under the build tag "invariants".
+func PoisonBytes(data []byte) {
+	if invariant.IsExhaustive {
+		for index := range data {
+			data[index] = poisonByte
+		}
+	}
+}

@@ -55,6 +55,7 @@ func (e *Engine) proposeEntries(limit time.Duration) time.Duration {
 		if entry.leadership == entry.machine.leadership {
 			e.host.Propose(entry.machine.group, r.compressor.CompressEntry(entry.data))
 		}
+		replication.RecycleEntry(entry.data)
 	}
 	clearElements(&r.proposals)
 	r.isUsed = true

@@ -152,7 +152,7 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 				c.leader.getStream(shard).markDirty()
 			}
 		}
-		c.undelivered.deferred.Push(deferredDecision{timestamp: commit.Timestamp, kind: kind, fields: fields})
+		c.undelivered.deferDecision(commit.Timestamp, kind, fields[:len(fields)-len(r.Data)])
 		c.lastCommit = commit.Timestamp
 		if c.OnCommit != nil {
 			c.OnCommit(ident.TransactionID{Coordinator: c.group, Term: commit.Term, Sequence: commit.Sequence}, commit.Timestamp)

@@ -14,11 +14,11 @@ type queuedCommit struct {
 	commit    *protocol.Commit
 }
 
-// deferredDecision is a valid decision record of the given kind. fields aliases a log entry.
+// deferredDecision is a valid decision record of the given kind. Its fields are byteCount bytes of deferredFields.
 type deferredDecision struct {
 	timestamp clock.Timestamp
 	kind      byte
-	fields    []byte
+	byteCount int
 }
 
 // undeliveredCommits has, for each shard, the commits that it has not acknowledged.
@@ -29,9 +29,10 @@ type undeliveredCommits struct {
 	// queues and acked are indexed by shard. A queue is in timestamp order.
 	queues []container.Queue[queuedCommit]
 	// acked is the timestamp up to which a shard has acknowledged the deferred decisions.
-	acked    []clock.Timestamp
-	deferred container.Queue[deferredDecision]
-	reader   wire.Reader
+	acked          []clock.Timestamp
+	deferred       container.Queue[deferredDecision]
+	deferredFields container.ByteQueue
+	reader         wire.Reader
 }
 
 func (u *undeliveredCommits) setGroupCount(groupCount int) {
@@ -40,11 +41,17 @@ func (u *undeliveredCommits) setGroupCount(groupCount int) {
 	}
 }
 
+// deferDecision copies the fields of a valid decision record.
+func (u *undeliveredCommits) deferDecision(timestamp clock.Timestamp, kind byte, fields []byte) {
+	u.deferred.Push(deferredDecision{timestamp: timestamp, kind: kind, byteCount: len(fields)})
+	u.deferredFields.Push(fields)
+}
+
 // queueDeferred ends the deferral of the decisions up to horizon.
 func (u *undeliveredCommits) queueDeferred(horizon clock.Timestamp) {
 	for u.deferred.GetLength() > 0 && u.deferred.Get(0).timestamp <= horizon {
 		r, record := &u.reader, u.deferred.Pop()
-		*r = wire.Reader{Data: record.fields}
+		*r = wire.Reader{Data: u.deferredFields.Peek(record.byteCount)}
 		decoded := readDecision(record.kind, r)
 		var commit *protocol.Commit
 		for range r.GetCount() {
@@ -55,6 +62,7 @@ func (u *undeliveredCommits) queueDeferred(horizon clock.Timestamp) {
 				u.queues[shard].Push(queuedCommit{timestamp: decoded.Timestamp, commit: commit})
 			}
 		}
+		u.deferredFields.Pop(record.byteCount)
 	}
 }
 

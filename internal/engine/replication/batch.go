@@ -6,6 +6,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -47,11 +48,14 @@ func BeginCheckpoint(env *environment.Environment) *wire.Writer {
 }
 
 // Read merges the header of an entry or a checkpoint and passes each record to apply, with its first
-// byte consumed. It returns the header's clock reading.
+// byte consumed. apply must copy what it keeps. It returns the header's clock reading.
 func Read(env *environment.Environment, data []byte, apply func(kind byte, r *wire.Reader, reading clock.Timestamp)) (clock.Timestamp, error) {
-	content, err := decompressEntry(data)
+	content, isCopy, err := decompressEntry(data)
 	if err != nil {
 		return 0, fmt.Errorf("compressed entry of %d bytes: %w", len(data), err)
+	}
+	if isCopy {
+		defer RecycleEntry(content)
 	}
 	r := &wire.Reader{Data: content}
 	if version := r.GetByte(); version != FormatVersion {
@@ -144,7 +148,7 @@ func (b *Batcher) IsCongested() bool { return b.unappliedBytes+len(b.records.Dat
 func (b *Batcher) sealBatch(reading clock.Timestamp) {
 	invariant.Check(len(b.records.Data) <= MaxRecordBytes, "an entry has at most MaxRecordBytes of records")
 	invariant.Check(reading >= b.recordedAt, "an entry's clock reading is at least that of its last record")
-	w := wire.Writer{Data: make([]byte, 0, headerBytes+len(b.records.Data))}
+	w := wire.Writer{Data: slices.Grow(getBuffer(), headerBytes+len(b.records.Data))}
 	b.env.Clock.MergeDurable(reading)
 	putHeader(&w, b.env, reading, b.revocationVersion)
 	b.revocationVersion = b.env.Revocations.GetVersion()

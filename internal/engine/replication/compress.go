@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/golang/snappy"
+
+	"github.com/galloway-freight/fencetx/internal/invariant"
 )
 
 const (
@@ -22,29 +24,35 @@ const (
 type Compressor struct{ buffer []byte }
 
 // CompressEntry returns an entry that Read treats like entry. It is entry itself if less than an eighth would be
-// saved, or a limit above would be exceeded.
+// saved, or a limit above would be exceeded. Otherwise it is valid until the next call.
 func (c *Compressor) CompressEntry(entry []byte) []byte {
 	if len(entry) < minCompressedBytes || len(entry) > maxCompressedBytes {
 		return entry
 	}
-	c.buffer = snappy.Encode(c.buffer[:cap(c.buffer)], entry)
-	if len(c.buffer) > len(entry)-len(entry)/8 || len(c.buffer) < len(entry)/maxCompressionRatio {
+	c.buffer = slices.Grow(append(c.buffer[:0], compressedVersion), snappy.MaxEncodedLen(len(entry)))
+	byteCount := len(snappy.Encode(c.buffer[1:cap(c.buffer)], entry))
+	if byteCount > len(entry)-len(entry)/8 || byteCount < len(entry)/maxCompressionRatio {
 		return entry
 	}
-	return slices.Concat([]byte{compressedVersion}, c.buffer)
+	return c.buffer[:1+byteCount]
 }
 
-// decompressEntry returns any other data unchanged.
-func decompressEntry(data []byte) ([]byte, error) {
+// decompressEntry returns any other data unchanged. With isCopy, the caller passes content to RecycleEntry.
+func decompressEntry(data []byte) (content []byte, isCopy bool, err error) {
 	if len(data) == 0 || data[0] != compressedVersion {
-		return data, nil
+		if invariant.IsExhaustive && len(data) <= maxCompressedBytes {
+			// Few simulated entries are compressed, so the poisoning must cover the others too.
+			return append(getBuffer(), data...), true, nil
+		}
+		return data, false, nil
 	}
 	length, err := snappy.DecodedLen(data[1:])
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if length > maxCompressedBytes {
-		return nil, fmt.Errorf("its content has %d bytes, above the limit %d", length, maxCompressedBytes)
+		return nil, false, fmt.Errorf("its content has %d bytes, above the limit %d", length, maxCompressedBytes)
 	}
-	return snappy.Decode(nil, data[1:])
+	content, err = snappy.Decode(slices.Grow(getBuffer(), length)[:length], data[1:])
+	return content, true, err
 }

@@ -29,8 +29,7 @@ func TestCompressionRestoresEntriesWithinItsLimits(t *testing.T) {
 		"above ratio":    {buildEntry(300, "voyage/singapore/", 0), false},
 	} {
 		stored := compressor.CompressEntry(test.entry)
-		compressor.CompressEntry(buildEntry(300, "another entry/", 16))
-		restored, err := decompressEntry(stored)
+		restored, _, err := decompressEntry(stored)
 		if err != nil || !bytes.Equal(restored, test.entry) || (len(stored) < len(test.entry)) != test.isCompressed {
 			t.Errorf("%s: %d bytes were stored as %d and restored as %d with error %v, expected isCompressed=%t",
 				name, len(test.entry), len(stored), len(restored), err, test.isCompressed)
@@ -40,7 +39,7 @@ func TestCompressionRestoresEntriesWithinItsLimits(t *testing.T) {
 
 func TestMalformedCompressedEntryIsError(t *testing.T) {
 	for _, block := range [][]byte{{}, {0xff, 0xff, 0xff, 0x7f}, {10, 0}} {
-		if _, err := decompressEntry(append([]byte{compressedVersion}, block...)); err == nil {
+		if _, _, err := decompressEntry(append([]byte{compressedVersion}, block...)); err == nil {
 			t.Errorf("the block %v was accepted", block)
 		}
 	}

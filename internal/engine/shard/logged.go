@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -16,8 +17,7 @@ const typicalLocksOverhead = 20
 
 const maxAppendedBytes = 64 << 10
 
-// loggedTransaction is a transaction's locks as a follower keeps them. They alias a log entry or the
-// last checkpoint.
+// loggedTransaction is a transaction's locks as a follower keeps them. They may alias the last checkpoint.
 type loggedTransaction struct {
 	header, changes []byte
 	// earlierChanges precedes changes. It is nil unless those have outgrown maxAppendedBytes.
@@ -45,14 +45,13 @@ func (t *loggedTransaction) getEarlierChanges() [][]byte {
 	return *t.earlierChanges
 }
 
-// lockRun is count consecutive recordLocks of one block. records starts at the fields of the first.
+// lockRun is consecutive recordLocks of one block. Their fields are byteCount bytes of deferredFields.
 type lockRun struct {
-	block   ident.TransactionID
-	mask    uint64
-	reading clock.Timestamp
-	base    coarseTime
-	records []byte
-	count   int
+	block     ident.TransactionID
+	mask      uint64
+	reading   clock.Timestamp
+	base      coarseTime
+	byteCount int
 }
 
 // lockBlock describes 64 consecutive transactions while they have deferred runs.
@@ -71,16 +70,17 @@ func getBlock(id ident.TransactionID) (block ident.TransactionID, mask uint64) {
 // Only a checkpoint or an election reads it, and most transactions end within a round trip. So a
 // recordLocks is deferred, a recordEnd sets a bit, and a record whose bit is set is never applied.
 type loggedTransactions struct {
-	applied  txmap.Map[loggedTransaction]
-	deferred container.Queue[lockRun]
-	blocks   txmap.Map[lockBlock]
+	applied        txmap.Map[loggedTransaction]
+	deferred       container.Queue[lockRun]
+	deferredFields container.ByteQueue
+	blocks         txmap.Map[lockBlock]
 	// isRunOpen reports that the previous record of the entry was a recordLocks. The caller clears it.
 	isRunOpen bool
 	// base is the last recordBase. The caller sets it.
 	base coarseTime
 }
 
-// deferLocks adds a valid recordLocks of id, which starts at fields, in an entry with the given clock reading.
+// deferLocks copies the fields of a valid recordLocks of id, in an entry with the given clock reading.
 func (l *loggedTransactions) deferLocks(id ident.TransactionID, fields []byte, reading clock.Timestamp) {
 	blockID, mask := getBlock(id)
 	block := l.blocks.Insert(blockID)
@@ -89,12 +89,13 @@ func (l *loggedTransactions) deferLocks(id ident.TransactionID, fields []byte, r
 		l.applyDeferred(clock.Never)
 		block, l.isRunOpen = l.blocks.Insert(blockID), false
 	}
-	if !l.isRunOpen || l.deferred.Get(l.deferred.GetLength()-1).block != blockID {
-		l.deferred.Push(lockRun{block: blockID, reading: reading, base: l.base, records: fields})
+	isContiguous := l.deferredFields.Push(fields)
+	if !l.isRunOpen || !isContiguous || l.deferred.Get(l.deferred.GetLength()-1).block != blockID {
+		l.deferred.Push(lockRun{block: blockID, reading: reading, base: l.base})
 		block.runCount++
 	}
 	run := l.deferred.Get(l.deferred.GetLength() - 1)
-	run.mask, run.count, l.isRunOpen = run.mask|mask, run.count+1, true
+	run.mask, run.byteCount, l.isRunOpen = run.mask|mask, run.byteCount+len(fields), true
 }
 
 func (l *loggedTransactions) applyEnd(id ident.TransactionID) {
@@ -113,6 +114,7 @@ func (l *loggedTransactions) applyDeferred(horizon clock.Timestamp) {
 		if run.mask&^block.ended != 0 {
 			l.applyRun(&run, block.ended)
 		}
+		l.deferredFields.Pop(run.byteCount)
 		if block.runCount--; block.runCount == 0 {
 			l.blocks.Delete(run.block)
 		}
@@ -120,14 +122,13 @@ func (l *loggedTransactions) applyDeferred(horizon clock.Timestamp) {
 }
 
 func (l *loggedTransactions) applyRun(run *lockRun, ended uint64) {
-	r := wire.Reader{Data: run.records}
-	for index := range run.count {
-		if index > 0 {
-			r.GetByte()
-		}
+	for r := (wire.Reader{Data: l.deferredFields.Peek(run.byteCount)}); r.HasMore(); {
 		id, record := getLocks(&r)
 		if _, mask := getBlock(id); ended&mask != 0 {
 			continue
+		}
+		if run.byteCount <= container.MaxRecycledBytes {
+			record.header, record.changes = bytes.Clone(record.header), bytes.Clone(record.changes)
 		}
 		logged := l.applied.Insert(id)
 		logged.header, logged.base = record.header, run.base

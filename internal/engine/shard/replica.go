@@ -119,7 +119,6 @@ func (s *Replica) applyRecords(data []byte) error {
 	reading, err := replication.Read(s.env, data, s.applyRecord)
 	s.transactions.isRunOpen = false
 	s.transactions.applyDeferred(reading.Add(-replication.DeferralPeriod))
-	s.store.applyStaged()
 	return err
 }
 
@@ -136,7 +135,7 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 		if !s.env.MayHaveRole(id.Coordinator, topology.RoleCoordinator) {
 			r.Fail()
 		} else if r.Err == nil {
-			s.transactions.deferLocks(id, fields, reading)
+			s.transactions.deferLocks(id, fields[:len(fields)-len(r.Data)], reading)
 		}
 	case recordWrite:
 		s.store.stageWrite(r.GetBytes(), r.GetBytes())
@@ -164,6 +163,10 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 		s.cohortReleases[coordinator] = protocol.GetTimestamp(r)
 	default:
 		r.Fail()
+	}
+	if !r.HasMore() {
+		// The staged writes alias the entry.
+		s.store.applyStaged()
 	}
 }
 
