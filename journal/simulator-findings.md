@@ -33,6 +33,8 @@ redirect a refused `Begin`, which also prevents bug 3.
 | 21 | 302900504 | unavailability without faults | A long-running call started 85 ms before its root's quiesce time. The root gave it up, and blamed the shard's leader. | The error is "expired" if the shard has had less than one period. Test: `late-call-blames-shard`. |
 | 22 | 402700242, 404600259 | a node never had a descriptor | Damage took a node's topology and left a descriptor with an added node. The node could not use it, and did not try again when the topology arrived. | Each new version takes the known descriptors. Test: `descriptor-precedes-its-node`. |
 | 23 | 404500198 | a call got no response in 90 s | In a serial retry, the commit of a subtransaction was lost, so it kept the serial lock while the client renewed the transaction. | The [exemption](sibling-conflicts.md#other-deadlocks) after half a deadline. The check for a second deadlock therefore covers only shorter retries, in seeds without clock faults. Test: `open-child-blocks-serial-retry`. |
+| 24 | 502900550 | unavailability without faults | A client cancelled a snapshot that waited for a coordinator's answer, and got the error of a closing node. | The code is "canceled". |
+| 25 | 450000894, in a variant with more topology changes and lost disks | a move never finished | Two nodes were 14 s ahead. A rewind emptied the node's table of peers, so it followed the other's next frame. Their brief level frames restarted the peers' limit of 10 s on refusals. | A rewind shifts the table. Test: `rewind-forgets-peers`. |
 
 Seeds 425, 889 and 1790 hung like 1039 and stopped doing so after unrelated changes, before they were diagnosed. No seed has hung
 that way since fix 2.

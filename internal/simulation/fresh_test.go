@@ -140,6 +140,8 @@ func TestSnapshotIsRefusedWhileItsWriterIsUnreachable(t *testing.T) {
 	cancelled.Cancel()
 	if s.RunFor(20 * time.Millisecond); !cancelled.IsDone() {
 		t.Error("a cancelled snapshot still waits for the coordinator")
+	} else if err := cancelled.WaitForResponse().Err; err == nil || err.Code != txerror.Canceled {
+		t.Errorf("the cancelled snapshot has the error %v, expected the code canceled", err)
 	}
 	if err := s.waitForResponse(refused).Err; err == nil || err.Code != txerror.Unavailable {
 		t.Errorf("the snapshot has error %v, expected unavailable", err)

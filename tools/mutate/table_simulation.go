@@ -11,6 +11,9 @@ func listSimulationMutants() []mutant {
 		newMutant("descriptor-precedes-its-node",
 			replaceText("engine/topology.go", "next.MergeDescriptors(e.host.GetDescriptor)", "next")).withTestDirectory("internal/simulation"),
 		newMutant("open-child-blocks-serial-retry", replaceText("engine/activity/serial.go", "env.Timers.Set(&s.timer, env.Clock.GetNow().Add(timeout), s)", "_ = timeout")),
+		newMutant("rewind-forgets-peers",
+			insertAfter("protocol/clock/clock.go", "c.monitor.recordRewind(previous.Sub(c.now))", "; clear(c.monitor.peers)")).
+			withTestDirectory("internal/protocol/clock"),
 		newMutant("divergent-replica-returns", replaceText("consensus/routing.go", "g.detectDivergence(message)", "")),
 		newMutant("discarded-replica-keeps-progress",
 			disableCondition("consensus/recovery.go", "m.matchIndex > 0")).withTestDirectory(consensusTests),

@@ -69,7 +69,7 @@ func (f *forward) HandleLoss() {
 	err := txerror.New(txerror.OutcomeUnknown, "the leader of coordinator %s did not answer, and may have executed the request", name)
 	switch {
 	case f.delivery.Node == 0 && f.isCanceled:
-		err = txerror.New(txerror.Canceled, "the client canceled the request")
+		err = errCanceled
 	case f.delivery.Node == 0:
 		err = txerror.New(txerror.Unavailable, "coordinator %s has no reachable leader", name)
 	case request.Kind == protocol.RequestBegin || request.Kind == protocol.RequestRenew || request.Kind == protocol.RequestGetOutcome,

@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -29,7 +30,10 @@ const (
 	maxRenewHandles = 1 << 18
 )
 
-var errAbandoned = txerror.New(txerror.Unavailable, "the snapshot request was abandoned while it waited")
+var (
+	errAbandoned = txerror.New(txerror.Unavailable, "the snapshot request was abandoned while it waited")
+	errCanceled  = txerror.New(txerror.Canceled, "the client canceled the request")
+)
 
 // Gateway is the entry of one node's clients.
 type Gateway struct {
@@ -267,21 +271,30 @@ func (w *clockWait) HandleTimer() {
 
 func (w *clockWait) Cancel() {
 	if w.link.IsLinked() {
-		w.link.Remove()
-		w.timer.Stop()
-		w.done(protocol.Response{Err: errAbandoned})
+		w.failRequest(errCanceled)
 	} else if w.ticket != nil {
 		w.ticket.Cancel()
 	}
 }
 
+func (w *clockWait) failRequest(err *txerror.Error) {
+	w.link.Remove()
+	w.timer.Stop()
+	w.done(protocol.Response{Err: err})
+}
+
 // Close fails the requests that wait for another node or for the clock.
 func (g *Gateway) Close() {
 	for g.waiting.GetLength() > 0 {
-		if f, isForward := g.waiting.GetFront().(*forward); isForward {
-			f.HandleLoss()
-		} else {
-			g.waiting.GetFront().Cancel()
+		switch request := g.waiting.GetFront().(type) {
+		case *forward:
+			request.HandleLoss()
+		case *clockWait:
+			request.failRequest(errAbandoned)
+		case *freshSnapshot:
+			request.finishRequest(protocol.Response{Err: errAbandoned})
+		default:
+			invariant.Fail("a waiting request has the unexpected type %T", request)
 		}
 	}
 }

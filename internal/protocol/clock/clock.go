@@ -103,6 +103,7 @@ func (c *Clock) CanRewind() bool {
 // Rewind lowers the clock to the level of its peers. It is safe for the same reason as a restart, so
 // the node must lead no group and host no activity.
 func (c *Clock) Rewind() {
+	previous := c.now
 	c.now = max(c.floor, c.now.Add(-c.monitor.lead))
-	c.monitor = newMonitor()
+	c.monitor.recordRewind(previous.Sub(c.now))
 }

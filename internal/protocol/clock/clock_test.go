@@ -238,6 +238,25 @@ func TestNodeFarAheadRewindsUnlessItsReadingIsDurable(t *testing.T) {
 	c.requireLevel(node, tickInterval)
 }
 
+// Two nodes are far ahead, and the first frame after each rewind is from the other.
+func TestRewindForgetsPeers(t *testing.T) {
+	c := newCluster(t, 5, false)
+	for _, node := range c.nodes[:2] {
+		node.Merge(node.GetNow().Add(time.Minute))
+	}
+	c.runFor(time.Second)
+	for index, node := range c.nodes[:2] {
+		if !node.CanRewind() {
+			t.Fatalf("setup: node %d cannot rewind", index)
+		}
+		node.Rewind()
+		c.runFor(2 * tickInterval)
+		if lead := node.GetNow().Sub(c.nodes[2].GetNow()); lead > farThreshold {
+			t.Fatalf("node %d is %s ahead after its rewind, expected it to be level", index, lead)
+		}
+	}
+}
+
 func TestPausedNodesCatchUpWithoutRefusalOrDoubt(t *testing.T) {
 	c := newCluster(t, 3, false)
 	paused := c.nodes[2]

@@ -81,6 +81,15 @@ func newMonitor() monitor {
 	return monitor{peers: map[ident.NodeID]*peerClock{}, rate: 1, levelSince: math.MaxInt64}
 }
 
+// recordRewind keeps the peers. Without the level ones, the clock would follow the first peer that is still far ahead.
+func (m *monitor) recordRewind(distance time.Duration) {
+	for _, peer := range m.peers {
+		peer.offsets.Fence -= distance
+		peer.echo.Fence += distance
+	}
+	m.lead, m.slew, m.levelSince, m.isAhead = 0, 0, math.MaxInt64, false
+}
+
 func (m *monitor) isRateDoubt() bool { return math.Abs(m.rate-1) > rateTolerance }
 
 // getCorrection returns the factor for local time. It never compensates a low rate: merges pull a slow clock
