@@ -59,7 +59,8 @@ func (e *Executor) prefetchCalls(calls []protocol.Call) {
 		e.run.hints = e.run.hints[:0]
 		for index := range calls {
 			if call := &calls[index]; call.Shard == leader.GetShard() {
-				e.run.hints = append(e.run.hints, shard.CallHint{Transaction: call.Activity.Transaction, Key: call.GetKeyHint()})
+				e.run.hints = append(e.run.hints, shard.CallHint{Transaction: call.Activity.Transaction, Key: call.GetKeyHint(),
+					IsFresh: call.Flags&protocol.CallFresh != 0})
 			}
 		}
 		leader.PrefetchCalls(e.run.hints)

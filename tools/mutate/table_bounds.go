@@ -7,7 +7,7 @@ func listLargeTransactionMutants() []mutant {
 		newMutant("partial-commit-is-acknowledged",
 			replaceText(outcomesFile, "o.coordinator, o.getInstalled())", "o.coordinator, o.closed)")).withTestDirectory(directory),
 		newMutant("snapshot-passes-partial-commit",
-			replaceText(outcomesFile, "term < o.completeTerm && o.commits.GetLength() == 0", "term < o.completeTerm")).withTestDirectory(directory),
+			replaceText(outcomesFile, "if o.commits.GetLength() == 0", "if true")).withTestDirectory(directory),
 		newMutant("release-ends-partial-commit", replaceText("engine/shard/transaction.go", "t != nil && !t.isCommitting", "t != nil"),
 			replaceText("engine/shard/transaction.go", "invariant.Check(!t.isCommitting,", "invariant.Check(true,")).withTestDirectory(directory),
 		newMutant("vote-precedes-sweep", disableCondition("engine/shard/residency.go", "t.IsPrepared() && t.IsSweeping()")).withTestDirectory(directory),

@@ -120,25 +120,54 @@ func (g *writerGroups) removeHolder(h *holder) {
 	}
 }
 
+// Progress says which commits of one coordinator the table's owner has installed.
+type Progress struct {
+	// It has every commit up to Installed, and every commit of the terms below CompleteTerm.
+	Installed    clock.Timestamp
+	CompleteTerm uint32
+}
+
+// GetClosed returns the timestamp up to which every commit of term is installed.
+func (p Progress) GetClosed(term uint32) clock.Timestamp {
+	if term < p.CompleteTerm {
+		return clock.Never
+	}
+	return p.Installed
+}
+
+// getClosed returns clock.Never if no member of g can commit at or below timestamp, and otherwise the closed
+// timestamp of its term. The conditions are unpredictable, so they are written to compile to conditional moves.
+func (g *writerGroup) getClosed(timestamp clock.Timestamp, progress []Progress) clock.Timestamp {
+	closed := progress[g.coordinator].GetClosed(g.term)
+	if g.first == nil {
+		closed = clock.Never
+	}
+	if g.preparedAt > timestamp {
+		closed = clock.Never
+	}
+	return closed
+}
+
 // FindUndecidedWriter returns a transaction that may still commit a write to the record at or below
-// timestamp, or nil. getClosed returns the timestamp up to which the caller has the commits of a
-// coordinator's term. It prefers a writer in doubt, and then the one with the lowest such timestamp,
-// which is likely to be decided last. The cost depends on the number of terms, not of writers.
-func (r *Record) FindUndecidedWriter(timestamp clock.Timestamp, getClosed func(coordinator ident.GroupID, term uint32) clock.Timestamp) *Transaction {
+// timestamp, or nil. progress is indexed by coordinator. It prefers a writer in doubt, and then the one with the
+// lowest closed timestamp, which is likely to be decided last. The cost depends on the number of terms, not of writers.
+func (r *Record) FindUndecidedWriter(timestamp clock.Timestamp, progress []Progress) *Transaction {
 	if r.locks == nil {
 		return nil
 	}
-	var writer *holder
-	lowest, hasDoubt := timestamp, r.locks.totals.inDoubt > 0
-	for _, group := range r.locks.writerGroups.slots {
-		if group.first == nil || group.preparedAt > timestamp {
-			continue
+	slots := r.locks.writerGroups.slots
+	if r.locks.totals.inDoubt > 0 {
+		for index := range slots {
+			if group := &slots[index]; group.getClosed(timestamp, progress) < timestamp && group.first.transaction.isInDoubt {
+				return group.first.transaction
+			}
 		}
-		switch closed := getClosed(group.coordinator, group.term); {
-		case hasDoubt && closed < timestamp && group.first.transaction.isInDoubt:
-			return group.first.transaction
-		case closed < lowest:
-			writer, lowest = group.first, closed
+	}
+	var writer *holder
+	lowest := timestamp
+	for index := range slots {
+		if closed := slots[index].getClosed(timestamp, progress); closed < lowest {
+			writer, lowest = slots[index].first, closed
 		}
 	}
 	if writer == nil {

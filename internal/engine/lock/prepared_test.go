@@ -21,7 +21,7 @@ func countPreparedWriters(locks *recordLocks) (count int) {
 
 // findWriter assumes that no coordinator has closed timestamp.
 func (f *fixture) findWriter(timestamp clock.Timestamp) *Transaction {
-	return f.record.FindUndecidedWriter(timestamp, func(ident.GroupID, uint32) clock.Timestamp { return 0 })
+	return f.record.FindUndecidedWriter(timestamp, make([]Progress, 4))
 }
 
 func (f *fixture) prepareWithdrawal(t *Transaction, now clock.Timestamp) {
@@ -77,18 +77,18 @@ func TestUndecidedWriterMatchesLinearSearch(t *testing.T) {
 			f.prepareWithdrawal(writer, now)
 			writers = append(writers, writer)
 		}
-		timestamp, openTerms := now-clock.Timestamp(random.IntN(200)), random.Uint32()
-		mayCommit := func(coordinator ident.GroupID, term uint32) bool {
-			return openTerms>>(2*uint32(coordinator)+term)&1 == 1
-		}
-		getClosed := func(coordinator ident.GroupID, term uint32) clock.Timestamp {
-			if mayCommit(coordinator, term) {
-				return timestamp - 1 - clock.Timestamp(coordinator)
+		timestamp, progress := now-clock.Timestamp(random.IntN(200)), make([]Progress, 16)
+		for coordinator := range progress {
+			progress[coordinator] = Progress{Installed: timestamp, CompleteTerm: random.Uint32N(3)}
+			if random.IntN(4) > 0 {
+				progress[coordinator].Installed -= 1 + clock.Timestamp(coordinator)
 			}
-			return timestamp
+		}
+		mayCommit := func(coordinator ident.GroupID, term uint32) bool {
+			return term >= progress[coordinator].CompleteTerm && progress[coordinator].Installed < timestamp
 		}
 		isUndecided := func(w *Transaction) bool { return w.preparedAt <= timestamp && mayCommit(w.ID.Coordinator, w.ID.Term) }
-		actual, isExpected := f.record.FindUndecidedWriter(timestamp, getClosed), slices.ContainsFunc(writers, isUndecided)
+		actual, isExpected := f.record.FindUndecidedWriter(timestamp, progress), slices.ContainsFunc(writers, isUndecided)
 		if (actual != nil) != isExpected || (actual != nil && !isUndecided(actual)) {
 			t.Fatalf("step %d: writer at timestamp %d is %+v, expected an undecided one: %t", now, timestamp, actual, isExpected)
 		}

@@ -33,11 +33,14 @@ func BenchmarkSnapshotRead(b *testing.B) {
 			wait.Operation, wait.OnFinish = protocol.Operation{Kind: protocol.OperationGet, Key: key}, func() { finishedCount++ }
 			b.ReportAllocs()
 			for b.Loop() {
-				if o.closed = 0; reader.Try(&wait.Access, timestamp) {
+				o.closed = 0
+				o.updateProgress()
+				if reader.Try(&wait.Access, timestamp) {
 					b.Fatal("the read did not wait for the prepared writers")
 				}
 				reader.Wait(&wait, timestamp)
 				o.closed = timestamp
+				o.updateProgress()
 				o.retrySnapshotReads()
 			}
 			if finishedCount != b.N || wait.Err != nil {

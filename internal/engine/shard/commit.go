@@ -68,6 +68,7 @@ func (l *Leader) queueCommit(t *transaction, commit *protocol.Commit) {
 	l.logTransaction(t)
 	c := &pendingCommit{transaction: t, timestamp: commit.Timestamp, decision: lock.NewDecision(commit), closed: t.origin.closed}
 	t.origin.commits.PushBack(&c.originLink, c)
+	t.origin.updateProgress()
 	l.commits.PushBack(&c.leaderLink, c)
 }
 
@@ -86,6 +87,7 @@ func (l *Leader) advanceCommits() {
 			continue
 		}
 		c.originLink.Remove()
+		c.transaction.origin.updateProgress()
 		c.transaction.origin.hasFinishedCommit = true
 		l.freeTransaction(c.transaction)
 	}

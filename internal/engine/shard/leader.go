@@ -77,6 +77,8 @@ type Leader struct {
 	longPool     container.Pool[longState]
 	// origins is indexed by coordinator, and originList has its non-nil elements.
 	origins, originList []*origin
+	// progress is indexed by coordinator. It repeats part of each origin densely, because a snapshot read uses many.
+	progress []lock.Progress
 	// stepBytes is the size of the values accessed and of the deferred calls started since the last Advance.
 	stepBytes int
 	// restoration is nil once the table has the locks of the log.

@@ -6,7 +6,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -60,6 +62,8 @@ func (l *Leader) getOrigin(coordinator ident.GroupID) *origin {
 		o := &origin{leader: l, coordinator: coordinator, closed: l.replica.closed[coordinator]}
 		o.cohort.release = l.replica.cohortReleases[coordinator]
 		l.origins[coordinator], l.originList = o, append(l.originList, o)
+		l.progress = container.Extend(l.progress, int(coordinator)+1)
+		o.updateProgress()
 	}
 	return l.origins[coordinator]
 }
@@ -76,12 +80,24 @@ func (o *origin) getInstalled() clock.Timestamp {
 	return o.closed
 }
 
+func (o *origin) computeProgress() lock.Progress {
+	progress := lock.Progress{Installed: o.getInstalled()}
+	if o.commits.GetLength() == 0 {
+		progress.CompleteTerm = o.completeTerm
+	}
+	return progress
+}
+
+// updateProgress follows each change of o.closed, o.completeTerm or o.commits.
+func (o *origin) updateProgress() { o.leader.progress[o.coordinator] = o.computeProgress() }
+
 // getClosed is getInstalled for the commits of one term.
 func (o *origin) getClosed(term uint32) clock.Timestamp {
-	if term < o.completeTerm && o.commits.GetLength() == 0 {
-		return clock.Never
+	progress := o.computeProgress()
+	if invariant.IsExhaustive {
+		invariant.Check(progress == o.leader.progress[o.coordinator], "Leader.progress equals the progress of each origin")
 	}
-	return o.getInstalled()
+	return progress.GetClosed(term)
 }
 
 // hasMissedCommit reports whether t has aborted: a commit timestamp is below the release time.
@@ -113,6 +129,7 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 	prefetch.Slice(o.reads.waiting)
 	o.applyCommits(message.Commits)
 	o.closed, o.hasGap = max(o.closed, message.Closed), false
+	o.updateProgress()
 	if len(message.Commits) > 0 {
 		o.logClosed()
 	}
@@ -129,6 +146,7 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 	}
 	if message.Term > o.completeTerm {
 		o.completeTerm = message.Term
+		o.updateProgress()
 		o.queueRevoked(message.Term)
 	}
 	o.handleClosed()

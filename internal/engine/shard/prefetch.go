@@ -17,6 +17,8 @@ const typicalRecordBytes = 40
 type CallHint struct {
 	Transaction ident.TransactionID
 	Key         protocol.Key
+	// IsFresh reports a call of a fresh snapshot, which reads its record in a later step.
+	IsFresh bool
 }
 
 // PrefetchCalls prefetches the state of the calls that follow. It keeps no part of hints.
@@ -45,7 +47,7 @@ func (l *Leader) PrefetchCalls(hints []CallHint) {
 	for level := range lock.PrefetchLevels {
 		for index, hint := range hints {
 			switch record := records[index]; {
-			case record == nil:
+			case record == nil || hint.IsFresh:
 			case hint.Transaction.Coordinator == 0:
 				l.prefetchSnapshot(&record.Record, level)
 			default:

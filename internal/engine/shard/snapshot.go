@@ -72,11 +72,8 @@ func (l *Leader) checkTimestamp(timestamp clock.Timestamp) *txerror.Error {
 // findUndecidedWriter returns a transaction that may still commit a write to record at or below timestamp,
 // or nil. One that has not voted will do so above the clock.
 func (l *Leader) findUndecidedWriter(record *lock.Record, timestamp clock.Timestamp) *lock.Transaction {
-	getClosed := func(coordinator ident.GroupID, term uint32) clock.Timestamp {
-		return l.origins[coordinator].getClosed(term)
-	}
 	for {
-		writer := record.FindUndecidedWriter(timestamp, getClosed)
+		writer := record.FindUndecidedWriter(timestamp, l.progress)
 		if writer == nil || !writer.IsReleased() {
 			return writer
 		}
