@@ -3,12 +3,13 @@ package main
 func listFreshnessMutants() []mutant {
 	const shardFile, gatewayFile = "engine/shard/fresh.go", "engine/gateway/fresh.go"
 	return []mutant{
-		newMutant("snapshot-ignores-later-version", replaceText(shardFile, "l.versions.addCoordinatorsAbove(writers, record, timestamp)", "")),
+		newMutant("snapshot-ignores-later-version", replaceText(shardFile, "readVersion(record, timestamp, writers)", "readVersion(record, timestamp, nil)")),
 		newMutant("snapshot-ignores-later-vote", replaceText(shardFile, "record.AddPreparedCoordinators(writers)", "")),
 		newMutant("nested-read-omits-writers",
 			insertBefore("engine/activity/reply.go", "t.getWriters().AddAll(reply.Writers)", "if t.root == nil { reply.Writers = nil }; ")),
 		newMutant("stale-snapshot-error", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if response.Err != nil {")),
-		newMutant("scan-omits-writers", replaceText("engine/shard/pin.go", "l.addWriters(p.writers, record, timestamp)", "")),
+		newMutant("scan-omits-writers", replaceText("engine/shard/pin.go", "record.AddPreparedCoordinators(p.writers)", ""),
+			replaceText("engine/shard/pin.go", "timestamp, p.writers)", "timestamp, nil)")),
 		newMutant("repeat-skips-validation", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if isRefusal(response.Err) || s.runCount > 1 {")),
 		newMutant("deposed-shard-serves-snapshot", replaceText(shardFile, "r.RequireReadIndex()", ""), removeDirectReadIndex),
 		newMutant("deposed-coordinator-answers-query",

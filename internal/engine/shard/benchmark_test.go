@@ -75,7 +75,7 @@ func BenchmarkOldVersionRead(b *testing.B) {
 				versions.addVersion(record, previous, true, 1, 2, 2)
 			}
 			for b.Loop() {
-				if counter := versions.readVersion(record, 1).Counter; counter != 0 {
+				if counter := versions.readVersion(record, 1, nil).Counter; counter != 0 {
 					b.Fatalf("counter is %d, expected 0", counter)
 				}
 			}

@@ -90,5 +90,5 @@ func TestStaleReferenceToEvictedRecordViolatesInvariant(t *testing.T) {
 			t.Error("the evicted record was read")
 		}
 	}()
-	r.leader.versions.readVersion(stale, r.node.Clock.GetNow())
+	r.leader.versions.readVersion(stale, r.node.Clock.GetNow(), nil)
 }

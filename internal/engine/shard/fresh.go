@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -42,25 +43,11 @@ func (r *Residency) GetWriters() *ident.GroupSet {
 	return &r.writers
 }
 
-// addWriters adds to writers, unless that is nil, the coordinator of each commit that a read of record at
-// timestamp may omit. Such a commit is either a version or still a prepared writer.
-func (l *Leader) addWriters(writers *ident.GroupSet, record *lock.Record, timestamp clock.Timestamp) {
+// readCommitted returns the value of record at timestamp. It adds to writers, unless that is nil, the coordinator
+// of each commit that the value may omit. Such a commit is either a version or still a prepared writer.
+func (l *Leader) readCommitted(writers *ident.GroupSet, record *lock.Record, timestamp clock.Timestamp) protocol.Value {
 	if writers != nil {
 		record.AddPreparedCoordinators(writers)
-		l.versions.addCoordinatorsAbove(writers, record, timestamp)
 	}
-}
-
-// addCoordinatorsAbove adds the coordinators of the versions of record that committed above timestamp.
-func (l *versionLog) addCoordinatorsAbove(writers *ident.GroupSet, record *lock.Record, timestamp clock.Timestamp) {
-	for number := record.LastVersion; l.isRetained(number); {
-		v := l.getVersion(number)
-		if v.committedAt > timestamp {
-			writers.Add(ident.GroupID(v.coordinatorIndex) + 1)
-		}
-		if v.installedAt <= timestamp || v.previousDistance == 0 {
-			return
-		}
-		number -= uint64(v.previousDistance)
-	}
+	return l.versions.readVersion(record, timestamp, writers)
 }

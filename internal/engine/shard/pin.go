@@ -222,9 +222,12 @@ func (p *Pin) sweepCache(budget int) (undecided *protocol.Key, isComplete bool) 
 		if l.findUndecidedWriter(record, timestamp) != nil {
 			return new(record.CopyKey()), false
 		}
-		l.addWriters(p.writers, record, timestamp)
+		if p.writers != nil {
+			record.AddPreparedCoordinators(p.writers)
+		}
 		if isChanged {
-			p.captured = append(p.captured, protocol.Record{Key: record.CopyKey(), Value: l.versions.readVersion(record, timestamp)})
+			value := l.versions.readVersion(record, timestamp, p.writers)
+			p.captured = append(p.captured, protocol.Record{Key: record.CopyKey(), Value: value})
 			budget -= captureUnits
 		}
 	}

@@ -90,8 +90,7 @@ func (l *Leader) readSnapshot(writers *ident.GroupSet, access *lock.Access, time
 	record := access.Record
 	switch writer := l.findUndecidedWriter(record, timestamp); {
 	case writer == nil:
-		access.Value = l.versions.readVersion(record, timestamp)
-		l.addWriters(writers, record, timestamp)
+		access.Value = l.readCommitted(writers, record, timestamp)
 	case writer.IsInDoubt():
 		access.Err = txerror.New(txerror.Conflict, "record %q has an in-doubt intent, whose coordinator is unreachable", access.Operation.Key.Name)
 	default:

@@ -135,7 +135,8 @@ func (l *versionLog) hasVersionAbove(record *lock.Record, timestamp clock.Timest
 }
 
 // readVersion returns the value of record at timestamp, which is at least l.oldest.
-func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp) protocol.Value {
+// It adds to writers, unless that is nil, the coordinator of each version that committed above timestamp.
+func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp, writers *ident.GroupSet) protocol.Value {
 	record.CheckLoaded()
 	invariant.Check(timestamp >= l.oldest, "a read's timestamp is within the retained versions")
 	value := record.Value
@@ -151,6 +152,9 @@ func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp)
 			value = protocol.Value{Kind: protocol.ValueBytes, Bytes: l.replaced.Get(int(v.operand - l.firstReplaced)).bytes}
 		default:
 			value = protocol.Value{Kind: v.replacedKind, Counter: v.operand}
+		}
+		if writers != nil && v.committedAt > timestamp {
+			writers.Add(ident.GroupID(v.coordinatorIndex) + 1)
 		}
 		// Within a run the branch is predicted, so the next load does not wait for this one.
 		switch v.previousDistance {

@@ -34,7 +34,7 @@ func TestVersionsMatchSumOfDeltas(t *testing.T) {
 				expected += c.delta
 			}
 		}
-		if actual := versions.readVersion(&records[index], timestamp).Counter; actual != expected {
+		if actual := versions.readVersion(&records[index], timestamp, nil).Counter; actual != expected {
 			t.Fatalf("at %d, record %d is %d at timestamp %d, expected %d", now, index, actual, timestamp, expected)
 		}
 	}
