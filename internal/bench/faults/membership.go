@@ -48,8 +48,8 @@ func (s *sequence) moveReplica(ctx context.Context) error {
 	}
 	names := append(slices.Clone(group.Replicas), target.Name)
 	order, isWiped := s.random.Perm(len(names)), s.random.IntN(2) == 0
-	victim, controller := bed.FindNode(names[order[0]]), bed.FindNode(names[order[1]])
-	s.addDescription("%s from=%s to=%s killed=%s wiped=%t", move.Group, move.Source, move.Target, bed.Nodes[victim].Name, isWiped)
+	failedNode, controller := bed.FindNode(names[order[0]]), bed.FindNode(names[order[1]])
+	s.addDescription("%s from=%s to=%s killed=%s wiped=%t", move.Group, move.Source, move.Target, bed.Nodes[failedNode].Name, isWiped)
 
 	ctx, cancel := context.WithTimeout(ctx, 3*recoveryTimeout)
 	defer cancel()
@@ -57,9 +57,9 @@ func (s *sequence) moveReplica(ctx context.Context) error {
 	go func() { result <- bed.MoveReplica(ctx, controller, move, bed.Deadline) }()
 	waitForDuration(ctx, s.drawDuration(0, maxMoveFaultDelay))
 	if isWiped {
-		err = s.changeDisk(ctx, victim, os.RemoveAll)
+		err = s.changeDisk(ctx, failedNode, os.RemoveAll)
 	} else {
-		err = s.killAndRestart(ctx, []int{victim})
+		err = s.killAndRestart(ctx, []int{failedNode})
 	}
 	if err = errors.Join(err, <-result); err != nil {
 		return err

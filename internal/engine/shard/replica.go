@@ -74,9 +74,6 @@ func (s *Replica) GetLeader() *Leader {
 	return s.leader
 }
 
-// IsLeading reports whether the replica leads, also while it restores its locks.
-func (s *Replica) IsLeading() bool { return s.leader != nil }
-
 func (s *Replica) isRestoring() bool { return s.leader != nil && s.leader.restoration != nil }
 
 // RestoreLocks continues a new leader's rebuild of the lock table, and reports whether work remains.

@@ -21,7 +21,7 @@ type Resident interface {
 	GetAncestorNode(path ident.Path) ident.NodeID
 }
 
-// Residency is a Resident's connection to the leader. After Leave or an eviction only IsActive,
+// Residency is a Resident's connection to the leader. After Leave or an eviction only
 // Learn, Leave and Cancel may be called.
 type Residency struct {
 	resident Resident

@@ -104,12 +104,12 @@ func (c *Connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrit
 
 // Close implements net.Conn.
 func (c *Connection) Close() error {
-	c.leaveBudget()
+	c.releaseBudget()
 	return c.Conn.Close()
 }
 
-// leaveBudget reports whether this is its first call.
-func (c *Connection) leaveBudget() bool {
+// releaseBudget removes c and its unsent bytes from the listener's Budget, and reports whether c was still open.
+func (c *Connection) releaseBudget() bool {
 	budget := c.listener.Budget
 	budget.removeConnection(c)
 	c.mutex.Lock()
@@ -123,7 +123,7 @@ func (c *Connection) leaveBudget() bool {
 // evictClient does not block, because its caller may hold an executor's mutex.
 func (c *Connection) evictClient() {
 	byteCount := c.unsentBytes.Load() + c.receivingBytes.Load()
-	wasOpen := c.leaveBudget()
+	wasOpen := c.releaseBudget()
 	if wasOpen {
 		go func() {
 			_ = c.Conn.Close() // The reads and writes that fail release the memory.
@@ -181,7 +181,7 @@ func (c *Connection) ReserveFrame(ctx context.Context, byteCount int64) error {
 	if !isAcquired {
 		budget.frameWaiterCount.Add(1)
 		defer budget.frameWaiterCount.Add(-1)
-		budget.relievePressure()
+		budget.enforceMemoryLimit()
 		if err := budget.frames.Acquire(ctx, charge); err != nil {
 			return err
 		}
@@ -218,7 +218,7 @@ func (c *Connection) UpdateUnsentBytes(getSize func(current int64) int64) {
 	}
 	c.mutex.Unlock()
 	if increase > 0 {
-		c.listener.Budget.relievePressure()
+		c.listener.Budget.enforceMemoryLimit()
 	}
 }
 
@@ -252,15 +252,15 @@ func (b *Budget) hasResponsePressure() bool { return b.unsentBytes.Load() > b.ma
 
 func (b *Budget) isUnderPressure() bool { return b.hasRequestPressure() || b.hasResponsePressure() }
 
-// holdsScarceMemory reports that c keeps minStalledBytes waiting in a direction that is under pressure.
-func (b *Budget) holdsScarceMemory(c *Connection) bool {
+// isEvictionCandidate reports that c keeps minStalledBytes waiting in a direction that is under pressure.
+func (b *Budget) isEvictionCandidate(c *Connection) bool {
 	return b.hasRequestPressure() && c.receivingBytes.Load() >= minStalledBytes ||
 		b.hasResponsePressure() && c.unsentBytes.Load() >= minStalledBytes
 }
 
-// relievePressure starts a search for stalled clients once memory is scarce. At the hard limit of
+// enforceMemoryLimit starts a search for stalled clients once memory is scarce. At the hard limit of
 // unsent responses, it evicts the client with the most, whatever its progress.
-func (b *Budget) relievePressure() {
+func (b *Budget) enforceMemoryLimit() {
 	if !b.isUnderPressure() {
 		return
 	}
@@ -280,17 +280,17 @@ func (b *Budget) relievePressure() {
 
 // startSweep evicts, after sweepInterval, the clients that have stalled meanwhile. The caller has set isSweeping.
 func (b *Budget) startSweep() {
-	candidates := slices.DeleteFunc(b.listConnections(), func(c *Connection) bool { return !b.holdsScarceMemory(c) })
+	candidates := slices.DeleteFunc(b.listConnections(), func(c *Connection) bool { return !b.isEvictionCandidate(c) })
 	for _, c := range candidates {
 		c.transferredBytes.Store(0)
 	}
 	time.AfterFunc(sweepInterval, func() {
 		for _, c := range candidates {
-			if b.holdsScarceMemory(c) && c.transferredBytes.Load() < minProgressBytes {
+			if b.isEvictionCandidate(c) && c.transferredBytes.Load() < minProgressBytes {
 				c.evictClient()
 			}
 		}
 		b.isSweeping.Store(false)
-		b.relievePressure()
+		b.enforceMemoryLimit()
 	})
 }

@@ -63,7 +63,7 @@ func (b *Budget) AcquireExpansion(byteCount int64) error {
 
 func (b *Budget) acquireBelow(limit, byteCount int64) error {
 	usedBytes := b.usedBytes.Add(byteCount)
-	b.relievePressure()
+	b.enforceMemoryLimit()
 	if usedBytes <= limit {
 		return nil
 	}
