@@ -60,6 +60,6 @@ That had needed the state "unconfirmed", in which the simulator had found two sa
 
 Phase 2 now goes from each caller to its callee. The caller always knows the highest quiesce time of a call, so that state is gone, any call can be
 extended up to its timeout, and `lazy` needs no rounds at all. The cost is one message per running call and period, where a round carried one
-number for it. Idle holds, which are the 100,000 of the brief, have no running call. A call that starts with its transaction gets no message.
+number for it. Idle holds, such as the 100,000 of `long-bookings`, have no running call. A call that starts with its transaction gets no message.
 
 A call that lasts a whole deadline would still have expired together with its root. The root gives it up 150 ms earlier.

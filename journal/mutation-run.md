@@ -90,7 +90,7 @@ applied index. None of the 76 mutants touched that code, so nine were added, wit
 
 ## New mechanisms mask old tests
 
-After the work on answers, membership, loss and damage, each author had confirmed the mutants whose lines they had moved. A full run still found nine that were no longer caught.
+Each change to answers, membership, loss and damage was checked against the mutants whose lines it moved. A full run still found nine that were no longer caught.
 None of their lines had changed, and every test passed.
 
 | mutants | cause | remedy |
