@@ -38,6 +38,7 @@ type executorPool struct {
 	measuredAt       time.Duration
 	// loop has the loop's iterations without the steps of executors.
 	loop utilization
+	join *stepJoin
 }
 
 // executorRunner implements scheduler.Driver.
@@ -46,6 +47,8 @@ type executorRunner struct {
 	scheduler *scheduler.Scheduler
 	wakeLoop  func()
 	stepStart time.Time
+	join      *stepJoin
+	mask      uint32
 	stall     stallDetector
 	utilization
 }
@@ -69,9 +72,9 @@ func (u *utilization) endInterval(interval time.Duration) int64 {
 }
 
 func newExecutorPool(parallelUtilization float64) (pool *executorPool, schedulers [engine.ExecutorCount]activity.Scheduler) {
-	pool = &executorPool{parallelUtilization: parallelUtilization, isMultiprocessor: runtime.GOMAXPROCS(0) > 1}
+	pool = &executorPool{parallelUtilization: parallelUtilization, isMultiprocessor: runtime.GOMAXPROCS(0) > 1, join: newStepJoin()}
 	for index := range pool.runners {
-		pool.runners[index] = &executorRunner{scheduler: scheduler.New()}
+		pool.runners[index] = &executorRunner{scheduler: scheduler.New(), join: pool.join, mask: 1 << index}
 		schedulers[index] = pool.runners[index].scheduler
 	}
 	return pool, schedulers
@@ -96,6 +99,10 @@ func (p *executorPool) compensateSpinningTasks(ctx context.Context, logger *slog
 func (p *executorPool) runExecutors(now time.Duration) (timeout time.Duration) {
 	p.updateMode(now)
 	timeout = math.MaxInt64
+	// An executor that is behind publishes output all the time, and its node has no processor to spare.
+	if p.isParallel && !slices.ContainsFunc(p.runners[:], func(r *executorRunner) bool { return r.scheduler.IsStepping() }) {
+		p.join.expectSteps()
+	}
 	for _, r := range p.runners {
 		if p.isParallel || r.scheduler.IsStepping() {
 			r.scheduler.RequestStep(r)
@@ -137,6 +144,9 @@ func (r *executorRunner) EndStep() (hasMore bool) {
 	hasOutput, hasMore := r.advanceExecutor()
 	if hasOutput {
 		r.wakeLoop()
+	}
+	if !hasMore {
+		r.join.reportIdle(r.mask)
 	}
 	return hasMore
 }

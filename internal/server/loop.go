@@ -18,36 +18,19 @@ const (
 
 // runLoop drives the engine until Shutdown or an engine error.
 func (s *Server) runLoop() error {
-	origin := time.Now()
+	l := &loop{Server: s, origin: time.Now(), handler: s.newPeerHandler()}
 	limiter := newRateLimiter(s.config.Tuning.TickInterval.Duration, burstIterationCount)
-	handler := s.newPeerHandler()
-	for previousEnd := time.Duration(0); !s.isStopping.Load(); {
-		s.iterationCount.Add(1)
-		start := time.Since(origin)
-		s.loopStall.startStep(origin.Add(start))
-		s.transport.Poll(handler)
-		s.engine.Distribute()
-		pollEnd := time.Since(origin)
-		executorTimeout := s.executors.runExecutors(pollEnd)
-		executorsEnd := time.Since(origin)
-		timeout, err := s.engine.Flush()
-		if errors.Is(err, instance.ErrSuperseded) {
-			return fmt.Errorf("%s: %w", s.config.DataDirectory, err)
+	for !s.isStopping.Load() {
+		timeout, err := l.runIteration(s.executors.runExecutors)
+		if join := s.executors.join; join.isExpecting && err == nil {
+			// The second iteration sends the executors' output, and halves the waits of Raft's messages and syncs.
+			join.waitForSteps()
+			timeout, err = l.runIteration(postponeExecutors)
 		}
 		if err != nil {
-			return fmt.Errorf("unrecoverable error; check the disk of %s: %w", s.config.DataDirectory, err)
-		}
-		if err := s.transport.GetFailure(); err != nil {
 			return err
 		}
-		timeout = min(timeout, executorTimeout, s.transport.Flush())
-		end := time.Since(origin)
-		if end-previousEnd > slowIterationThreshold {
-			s.logger.Warn("loop iteration was slow", "wait", start-previousEnd, "input", pollEnd-start, "executors", executorsEnd-pollEnd, "output", end-executorsEnd)
-		}
-		previousEnd = end
-		s.executors.loop.busyTime.Add(int64(pollEnd - start + end - executorsEnd))
-		if delay := limiter.takeToken(end); delay > 0 {
+		if delay := limiter.takeToken(l.previousEnd); delay > 0 {
 			delay = roundUpSleep(delay)
 			time.Sleep(delay)
 			timeout -= delay
@@ -59,6 +42,47 @@ func (s *Server) runLoop() error {
 		}
 	}
 	return nil
+}
+
+// postponeExecutors leaves their input for the next iteration.
+func postponeExecutors(time.Duration) (timeout time.Duration) { return time.Millisecond }
+
+type loop struct {
+	*Server
+	handler *peerHandler
+	origin  time.Time
+	// previousEnd is the end of the last iteration, relative to origin.
+	previousEnd time.Duration
+}
+
+// runIteration returns the time until the next iteration is due.
+func (l *loop) runIteration(runExecutors func(now time.Duration) (timeout time.Duration)) (time.Duration, error) {
+	l.iterationCount.Add(1)
+	start := time.Since(l.origin)
+	l.loopStall.startStep(l.origin.Add(start))
+	l.transport.Poll(l.handler)
+	l.engine.Distribute()
+	pollEnd := time.Since(l.origin)
+	executorTimeout := runExecutors(pollEnd)
+	executorsEnd := time.Since(l.origin)
+	timeout, err := l.engine.Flush()
+	if errors.Is(err, instance.ErrSuperseded) {
+		return 0, fmt.Errorf("%s: %w", l.config.DataDirectory, err)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("unrecoverable error; check the disk of %s: %w", l.config.DataDirectory, err)
+	}
+	if err := l.transport.GetFailure(); err != nil {
+		return 0, err
+	}
+	timeout = min(timeout, executorTimeout, l.transport.Flush())
+	end := time.Since(l.origin)
+	if end-l.previousEnd > slowIterationThreshold {
+		l.logger.Warn("loop iteration was slow", "wait", start-l.previousEnd, "input", pollEnd-start, "executors", executorsEnd-pollEnd, "output", end-executorsEnd)
+	}
+	l.previousEnd = end
+	l.executors.loop.busyTime.Add(int64(pollEnd - start + end - executorsEnd))
+	return timeout, nil
 }
 
 // roundUpSleep returns a duration just above the next whole millisecond. The Go runtime truncates its
