@@ -25,6 +25,7 @@ We had expected mark assists to matter. They had one sample in 5,457.
 | The loop runs the shards' followers, and one goroutine runs an executor's steps and tasks | With 10 nodes of 3 processors at 28,000 a second, the shard executor fell from 33 to 37% busy to 31 to 33%, and the loop rose from 10% to 12%. |
 | Tasks are coroutines | In one pair on the 40 machines, p50/p99 fell from 185/334 ms to 178/315, and time slices from 8,800 a second to 7,750. CPU stayed at 0.69 ms, with the profiler on only after. |
 | A node leaves one core to the kernel | In one run with `GOMAXPROCS=2` on the same machines: 175/292 ms, 0.633 ms of CPU, and run-queue waits of 0.55 s a second against 0.94. Not measured above 3 cores. |
+| A second iteration of the loop in each tick, when both executors finish | In three pairs with those 10 nodes, p50 fell from 138 to 139 ms to 132, and p99 from 182 to 184 to 174. The median CPU stayed at 0.27 ms. Three earlier pairs, and one on the 40 machines, were dominated by steal time. |
 | Eight stalls in a row make the scheduler parallel, not three | Descheduled threads had turned a slow node parallel, and its tasks then queued for one mutex. Not measured by itself. |
 
 The first three rows did not lower the total. In three pairs of runs on one 32-core AMD EPYC machine, the median node CPU a booking was 0.304 ms before and 0.303 after
