@@ -35,6 +35,7 @@ redirect a refused `Begin`, which also prevents bug 3.
 | 23 | 404500198 | a call got no response in 90 s | In a serial retry, the commit of a subtransaction was lost, so it kept the serial lock while the client renewed the transaction. | The [exemption](sibling-conflicts.md#other-deadlocks) after half a deadline. The check for a second deadlock therefore covers only shorter retries, in seeds without clock faults. Test: `open-child-blocks-serial-retry`. |
 | 24 | 502900550 | unavailability without faults | A client cancelled a snapshot that waited for a coordinator's answer, and got the error of a closing node. | The code is "canceled". |
 | 25 | 450000894, in a variant with more topology changes and lost disks | a move never finished | Two nodes were 14 s ahead. A rewind emptied the node's table of peers, so it followed the other's next frame. Their brief level frames restarted the peers' limit of 10 s on refusals. | A rewind shifts the table. Test: `rewind-forgets-peers`. |
+| 26 | 450000361, in the same variant | a read missed a commit | The three first nodes started empty and formed a new cluster beside an added node. Even the current cluster file would not have made them wait, because it shows no replica on that node. | They wait for added nodes too. In that case the simulated operator now supplies the current file. Test: `instance-created-without-added-node`. |
 
 Seeds 425, 889 and 1790 hung like 1039 and stopped doing so after unrelated changes, before they were diagnosed. No seed has hung
 that way since fix 2.
@@ -114,6 +115,10 @@ shorten the first, but a member without locks would then be forgotten while its 
 | 6bb667d, with hedged appends | 16,378 | none |
 | 8cfddb0 | 24,307 | bug 17 |
 | 6d5e4e6 | 11,785 | none |
+| 96dc9fc plus clock slewing, with moves, damage and lost disks | 20,469 | 8: bugs 18 to 21 |
+| 5f3ac1b | 25,036 | 3: bugs 22 and 23 |
+| 90ab7e8 | 25,183 | bug 24 |
+| 90ab7e8, with at most 4 clients, and lost disks and replacement in every possible seed | 1,014 | bugs 25 and 26 |
 
 docs/testing.md has the latest run.
 

@@ -19,6 +19,12 @@ func (e *Engine) listInstancePeers() (peers []ident.NodeID) {
 			peers = append(peers, group.Replicas...)
 		}
 	}
+	// A cluster file has no moves, so it shows no replica on a node that was added.
+	for _, change := range e.topology.Changes {
+		if isSmall && change.AddsNode() {
+			peers = append(peers, e.topology.FindNode(change.Node).ID)
+		}
+	}
 	slices.Sort(peers)
 	return slices.DeleteFunc(slices.Compact(peers), func(node ident.NodeID) bool {
 		return node == e.self || e.topology.GetNode(node).IsRemoved

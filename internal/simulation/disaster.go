@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -86,6 +87,8 @@ func (s *simulation) runDisaster() {
 // replaceDisks sometimes restarts the other nodes too, which then have only their stored evidence.
 func (s *simulation) replaceDisks(victims []ident.NodeID, disks []*memdisk.Disk) {
 	isPowerLoss := s.workload.drawBool(0.3)
+	// The victims' cluster files may list no other node. Only the transport, which is not simulated, could tell them of one.
+	needsClusterFile := len(victims) == topology.ReplicaCount && slices.Max(victims) == topology.ReplicaCount
 	for _, node := range s.cluster.GetNodes() {
 		index := slices.Index(victims, node.GetID())
 		if index >= 0 || isPowerLoss {
@@ -93,6 +96,9 @@ func (s *simulation) replaceDisks(victims []ident.NodeID, disks []*memdisk.Disk)
 		}
 		if index >= 0 && disks[index] != nil {
 			node.ReplaceDisk(disks[index])
+		}
+		if index >= 0 && needsClusterFile {
+			node.SetClusterFile(s.faults.buildClusterFile())
 		}
 		if index < 0 || disks[index] != nil {
 			s.faults.startNode(node)

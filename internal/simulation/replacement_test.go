@@ -135,3 +135,25 @@ func TestLeaderCopiesTwoGroupsAtATime(t *testing.T) {
 		t.Errorf("node 3 was a learner of up to %d groups, expected 2", maxCopyCount)
 	}
 }
+
+// The added node is down, and has the only data that remains.
+func TestInstanceCreatedWithoutAddedNode(t *testing.T) {
+	s := startScenario(t, protocol.NewSettings())
+	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
+	s.moveShardHome(4, added.GetID())
+	expected := added.GetEngine().GetStatus().Instance
+	for _, node := range s.GetNodes() {
+		node.Crash(true)
+	}
+	for _, node := range s.GetNodes()[:siteCount] {
+		node.ReplaceDisk(memdisk.New())
+		node.SetClusterFile(s.topology)
+		node.Start()
+	}
+	s.RunFor(3 * time.Second)
+	if created := s.GetNode(1).GetEngine().GetStatus().Instance; created.IsValid() {
+		t.Fatalf("node 1 has created instance %s, expected it to wait for the added node", created)
+	}
+	added.Start()
+	s.waitUntil("the previous instance", func() bool { return s.GetNode(1).GetEngine().GetStatus().Instance == expected })
+}

@@ -14,6 +14,8 @@ func listSimulationMutants() []mutant {
 		newMutant("rewind-forgets-peers",
 			insertAfter("protocol/clock/clock.go", "c.monitor.recordRewind(previous.Sub(c.now))", "; clear(c.monitor.peers)")).
 			withTestDirectory("internal/protocol/clock"),
+		newMutant("instance-created-without-added-node",
+			disableCondition("engine/instance.go", "change.AddsNode()")).withTestDirectory("internal/simulation"),
 		newMutant("divergent-replica-returns", replaceText("consensus/routing.go", "g.detectDivergence(message)", "")),
 		newMutant("discarded-replica-keeps-progress",
 			disableCondition("consensus/recovery.go", "m.matchIndex > 0")).withTestDirectory(consensusTests),

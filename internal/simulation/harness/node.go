@@ -207,6 +207,9 @@ func (n *Node) ReplaceDisk(disk *memdisk.Disk) {
 	n.disk = disk
 }
 
+// SetClusterFile replaces the topology with which the node starts.
+func (n *Node) SetClusterFile(layout *topology.Topology) { n.topology = layout }
+
 func (p *process) wakeLoop() {
 	p.scheduleLoop(minLoopInterval + p.node.cluster.DrawDuration(p.node.cluster.config.TaskLatency))
 }
