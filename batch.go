@@ -162,6 +162,15 @@ func (b *Batch) GetError(index int) error {
 	return b.results[index].Err
 }
 
+// HasRecord reports whether the QueueGet at index found a record of any kind. Unlike GetValue, it allocates
+// neither a copy nor an ErrNotFound.
+func (b *Batch) HasRecord(index int) (bool, error) {
+	if err := b.GetError(index); err != nil {
+		return false, err
+	}
+	return protocol.DecodeOperationResult(b.results[index].Output).Kind != protocol.ValueAbsent, nil
+}
+
 // GetValue returns the result of the QueueGet at index, as Tx.Get would.
 func (b *Batch) GetValue(index int) ([]byte, error) {
 	value, err := b.decodeValue(index, protocol.ValueBytes)

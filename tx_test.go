@@ -238,6 +238,11 @@ func testBatch(ctx context.Context, t *testing.T, f txFixture) {
 		if _, err := batch.GetValue(2); !errors.Is(err, fencetx.ErrNotFound) || err.Error() != `record "\"missing\"" at site "site-02" does not exist` {
 			t.Errorf("the read of an absent record has the error %v", err)
 		}
+		for index, expected := range map[int]bool{2: false, 3: true} {
+			if exists, err := batch.HasRecord(index); exists != expected || err != nil {
+				t.Errorf("HasRecord(%d) is %t with the error %v; expected %t", index, exists, err, expected)
+			}
+		}
 		_, err := batch.GetCounter(3)
 		checkError(t, err, fencetx.ErrInvalidArgument)
 

@@ -20,7 +20,7 @@ func adjustInventory(ctx context.Context, tx *fencetx.Tx, request inventoryReque
 	id := idInsert{key: fencetx.Key{Name: adjustmentPrefix + request.id}, record: append([]byte{recordVersion}, digest[:]...)}
 	operations := appendItemOperations(nil, request.items, operationAdjust)
 
-	outcomes, err := executeWithID(ctx, tx, operations, &id)
+	outcomes, err := executeWithID(ctx, tx, operations, &id, nil)
 	switch reason, isSameContent := bytes.CutPrefix(id.Existing, id.record); {
 	case !id.Exists:
 	case !isSameContent:

@@ -31,7 +31,7 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest, limit
 	plan := planPool.Get().(*bookingPlan)
 	defer plan.releasePlan()
 	plan.planBooking(request)
-	outcomes, err := executeWithID(ctx, tx, plan.operations, &plan.id)
+	outcomes, err := executeWithID(ctx, tx, plan.operations, &plan.id, nil)
 	if plan.id.Exists {
 		return bookingState{}, plan.answerRepeat(outcomes, err)
 	}

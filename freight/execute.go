@@ -70,12 +70,16 @@ func queueOperation(batch *fencetx.Batch, op *operation) {
 // getStepOutcome is executeOperation for the step that queueOperation added for an operation of kind.
 func getStepOutcome(batch *fencetx.Batch, stepIndex int, kind operationKind) (outcome, error) {
 	switch kind {
-	case operationRead:
+	case operationRead, operationCheck:
+		exists, err := batch.HasRecord(stepIndex)
+		if err == nil && !exists {
+			return outcome{status: outcomeAbsent}, nil
+		}
+		if err != nil || kind == operationCheck {
+			return classifyError(outcome{}, err)
+		}
 		value, err := batch.GetValue(stepIndex)
 		return classifyError(outcome{data: string(value)}, err)
-	case operationCheck:
-		_, err := batch.GetValue(stepIndex)
-		return classifyError(outcome{}, err)
 	case operationReadCounter:
 		quantity, err := batch.GetCounter(stepIndex)
 		return classifyError(outcome{number: quantity}, err)

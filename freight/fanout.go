@@ -80,7 +80,7 @@ func (o *outcome) isUnknownRecord() bool {
 // operations in order. It returns the outcomes by ascending index. With an error, which is that of the
 // first call that failed, it still returns the outcomes of the other calls.
 func executeOperations(ctx context.Context, tx *fencetx.Tx, operations []operation) ([]outcome, error) {
-	return executeWithID(ctx, tx, operations, nil)
+	return executeWithID(ctx, tx, operations, nil, nil)
 }
 
 // idInsert is the insert of a request's ID, and its result.
@@ -92,8 +92,9 @@ type idInsert struct {
 	fencetx.Insertion
 }
 
-// executeWithID is executeOperations with the insert id, unless that is nil, in the same round.
-func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, id *idInsert) ([]outcome, error) {
+// executeWithID is executeOperations with the insert id, unless that is nil, in the same round. The outcomes
+// reuse the memory of buffer, which may be nil.
+func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, id *idInsert, buffer []outcome) ([]outcome, error) {
 	f := fanOutPool.Get().(*fanOut)
 	defer func() {
 		f.batch.Reset(nil)
@@ -113,7 +114,7 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 	if id != nil {
 		id.Insertion, insertErr = f.batch.GetInsertion(f.stepCount)
 	}
-	outcomes, err := f.collectOutcomes()
+	outcomes, err := f.collectOutcomes(buffer[:0])
 	return outcomes, cmp.Or(insertErr, err)
 }
 
@@ -222,8 +223,7 @@ func (f *fanOut) addStep(added step) {
 	}
 }
 
-func (f *fanOut) collectOutcomes() ([]outcome, error) {
-	outcomes := make([]outcome, 0, 8)
+func (f *fanOut) collectOutcomes(outcomes []outcome) ([]outcome, error) {
 	var firstErr error
 	for _, s := range f.steps {
 		var result outcome
@@ -250,7 +250,7 @@ func (f *fanOut) collectOutcomes() ([]outcome, error) {
 		}
 	}
 	slices.SortFunc(outcomes, func(left, right outcome) int { return left.index - right.index })
-	return append([]outcome(nil), outcomes...), firstErr
+	return outcomes, firstErr
 }
 
 // operationList is the input of executeProcedure. The caller sets source, and the callee gets encoded.

@@ -3,6 +3,8 @@ package freight
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/galloway-freight/fencetx"
 )
@@ -53,14 +55,25 @@ func readBookings(ctx context.Context, tx *fencetx.Tx, bookingIDs stringList) (s
 	return output, nil
 }
 
+// quotePlan is the reusable memory of readQuote.
+type quotePlan struct {
+	reads    []operation
+	outcomes []outcome
+}
+
+var quotePlanPool = sync.Pool{New: func() any { return &quotePlan{} }}
+
 // readQuote runs in a snapshot, with one call for each shard.
 func readQuote(ctx context.Context, tx *fencetx.Tx, request quoteRequest) (quoteResponse, error) {
 	query := (*Query)(&request)
 	if err := query.validateFields(); err != nil {
 		return quoteResponse{}, err
 	}
-	reads := planQuote(query)
-	outcomes, err := executeOperations(ctx, tx, reads)
+	plan := quotePlanPool.Get().(*quotePlan)
+	defer quotePlanPool.Put(plan)
+	reads := planQuote(query, plan.reads)
+	outcomes, err := executeWithID(ctx, tx, reads, nil, plan.outcomes)
+	plan.reads, plan.outcomes = reads, outcomes
 	if err != nil {
 		return quoteResponse{}, err
 	}
@@ -87,17 +100,19 @@ func readQuote(ctx context.Context, tx *fencetx.Tx, request quoteRequest) (quote
 	return quote, nil
 }
 
-func planQuote(query *Query) []operation {
-	reads := make([]operation, 0, len(query.Voyages)+2*len(query.Berths)+len(query.Accounts))
+// planQuote reuses the memory of buffer.
+func planQuote(query *Query, buffer []operation) []operation {
+	readCount := len(query.Voyages) + 2*len(query.Berths) + len(query.Accounts)
+	reads := slices.Grow(buffer[:0], readCount)
 	var keys keyBuilder
-	keys.names.Grow(typicalNameBytes * cap(reads))
+	keys.names.Grow(typicalNameBytes * readCount)
 	for index, voyage := range query.Voyages {
 		reads = append(reads, operation{kind: operationReadCounter, entryIndex: int32(index), key: keys.buildKey(voyage.Site, voyagePrefix, voyage.ID)})
 	}
 	for index, window := range query.Berths {
 		reads = append(reads,
 			operation{kind: operationCheck, entryIndex: int32(index), key: keys.buildKey(window.Site, berthPrefix, window.Berth)},
-			operation{kind: operationRead, entryIndex: int32(index), key: GetWindowKey(window)})
+			operation{kind: operationRead, entryIndex: int32(index), key: keys.buildWindowKey(window)})
 	}
 	for index, account := range query.Accounts {
 		reads = append(reads, operation{kind: operationReadCounter, entryIndex: int32(index), key: keys.buildKey(account.Site, accountPrefix, account.ID)})
