@@ -85,8 +85,8 @@ func NewHost(config Config) (*Host, error) {
 	return h, nil
 }
 
-// Step processes a payload that the node from passed to Config.Send. It may keep payload. It ignores
-// a malformed payload.
+// Step processes a payload that the node from passed to Config.Send. It keeps payload only if that
+// exceeds wire.MaxBorrowedBytes. It ignores a malformed payload.
 func (h *Host) Step(from ident.NodeID, payload []byte) {
 	reader := wire.Reader{Data: payload}
 	if h.err != nil || reader.GetByte() != messageVersion {

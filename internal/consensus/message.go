@@ -53,9 +53,6 @@ const (
 const (
 	// maxOrdinal bounds decoded terms and indexes, so that arithmetic on them cannot overflow.
 	maxOrdinal = math.MaxUint64 >> 2
-	// maxCopiedEntryBytes is the size up to which a decoded entry is copied. A small entry that
-	// aliased its frame would keep far more memory alive than the retention limit counts.
-	maxCopiedEntryBytes = 4 << 10
 	// maxEncoderBytes is the capacity above which the encoding buffer is not reused.
 	maxEncoderBytes = 4 << 20
 )
@@ -170,10 +167,7 @@ func decodeEntries(r *wire.Reader, previous entryID, maxTerm uint64) []*raftpb.E
 			r.Fail()
 			return nil
 		}
-		d.entry.Term, d.entry.Index, d.entry.Data = &d.id.term, &d.id.index, r.GetBytes()
-		if len(d.entry.Data) <= maxCopiedEntryBytes {
-			d.entry.Data = append([]byte(nil), d.entry.Data...)
-		}
+		d.entry.Term, d.entry.Index, d.entry.Data = &d.id.term, &d.id.index, wire.Retain(r.GetBytes())
 		entries = append(entries, &d.entry)
 		previous = d.id
 	}

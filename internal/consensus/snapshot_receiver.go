@@ -69,6 +69,7 @@ func iteratePairs(chunks [][]byte) iter.Seq[storage.Write] {
 
 func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 	id, last, number, isFinal := getTransferID(r), getEntryID(r), r.GetUint(), r.GetBool()
+	r.Data = wire.Retain(r.Data)
 	chunk := r.Data
 	firstKey, lastKey := checkPairs(r)
 	if r.Err != nil || last.term == 0 || last.term > id.term || id.term == g.divergentTerm {

@@ -49,6 +49,7 @@ func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
 			e.env.Logger.Error("a peer sent a malformed message", "peer", e.env.Topology.GetNode(from).Name, "kind", int(kind))
 			break
 		}
+		retainFields(&e.retainer, message)
 		if e.run.messages = append(e.run.messages, message); !isInRun || e.run.isFull() {
 			e.handleRun(from)
 		}

@@ -174,6 +174,9 @@ func New(config Config) (*Engine, error) {
 		GetQueuedBytes: e.router.GetQueuedBytes})
 	e.ports[shardIndex] = &port{executor: e.newExecutor(&config, topology.RoleShard, link.ReceiverShards, config.Schedulers[shardIndex])}
 	e.ports[coordinatorIndex] = &port{executor: e.newExecutor(&config, topology.RoleCoordinator, link.ReceiverCoordinators, config.Schedulers[coordinatorIndex])}
+	for _, p := range e.ports {
+		p.receiver = p.executor.receiver
+	}
 
 	e.overlayPeers = config.Topology.ListOverlayPeers(config.Self)
 	e.setTopology(newest)

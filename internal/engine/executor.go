@@ -57,6 +57,7 @@ type Executor struct {
 	messages             messages
 	run                  messageRun
 	reader               wire.Reader
+	retainer             wire.Retainer
 
 	batchers             []*replication.Batcher
 	proposals            []proposal
@@ -151,6 +152,7 @@ func (e *Executor) handleEvent(input *event) {
 	case eventFrame:
 		env.Links.SetPeerState(input.peer, input.peerState)
 		e.dispatchMessages(input.peer, input.data)
+		input.recycleBuffer()
 	case eventLoss:
 		env.Links.SetPeerState(input.peer, input.peerState)
 		env.Routes.HandleLoss(input.peer)

@@ -37,6 +37,8 @@ type event struct {
 	term       uint64
 	data       []byte
 	submission *submission
+	// buffer, unless nil, is the pooled memory of data.
+	buffer *wire.Writer
 }
 
 // input has two queues, each in order.
@@ -134,6 +136,8 @@ func clearElements[T any](slice *[]T) {
 // port is the loop's end of an executor's mailbox. The engine's mutex protects it.
 type port struct {
 	executor *Executor
+	// receiver is that of executor, whose cache line another thread writes.
+	receiver link.Receivers
 	// input is not in the mailbox yet.
 	input
 	revocationVersion uint64

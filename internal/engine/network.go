@@ -7,7 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// HandleFrame handles a frame from a peer. The engine keeps frame, which must stay immutable.
+// HandleFrame handles a frame from a peer. The engine keeps frame only if it exceeds wire.MaxBorrowedBytes.
 func (e *Engine) HandleFrame(from ident.NodeID, frame []byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -29,21 +29,30 @@ func (e *Engine) deliverFrame(source ident.NodeID, frame []byte) {
 	}
 }
 
-// distributeMessages passes the Raft messages of body to the host, and queues body for the executors that it addresses.
+// distributeMessages passes the Raft messages of body to the host, and queues the others for their executors. It keeps
+// body only if that exceeds wire.MaxBorrowedBytes.
 func (e *Engine) distributeMessages(from ident.NodeID, state link.PeerState, body []byte) {
-	var addressed link.Receivers
+	var inputs [len(e.ports)]event
 	for r := (wire.Reader{Data: body}); r.HasMore(); {
+		remainder := r.Data
 		receivers, kind, fields := link.GetMessage(&r)
-		if addressed |= receivers; kind == protocol.MessageRaft {
+		if kind == protocol.MessageRaft {
 			e.host.Step(from, fields)
 		}
-	}
-	for _, p := range e.ports {
-		input := event{kind: eventFrame, peer: from, peerState: state}
-		if addressed&p.executor.receiver != 0 {
-			input.data = body
+		for index, p := range e.ports {
+			switch {
+			case receivers&p.receiver == 0:
+			case len(body) > wire.MaxBorrowedBytes:
+				inputs[index].data = body
+			default:
+				inputs[index].appendMessage(remainder[:len(remainder)-len(r.Data)])
+			}
 		}
-		p.events = append(p.events, input)
+	}
+	for index, p := range e.ports {
+		input := &inputs[index]
+		input.kind, input.peer, input.peerState = eventFrame, from, state
+		p.events = append(p.events, *input)
 	}
 }
 

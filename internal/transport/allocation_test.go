@@ -18,8 +18,8 @@ type frameCounter struct {
 func (c *frameCounter) HandleFrame(ident.NodeID, []byte) { c.frameCount++ }
 
 func TestAllocationsPerFrame(t *testing.T) {
-	// The delivered buffer, and a 24-byte reader in crypto/tls for each of its two reads from the socket.
-	const expectedCount = 3
+	// A 24-byte reader in crypto/tls for each of its two reads from the socket.
+	const expectedCount = 2
 	_, sender, receiver := startPair(t)
 	counter := &frameCounter{Handler: receiver}
 	frame := make([]byte, 5000)

@@ -27,7 +27,7 @@ const (
 
 // Handler receives frames and link events, only from inside Poll. Its methods may call Send.
 type Handler interface {
-	// HandleFrame may keep frame, which the transport never touches again.
+	// HandleFrame may keep frame only if it exceeds wire.MaxBorrowedBytes.
 	HandleFrame(from ident.NodeID, frame []byte)
 	// HandleLinkUp precedes the first frame of each connection.
 	HandleLinkUp(peer ident.NodeID)

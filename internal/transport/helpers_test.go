@@ -15,6 +15,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 )
 
@@ -67,7 +68,7 @@ type testNode struct {
 }
 
 func (n *testNode) HandleFrame(_ ident.NodeID, frame []byte) {
-	n.frames = append(n.frames, frame)
+	n.frames = append(n.frames, wire.Retain(frame))
 	n.events = append(n.events, string(frame[:min(len(frame), 32)]))
 }
 

@@ -7,6 +7,9 @@ import (
 	"log/slog"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 const (
@@ -53,7 +56,7 @@ func (t *Transport) deliverFrames(l *link, c *connection, handler Handler) {
 				err = newFrameSizeError(uint64(byteCount))
 				t.logger.logEvent(slog.LevelWarn, "peer frame refused", l, err)
 			} else {
-				c.frame = make([]byte, byteCount)
+				c.frame = t.takeFrameBuffer(int(byteCount))
 			}
 		}
 		if err == nil {
@@ -74,7 +77,20 @@ func (t *Transport) deliverFrames(l *link, c *connection, handler Handler) {
 		} else {
 			handler.HandleFrame(l.id, frame)
 		}
+		if len(frame) <= wire.MaxBorrowedBytes && cap(frame) > cap(t.frameBuffer) {
+			container.PoisonBytes(frame)
+			t.frameBuffer = frame
+		}
 	}
+}
+
+// takeFrameBuffer returns a slice of byteCount bytes, which is never nil.
+func (t *Transport) takeFrameBuffer(byteCount int) (frame []byte) {
+	if byteCount == 0 || byteCount > cap(t.frameBuffer) {
+		return make([]byte, byteCount)
+	}
+	frame, t.frameBuffer = t.frameBuffer[:byteCount], nil
+	return frame
 }
 
 // fillBuffer decrypts into buffer[*offset:] until it is full. After errInputEmpty it can be called again.

@@ -54,9 +54,11 @@ type Transport struct {
 	links      map[ident.NodeID]*link
 
 	// Only the loop uses these fields, except for poller.interruptWait.
-	poller      *poller
-	schedule    linkHeap
-	readBuffer  []byte
+	poller     *poller
+	schedule   linkHeap
+	readBuffer []byte
+	// frameBuffer is the memory of the next received frame. It is nil while an incomplete frame uses it.
+	frameBuffer []byte
 	writeBuffer []byte
 	checkTicker timer.Ticker
 

@@ -142,16 +142,20 @@ func (s *Set) transmitMessages(l *link) {
 	}
 }
 
-// TakeLoopback returns the next messages that the node has sent to itself.
+// TakeLoopback returns the next messages that the node has sent to itself. Unless they exceed
+// wire.MaxBorrowedBytes, they are valid only until the next call.
 func (s *Set) TakeLoopback() (body []byte) {
 	q := &s.loopback
 	if q.hasBacklog() {
 		return q.popChunk(nil)
 	}
-	if !q.isEmpty() {
+	if q.open.getByteCount() > wire.MaxBorrowedBytes {
 		body = q.open.appendMessages(nil)
-		q.open.removeMessages()
+	} else if !q.isEmpty() {
+		s.loopbackBuffer = q.open.appendMessages(s.loopbackBuffer[:0])
+		body = s.loopbackBuffer
 	}
+	q.open.removeMessages()
 	return body
 }
 

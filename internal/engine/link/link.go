@@ -127,7 +127,9 @@ type Set struct {
 	loopback messageQueue
 	// frameBuffer assembles the frames of a backlog.
 	frameBuffer []byte
-	hasHeard    bool
+	// loopbackBuffer is the memory of the result of TakeLoopback.
+	loopbackBuffer []byte
+	hasHeard       bool
 	// hasOutdatedPeer is false if every connected peer has confirmed Config.Changes.
 	hasOutdatedPeer bool
 	// lastHeard is the local time of the last frame from any peer.

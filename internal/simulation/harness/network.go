@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // minLinkDelay is the one-way delay within a site.
@@ -201,6 +202,13 @@ func (l *Link) deliverFrame(used *connection, frame []byte) {
 		l.getReverse().scheduleLinkDown(used, l.delay)
 	default:
 		receiver.setConnection(l.from.id, used)
-		receiver.enqueueInput(func() { receiver.engine.HandleFrame(l.from.id, frame) })
+		receiver.enqueueInput(func() {
+			borrowed := wire.Writer{Data: bytes.Clone(frame)}
+			receiver.engine.HandleFrame(l.from.id, borrowed.Data)
+			if len(frame) <= wire.MaxBorrowedBytes {
+				// A transport would reuse the memory.
+				borrowed.Reset()
+			}
+		})
 	}
 }

@@ -120,7 +120,7 @@ func (n *Node) Receive(peer ident.NodeID, frame []byte) []byte {
 // TakeLoopback returns the messages that the node has sent to itself since the last call.
 func (n *Node) TakeLoopback() []byte {
 	n.LinkSet.SendOutput(&n.Links.Output)
-	return n.LinkSet.TakeLoopback()
+	return append([]byte(nil), n.LinkSet.TakeLoopback()...)
 }
 
 // HandleChanges implements link.Listener.

@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"strings"
+	"sync"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// messageBufferPool has the buffers in which the loop passes the messages of a borrowed frame to an executor.
+var messageBufferPool = sync.Pool{New: func() any { return &wire.Writer{} }}
+
+// appendMessage adds a copy of an encoded message to an eventFrame.
+func (e *event) appendMessage(message []byte) {
+	if e.buffer == nil {
+		e.buffer = messageBufferPool.Get().(*wire.Writer)
+	}
+	e.buffer.Data = append(e.buffer.Data, message...)
+	e.data = e.buffer.Data
+}
+
+// recycleBuffer follows the handling of an eventFrame.
+func (e *event) recycleBuffer() {
+	if e.buffer != nil {
+		e.buffer.Reset()
+		messageBufferPool.Put(e.buffer)
+		e.buffer, e.data = nil, nil
+	}
+}
+
+// retainFields replaces each field of a decoded message that aliases its buffer, so that handlers may keep any.
+func retainFields(retainer *wire.Retainer, message protocol.Message) {
+	switch m := message.(type) {
+	case *protocol.Call:
+		m.ProcedureBytes, m.Arguments = retainer.Retain(m.ProcedureBytes), retainer.Retain(m.Arguments)
+	case *protocol.Reply:
+		m.Result = retainer.Retain(m.Result)
+	case *protocol.Forward:
+		if m.Request != nil {
+			operation := &m.Request.Operation
+			operation.Key.Name, operation.Value.Bytes = strings.Clone(operation.Key.Name), retainer.Retain(operation.Value.Bytes)
+			m.Request.Arguments = retainer.Retain(m.Request.Arguments)
+		}
+	case *protocol.ForwardResult:
+		response := &m.Response
+		response.Result, response.Value.Bytes = retainer.Retain(response.Result), retainer.Retain(response.Value.Bytes)
+	}
+}
