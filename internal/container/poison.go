@@ -11,7 +11,7 @@ import (
 const poisonByte = 0xdb
 
 // poisoner overwrites the values in a Pool, under the build tag "invariants". A stale reference then reads nil
-// pointers and absurd numbers, and a write through it or a second Put is detected.
+// pointers and out-of-range numbers, and a write through it or a second Put is detected.
 type poisoner[T any] struct {
 	pattern   *T
 	originals map[*T]T

@@ -125,8 +125,8 @@ type Engine struct {
 	knowsAllPeers func() bool
 	progress      *progress.Tracker
 
-	// expulsionTimes has the local time from which each removed node is expelled.
-	expulsionTimes map[ident.NodeID]time.Duration
+	// denylistTimes has the local time from which each removed node is denylisted.
+	denylistTimes map[ident.NodeID]time.Duration
 
 	store storage.Store
 	// directoryRevision is that of the host when topology last took its descriptors.
@@ -154,14 +154,14 @@ func New(config Config) (*Engine, error) {
 	settings := config.Settings
 	e := &Engine{self: config.Self, topology: config.Topology, settings: settings, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		random: rand.NewChaCha8(config.Seed), rounds: proposalRounds{number: 1}, wakeDriver: config.Wake,
-		store: config.Store, onCommit: config.OnCommit, onTopology: config.OnTopology, expulsionTimes: map[ident.NodeID]time.Duration{}}
+		store: config.Store, onCommit: config.OnCommit, onTopology: config.OnTopology, denylistTimes: map[ident.NodeID]time.Duration{}}
 	e.incarnation, e.clock = e.newIncarnation(), clock.New(config.Clock, settings.GetPolicy().UsesWallClock)
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
 		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure}
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
-		IsExpelled: e.isExpelled})
+		IsDenylisted: e.isDenylisted})
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
 	e.knowsAllPeers = config.KnowsAllPeers
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
@@ -202,8 +202,8 @@ func New(config Config) (*Engine, error) {
 	}
 	e.setGossipPeers()
 	e.mergeDirectory()
-	clear(e.expulsionTimes)
-	e.scheduleExpulsions(0)
+	clear(e.denylistTimes)
+	e.scheduleDenylisting(0)
 	// The clock must be above the readings in the log before the first frame.
 	e.lockExecutors()
 	e.unlockExecutors()
@@ -361,7 +361,7 @@ func (e *Engine) runMaintenance() {
 	if !e.instance.Own.IsValid() {
 		e.resolveInstance()
 	}
-	e.expelDueNodes()
+	e.denylistDueNodes()
 	e.progress.RunTimers()
 	e.revocations.RemoveExpired()
 	e.clock.Evaluate()

@@ -64,7 +64,7 @@ func (m *machine) Apply(term uint64, data []byte) error {
 	return nil
 }
 
-// waitForApply is consensus.GroupConfig.WaitForApply.
+// waitForApply is the second result of consensus.Config.OpenMachine.
 func (m *machine) waitForApply() error {
 	if m.isOnLoop() {
 		return nil

@@ -22,8 +22,8 @@ func (e *Engine) deliverFrame(source ident.NodeID, frame []byte) {
 		return
 	}
 	body := e.links.Receive(source, frame)
-	if e.isExpelled(source) {
-		e.answerExpelledNode(source, body)
+	if e.isDenylisted(source) {
+		e.answerDenylistedNode(source, body)
 	} else {
 		e.distributeMessages(source, e.links.GetPeerState(source), body)
 	}

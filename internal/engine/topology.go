@@ -101,7 +101,7 @@ func (e *Engine) setTopology(next *topology.Topology) {
 	e.progress.SetTopology(next)
 	e.overlayPeers = next.ListOverlayPeers(e.self)
 	e.links.SetTopology(len(next.Nodes), next.Changes, !hasRaftPeer(next, e.self))
-	e.scheduleExpulsions(expulsionDelay)
+	e.scheduleDenylisting(denylistDelay)
 	if e.onTopology != nil {
 		e.onTopology(next)
 	}

@@ -74,7 +74,7 @@ type Settings struct {
 	// DrainTimeout is how long a draining node's coordinators wait for interactive transactions, which a
 	// handover aborts.
 	DrainTimeout time.Duration
-	// ReplacementDelay is how long a voter does not answer its leader before another node takes its place.
+	// ReplacementDelay is how long a voter does not answer its leader before another node replaces it.
 	ReplacementDelay time.Duration
 	// CohortPeriod is the interval between extension rounds.
 	CohortPeriod time.Duration

@@ -52,21 +52,21 @@ func (s *simulation) runDisaster() {
 	w := s.workload
 	voters := slices.Clone(drawElement(w.generator, s.faults.topology.Groups...).Replicas)
 	w.Shuffle(len(voters), func(left, right int) { voters[left], voters[right] = voters[right], voters[left] })
-	victims, endOutage := voters[:w.drawInt(2, 3)], func() {}
-	s.faults.counts[map[int]string{2: "two_lost_disks", 3: "three_lost_disks"}[len(victims)]]++
-	disks := make([]*memdisk.Disk, len(victims))
-	for index, id := range victims {
+	failedNodes, endOutage := voters[:w.drawInt(2, 3)], func() {}
+	s.faults.counts[map[int]string{2: "two_lost_disks", 3: "three_lost_disks"}[len(failedNodes)]]++
+	disks := make([]*memdisk.Disk, len(failedNodes))
+	for index, id := range failedNodes {
 		// With nil the machine stays down.
 		disks[index] = drawElement(w.generator, s.cluster.GetNode(id).CloneDisk(), s.cluster.GetNode(id).CloneDisk(), memdisk.New(), nil)
 	}
-	if len(victims) == 2 && w.drawBool(0.7) {
+	if len(failedNodes) == 2 && w.drawBool(0.7) {
 		s.runEvent(func() { endOutage = s.faults.startOutage(s.cluster.GetNode(voters[2])) })
 	}
 	s.writeDurableCounters(1)
 	s.cluster.RunFor(evidenceDelay)
 
 	s.faults.hasLostDisks = true
-	s.runEvent(func() { s.replaceDisks(victims, disks) })
+	s.runEvent(func() { s.replaceDisks(failedNodes, disks) })
 	s.runEvent(endOutage)
 	s.readDurableCounters(1, false)
 	isOver := false
@@ -85,12 +85,12 @@ func (s *simulation) runDisaster() {
 }
 
 // replaceDisks sometimes restarts the other nodes too, which then have only their stored evidence.
-func (s *simulation) replaceDisks(victims []ident.NodeID, disks []*memdisk.Disk) {
+func (s *simulation) replaceDisks(failedNodes []ident.NodeID, disks []*memdisk.Disk) {
 	isPowerLoss := s.workload.drawBool(0.3)
-	// The victims' cluster files may list no other node. Only the transport, which is not simulated, could tell them of one.
-	needsClusterFile := len(victims) == topology.ReplicaCount && slices.Max(victims) == topology.ReplicaCount
+	// The failedNodes' cluster files may list no other node. Only the transport, which is not simulated, could tell them of one.
+	needsClusterFile := len(failedNodes) == topology.ReplicaCount && slices.Max(failedNodes) == topology.ReplicaCount
 	for _, node := range s.cluster.GetNodes() {
-		index := slices.Index(victims, node.GetID())
+		index := slices.Index(failedNodes, node.GetID())
 		if index >= 0 || isPowerLoss {
 			node.Crash(s.workload.drawBool(0.5))
 		}

@@ -7,7 +7,7 @@ func listSimulationMutants() []mutant {
 		newMutant("failed-leader-uses-round", replaceText("engine/executor.go", "if len(e.proposals) > 0 {", "if true {")),
 		newMutant("late-call-blames-shard", replaceText("engine/activity/extension.go", "c.cancelCall(c.newExtensionError())", "c.cancelCall(c.newLossError())")),
 		newMutant("removed-node-is-trusted",
-			replaceText("engine/network.go", "e.isExpelled(source)", "false")).withTestDirectory("internal/simulation"),
+			replaceText("engine/network.go", "e.isDenylisted(source)", "false")).withTestDirectory("internal/simulation"),
 		newMutant("descriptor-precedes-its-node",
 			replaceText("engine/topology.go", "next.MergeDescriptors(e.host.GetDescriptor)", "next")).withTestDirectory("internal/simulation"),
 		newMutant("open-child-blocks-serial-retry", replaceText("engine/activity/serial.go", "env.Timers.Set(&s.timer, env.Clock.GetNow().Add(timeout), s)", "_ = timeout")),

@@ -173,7 +173,7 @@ func (p planner) planRemoval(leaving []ident.NodeID) (result plan, err error) {
 		group := &layout.Groups[index]
 		d := &group.Descriptor
 		hasLeavingMember, isInitialVoter := slices.ContainsFunc(d.ListMembers(), isLeaving), group.Initial.HasVoter(first.ID)
-		// A leaving member stays for as long as the node that should take its place does not answer.
+		// A leaving member stays for as long as the node that should replace it does not answer.
 		vacated := slices.IndexFunc(d.Placement, func(id ident.NodeID) bool {
 			return isLeaving(id) || hasLeavingMember && p.isDisplaced(d, id)
 		})

@@ -85,7 +85,7 @@ func (r *Reconciler) isLost(id ident.NodeID) bool {
 }
 
 // selectGoal returns at most ReplicaCount nodes on distinct sites, in order of preference for the leadership. It
-// keeps a voter that does not answer unless another node can take its place.
+// keeps a voter that does not answer unless another node can replace it.
 func (r *Reconciler) selectGoal() (goal []ident.NodeID) {
 	d, layout := &r.Descriptor, r.Topology
 	addNodes := func(nodes []ident.NodeID, isEligible func(ident.NodeID) bool) {

@@ -19,7 +19,7 @@ const (
 	ChangeAddNode ChangeKind = "add-node"
 	// ChangeAddSite adds Site, with Node as its first node, and its groups.
 	ChangeAddSite ChangeKind = "add-site"
-	// ChangeMoveReplica, as a goal, gives Node a replica of Group. In a list from before descriptors, it
+	// ChangeMoveReplica, as a goal, gives Node a replica of Group. In a list of release 0.1.0, it
 	// replaces the initial voter on the site of Node.
 	ChangeMoveReplica ChangeKind = "move-replica"
 	// ChangeRecordVoters makes Voters, which are those of a committed descriptor, the initial voters of Group. A

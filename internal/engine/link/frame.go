@@ -156,7 +156,7 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 	if isAddressed && !hasRevocations && len(body) > 0 {
 		hasGap, hasLoss, received.lostSequence = true, true, metadata.sequence
 	}
-	if l.isExpelled && len(body) > 0 {
+	if l.isDenylisted && len(body) > 0 {
 		hasGap, received.lostSequence = true, metadata.sequence
 	}
 	received.sequence = metadata.sequence
@@ -179,7 +179,7 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 	if hasRestarted || !wasConnected {
 		s.config.Listener.HandleConnect(l.peer)
 	}
-	if s.config.Section != nil && !l.isExpelled {
+	if s.config.Section != nil && !l.isDenylisted {
 		s.sectionReader = r
 		s.config.Section.MergeSection(&s.sectionReader, l.peer)
 	}
@@ -191,7 +191,7 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 
 // mergeTrailer merges the sender's clock, topology and revocations, and reports whether the frame may be used.
 func (s *Set) mergeTrailer(r *wire.Reader, l *link, metadata *trailer) bool {
-	if l.isExpelled {
+	if l.isDenylisted {
 		s.mergeChanges(r, l)
 		return r.Err == nil
 	}

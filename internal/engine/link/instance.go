@@ -50,7 +50,7 @@ func (s *Set) readInstance(r *wire.Reader, l *link, metadata *trailer) (isSame b
 	if !isSame && metadata.needsReply {
 		s.scheduleAnnouncement(l)
 	}
-	if s.config.OnInstance != nil && !l.isExpelled {
+	if s.config.OnInstance != nil && !l.isDenylisted {
 		s.config.OnInstance(l.peer, id)
 	}
 	return isSame

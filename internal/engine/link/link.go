@@ -34,7 +34,7 @@ type Incarnation uint64
 type Listener interface {
 	// HandleLoss reports that messages to or from peer may have been lost.
 	HandleLoss(peer ident.NodeID)
-	// HandleConnect reports that IsConnected has become true for peer.
+	// HandleConnect reports that the link to peer has become connected.
 	HandleConnect(peer ident.NodeID)
 	// HandleChanges receives the changes that follow Config.Changes. It calls SetTopology or fails.
 	HandleChanges(changes []topology.Change) error
@@ -94,7 +94,7 @@ type link struct {
 	// sentVersion is the newest revocation in the frames after resendSequence, or 0. Later frames omit
 	// it, until the peer reports the loss of one of those.
 	sentVersion, resendSequence uint64
-	isExpelled                  bool
+	isDenylisted                bool
 	// topologyVersion is that of the peer's last frame.
 	topologyVersion int
 

@@ -19,15 +19,15 @@ func (s *Set) SetTopology(nodeCount int, changes []topology.Change, hasNoRaftPee
 	s.RepeatChanges()
 }
 
-// SetExpelled makes Receive merge nothing from the frames of peer, and report their messages to it as lost. The
+// SetDenylisted makes Receive merge nothing from the frames of peer, and report their messages to it as lost. The
 // caller must not trust those messages.
-func (s *Set) SetExpelled(peer ident.NodeID, isExpelled bool) {
-	s.getLink(peer).isExpelled = isExpelled
+func (s *Set) SetDenylisted(peer ident.NodeID, isDenylisted bool) {
+	s.getLink(peer).isDenylisted = isDenylisted
 }
 
-// IsExpelled returns the last argument of SetExpelled for peer.
-func (s *Set) IsExpelled(peer ident.NodeID) bool {
-	return s.links[peer] != nil && s.links[peer].isExpelled
+// IsDenylisted returns the last argument of SetDenylisted for peer.
+func (s *Set) IsDenylisted(peer ident.NodeID) bool {
+	return s.links[peer] != nil && s.links[peer].isDenylisted
 }
 
 // RepeatChanges sends a frame to each connected peer that has not confirmed the node's topology.
@@ -59,7 +59,7 @@ func (s *Set) encodeChanges(w *wire.Writer, l *link) {
 func (s *Set) mergeChanges(r *wire.Reader, l *link) {
 	version, changes, ownVersion := int(r.GetUint32()), topology.GetChanges(r), len(s.config.Changes)
 	// A frame for an earlier incarnation may omit changes which that one had.
-	if newCount := version - ownVersion; r.Err == nil && newCount > 0 && newCount <= len(changes) && !l.isExpelled {
+	if newCount := version - ownVersion; r.Err == nil && newCount > 0 && newCount <= len(changes) && !l.isDenylisted {
 		// SetTopology must not send the changes back.
 		l.topologyVersion = version
 		if s.config.Listener.HandleChanges(changes[len(changes)-newCount:]) != nil {

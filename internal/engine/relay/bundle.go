@@ -101,11 +101,11 @@ func (r *Router) Receive(peer ident.NodeID, data []byte) {
 		n.flags |= flagReply
 		r.scheduleBundle(n)
 	}
-	isExpelled := r.config.IsExpelled != nil && r.config.IsExpelled(peer)
+	isDenylisted := r.config.IsDenylisted != nil && r.config.IsDenylisted(peer)
 	for reader := (wire.Reader{Data: data[:end]}); reader.HasMore(); {
 		switch e := decodeEnvelope(&reader); {
 		case reader.Err != nil || e.hopCount > maxHopCount || r.config.Topology.GetNode(e.destination) == nil,
-			isExpelled && e.source != peer:
+			isDenylisted && e.source != peer:
 			r.config.Counters.DroppedFrames++
 		case e.destination == r.config.Self:
 			r.config.Deliver(e.source, e.frame)

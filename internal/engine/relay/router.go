@@ -31,8 +31,8 @@ type Config struct {
 	Transmit func(peer ident.NodeID, data []byte)
 	// Deliver receives each frame for this node. source need not be a node of Topology.
 	Deliver func(source ident.NodeID, frame []byte)
-	// IsExpelled reports that peer may send no other node's frames. It may be nil.
-	IsExpelled func(peer ident.NodeID) bool
+	// IsDenylisted reports that peer may send no other node's frames. It may be nil.
+	IsDenylisted func(peer ident.NodeID) bool
 	// GetQueuedBytes returns the size of the data for peer that Transmit has not written yet. It may be nil.
 	GetQueuedBytes func(peer ident.NodeID) int
 }

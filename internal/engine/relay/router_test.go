@@ -212,10 +212,10 @@ func TestInvalidEnvelopesAreDropped(t *testing.T) {
 	}
 }
 
-func TestExpelledNodeSendsOnlyItsOwnFrames(t *testing.T) {
+func TestDenylistedNodeSendsOnlyItsOwnFrames(t *testing.T) {
 	n := newNetwork(t)
 	receiver, sender := n.routers[destinationID-1], n.routers[sourceID-1]
-	receiver.config.IsExpelled = func(peer ident.NodeID) bool { return peer == sourceID }
+	receiver.config.IsDenylisted = func(peer ident.NodeID) bool { return peer == sourceID }
 	for _, source := range []ident.NodeID{replicaPeerID, sourceID} {
 		sender.queueEnvelope(destinationID, envelope{source: source, destination: destinationID, frame: []byte("frame")})
 	}

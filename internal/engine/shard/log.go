@@ -55,7 +55,7 @@ const (
 	headerInteractive = 1 << iota
 	headerPrepared
 	headerMember
-	// headerRelative is absent from the headers of format version 1, which have an absolute release time and no vote.
+	// headerRelative is absent from the headers of release 0.1.0, which have an absolute release time and no vote.
 	headerRelative
 	headerHasCallees
 )

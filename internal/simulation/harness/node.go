@@ -39,7 +39,6 @@ type Node struct {
 	// storeStalledUntil is the same for the store alone.
 	storeStalledUntil time.Duration
 	process           *process
-	startCount        int
 	wasSuperseded     bool
 }
 
@@ -81,9 +80,6 @@ func (n *Node) IsStopped() bool { return n.process == nil }
 // IsRunning reports whether the node has a process that is not paused.
 func (n *Node) IsRunning() bool { return n.process != nil && !n.process.isPaused }
 
-// GetStartCount returns the number of processes that the node has started.
-func (n *Node) GetStartCount() int { return n.startCount }
-
 // WasSuperseded reports whether a process of the node has stopped because its disk is of an earlier instance.
 func (n *Node) WasSuperseded() bool { return n.wasSuperseded }
 
@@ -97,7 +93,6 @@ func (n *Node) Start() {
 	}
 	c := n.cluster
 	c.Tracef("node %d starts", n.id)
-	n.startCount++
 	n.clock.monotonicOffset = c.DrawDuration(time.Hour) - n.clock.getElapsed()
 	p := &process{node: n, connections: make([]*connection, len(c.nodes)), hasParallelExecutors: c.random.IntN(4) != 0}
 	config := engine.Config{
