@@ -17,10 +17,24 @@ import (
 // port of a node that is restarting. The first port of a block is bound while a Layout uses the
 // block, which keeps concurrent clusters apart.
 const (
-	firstBlockPort = 10_240
-	portsPerBlock  = 32
-	blockCount     = 700
+	firstBlockPort               = 10_240
+	portsPerBlock                = 32
+	minBlockCount, maxBlockCount = 128, 700
 )
+
+// countBlocks omits the blocks in a lowered ephemeral range, unless too few would remain.
+func countBlocks() int {
+	var firstEphemeralPort int
+	text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &firstEphemeralPort)
+	}
+	count := (firstEphemeralPort - firstBlockPort) / portsPerBlock
+	if err != nil || count < minBlockCount {
+		return maxBlockCount
+	}
+	return min(count, maxBlockCount)
+}
 
 func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
@@ -45,7 +59,7 @@ func checkPorts(firstPort, count int) ([]string, error) {
 
 // reservePorts returns count free addresses. The caller closes reservations, also after an error.
 func reservePorts(count int) (addresses []string, reservations []io.Closer, err error) {
-	for _, block := range rand.Perm(blockCount) {
+	for _, block := range rand.Perm(countBlocks()) {
 		firstPort := firstBlockPort + block*portsPerBlock
 		reservation, err := net.Listen("tcp", formatAddress(firstPort))
 		if err != nil {
