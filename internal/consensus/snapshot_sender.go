@@ -45,6 +45,8 @@ type outboundSnapshot struct {
 	iterator storage.Iterator
 	// hasFailed reports a read error, after which a chunk would appear to be the final one.
 	hasFailed bool
+	// byteBudget is what the current tick may still send. A chunk with a large record makes it negative.
+	byteBudget int
 	// nextChunk has the pairs that were read after the last of chunks.
 	nextChunk wire.Writer
 	// chunks holds the encoded pairs of the chunks from durableCount on.
@@ -69,8 +71,13 @@ func (g *group) advanceTransfer(m *member) {
 	if m.transfer == nil && g.needsSnapshot(m) {
 		g.startTransfer(m)
 	}
+	t := m.transfer
+	if t == nil {
+		return
+	}
+	t.byteBudget = min(t.byteBudget, 0) + snapshotBytesPerTick
 	for range max(snapshotBytesPerTick/h.config.SnapshotChunkBytes, 1) {
-		if m.transfer == nil || !g.sendChunk(m) {
+		if t.byteBudget <= 0 || !g.sendChunk(m) {
 			return
 		}
 	}
@@ -141,6 +148,7 @@ func (g *group) sendChunk(m *member) (isSent bool) {
 	w.PutBool(t.iterator == nil && t.nextNumber+1 == t.getReadCount())
 	w.Data = append(w.Data, t.chunks[t.nextNumber-t.durableCount]...)
 	g.sendMessage(m, false)
+	t.byteBudget -= len(t.chunks[t.nextNumber-t.durableCount])
 	t.nextNumber++
 	return true
 }
