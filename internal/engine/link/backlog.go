@@ -124,9 +124,14 @@ func (s *Set) transmitOpen(l *link, q *messageQueue) {
 
 // transmitMessages transmits all Raft messages of l, and as many others as the step and the window allow.
 func (s *Set) transmitMessages(l *link) {
+	hasLeadingRaft := l.hasLeadingRaft
+	l.hasLeadingRaft = false
 	if !l.unsent.hasBacklog() {
 		s.transmitOpen(l, &l.unsent)
 		return
+	}
+	if hasLeadingRaft {
+		s.transmitBacklog(l, &l.unsent, 1)
 	}
 	s.transmitBacklog(l, &l.overtaking, math.MaxInt)
 	if !l.overtaking.isEmpty() || l.needsHello {

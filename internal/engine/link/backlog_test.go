@@ -73,3 +73,19 @@ func TestFullBacklogRefusesOnlyLargePayloadsUntilItShrinks(t *testing.T) {
 		receiver.DeliverTo(sender)
 	}
 }
+
+func TestRaftMessagesKeepTheirOrderAcrossAFullFrame(t *testing.T) {
+	sender, receiver := newConnectedPair(t)
+	expected := []byte{1, 2, 3}
+	for _, number := range expected {
+		sender.LinkSet.SendRaft(2, &protocol.Raft{Payload: bytes.Repeat([]byte{number}, protocol.MaxValueBytes)})
+	}
+	var actual []byte
+	for r := (wire.Reader{Data: sender.DeliverTo(receiver)}); r.HasMore(); {
+		_, _, fields := link.GetMessage(&r)
+		actual = append(actual, fields[len(fields)/2])
+	}
+	if !bytes.Equal(actual, expected) {
+		t.Errorf("the messages arrived in the order %v, expected %v", actual, expected)
+	}
+}

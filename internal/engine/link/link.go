@@ -98,6 +98,8 @@ type link struct {
 	// topologyVersion is that of the peer's last frame.
 	topologyVersion int
 
+	// hasLeadingRaft reports that the first frame of unsent may have a Raft message, which later ones must not overtake.
+	hasLeadingRaft bool
 	// overtaking has the Raft messages that were sent while unsent had a backlog. Behind it they would cause elections.
 	unsent, overtaking messageQueue
 	isUrgent           bool
@@ -181,6 +183,8 @@ func (s *Set) SendRaft(to ident.NodeID, message *protocol.Raft) {
 	q := &l.unsent
 	if q.hasBacklog() && l.isConnected() {
 		q = &l.overtaking
+	} else {
+		l.hasLeadingRaft = true
 	}
 	start := len(q.open.data.Data)
 	PutMessage(&q.open.data, message)
