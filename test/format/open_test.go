@@ -66,6 +66,12 @@ func checkFixture(t *testing.T, fixture []byte) {
 	})
 }
 
+func (c *cluster) checkRejected(booking freight.Booking) {
+	result, err := freight.NewClient(c.client).Book(c.ctx, booking)
+	requireNoError(c.t, err)
+	checkEqual(c.t, "status of booking "+booking.ID, result.Status, freight.StatusRejected)
+}
+
 // checkRecords requires that repeats change nothing, that every record is as expected, and that they can be changed.
 func (c *cluster) checkRecords(expected *expectation) {
 	t, client := c.t, freight.NewClient(c.client)
@@ -78,6 +84,9 @@ func (c *cluster) checkRecords(expected *expectation) {
 		result, err := client.Book(c.ctx, stored.Booking)
 		requireNoError(t, err)
 		checkEqual(t, "repeat of booking "+stored.Booking.ID, []any{result.IsRepeat, result.Status}, []any{true, stored.Status})
+	}
+	for _, booking := range expected.RejectedBookings {
+		c.checkRejected(booking)
 	}
 	actual := c.readContents()
 	checkEqual(t, "records", actual.Records, expected.Contents.Records)

@@ -20,6 +20,8 @@ type expectation struct {
 	Replicas map[string][]string
 	Runs     []idempotentRun
 	Commits  []interactiveCommit
+	// RejectedBookings would commit if their rejections were lost.
+	RejectedBookings []freight.Booking
 	// OrphanedKeys have a tentative write of a transaction that never ended.
 	OrphanedKeys []fencetx.Key
 }

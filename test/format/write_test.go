@@ -31,6 +31,7 @@ func TestNewFixture(t *testing.T) {
 	c := startCluster(t, directory, checkpointInterval)
 	c.moveReplica("site-02/shard-1", "site-02-node-2")
 	c.writeBookings("checkpointed")
+	c.writeRejection("checkpointed", &expected)
 	c.writeRecords("checkpointed", &expected)
 	time.Sleep(10 * checkpointInterval)
 	c.stopNodes()
@@ -38,6 +39,7 @@ func TestNewFixture(t *testing.T) {
 	c = startCluster(t, directory, 1000*time.Hour)
 	c.moveReplica("site-03/coordinator-1", "site-03-node-2")
 	c.writeBookings("logged")
+	c.writeRejection("logged", &expected)
 	c.writeRecords("logged", &expected)
 	expected.Contents, expected.Replicas = c.readContents(), c.readReplicas()
 	var backup bytes.Buffer
@@ -88,6 +90,17 @@ func (c *cluster) writeBookings(name string) {
 		}
 	}
 	_, err = client.Cancel(c.ctx, name+"-0")
+	requireNoError(c.t, err)
+}
+
+// writeRejection leaves a rejected booking, and then enough slots for it.
+func (c *cluster) writeRejection(name string, expected *expectation) {
+	const slotCount = 1000
+	client := freight.NewClient(c.client)
+	booking := freight.Booking{ID: name + "-rejected", Slots: []freight.SlotRequest{{Site: "site-02", Voyage: name, Count: slotCount}}}
+	expected.RejectedBookings = append(expected.RejectedBookings, booking)
+	c.checkRejected(booking)
+	_, err := client.AdjustInventory(c.ctx, booking.ID, []freight.Item{{Kind: freight.KindVoyage, Site: "site-02", ID: name, Quantity: slotCount}})
 	requireNoError(c.t, err)
 }
 
