@@ -13,8 +13,8 @@ const (
 	// minMemoryScale keeps checkpoints and snapshot chunks large enough to be efficient.
 	minMemoryScale = 1.0 / 32
 
-	// minBulkBytes admits a fan-out with 100 records of the maximum size.
-	minBulkBytes = 128 << 20
+	// minBulkBytes admits a fan-out with 100 records of the maximum size, on a node with bulkDivisor times as much memory.
+	minBulkBytes, bulkDivisor = 128 << 20, 6
 
 	// minShardBytes admits one transaction of the maximum size.
 	minShardBytes = protocol.MaxShardBytes + 2*protocol.MaxValueBytes

@@ -259,7 +259,8 @@ func (n *Node) GetSettings() protocol.Settings {
 	settings.VersionBytes = cmp.Or(int(tuning.VersionBytes), settings.VersionBytes)
 	settings.ShardLimits.MaxLocks = cmp.Or(int(tuning.MaxShardLocks), settings.ShardLimits.MaxLocks)
 	settings.ShardLimits.MaxBytes = cmp.Or(int(tuning.MaxShardBytes), settings.ShardLimits.MaxBytes)
-	settings.MaxBulkBytes = max(2*int(cmp.Or(tuning.MaxPendingBytes, defaultMaxPendingBytes)), minBulkBytes)
+	settings.MaxBulkBytes = max(2*int(cmp.Or(tuning.MaxPendingBytes, defaultMaxPendingBytes)),
+		int(min(minBulkBytes, resource.GetMemoryLimit()/bulkDivisor)))
 	settings.MaxRunningTransactions = cmp.Or(int(tuning.MaxRunningTransactions), settings.MaxRunningTransactions)
 	settings.MaxOpenTransactions = cmp.Or(int(tuning.MaxOpenTransactions), settings.MaxOpenTransactions)
 	return settings

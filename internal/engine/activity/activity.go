@@ -251,6 +251,9 @@ func (a *Activity) finishActivity() {
 	}
 	a.phase, a.children = phaseFinished, nil
 	a.cancelContext()
+	if a.self == nil {
+		a.tree.releaseOutputBytes(a.tree.outputBytes)
+	}
 	switch {
 	case a.self != nil:
 		a.tree.runtime.activities.removeActivity(a)

@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -106,6 +107,9 @@ func (t *tree) prepareReply() {
 		t.residency.Prepare()
 	}
 	t.residency.WaitDurable(t)
+	if len(a.payload) > link.MaxUnlimitedBytes {
+		t.chargeOutputBytes(len(a.payload))
+	}
 }
 
 func (t *tree) isVoting() bool {
@@ -137,6 +141,7 @@ func (t *tree) sendReply() {
 		a.isFenced, a.payload, a.err = true, nil, err
 	}
 	t.isReplyPending = false
+	t.releaseOutputBytes(t.outputBytes)
 	t.timer.Stop()
 	r.activities.removeActivity(a)
 	a.endSpan(a.err)

@@ -31,6 +31,10 @@ type capacity struct {
 	// fencedBodyCounts has a key for each procedure with such bodies, and fencedBodyCount is the sum of its values.
 	fencedBodyCounts map[string]int
 	fencedBodyCount  int
+	// outputBytes is the sum of tree.outputBytes. exemptTree, unless nil, has some and is exempt from the limit
+	// on that sum, so that one of several large fan-outs succeeds.
+	outputBytes int
+	exemptTree  *tree
 }
 
 // getProcedureName returns the name of the procedure of t, for which its local children count too.
@@ -102,19 +106,45 @@ func (r *Runtime) checkLinkCapacity(peer ident.NodeID, payload []byte) *txerror.
 // countOutput follows the completion of a call with output. It fails a tree whose parallel calls have returned too much.
 func (c *Child) countOutput(output []byte) {
 	t := c.parent.tree
-	if len(output) > link.MaxUnlimitedBytes {
-		t.outputBytes += len(output)
+	if c.parent.runningCount == 0 {
+		t.releaseOutputBytes(t.outputBytes)
+	} else if len(output) > link.MaxUnlimitedBytes {
+		t.chargeOutputBytes(len(output))
 	}
-	if limit := t.runtime.env.Settings.MaxBulkBytes; c.parent.runningCount == 0 {
-		t.outputBytes = 0
-	} else if t.outputBytes > limit {
+}
+
+// chargeOutputBytes fences t if it or its executor holds too many large outputs.
+func (t *tree) chargeOutputBytes(byteCount int) {
+	r, limit := t.runtime, t.runtime.env.Settings.MaxBulkBytes
+	t.outputBytes += byteCount
+	r.outputBytes += byteCount
+	switch {
+	case t.outputBytes > limit:
 		t.fenceTree(txerror.New(txerror.InvalidArgument, "parallel calls have returned %d bytes, above the limit %d", t.outputBytes, limit))
+	case r.outputBytes <= limit/2 || r.exemptTree == t:
+	case r.exemptTree == nil:
+		r.exemptTree = t
+	default:
+		t.fenceTree(r.refuseRequest(countRetryAfter, "holds %d bytes of large outputs, and its limit is %d", r.outputBytes, limit/2))
+	}
+}
+
+func (t *tree) releaseOutputBytes(byteCount int) {
+	if t.outputBytes == 0 {
+		return
+	}
+	r := t.runtime
+	byteCount = min(byteCount, t.outputBytes)
+	t.outputBytes -= byteCount
+	r.outputBytes -= byteCount
+	if t.outputBytes == 0 && r.exemptTree == t {
+		r.exemptTree = nil
 	}
 }
 
 // uncountOutput follows the receipt of output by the caller's code.
 func (t *tree) uncountOutput(output []byte) {
 	if len(output) > link.MaxUnlimitedBytes {
-		t.outputBytes = max(t.outputBytes-len(output), 0)
+		t.releaseOutputBytes(len(output))
 	}
 }

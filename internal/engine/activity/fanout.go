@@ -116,6 +116,10 @@ func (a *Activity) prepareFanOut(calls []Call) {
 		t.fenceTree(txerror.New(txerror.InvalidArgument, "%d parallel calls would each carry the outcomes of %d ranges of children, above the limit %d in all",
 			len(calls), len(t.knowledge), maxFanOutFacts))
 	}
+	if len(calls) > narrowFanOut && t.runtime.wideChildCount >= maxWideChildren {
+		// Otherwise each caller would hold thousands of failed children until its first ones have finished.
+		t.fenceTree(errFanOutsFull)
+	}
 	env := t.runtime.env
 	for index := range calls {
 		if call := &calls[index]; call.Timeout == 0 && env.HasRole(call.Shard, topology.RoleShard) && env.Routes.IsUnreachable(call.Shard) && a.checkFence() == nil {

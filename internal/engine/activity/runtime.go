@@ -77,7 +77,7 @@ type Runtime struct {
 
 // NewRuntime returns a runtime with no activity.
 func NewRuntime(config Config) *Runtime {
-	r := &Runtime{env: config.Environment, mutex: taskMutex{executor: config.Mutex}, wake: config.Wake,
+	r := &Runtime{env: config.Environment, mutex: taskMutex{executor: config.Mutex, scheduler: config.Scheduler}, wake: config.Wake,
 		scheduler: config.Scheduler, procedures: config.Procedures, tracer: config.Tracer,
 		activities: activityIndex{indexed: map[protocol.ActivityID]*Activity{}}, bodyCounts: make([][]termCount, len(config.Environment.Topology.Groups)+1)}
 	// A random start keeps the IDs of snapshot transactions distinct from those of earlier incarnations.

@@ -12,6 +12,8 @@ type Scheduler interface {
 	NewParker() Parker
 	// IsSaturated reports that many tasks compute without pause.
 	IsSaturated() bool
+	// CountMutexWaiter adds change to the number of tasks that wait for the executor's mutex, which the caller may lack.
+	CountMutexWaiter(change int)
 }
 
 // Parker blocks one task once. It may be recycled after Park returns.

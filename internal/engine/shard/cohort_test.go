@@ -30,6 +30,9 @@ func TestCalleeKeepsUnnamedMember(t *testing.T) {
 	if c.release != firstRelease {
 		t.Fatalf("a round of %d members took effect within two steps with the budget %d", largeCount, testBudget)
 	}
+	for !f.resident.transaction.long.isUnnamed || (*f.leader.rounds.Get(0)).message.IsFull {
+		f.runSteps(1)
+	}
 	f.resident.AddCallee(f.group)
 	f.runSteps(largeCount)
 	if c.release != round.Release || c.others.GetLength() != len(round.Joins) {

@@ -69,6 +69,8 @@ type Scheduler struct {
 
 	startedCount, stallCount int
 	counts                   taskCounts
+	heap                     heapMonitor
+	mutexWaiterCount         atomic.Int64
 	isSaturated              atomic.Bool
 
 	// yieldDone receives one value whenever isYielding becomes false within Yield.
@@ -82,7 +84,7 @@ type Scheduler struct {
 // New returns a Scheduler with no workers.
 func New() *Scheduler {
 	s := &Scheduler{yieldDone: make(chan struct{}, 1), yieldTimer: time.NewTimer(0), origin: time.Now(),
-		hasCoroutines: goroutine.IsSupported()}
+		hasCoroutines: goroutine.IsSupported(), heap: heapMonitor{read: readHeap}}
 	s.yieldTimer.Stop()
 	s.parkers.New = func() any { return &parker{scheduler: s, resume: make(chan struct{}, 1)} }
 	return s
@@ -164,6 +166,9 @@ func (s *Scheduler) runTask(task activity.Task) (isReplaced bool) {
 // continueYield ends a Yield that is complete or overdue, and reports whether a task or a part of a step may start.
 // The workers check the deadline because, on one processor, no timer fires while they run. The caller holds the mutex.
 func (s *Scheduler) continueYield() bool {
+	if s.head < len(s.queue) && s.isCongested() {
+		return s.isStepDue()
+	}
 	if s.isYielding {
 		s.progressTime = time.Since(s.origin)
 	}

@@ -312,3 +312,33 @@ func TestParallelTasksWaitForAStarvedCaller(t *testing.T) {
 		}
 	})
 }
+
+func TestFillingHeapPacesTasks(t *testing.T) {
+	checkTasksArePaced(t, func(s *Scheduler) { s.heap.read = func() (uint64, uint64) { return 100, 100 } })
+}
+
+func TestMutexWaitersPaceTasks(t *testing.T) {
+	checkTasksArePaced(t, func(s *Scheduler) { s.CountMutexWaiter(maxMutexWaiters) })
+}
+
+func checkTasksArePaced(t *testing.T, congestScheduler func(*Scheduler)) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := newScheduler(t)
+		congestScheduler(scheduler)
+		var startedCount atomic.Int32
+		for range 10 * maxRecentTasks {
+			scheduler.Spawn(taskFunc(func() {
+				startedCount.Add(1)
+				<-t.Context().Done()
+			}))
+		}
+		for _, expected := range []int32{maxRecentTasks, 2 * maxRecentTasks} {
+			yieldUntilParallel(scheduler)
+			yieldUntilParallel(scheduler)
+			if count := startedCount.Load(); count != expected {
+				t.Errorf("%d tasks started; expected %d", count, expected)
+			}
+			scheduler.sampleLongTasks()
+		}
+	})
+}

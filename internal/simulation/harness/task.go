@@ -151,6 +151,9 @@ func (p *process) NewParker() activity.Parker { return p.node.cluster.newParker(
 // IsSaturated implements activity.Scheduler.
 func (*process) IsSaturated() bool { return false }
 
+// CountMutexWaiter implements activity.Scheduler.
+func (*process) CountMutexWaiter(int) {}
+
 // NewParker returns a parker for the calling task, which the scenario may unpark from anywhere.
 func (c *Cluster) NewParker() activity.Parker { return c.newParker() }
 
