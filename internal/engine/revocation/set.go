@@ -38,6 +38,14 @@ type Set struct {
 	singles  map[ident.TransactionID]struct{}
 	entries  []versioned
 	version  uint64
+	// filter has the bit of each ID in singles. It saves nearly every fence check the lookup in that map.
+	filter [filterWordCount]uint64
+}
+
+const filterWordCount = 32
+
+func (s *Set) getFilterBit(id ident.TransactionID) (word *uint64, mask uint64) {
+	return &s.filter[(id.Sequence/64+uint64(id.Coordinator))%filterWordCount], 1 << (id.Sequence % 64)
 }
 
 // NewSet returns an empty set for group IDs up to groupCount. onRevoke receives each new revocation.
@@ -52,6 +60,9 @@ func (s *Set) SetGroupCount(groupCount int) { s.minTerms = container.Extend(s.mi
 func (s *Set) Covers(id ident.TransactionID) bool {
 	if id.Term < s.minTerms[id.Coordinator] {
 		return true
+	}
+	if word, mask := s.getFilterBit(id); *word&mask == 0 {
+		return false
 	}
 	_, isRevoked := s.singles[id]
 	return isRevoked
@@ -78,6 +89,7 @@ func (s *Set) Add(revocation Revocation) {
 		return
 	default:
 		s.singles[id] = struct{}{}
+		s.addToFilter(id)
 	}
 	s.version++
 	s.entries = append(s.entries, versioned{Revocation: revocation, version: s.version})
@@ -101,6 +113,15 @@ func (s *Set) removeIf(isObsolete func(Revocation) bool) {
 		delete(s.singles, entry.Transaction)
 		return true
 	})
+	clear(s.filter[:])
+	for index := range s.entries {
+		s.addToFilter(s.entries[index].Transaction)
+	}
+}
+
+func (s *Set) addToFilter(id ident.TransactionID) {
+	word, mask := s.getFilterBit(id)
+	*word |= mask
 }
 
 // RemoveExpired drops the revocations whose expiry the clock has passed.

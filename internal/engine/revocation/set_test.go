@@ -97,3 +97,32 @@ func FuzzMerge(f *testing.F) {
 		}
 	})
 }
+
+func TestCoversIsExactForManyRevocationsAndAfterSomeExpire(t *testing.T) {
+	const maxSequence = 10_000
+	s := newSet()
+	for sequence := uint64(3); sequence < maxSequence; sequence += 3 {
+		s.Add(revocation.Revocation{Transaction: newID(2, 1, sequence), Expiry: clock.Timestamp(sequence)})
+	}
+	for _, now := range []uint64{0, 5000, 9900} {
+		s.clock.Merge(clock.Timestamp(now))
+		s.RemoveExpired()
+		for sequence := uint64(1); sequence < maxSequence; sequence++ {
+			expected := sequence%3 == 0 && sequence > now
+			if s.Covers(newID(2, 1, sequence)) != expected || s.Covers(newID(3, 1, sequence)) {
+				t.Fatalf("at time %d, Covers is wrong for sequence %d; expected %t at coordinator 2 only", now, sequence, expected)
+			}
+		}
+	}
+}
+
+func BenchmarkCovers(b *testing.B) {
+	s, sequence := newSet(), uint64(0)
+	for revoked := range uint64(20) {
+		s.Add(revocation.Revocation{Transaction: newID(2, 1, 1+97*revoked), Expiry: clock.Never})
+	}
+	for b.Loop() {
+		sequence++
+		s.Covers(newID(3, 1, sequence))
+	}
+}
