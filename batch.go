@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
@@ -128,7 +129,12 @@ func (b *Batch) Run(ctx context.Context) {
 	}
 	b.results = slices.Grow(b.results, len(b.steps))[:len(b.steps)]
 	if b.err == nil {
-		b.tx.executor.RunCalls(ctx, b.calls, b.results[:len(b.calls)])
+		calls, steps := b.calls, b.steps
+		b.tx.executor.RunCalls(ctx, calls, b.results[:len(calls)])
+		// They have left the cache during the round trip.
+		prefetch.Value(b)
+		prefetch.Slice(steps)
+		prefetch.Slice(calls)
 		b.splitResults()
 	}
 	for index := range b.results {

@@ -52,8 +52,6 @@ type tree struct {
 	knowledge nesting.Knowledge
 	// newFailures is nil unless reportFailures is queued.
 	newFailures *nesting.Knowledge
-	// serial is nil until a serial transaction accesses a record.
-	serial *serialLock
 
 	// The remaining fields are for a called activity.
 	residency      shard.Residency
@@ -86,6 +84,8 @@ type replyState struct {
 	participantFilter [2]uint64
 	// settledMask has a bit for each of the first 64 children of top that has settled.
 	settledMask uint64
+	// serial is nil until a serial transaction accesses a record.
+	serial *serialLock
 	// flags are those of the call. A root has the ones that its calls inherit.
 	flags protocol.CallFlags
 }
