@@ -172,6 +172,11 @@ func checkFanOuts(f *fixture) {
 		if !errors.Is(err, fencetx.ErrOverloaded) {
 			f.requireError(err, fencetx.ErrInvalidArgument)
 		}
+		// Together these exceed the executor's limit on outputs, so some must be repeated.
+		f.requireNoError(runInParallel(6, 6, func(int) error {
+			_, err := runFanOut.Run(f.ctx, f.client, fanOut{Count: 100, OutputBytes: 1 << 20}, fencetx.WithIdempotent())
+			return err
+		}))
 	}
 	f.requireNoError(runInParallel(scaleCount(200), 200, func(int) error {
 		_, err := runFanOut.Run(f.ctx, f.client, fanOut{Count: fencetx.MaxRunningChildren}, fencetx.WithIdempotent())

@@ -38,7 +38,9 @@ func checkConnections(f *fixture) {
 	f.startFailover()
 	var err error
 	for err == nil && len(connections) <= scaleCount(maxConnections) {
-		connection, dialErr := net.Dial("tcp", address)
+		// One source address may have too few ephemeral ports.
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(1+len(connections)/1024))}}
+		connection, dialErr := dialer.Dial("tcp", address)
 		f.requireNoError(dialErr)
 		connections = append(connections, connection)
 		_, writeErr := connection.Write(request)

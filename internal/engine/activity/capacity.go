@@ -28,6 +28,8 @@ var errFanOutsFull = &txerror.Error{Code: txerror.Overloaded, RetryAfter: countR
 // capacity is the use of the limits above.
 type capacity struct {
 	taskCount, wideChildCount int
+	// wideBatchCallCount is wideChildCount for RunCalls, whose finished calls keep their memory until it returns.
+	wideBatchCallCount int
 	// fencedBodyCounts has a key for each procedure with such bodies, and fencedBodyCount is the sum of its values.
 	fencedBodyCounts map[string]int
 	fencedBodyCount  int

@@ -37,6 +37,10 @@ func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result)
 	r.mutex.Lock()
 	defer r.unlockEngine()
 	a.prepareFanOut(calls)
+	if len(calls) > narrowFanOut && !a.isFenced {
+		r.wideBatchCallCount += len(calls) - narrowFanOut
+		defer func() { r.wideBatchCallCount -= len(calls) - narrowFanOut }()
+	}
 	first, hasDecoder := len(a.children), false
 	for index := range calls {
 		c := r.childPool.Get()
@@ -116,7 +120,7 @@ func (a *Activity) prepareFanOut(calls []Call) {
 		t.fenceTree(txerror.New(txerror.InvalidArgument, "%d parallel calls would each carry the outcomes of %d ranges of children, above the limit %d in all",
 			len(calls), len(t.knowledge), maxFanOutFacts))
 	}
-	if len(calls) > narrowFanOut && t.runtime.wideChildCount >= maxWideChildren {
+	if len(calls) > narrowFanOut && max(t.runtime.wideChildCount, t.runtime.wideBatchCallCount) >= maxWideChildren {
 		// Otherwise each caller would hold thousands of failed children until its first ones have finished.
 		t.fenceTree(errFanOutsFull)
 	}
