@@ -5,7 +5,7 @@ and a client that does not read. All figures are single runs on a shared virtual
 
 ## Memory
 
-The limit was given as `GOMEMLIMIT`, which takes the same path as a cgroup's; no run had a kernel-enforced limit. Three nodes with two processors each:
+The limit was given as `GOMEMLIMIT`, which takes the same path as a cgroup's. Three nodes with two processors each:
 
 | load | limit | peak resident memory | result |
 | --- | --- | --- | --- |
@@ -16,7 +16,20 @@ The limit was given as `GOMEMLIMIT`, which takes the same path as a cgroup's; no
 | 100,000 holds, with admission by the live heap | 256 MiB | 245 MiB | 44,891 opened |
 
 The guess that a collector limit and defaults in proportion would suffice was wrong: a count of transactions does not bound their bytes. A node now
-also refuses new transactions by its live heap. That does not cover the locks that other nodes' transactions take on it.
+also refuses new transactions by its live heap. Its shards do the same for those of other nodes, and their totals shrink with the limit.
+
+`TestLoadsBeyondTheMemoryLimit` then ran with each node in a version 1 cgroup. All five loads stayed within 1 GiB. With 256 MiB the kernel killed nodes under both kinds of fan-out.
+The highest live heap under `GOMEMLIMIT=256MiB`, with each change added to the earlier ones:
+
+| change | 200 fan-outs of 4,096 calls | 8 fan-outs of 100 MiB: callee, caller |
+| --- | --- | --- |
+| None | 299 MiB | 400, 397 MiB |
+| A limit on all outputs of an executor, and a wide batch refused whole | 326 MiB | 812, 48 MiB |
+| Few tasks start while the heap is full | 288 MiB | 539, 52 MiB |
+| Few tasks start while others wait for the executor's mutex | 129 to 250 MiB | 180, 98 MiB |
+| A wide batch counts until its caller resumes | 57 MiB | |
+
+We first blamed queued messages. The heap profiles showed running procedures instead: one that waited for the mutex or the collector looked blocked, so the scheduler started the next.
 
 Huge pages were requested through one object of 1 GiB, which the runtime clears entirely if one of its pages was used before. Objects of 4 MiB bound that.
 
