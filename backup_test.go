@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -164,6 +165,21 @@ func TestBackupAndRestore(t *testing.T) {
 		if summary, err := client.WriteBackup(ctx, io.Discard, nil); err != nil || summary.RecordCount != 303 {
 			t.Errorf("a backup of the restored cluster has %d records, with error %v, expected 303", summary.RecordCount, err)
 		}
+	})
+
+	t.Run("a leader changes during the comparison", func(t *testing.T) {
+		ctx, target := startCluster(t, fencetxtest.Options{})
+		restartNodes := sync.OnceFunc(func() {
+			for index := range 3 {
+				target.RestartNode(index)
+				target.WaitReady()
+			}
+		})
+		requireNoError(t, restoreBackup(ctx, target.Dial(), backup, func(phase string, _, _ int64) {
+			if phase == "comparing" {
+				restartNodes()
+			}
+		}))
 	})
 
 	t.Run("a second restore finishes first", func(t *testing.T) {

@@ -67,7 +67,7 @@ func (c Cluster) Restore(ctx context.Context, input io.ReadSeeker) (Summary, err
 		_, err = input.Seek(-summary.ByteCount, io.SeekCurrent)
 	}
 	if err == nil {
-		err = c.checkTarget(ctx, summary.ID)
+		err = retryScan(func() error { return c.checkTarget(ctx, summary.ID) })
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing was changed", err)
@@ -77,7 +77,7 @@ func (c Cluster) Restore(ctx context.Context, input io.ReadSeeker) (Summary, err
 		err = c.writeRecords(ctx, input, summary)
 	}
 	if err == nil {
-		err = c.compareRecords(ctx, summary.ID, expected)
+		err = retryScan(func() error { return c.compareRecords(ctx, summary.ID, expected) })
 	}
 	if err == nil {
 		err = c.setMarker(ctx, protocol.RestoreFinished, summary.ID)
@@ -86,6 +86,17 @@ func (c Cluster) Restore(ctx context.Context, input io.ReadSeeker) (Summary, err
 		err = fmt.Errorf("%w; the restore is unfinished, so repeat it before the cluster is used", err)
 	}
 	return summary, err
+}
+
+// retryScan repeats a scan that has lost its snapshot, as it does at a change of leader.
+func retryScan(runScan func() error) error {
+	const maxAttemptCount = 4
+	for attempt := 1; ; attempt++ {
+		err := runScan()
+		if attempt == maxAttemptCount || !errors.Is(err, protocol.ErrViewLost) {
+			return err
+		}
+	}
 }
 
 func (c Cluster) checkInput(ctx context.Context, input io.Reader) (summary Summary, content digest, err error) {
@@ -144,7 +155,7 @@ func (c Cluster) startRestore(ctx context.Context, backupID string) error {
 	if err := c.setMarker(ctx, protocol.RestorePrepared, backupID); err != nil {
 		return err
 	}
-	if err := c.checkTarget(ctx, backupID); err != nil {
+	if err := retryScan(func() error { return c.checkTarget(ctx, backupID) }); err != nil {
 		return err
 	}
 	return c.setMarker(ctx, protocol.RestoreStarted, backupID)
