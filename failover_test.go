@@ -13,8 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 )
 
 // proxy forwards TCP connections to a node. When muted it discards the node's responses, so the node
@@ -232,5 +236,20 @@ func TestClientRefusesOtherServers(t *testing.T) {
 	defer webServer.Close()
 	if _, err := fencetx.Dial(ctx, fencetx.ClientConfig{URLs: []string{webServer.URL}}); !errors.Is(err, fencetx.ErrUnavailable) || !strings.Contains(err.Error(), "404") {
 		t.Errorf("error is %#v, expected an unavailable node with status 404", err)
+	}
+}
+
+func TestCommitWaitsForAQuorumOfSlowDisks(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	for index := range 3 {
+		fault := &adminv1.InjectResourceFaultRequest{WriteDelay: durationpb.New(delay)}
+		requireNoError(t, admin.NewClient(cluster.GetURL(index)).InjectResourceFault(ctx, fault))
+	}
+	client, records := cluster.Dial(), generateRecords("site-01")[:1]
+	start := time.Now()
+	putRecords(ctx, t, client, records)
+	if elapsed := time.Since(start); elapsed < delay {
+		t.Errorf("the commit took %s, expected at least %s", elapsed, delay)
 	}
 }

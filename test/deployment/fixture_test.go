@@ -258,3 +258,6 @@ func (d *deployment) issueToken(name, rights string) {
 		})
 	}
 }
+
+// slowElectionTuning keeps the leaders of a test whose large requests stall a node under the race detector.
+const slowElectionTuning = "election-timeout = '3s'\nlease = '6s'"

@@ -117,7 +117,7 @@ func TestIOTimeoutEndsStalledRequestsButNotSlowProcedures(t *testing.T) {
 
 func TestPendingBytesPastTheLimitAreRefusedAndReleased(t *testing.T) {
 	const requestBytes, requestCount = 2 << 20, 10
-	d := startDeployment(t, "[tuning]\nmax-pending-bytes = 16777216", 0)
+	d := startDeployment(t, "[tuning]\nmax-pending-bytes = 16777216\n"+slowElectionTuning, 0)
 	client, httpClient := d.dialNode(0, "application"), d.newHTTP2Client()
 	authorization := "Bearer " + d.getToken("application")
 	for name, send := range map[string]func(context.Context, []byte) error{

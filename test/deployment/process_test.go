@@ -102,7 +102,7 @@ func TestSlowerHeartbeatsOfOneNodeCauseNoElection(t *testing.T) {
 
 func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 	const maxTransactionCount = 400
-	d := startDeployment(t, "", 0)
+	d := startDeployment(t, "[tuning]\n"+slowElectionTuning, 0)
 	d.stopNode(0)
 	d.startNode(0, "1", func(process *exec.Cmd) { process.Env = append(process.Env, "GOMEMLIMIT=128MiB") })
 	d.waitUntilSettled()
