@@ -64,20 +64,20 @@ handles did not change that. The default is now 200,000.
 
 | case | cause in the stacks | change | fault-free runs with an election |
 | --- | --- | --- | --- |
-| 200 fan-outs of 4,096 calls | The loop waited up to 850 ms for the executor's mutex behind every task, and 290 ms for a processor. | Tasks queue on a second mutex, and none starts while the loop is 20 ms late. | 5 of 6 before, 0 of 6 after |
-| A million locks | One step touched fresh memory: the growth of a write set's index, or a checkpoint's start. These machines first touched memory at 180 MB/s. | None | 3 of 7 on fresh machines, 0 of 5 after their memory was touched once |
+| 200 fan-outs of 4,096 calls | The loop waited up to 850 ms for the executor's mutex behind every task, and 290 ms for a processor. | Tasks queue on a second mutex, and none starts while the loop is 20 ms late. | 5 of 6 before, 0 of 12 after |
+| A million locks | One step touched fresh memory: the growth of a write set's index, or a checkpoint's start. These machines first touched memory at 180 MB/s. | None | 3 of 8 on fresh machines, 0 of 10 after their memory was touched once |
 
 We had guessed that a checkpoint's copy was itself too long. We did not measure the two changes for fan-outs apart.
 
 With 200,000 open transactions, a full extension round took a step of 145 ms, and transactions expired in 3 of 4 runs on 3 cores. Rounds and step-downs now run in steps.
 Parts of a round as separate messages were not built, because one frame would have carried them all into one step.
 Renewals also took 28% of the coordinator's processor time, in the random order of the client's map, and had four times the timers' budget in each step. The client now keeps the order of `Begin`,
-and a step renews 1,024 handles. With all of that, 1,061 transactions expired after a failover in 1 of 4 runs.
+and a step renews 1,024 handles. With all of that, transactions still expired after a failover in 4 of 8 runs on 3 cores, and in one of those also without it.
 
 ## What remains
 
 - A checkpoint starts on the loop and copies a shard's logged locks, at most 64 MiB, and a hash index doubles in one step.
 - An acknowledgement of a round lists every member with callees, and a shard's change of leader visits each transaction once.
 - The loop handles an executor's whole backlog once that is 200 ms old.
-- 256 clients that repeat inputs of 4 MiB caused elections in 2 of 4 runs, and 300 of the largest quotes in 2 of 6, both with two processors a node.
+- 256 clients that repeat inputs of 4 MiB caused elections in 3 of 9 runs, and 300 of the largest quotes in 3 of 12, both with two processors a node.
 - Small calls wait behind a link's backlog, and a relay has no window for the frames that it forwards.

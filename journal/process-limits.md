@@ -29,6 +29,8 @@ The highest live heap under `GOMEMLIMIT=256MiB`, with each change added to the e
 | Few tasks start while others wait for the executor's mutex | 129 to 250 MiB | 180, 98 MiB |
 | A wide batch counts until its caller resumes | 57 MiB | |
 
+With all of them no node was killed in 16 runs. Under 256 MiB the fan-outs peaked at 181 and 226 MiB, and large values reached the limit, which includes the page cache.
+
 We first blamed queued messages. The heap profiles showed running procedures instead: one that waited for the mutex or the collector looked blocked, so the scheduler started the next.
 
 Huge pages were requested through one object of 1 GiB, which the runtime clears entirely if one of its pages was used before. Objects of 4 MiB bound that.
