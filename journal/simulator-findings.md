@@ -36,6 +36,7 @@ redirect a refused `Begin`, which also prevents bug 3.
 | 24 | 502900550 | unavailability without faults | A client cancelled a snapshot that waited for a coordinator's answer, and got the error of a closing node. | The code is "canceled". |
 | 25 | 450000894, in a variant with more topology changes and lost disks | a move never finished | Two nodes were 14 s ahead. A rewind emptied the node's table of peers, so it followed the other's next frame. Their brief level frames restarted the peers' limit of 10 s on refusals. | A rewind shifts the table. Test: `rewind-forgets-peers`. |
 | 26 | 450000361, in the same variant | a read missed a commit | The three first nodes started empty and formed a new cluster beside an added node. Even the current cluster file would not have made them wait, because it shows no replica on that node. | They wait for added nodes too. In that case the simulated operator now supplies the current file. Test: `instance-created-without-added-node`. |
+| 27 | 603700094, 604100005, in the same variant | views | A client received the result of a tentative write, and started a call without the request that accepts the write. An abort undid or released the write before the call was quiesced, so the orphan read the old value. | A failing parent accepts such a child, and the call ends the shortcut of F5. The first change alone did not fix the second seed. Tests: `abort-undoes-received-write`, `shortcut-releases-received-write`. |
 
 Seeds 425, 889 and 1790 hung like 1039 and stopped doing so after unrelated changes, before they were diagnosed. No seed has hung
 that way since fix 2.
@@ -75,6 +76,9 @@ seeds without faults, and otherwise measures from the abort.
 `TestAbandonedTransactionIsReleasedWithinBoundOfItsAbort` forces that case at the defaults, in five phases of the rounds. The lock went at most 2.97 s
 (hybrid) and 4.81 s (eager) after the abort, which is 5.97 s and 7.81 s after the last renewal. Leaving the cohorts once a renewal is late would
 shorten the first, but a member without locks would then be forgotten while its call is in flight (`extension-overtakes-call`). It was not built.
+
+Seeds 603500382 and 604300345 of the variant: both voters lost their last descriptors with their disks, and committed others with the same epochs.
+The groups returned to their placements, but the simulator's own copy kept a lost descriptor. Whether a node still routes by it was not examined.
 
 ## Faults in the simulator
 
@@ -119,6 +123,7 @@ shorten the first, but a member without locks would then be forgotten while its 
 | 5f3ac1b | 25,036 | 3: bugs 22 and 23 |
 | 90ab7e8 | 25,183 | bug 24 |
 | 90ab7e8, with at most 4 clients, and lost disks and replacement in every possible seed | 1,014 | bugs 25 and 26 |
+| 9f96b6b, and that variant of c99e252 | 19,547 | none at 9f96b6b; in the variant, bug 27 and seeds 603500382 and 604300345 |
 
 docs/testing.md has the latest run.
 

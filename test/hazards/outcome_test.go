@@ -203,3 +203,28 @@ func TestOpenChildBlocksSerialRetry(t *testing.T) {
 		t.Fatalf("the parent's reads have the errors %v and %v, expected none", read.err, second.err)
 	}
 }
+
+func TestAbortUndoesReceivedWrite(t *testing.T) { checkOrphanSeesTentativeWrite(t, true) }
+
+func TestShortcutReleasesReceivedWrite(t *testing.T) { checkOrphanSeesTentativeWrite(t, false) }
+
+// checkOrphanSeesTentativeWrite reads x in the orphan of an aborted session. The client had the result of its write
+// of x before the call, and the request that would have said so is lost.
+func checkOrphanSeesTentativeWrite(t *testing.T, isSubtransaction bool) {
+	s := newScenario(t)
+	handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+	if isSubtransaction {
+		handle = s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBeginChild, Handle: handle}).Handle
+	}
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: shardX, Operation: x.newPut(1), ChildID: 1})
+	orphan := s.newActor()
+	s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardY,
+		Procedure: scriptProcedure, Arguments: s.registerBody(orphan.runBody)})
+	orphan.waitUntilStarted()
+	s.cutLink(nodeA, nodeY)
+	s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: handle})
+	s.runFor(deliveryDelay)
+	if read := orphan.tryRead(x); read.err == nil && read.value != 1 {
+		t.Fatalf("the orphan has read x=%d after its parent wrote 1", read.value)
+	}
+}

@@ -16,6 +16,8 @@ func listSimulationMutants() []mutant {
 			withTestDirectory("internal/protocol/clock"),
 		newMutant("instance-created-without-added-node",
 			disableCondition("engine/instance.go", "change.AddsNode()")).withTestDirectory("internal/simulation"),
+		newMutant("abort-undoes-received-write", disableCondition("engine/activity/activity.go", "child.mayBeKnownToClient()")),
+		newMutant("shortcut-releases-received-write", replaceText("engine/activity/interactive.go", " || t.session.hasSentResult", " || false")),
 		newMutant("divergent-replica-returns", replaceText("consensus/routing.go", "g.detectDivergence(message)", "")),
 		newMutant("discarded-replica-keeps-progress",
 			disableCondition("consensus/recovery.go", "m.matchIndex > 0")).withTestDirectory(consensusTests),

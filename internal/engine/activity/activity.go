@@ -216,7 +216,12 @@ func (a *Activity) failActivity(err, childCause *txerror.Error) {
 		a.tree.root.beginAbort()
 	}
 	for _, child := range a.children {
-		if child != nil {
+		switch {
+		case child == nil:
+		case child.mayBeKnownToClient():
+			// A running sibling may have started after it. The failure of a undoes it, once that sibling is quiesced.
+			child.acceptChild()
+		default:
 			child.discardChild(childCause)
 		}
 	}

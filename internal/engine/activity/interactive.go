@@ -31,6 +31,8 @@ type session struct {
 	// children keeps finished subtransactions too, so that a commit or an abort can be repeated.
 	children   map[[16]byte]*Activity
 	cancelable cancelableSet
+	// hasSentResult reports that the client may know the result of an operation or a call.
+	hasSentResult bool
 }
 
 // abortCause is why a recent interactive transaction aborted.
@@ -131,6 +133,8 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 			respond(protocol.Response{Value: value, Err: err})
 		})
 	case protocol.RequestCall:
+		// The call's view has the results that the client knows, also those that are still tentative (rule F5).
+		t.hasAnnounced = t.hasAnnounced || t.session.hasSentResult
 		c, err := t.session.cancelable.newChild(a, request.ChildID)
 		a.startProcedure(c, &Call{Shard: request.Shard, Procedure: request.Procedure, Arguments: request.Arguments,
 			Timeout: request.Timeout, IsLongRunning: request.IsLongRunning}, &callerContext{err: err})
@@ -183,6 +187,7 @@ func (c *Child) awaitResult(onDone func()) Ticket {
 	c.parent.notifyAfter(c.getRange(), func() {
 		// From here on the client decides how long the transaction stays open.
 		t.releaseSlot()
+		t.session.hasSentResult = true
 		onDone()
 	})
 	return (*childTicket)(c)

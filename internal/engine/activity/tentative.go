@@ -55,6 +55,13 @@ func (s *cancelableSet) newChild(parent *Activity, id uint64) (*Child, *txerror.
 	}
 }
 
+// mayBeKnownToClient reports a tentative child that a session's client may count as accepted. The request that says
+// so can be lost or overtaken.
+func (c *Child) mayBeKnownToClient() bool {
+	root := c.parent.tree.root
+	return c.outcome.IsTentative() && root != nil && root.session != nil && (c.local != nil || c.isDecoding)
+}
+
 // acceptReceived accepts the children whose results have reached the client's code.
 func (s *cancelableSet) acceptReceived(parent *Activity, ids []uint64) {
 	for _, id := range ids {
