@@ -31,9 +31,9 @@ A round overlaps three faults, and every fourth also kills all nodes. Clusters h
 
 | check | result |
 | --- | --- |
-| RUNS | No wrong answer and no loss. |
+| 17 runs of 3 to 5 minutes: 281,354 requests and about 1,400 faults and changes | No wrong answer and no loss. Four ended at a removal that did not finish (below), without the final export. |
 | A site of two nodes dies, with default settings | Replaced after 64 s. The rest then restarted together, one of them empty, and served. |
-| Two or three disks lost or rolled back, 5 runs | `status --check` failed each time, no client got a wrong answer, and `recover` restored service. |
+| Two or three disks lost or rolled back, 5 runs | `status --check` failed each time, no client got a wrong answer before `recover`, and that restored service. |
 | One random file damaged on every node, 20 runs | All healthy without a command, and complete. |
 | 17 kinds of damage to the other files, on one node and on all three | Repaired or refused. See `identity.json` below. |
 | Two concurrent restores, one paused, with nodes killed, 10 runs | Complete; no later write was undone. |
@@ -54,6 +54,7 @@ A round overlaps three faults, and every fourth also kills all nodes. Clusters h
 | One bit of `identity.json` gave the advice to discard the directory. | No checksum. | A checksum that omits the node's name, so that a peer's copy repairs it. |
 | A shard of 500 records of 1 MiB moved at 3 MB/s under a memory limit of 768 MiB. | Raft messages overtook one that had filled a frame, so each retransmission delivered one chunk. | They keep their order, and the rate counts bytes: 24 s, or 21 MB/s. |
 | A batch of 4,096 reads of 1 MiB took three nodes to 1.5 GB under a limit of 1 GiB. | No bound on a transaction's pending outputs. | A refusal; the peak is 0.7 GB. |
+| A concurrent `rebalance` and `remove-node` made 800 epochs in 80 s, and neither finished. | Each undid the other's moves. | A command stops when it needs one move again and again. |
 | A scan of an empty range ignored a cancelled context. | The check was in the loop. | It precedes the scan. |
 | A callee got `expired` at the deadline of its caller's context. | Its own timer sometimes preceded the cancellation. | The call says whose deadline it carries. |
 | A restore that another had overtaken advised a new cluster. | It compared records that applications had changed. | It reads the marker first. |
@@ -81,4 +82,5 @@ That is rule N3's documented wait. Later runs followed the manual and used `reco
 - A damaged `identity.json` or a missing marker file of the store stops the whole node until an operator follows its message.
 - An added node that is down or cut off gives no evidence to nodes that do not know it.
 - One call with a timeout of 2 ms returned after 676 ms, when the machine was overloaded and its node had lost its lease. It did not recur.
+- One of three transactions with 15 MiB at each of four shards ended in an election, on the loaded machine.
 - Not tried: power loss, a real cgroup (`GOMEMLIMIT` stood in), more than a dozen nodes, certificate rotation, and the TypeScript client.

@@ -56,6 +56,7 @@ func (c *Client) GetTopology(ctx context.Context) (*adminv1.GetTopologyResponse,
 func (c *Client) ChangeTopology(ctx context.Context, request *adminv1.ChangeTopologyRequest, handoverTimeout time.Duration,
 	onStep func(*adminv1.ChangeTopologyResponse)) error {
 	var handoverStart time.Time
+	moves := newMoveCounter(request.Goal)
 	for {
 		request.SkipHandover = !handoverStart.IsZero() && time.Since(handoverStart) >= handoverTimeout
 		step, err := callMethod(ctx, c, c.service.ChangeTopology, request)
@@ -63,6 +64,9 @@ func (c *Client) ChangeTopology(ctx context.Context, request *adminv1.ChangeTopo
 			return err
 		}
 		onStep(step)
+		if err := moves.countRequests(step.Requested); err != nil {
+			return err
+		}
 		if !step.IsHandover {
 			handoverStart = time.Time{}
 		} else if handoverStart.IsZero() {
