@@ -78,7 +78,10 @@ seeds without faults, and otherwise measures from the abort.
 shorten the first, but a member without locks would then be forgotten while its call is in flight (`extension-overtakes-call`). It was not built.
 
 Seeds 603500382 and 604300345 of the variant: both voters lost their last descriptors with their disks, and committed others with the same epochs.
-The groups returned to their placements, but the simulator's own copy kept a lost descriptor. Whether a node still routes by it was not examined.
+The groups returned to their placements, but a removed node kept a lost descriptor. That is not fixed.
+
+Seed 490000007 of the variant: a returning node's demotion committed just as another voter was isolated, so the group of two voters waited for that one.
+This follows from removing a voter before adding its substitute (N4).
 
 ## Faults in the simulator
 

@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/freight/freightv1"
 	"github.com/galloway-freight/fencetx/internal/bench/faults"
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
+	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 )
 
@@ -137,12 +138,15 @@ func TestServiceKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	const siteCount, clientsPerSite = 4, 4
 	kinds := []string{"kill", "pause", "rollback", "partition", "one-way-partition", "monotonic-clock"}
+	var tuning config.Tuning
 	if *serviceDuration >= time.Minute {
 		kinds = faults.ListKinds(true)
+		tuning.ReplacementDelay.Duration = faults.ReplacementDelay
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	bed, err := testbed.Start(ctx, devcluster.Options{SiteCount: siteCount, DataDirectory: t.TempDir(), EnableFaults: true, Environment: childEnvironment})
+	bed, err := testbed.Start(ctx, devcluster.Options{SiteCount: siteCount, DataDirectory: t.TempDir(), EnableFaults: true,
+		Environment: childEnvironment, Tuning: tuning})
 	checkNoError(t, err)
 	defer func() { checkNoError(t, errors.Join(bed.GetExitError(), bed.Close())) }()
 	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: siteCount * clientsPerSite}}
