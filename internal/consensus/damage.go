@@ -38,6 +38,11 @@ type repairState struct {
 	// salvageTicket is the batch that makes a damaged checkpoint readable, or 0.
 	salvageTicket storage.Ticket
 	repairCount   int
+	// previousDamage is what a restart would find until the batch damageTicket is durable, and until a checkpoint
+	// reaches repairedIndex, the last index of a repaired log. Before that it replays the damaged segment.
+	previousDamage replicaDamage
+	damageTicket   storage.Ticket
+	repairedIndex  uint64
 }
 
 func (g *group) isCheckpointDamaged() bool { return g.directoryEntry.damage.checkpoint != "" }
@@ -65,9 +70,19 @@ func (g *group) hasDamagedQuorum() bool {
 }
 
 func (g *group) saveDamage(damage replicaDamage) {
-	g.directoryEntry.damage = damage
+	g.previousDamage, g.directoryEntry.damage = g.directoryEntry.damage, damage
 	g.host.saveEntry(g.directoryEntry)
-	g.host.damageTicket = g.directoryEntry.ticket
+	g.damageTicket = g.directoryEntry.ticket
+	g.host.damageTicket = g.damageTicket
+}
+
+// getReportedDamage includes damage whose repair is not yet durable.
+func (g *group) getReportedDamage() string {
+	reason := g.directoryEntry.damage.getReason()
+	if g.damageTicket > g.host.durableTicket || g.manifest.last.index < g.repairedIndex {
+		return cmp.Or(reason, g.previousDamage.getReason())
+	}
+	return reason
 }
 
 // isDamageSaved is false while the write-ahead log may be the only evidence of damage.

@@ -408,3 +408,25 @@ func (f *faultInjector) injectDamage(node *testNode) {
 		node.disk.DamageRandomRange(f.random, 60)
 	}
 }
+
+func TestRepairIsReportedOnceItIsDurable(t *testing.T) {
+	c := newSettledCluster(t, rareCheckpoints)
+	for range 12 {
+		c.commitProposals(1, 1)
+	}
+	c.waitUntilSettled()
+	c.isolateNode(2)
+	c.restartDamaged(2, func(disk *memdisk.Disk) { disk.DamageLog(2, 5) })
+	c.runFor(time.Second)
+	c.getNode(2).isStoreStalled = true
+	c.healLinks()
+	c.waitUntil("the repair", func() bool { return c.getStatus(2).RepairCount == 1 })
+	if c.getStatus(2).Damage == "" {
+		t.Error("node 2 reports no damage, although a restart would find it")
+	}
+	c.getNode(2).isStoreStalled = false
+	c.waitUntil("the end of the damage", func() bool { return c.getStatus(2).Damage == "" })
+	c.isolateNode(2)
+	c.restartNode(2, nil)
+	requireEqual(t, "damage after a restart", c.getStatus(2).Damage, "")
+}

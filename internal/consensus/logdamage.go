@@ -63,6 +63,11 @@ func (h *Host) checkReplayedLogs() {
 func (g *group) advanceLogRepair() {
 	h, damage := g.host, g.directoryEntry.damage
 	if damage.log == "" {
+		// A new leader may have replaced the end of the log.
+		g.repairedIndex = min(g.repairedIndex, g.log.getLastIndex())
+		if g.checkpoint == nil && g.manifest.last.index < g.repairedIndex && g.repairedIndex <= g.appliedIndex {
+			g.isCheckpointRequested = true
+		}
 		return
 	}
 	isRepaired := g.recovery.isComplete
@@ -74,7 +79,7 @@ func (g *group) advanceLogRepair() {
 	}
 	if isRepaired {
 		g.logger.Info("repaired the replica's log")
-		g.detached = nil
+		g.detached, g.repairedIndex = nil, g.log.getLastIndex()
 		g.repairCount++
 		g.saveDamage(replicaDamage{checkpoint: damage.checkpoint})
 	}

@@ -63,7 +63,7 @@ func (h *Host) GetStatus() []GroupStatus {
 			CheckpointIndex: g.manifest.last.index, AppliedIndex: g.appliedIndex,
 			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(), LastTerm: g.log.getLastID().term,
 			IsRecovered: g.recovery.isComplete && g.directoryEntry.damage.getReason() == "",
-			Damage:      g.directoryEntry.damage.getReason(), IsCheckpointDamaged: g.isCheckpointDamaged(), RepairCount: g.repairCount,
+			Damage:      g.getReportedDamage(), IsCheckpointDamaged: g.isCheckpointDamaged(), RepairCount: g.repairCount,
 			VerifiedIndex: g.verifiedIndex, IsDigestDisputed: g.isDigestDisputed(),
 			WaitingFor: g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
 		}

@@ -74,7 +74,7 @@ func (i *injector) hasRecovered(node *harness.Node) bool {
 	}
 	status := node.GetEngine().GetStatus()
 	isRecovering := func(group consensus.GroupStatus) bool {
-		return !group.IsRecovered && group.Role != consensus.RoleRemoved
+		return (!group.IsRecovered || group.Damage != "") && group.Role != consensus.RoleRemoved
 	}
 	isRemoved := status.Topology.GetNode(node.GetID()).IsRemoved
 	return i.hasNewestTopology(status.Topology) && (status.IsReady || isRemoved) && !slices.ContainsFunc(status.Groups, isRecovering)
