@@ -241,7 +241,10 @@ func (g *group) startCheckpoint() {
 
 	var writes []storage.Write
 	statePrefix := getSectionRange(g.id, next.generation, sectionState).Lower
-	chunks := slices.Collect(slices.Chunk(state, g.host.config.SnapshotChunkBytes))
+	var chunks [][]byte
+	for _, part := range state {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(part, g.host.config.SnapshotChunkBytes))
+	}
 	for number := range max(len(chunks), g.stateChunkCount) {
 		write := storage.Write{Key: binary.BigEndian.AppendUint32(slices.Clip(statePrefix), uint32(number))}
 		if number < len(chunks) {

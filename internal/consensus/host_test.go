@@ -187,14 +187,14 @@ func TestRecordsIteratorHonorsBounds(t *testing.T) {
 // uncheckedMachine accepts any entry or snapshot.
 type uncheckedMachine struct{}
 
-func (*uncheckedMachine) Restore([]byte, Records) error                      { return nil }
-func (*uncheckedMachine) BecomeLeader(uint64)                                {}
-func (*uncheckedMachine) StepDown()                                          {}
-func (*uncheckedMachine) PrepareHandover() bool                              { return true }
-func (*uncheckedMachine) CancelHandover()                                    {}
-func (*uncheckedMachine) BeginCheckpoint() ([]byte, iter.Seq[storage.Write]) { return nil, nil }
-func (*uncheckedMachine) EndCheckpoint()                                     {}
-func (*uncheckedMachine) Apply(uint64, []byte) error                         { return nil }
+func (*uncheckedMachine) Restore([]byte, Records) error                        { return nil }
+func (*uncheckedMachine) BecomeLeader(uint64)                                  {}
+func (*uncheckedMachine) StepDown()                                            {}
+func (*uncheckedMachine) PrepareHandover() bool                                { return true }
+func (*uncheckedMachine) CancelHandover()                                      {}
+func (*uncheckedMachine) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) { return nil, nil }
+func (*uncheckedMachine) EndCheckpoint()                                       {}
+func (*uncheckedMachine) Apply(uint64, []byte) error                           { return nil }
 
 func (c *testCluster) installUncheckedMachines() {
 	for _, node := range c.nodes {

@@ -26,9 +26,10 @@ type Machine interface {
 	// CancelHandover reports that the transfer was abandoned and this replica still leads.
 	CancelHandover()
 	// BeginCheckpoint returns the state as of the last Apply, apart from the records, and the records
-	// that changed since the previous checkpoint. The Host owns both results. changes may be nil, and
-	// is iterated on another goroutine. At most one checkpoint is in progress.
-	BeginCheckpoint() (state []byte, changes iter.Seq[storage.Write])
+	// that changed since the previous checkpoint. The state is the concatenation of its parts, which
+	// must not change any more. changes may be nil, and is iterated on another goroutine.
+	// At most one checkpoint is in progress.
+	BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Write])
 	// EndCheckpoint reports that Records now returns the changes of the last BeginCheckpoint. A Restore
 	// in between cancels this call.
 	EndCheckpoint()

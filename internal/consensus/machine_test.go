@@ -146,14 +146,15 @@ func (m *testMachine) CancelHandover() {
 	m.cancelCount++
 }
 
-func (m *testMachine) BeginCheckpoint() ([]byte, iter.Seq[storage.Write]) {
+func (m *testMachine) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) {
 	m.requireCondition(m.inFlight == nil, "two checkpoints are in progress")
 	m.inFlight, m.dirty = m.dirty, map[string][]byte{}
 	var changes []storage.Write
 	for _, key := range slices.Sorted(maps.Keys(m.inFlight)) {
 		changes = append(changes, storage.Write{Key: []byte(key), Value: m.inFlight[key]})
 	}
-	return encodeTestState(m.appliedCount), slices.Values(changes)
+	state := encodeTestState(m.appliedCount)
+	return [][]byte{state[:1], nil, state[1:]}, slices.Values(changes)
 }
 
 func (m *testMachine) EndCheckpoint() {

@@ -105,7 +105,7 @@ func (m *machine) CancelHandover() {
 	m.replica.CancelHandover()
 }
 
-func (m *machine) BeginCheckpoint() ([]byte, iter.Seq[storage.Write]) {
+func (m *machine) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) {
 	defer m.lockReplica()()
 	return m.replica.BeginCheckpoint()
 }

@@ -22,25 +22,40 @@ func HashBytes(key []byte) uint32 { return uint32(maphash.Bytes(seed, key)) }
 // HashString returns the hash of key.
 func HashString(key string) uint32 { return uint32(maphash.String(seed, key)) }
 
-// slot is free if reference is 0.
-type slot struct{ hash, reference uint32 }
+const (
+	minSlotCount = 16
+	// An Index with more than maxSingleCount references consists of 1<<partBits tables. They grow at different
+	// counts, so no Insert moves more than a small part of the references.
+	maxSingleCount, partBits = 1 << 17, 6
+)
 
-// Index uses linear probing and is at most half full. References are not 0. The zero value is empty.
+// Index is about half full at most. References are not 0. The zero value is empty.
 type Index struct {
-	slots []slot
-	count int
+	// single is empty once parts is not nil.
+	single           table
+	parts            *[1 << partBits]table
+	count, slotCount int
+}
+
+func getPartNumber(hash uint32) int { return int(hash >> (32 - partBits)) }
+
+func (x *Index) getTable(hash uint32) *table {
+	if x.parts == nil {
+		return &x.single
+	}
+	return &x.parts[getPartNumber(hash)]
 }
 
 // GetCount returns the number of references.
 func (x *Index) GetCount() int { return x.count }
 
 // GetMemoryBytes returns the size of the slots.
-func (x *Index) GetMemoryBytes() int { return len(x.slots) * int(unsafe.Sizeof(slot{})) }
+func (x *Index) GetMemoryBytes() int { return x.slotCount * int(unsafe.Sizeof(slot{})) }
 
 // Prefetch prefetches the first slot for hash.
 func (x *Index) Prefetch(hash uint32) {
-	if x.slots != nil {
-		prefetch.Value(&x.slots[int(hash)&(len(x.slots)-1)])
+	if slots := x.getTable(hash).slots; slots != nil {
+		prefetch.Value(&slots[int(hash)&(len(slots)-1)])
 	}
 }
 
@@ -51,27 +66,59 @@ func (x *Index) Peek(hash uint32) uint32 {
 
 // Find returns the reference with hash for which isMatch is true, or 0.
 func (x *Index) Find(hash uint32, isMatch func(reference uint32) bool) uint32 {
-	if x.slots == nil {
+	slots := x.getTable(hash).slots
+	if slots == nil {
 		return 0
 	}
-	for index, mask := int(hash), len(x.slots)-1; ; index++ {
-		if s := x.slots[index&mask]; s.reference == 0 || (s.hash == hash && isMatch(s.reference)) {
+	for index, mask := int(hash), len(slots)-1; ; index++ {
+		if s := slots[index&mask]; s.reference == 0 || (s.hash == hash && isMatch(s.reference)) {
 			return s.reference
 		}
 	}
 }
 
-// Reserve makes room for count references.
+// Reserve makes room for count references, or for maxSingleCount if that is less.
 func (x *Index) Reserve(count int) {
-	length := max(len(x.slots), 16)
-	for length < 2*count {
+	length := max(len(x.single.slots), minSlotCount)
+	for length < 2*min(count, maxSingleCount) {
 		length *= 2
 	}
-	if length == len(x.slots) {
-		return
+	if x.parts == nil && length > len(x.single.slots) {
+		x.resizeTable(&x.single, length)
 	}
-	old := x.slots
-	x.slots = make([]slot, length)
+}
+
+func (x *Index) resizeTable(t *table, length int) {
+	x.slotCount += length - len(t.slots)
+	t.resizeSlots(length)
+}
+
+// Insert adds a reference.
+func (x *Index) Insert(hash, reference uint32) {
+	if x.parts == nil && x.count == maxSingleCount {
+		x.splitTable()
+	}
+	x.count++
+	x.insertSlot(slot{hash: hash, reference: reference})
+}
+
+func (x *Index) insertSlot(s slot) {
+	t, maxPercent := x.getTable(s.hash), 50
+	if x.parts != nil {
+		maxPercent = 40 + getPartNumber(s.hash)/3
+	}
+	if 100*(t.count+1) > maxPercent*len(t.slots) {
+		x.resizeTable(t, max(2*len(t.slots), minSlotCount))
+	}
+	t.insertSlot(s)
+}
+
+func (x *Index) splitTable() {
+	old := x.single.slots
+	*x = Index{parts: new([1 << partBits]table), count: x.count}
+	for number := range x.parts {
+		x.resizeTable(&x.parts[number], 2*len(old)>>partBits)
+	}
 	for _, s := range old {
 		if s.reference != 0 {
 			x.insertSlot(s)
@@ -79,35 +126,8 @@ func (x *Index) Reserve(count int) {
 	}
 }
 
-func (x *Index) insertSlot(s slot) {
-	index, mask := int(s.hash), len(x.slots)-1
-	for x.slots[index&mask].reference != 0 {
-		index++
-	}
-	x.slots[index&mask] = s
-}
-
-// Insert adds a reference.
-func (x *Index) Insert(hash, reference uint32) {
-	if x.count++; 2*x.count > len(x.slots) {
-		x.Reserve(x.count)
-	}
-	x.insertSlot(slot{hash: hash, reference: reference})
-}
-
 // Delete removes a reference that is present.
 func (x *Index) Delete(hash, reference uint32) {
-	mask := len(x.slots) - 1
-	hole := int(hash) & mask
-	for x.slots[hole].reference != reference {
-		hole = (hole + 1) & mask
-	}
-	// A later slot moves into the hole if its probe sequence passes through it.
-	for index := (hole + 1) & mask; x.slots[index].reference != 0; index = (index + 1) & mask {
-		if (index-int(x.slots[index].hash))&mask >= (index-hole)&mask {
-			x.slots[hole], hole = x.slots[index], index
-		}
-	}
-	x.slots[hole] = slot{}
+	x.getTable(hash).deleteSlot(slot{hash: hash, reference: reference})
 	x.count--
 }

@@ -34,3 +34,25 @@ func TestIndexFindsExactlyThePresentReferences(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeIndexGrowsInSmallSteps(t *testing.T) {
+	const count, maxGrowthBytes = 1_200_000, 2 << 20
+	var index hashindex.Index
+	getHash := func(reference uint32) uint32 { return reference * 2654435761 }
+	for reference := uint32(1); reference <= count; reference++ {
+		previous := index.GetMemoryBytes()
+		index.Insert(getHash(reference), reference)
+		if growth := index.GetMemoryBytes() - previous; growth > maxGrowthBytes {
+			t.Fatalf("insertion %d added %d bytes, expected at most %d", reference, growth, maxGrowthBytes)
+		}
+	}
+	for reference := uint32(2); reference <= count; reference += 2 {
+		index.Delete(getHash(reference), reference)
+	}
+	for reference := uint32(1); reference <= count; reference++ {
+		found := index.Find(getHash(reference), func(candidate uint32) bool { return candidate == reference })
+		if expected := reference % 2 * reference; found != expected {
+			t.Fatalf("the search for %d returned %d, expected %d", reference, found, expected)
+		}
+	}
+}

@@ -174,7 +174,7 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 }
 
 // BeginCheckpoint implements consensus.Machine. A coordinator has no records.
-func (c *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Write]) {
+func (c *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Write]) {
 	w := replication.BeginCheckpoint(c.env)
 	w.PutByte(recordPosition)
 	protocol.PutTimestamp(w, c.closed)
@@ -190,7 +190,7 @@ func (c *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Writ
 	for index := range c.retained.order.GetLength() {
 		putRetained(w, c.retained.byID[*c.retained.order.Get(index)])
 	}
-	return w.Data, nil
+	return [][]byte{w.Data}, nil
 }
 
 // EndCheckpoint implements consensus.Machine.

@@ -112,7 +112,7 @@ func TestRestoredFollowerDropsAcknowledgedCommit(t *testing.T) {
 	if err := replica.Apply(1, node.Proposals[0]); err != nil {
 		t.Fatal(err)
 	}
-	checkpoint, _ := replica.BeginCheckpoint()
+	checkpoint := joinState(replica.BeginCheckpoint())
 	follower, _ := newTestReplica(t, checkpoint)
 	replica.leader.HandleAck(&protocol.OutcomeAck{Pair: protocol.Pair{Shard: 1}, Closed: replica.closed})
 	replica.leader.batcher.Flush()
@@ -131,7 +131,7 @@ func FuzzApply(f *testing.F) {
 	seed.leader.HandleAck(&protocol.OutcomeAck{Pair: protocol.Pair{Shard: environmenttest.Shard}, Closed: 1})
 	proposeCommit(seed.leader, 2, true)
 	seed.leader.batcher.Flush()
-	checkpoint, _ := seed.BeginCheckpoint()
+	checkpoint := joinState(seed.BeginCheckpoint())
 	f.Add(node.Proposals[0])
 	f.Add(checkpoint)
 	f.Fuzz(func(t *testing.T, entry []byte) {
@@ -139,9 +139,9 @@ func FuzzApply(f *testing.F) {
 		if replica.Apply(1, entry) != nil {
 			return
 		}
-		expected, _ := replica.BeginCheckpoint()
+		expected := joinState(replica.BeginCheckpoint())
 		restored, _ := newTestReplica(t, expected)
-		if actual, _ := restored.BeginCheckpoint(); !bytes.Equal(actual, expected) {
+		if actual := joinState(restored.BeginCheckpoint()); !bytes.Equal(actual, expected) {
 			t.Errorf("the checkpoint %x is %x after a restore", expected, actual)
 		}
 		restored.BecomeLeader(2)
@@ -149,3 +149,5 @@ func FuzzApply(f *testing.F) {
 		restored.StepDown()
 	})
 }
+
+func joinState(state [][]byte, _ any) []byte { return bytes.Join(state, nil) }

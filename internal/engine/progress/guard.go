@@ -88,9 +88,9 @@ func (g *Guard) Apply(term uint64, data []byte) error {
 }
 
 // BeginCheckpoint implements consensus.Machine.
-func (g *Guard) BeginCheckpoint() ([]byte, iter.Seq[storage.Write]) {
+func (g *Guard) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) {
 	state, changes := g.Machine.BeginCheckpoint()
-	return g.history.encodeCheckpoint(state), changes
+	return append([][]byte{g.history.encodeCheckpoint()}, state...), changes
 }
 
 // BecomeLeader implements consensus.Machine.

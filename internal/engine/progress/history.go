@@ -174,8 +174,8 @@ func (h *history) addLeadership(first Mark) {
 	}
 }
 
-// encodeCheckpoint returns the history followed by the state of the machine.
-func (h *history) encodeCheckpoint(machineState []byte) []byte {
+// encodeCheckpoint returns the history, which the state of the machine follows.
+func (h *history) encodeCheckpoint() []byte {
 	w := &wire.Writer{Data: []byte{formatTag}}
 	wire.PutList(w, h.leaderships, putMark)
 	w.PutUint(h.minTerm)
@@ -183,7 +183,7 @@ func (h *history) encodeCheckpoint(machineState []byte) []byte {
 	w.PutUint(h.generation)
 	putLoss(w, h.loss)
 	putLoss(w, h.acceptedLoss)
-	return append(w.Data, machineState...)
+	return w.Data
 }
 
 // decodeCheckpoint is the inverse of encodeCheckpoint. A state without formatTag has an empty history.

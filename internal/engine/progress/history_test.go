@@ -12,7 +12,7 @@ func TestHistoryIsBoundedAndSurvivesACheckpoint(t *testing.T) {
 		h.addLeadership(Mark{Term: term + 1, Nonce: 1})
 		h.countEntry()
 	}
-	decoded, machineState, err := decodeCheckpoint(h.encodeCheckpoint([]byte("state")))
+	decoded, machineState, err := decodeCheckpoint(append(h.encodeCheckpoint(), "state"...))
 	if err != nil || string(machineState) != "state" || !reflect.DeepEqual(decoded, h) || len(h.leaderships) != maxLeaderships {
 		t.Fatalf("decoded %+v and %q, with error %v, expected %d leaderships and %+v", decoded, machineState, err, maxLeaderships, h)
 	}

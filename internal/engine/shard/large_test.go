@@ -107,7 +107,7 @@ func (f *largeFixture) failOver() (stepCount int) {
 	term := f.leader.term
 	f.StepDown()
 	store := f.store
-	checkpoint, _ := f.BeginCheckpoint()
+	checkpoint := joinState(f.BeginCheckpoint())
 	if err := f.Restore(checkpoint, nil); err != nil {
 		f.test.Fatal(err)
 	}

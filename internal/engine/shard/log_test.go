@@ -76,7 +76,7 @@ func TestHeaderRoundsVoteDownAndReleaseUp(t *testing.T) {
 	r.node.AdvanceClock(time.Second)
 	writer.WaitDurable(writer)
 	r.commitProposals()
-	checkpoint, _ := r.BeginCheckpoint()
+	checkpoint := joinState(r.BeginCheckpoint())
 	h, err := decodeHeader(newTestReplica(t, checkpoint).transactions.getAll().Find(testID))
 	original := writer.transaction
 	voteError, releaseError := original.GetVoteTimestamp()-h.vote, h.release-original.release

@@ -17,6 +17,9 @@ const typicalLocksOverhead = 20
 
 const maxAppendedBytes = 64 << 10
 
+// maxCopiedBytes is the length above which a checkpoint refers to changes, so that its start does not copy a large transaction.
+const maxCopiedBytes = 8 << 10
+
 // loggedTransaction is a transaction's locks as a follower keeps them. They may alias the last checkpoint.
 type loggedTransaction struct {
 	header, changes []byte
@@ -127,7 +130,9 @@ func (l *loggedTransactions) applyRun(run *lockRun, ended uint64) {
 		if _, mask := getBlock(id); ended&mask != 0 {
 			continue
 		}
-		if run.byteCount <= container.MaxRecycledBytes {
+		// Changes that no checkpoint copies must not keep a much longer run in memory.
+		isMinorPart := len(record.changes) > maxCopiedBytes && 2*len(record.changes) < run.byteCount
+		if run.byteCount <= container.MaxRecycledBytes || isMinorPart {
 			record.header, record.changes = bytes.Clone(record.header), bytes.Clone(record.changes)
 		}
 		logged := l.applied.Insert(id)
@@ -142,26 +147,43 @@ func (l *loggedTransactions) getAll() *txmap.Map[loggedTransaction] {
 	return &l.applied
 }
 
-// putCheckpoint writes the locks of each transaction.
-func (l *loggedTransactions) putCheckpoint(w *wire.Writer) {
+// putCheckpoint writes the locks of each transaction. The returned parts precede what then remains in w.
+func (l *loggedTransactions) putCheckpoint(w *wire.Writer) (parts [][]byte) {
 	// Growth by append would allocate five times the size, and the loop would pay for that in garbage collection.
 	byteCount := 0
+	countBytes := func(header, changes []byte) {
+		byteCount += len(header) + typicalLocksOverhead
+		if len(changes) <= maxCopiedBytes {
+			byteCount += len(changes)
+		}
+	}
 	l.getAll().Visit(func(_ ident.TransactionID, logged *loggedTransaction) {
-		byteCount += len(logged.header) + len(logged.changes) + typicalLocksOverhead
+		countBytes(logged.header, logged.changes)
 		for _, changes := range logged.getEarlierChanges() {
-			byteCount += len(logged.header) + len(changes) + typicalLocksOverhead
+			countBytes(logged.header, changes)
 		}
 	})
 	w.Data = slices.Grow(w.Data, byteCount)
+	putChanges := func(id ident.TransactionID, header, changes []byte) loggedTransaction {
+		if len(changes) <= maxCopiedBytes {
+			return copyLocks(w, id, header, changes)
+		}
+		w.PutByte(recordLocks)
+		putLocksPrefix(w, id, header, len(changes))
+		parts = append(parts, slices.Clip(w.Data), slices.Clip(changes))
+		w.Data = w.Data[len(w.Data):]
+		return loggedTransaction{header: bytes.Clone(header), changes: changes}
+	}
 	l.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
 		putBase(w, logged.base)
 		earlier := logged.getEarlierChanges()
 		for index := range earlier {
-			earlier[index] = copyLocks(w, id, logged.header, earlier[index]).changes
+			earlier[index] = putChanges(id, logged.header, earlier[index]).changes
 		}
-		copied := copyLocks(w, id, logged.header, logged.changes)
-		logged.header, logged.changes = copied.header, copied.changes
+		kept := putChanges(id, logged.header, logged.changes)
+		logged.header, logged.changes = kept.header, kept.changes
 	})
+	return parts
 }
 
 // copyLocks writes a recordLocks and returns its copy, with which a long transaction keeps no log entry in memory.
@@ -178,7 +200,12 @@ func getLocks(r *wire.Reader) (ident.TransactionID, loggedTransaction) {
 }
 
 func putLocks(w *wire.Writer, id ident.TransactionID, header, changes []byte) {
+	putLocksPrefix(w, id, header, len(changes))
+	w.Data = append(w.Data, changes...)
+}
+
+func putLocksPrefix(w *wire.Writer, id ident.TransactionID, header []byte, changesLength int) {
 	protocol.PutTransactionID(w, id)
 	w.PutBytes(header)
-	w.PutBytes(changes)
+	w.PutCount(changesLength)
 }

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +33,9 @@ func TestLoggedTransactionsMatchImmediateApplication(t *testing.T) {
 					continue
 				}
 				header, changes := fmt.Sprint(random.Uint32()), fmt.Sprint(random.Uint32())
+				if random.IntN(100) == 0 {
+					changes = strings.Repeat(changes, random.IntN(8000))
+				}
 				w.PutByte(recordLocks)
 				putLocks(w, id, []byte(header), []byte(changes))
 				expected[id] = [2]string{header, expected[id][1] + changes}
@@ -40,14 +46,34 @@ func TestLoggedTransactionsMatchImmediateApplication(t *testing.T) {
 			if step%100 != 99 {
 				continue
 			}
-			checkpoint, _ := r.BeginCheckpoint()
+			checkpoint := joinState(r.BeginCheckpoint())
 			actual := map[ident.TransactionID][2]string{}
 			newTestReplica(t, checkpoint).transactions.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
-				actual[id] = [2]string{string(logged.header), string(logged.changes)}
+				actual[id] = [2]string{string(logged.header), string(bytes.Join(logged.getEarlierChanges(), nil)) + string(logged.changes)}
 			})
 			if !maps.Equal(actual, expected) {
 				t.Fatalf("spread %d, step %d: the checkpoint's %d transactions differ from the expected %d", spread, step, len(actual), len(expected))
 			}
 		}
+	}
+}
+
+func TestCheckpointCopiesNoLargeTransaction(t *testing.T) {
+	r, changes := newTestReplica(t, nil), make([]byte, maxAppendedBytes)
+	for range 100 {
+		w := replication.BeginCheckpoint(r.env)
+		w.PutByte(recordLocks)
+		putLocks(w, testID, []byte("header"), changes)
+		if err := r.Apply(1, w.Data); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	state, _ := r.BeginCheckpoint()
+	runtime.ReadMemStats(&after)
+	allocated, size := int(after.TotalAlloc-before.TotalAlloc), len(joinState(state, nil))
+	if size < 100*len(changes) || allocated > size/10 {
+		t.Errorf("a checkpoint of %d bytes allocated %d", size, allocated)
 	}
 }

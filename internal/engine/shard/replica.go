@@ -173,11 +173,11 @@ func putCoordinatorTime(w *wire.Writer, coordinator ident.GroupID, timestamp clo
 }
 
 // BeginCheckpoint implements consensus.Machine.
-func (s *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Write]) {
+func (s *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Write]) {
 	w := replication.BeginCheckpoint(s.env)
 	w.PutByte(recordLease)
 	protocol.PutTimestamp(w, s.lease)
-	s.transactions.putCheckpoint(w)
+	state = s.transactions.putCheckpoint(w)
 	putTimes := func(kind byte, times map[ident.GroupID]clock.Timestamp) {
 		for _, coordinator := range slices.Sorted(maps.Keys(times)) {
 			w.PutByte(kind)
@@ -186,7 +186,7 @@ func (s *Replica) BeginCheckpoint() (state []byte, changes iter.Seq[storage.Writ
 	}
 	putTimes(recordClosed, s.closed)
 	putTimes(recordCohort, s.cohortReleases)
-	return w.Data, s.store.beginCheckpoint()
+	return append(state, w.Data), s.store.beginCheckpoint()
 }
 
 // EndCheckpoint implements consensus.Machine.

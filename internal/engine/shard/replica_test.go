@@ -216,9 +216,9 @@ func FuzzApply(f *testing.F) {
 		if r.Apply(1, entry) != nil {
 			return
 		}
-		expected, _ := r.BeginCheckpoint()
+		expected := joinState(r.BeginCheckpoint())
 		restored := newTestReplica(t, expected)
-		if actual, _ := restored.BeginCheckpoint(); !bytes.Equal(actual, expected) {
+		if actual := joinState(restored.BeginCheckpoint()); !bytes.Equal(actual, expected) {
 			t.Errorf("the checkpoint %x is %x after a restore", expected, actual)
 		}
 		restored.BecomeLeader(2)
@@ -226,3 +226,5 @@ func FuzzApply(f *testing.F) {
 		restored.StepDown()
 	})
 }
+
+func joinState(state [][]byte, _ any) []byte { return bytes.Join(state, nil) }
