@@ -137,6 +137,6 @@ func NewSettings() Settings {
 		MaxBulkBytes:           512 << 20,
 		StepBudget:             8192,
 		MaxRunningTransactions: 100_000,
-		MaxOpenTransactions:    200_000,
+		MaxOpenTransactions:    150_000,
 	}
 }

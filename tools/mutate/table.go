@@ -90,6 +90,7 @@ func listRevokeMutants() []mutant {
 					r.snapshotSequence++
 					t.id, t.hasSlot, t.top.children = request.Handle.Transaction, false, make([]*Child, 1000+r.snapshotSequence%1000)
 					t.top.registerInTree(&t.tree, "")
+					t.session = &session{}
 					c := &Child{}
 					t.top.startAccess(c, &Call{Shard: request.Shard}, &request.Operation, &callerContext{})
 					return c.awaitResult(func() {
