@@ -98,3 +98,32 @@ and was dropped.
 - Pebble takes a damaged manifest record for the end of the file. `corrupt-checkpoint` now damages manifests too.
 - A restarted node answers snapshots once it has heard any one peer. With an old disk and a peer whose clock is behind, a quote without `minTimestamp` could miss a
   commit that the node acknowledged before its restart. This came from reading; no run produced it. It is bug 11 of [simulator-findings.md](simulator-findings.md), now fixed.
+
+## Runs up to 0.1.0
+
+No run had a violation.
+
+| run | variant | faults | commits (without timestamp) | quotes | rejections | views (in failed transactions) | refused operations | lock tests (in doubt) | longest orphan |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| One machine | `hybrid` | 111 | 61,733 (109) | 54,988 | 1,343 | 394,198 (101,906) | 10,349 | 2,235 (1) | 2.48 s |
+| | `eager` | 111 | 60,015 (209) | 54,238 | 1,268 | 391,285 (98,021) | 10,394 | 1,734 (3) | 1.45 s |
+| | `lazy` | 117 | 60,645 (160) | 53,378 | 1,319 | 389,717 (98,710) | 9,972 | no bound | 2.71 s |
+| One machine, three threads a node | `hybrid` | 118 | 58,224 (111) | 54,077 | 1,231 | 391,127 (101,104) | 10,033 | 1,772 (4) | 1.89 s |
+| | `eager` | 107 | 58,103 (234) | 52,881 | 1,152 | 378,762 (99,435) | 9,777 | 1,440 (3) | 0.20 s |
+| | `lazy` | 113 | 61,063 (222) | 55,516 | 1,193 | 390,639 (98,686) | 10,107 | no bound | 0.45 s |
+| Separate machines, random | `hybrid` | 21 | 156,110 (68) | 143,655 | 2,777 | 704,661 (225,317) | 16,208 | 4,099 (8) | 1.30 s |
+| Separate machines, fixed | `hybrid` | 13 | 80,579 (55) | 74,850 | 1,835 | 215,229 (53,559) | 5,110 | 1,955 (0) | |
+| | `eager` | 13 | 80,664 (91) | 75,205 | 1,754 | 213,353 (51,873) | 5,444 | 1,940 (0) | |
+| | `lazy` | 13 | 80,844 (60) | 75,072 | 1,852 | 212,416 (50,381) | 5,157 | no bound | |
+
+- **One machine:** `test/faults/run 5m` at commit 8cfddb0 on a shared 32-core AMD EPYC virtual machine. Of its views, 597 were of activities that ran after their
+  root had ended, and 16 windows were unchecked. Its service test ran 20,885 rounds under 115 faults.
+- **Three threads a node:** `GOMAXPROCS=3 test/faults/run 5m --tuning parallel-utilization=0.001` at commit 6d5e4e6 on the same machine, with 545 such views
+  and 28 unchecked windows.
+- **Separate machines,** before commit 15f2848: seven 2-core AMD EPYC virtual machines, 20 ms apart, with `bench --url URL --scenario faults --faults none` on one. The random run
+  had 800 bookings a second for 230 s, and the fixed ones 500 for 150 s. Together they had 13 power losses of one node, 11 of all nodes, 23 partitions, 10
+  wall-clock steps of 4 s or an hour, and 3 periods of packet loss. The fixed runs used probes that read earlier, which find fewer view anomalies.
+- The power loss dropped unsynced writes but kept direct I/O, so all runs but the fixed `hybrid` one used a build with a buffered log. With the log's sync
+  removed as well, one power loss of all nodes lost acknowledged bookings, and the checker reported it.
+- **40 sites on 20 machines,** at commit ed39fae, with the unmodified log and parallel executors: 415,455 commits and 114,766 views had no violation. The faults were
+  a power loss of 2 nodes and one of 32, a partition of 4 and a pause of 2.

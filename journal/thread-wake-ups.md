@@ -43,7 +43,7 @@ unlocking a thread at startup, so it assumes no layout. Any other caller, and ev
 | option | result |
 | --- | --- |
 | `GOMAXPROCS=5` on 3 cores | p50 224 ms against 220, and 0.805 ms of CPU against 0.758. We had guessed that goroutines lack processors. |
-| `tick-interval` of 4 ms | 8% less CPU, and a p50 of 240 ms against 201 to 213 |
+| `tick-interval` of 5 ms | 8% less CPU, and a p50 of 240 ms against 201 to 213 |
 | A third executor for the followers | Not built. It adds a wake-up in each tick, and the loop has time to spare. |
 | An executor for each group | Not built. By default a node leads one shard and one coordinator, so it would gain nothing until shards split by load. `Quiesce`, `RaiseQuiesce` and nested replies would also need the address of an executor: one that never received a call must not acknowledge its `Quiesce`. |
 | Procedures in parallel with their executor | Not built. By the profile, about two thirds of a root's time is under the executor's mutex. |
