@@ -38,6 +38,7 @@ redirect a refused `Begin`, which also prevents bug 3.
 | 26 | 450000361, in the same variant | a read missed a commit | The three first nodes started empty and formed a new cluster beside an added node. Even the current cluster file would not have made them wait, because it shows no replica on that node. | They wait for added nodes too. In that case the simulated operator now supplies the current file. Test: `instance-created-without-added-node`. |
 | 27 | 603700094, 604100005, in the same variant | views | A client received the result of a tentative write, and started a call without the request that accepts the write. An abort undid or released the write before the call was quiesced, so the orphan read the old value. | A failing parent accepts such a child, and the call ends the shortcut of F5. The first change alone did not fix the second seed. Tests: `abort-undoes-received-write`, `shortcut-releases-received-write`. |
 | 28 | 702800183 | a group without a leader | A repaired log was reported as intact, but a restart 0.4 s later replayed the damaged segment and marked it again. A second log had been damaged meanwhile. We first blamed the unsaved record of the repair, and the seed still failed. | A repair requests a checkpoint, and the damage is reported until that is durable. |
+| 29 | 801000841, 803800087, 804400333, 804400903 | a group without a leader | A demotion left two voters. One lagged behind the other's log, whose checkpoint was then damaged. Only the learner could send a snapshot, and it was not asked, because its log was not the longest. | Learners supply the start of a damaged voter's log. |
 
 Seeds 425, 889 and 1790 hung like 1039 and stopped doing so after unrelated changes, before they were diagnosed. No seed has hung
 that way since fix 2.
@@ -81,10 +82,10 @@ shorten the first, but a member without locks would then be forgotten while its 
 Seeds 603500382 and 604300345 of the variant: both voters lost their last descriptors with their disks, and committed others with the same epochs.
 The groups returned to their placements, but a removed node kept a lost descriptor. That is not fixed.
 
-Seed 701300584 of the variant: a forced recovery waited 6 s for a slow disk, and the simulated operator meanwhile forced another from a second replica. The later one
-discarded a commit of the earlier. The command waits for its recovery, and the manual now says to run one at a time.
+Seeds 801900375, and 701300584 of the variant: a forced recovery waited 6 s for a slow disk, and the simulated operator meanwhile forced another from a second replica. The later one
+discarded a commit of the earlier. The command waits for its recovery, and the manual now says to run one at a time. So does the simulated operator.
 
-Seed 490000007 of the variant: a returning node's demotion committed just as another voter was isolated, so the group of two voters waited for that one.
+Seeds 804803135, and 490000007 of the variant: a demotion committed just as another voter was stopped or isolated, so the group of two voters waited for that one.
 This follows from removing a voter before adding its substitute (N4).
 
 ## Faults in the simulator
@@ -132,6 +133,7 @@ This follows from removing a voter before adding its substitute (N4).
 | 90ab7e8, with at most 4 clients, and lost disks and replacement in every possible seed | 1,014 | bugs 25 and 26 |
 | 9f96b6b, and that variant of c99e252 | 19,547 | none at 9f96b6b; in the variant, bug 27 and seeds 603500382 and 604300345 |
 | c56acb6, and that variant of 01f83a7 | 19,697 and 18,193 | bug 28; in the variant, seed 701300584 |
+| After bug 28 | 51,839 | 6: bug 29, and seeds 801900375 and 804803135 |
 
 docs/testing.md has the latest run.
 

@@ -91,6 +91,28 @@ func TestDamagedReplicaHasTheLongestLog(t *testing.T) {
 	requireEqual(t, "repairs", c.getStatus(1).RepairCount, 1)
 }
 
+// Node 2 is the only voter that may lead, and only the learner can supply the start of the longest log.
+func TestLaggingVoterIgnoresLearner(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"restarted": true, "recovered": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, smallLimits)
+			c.isolateNode(2)
+			c.commitProposals(1, 200)
+			c.changeMember(1, 3, learner)
+			c.isolateNode(3)
+			c.proposeEntry(c.getNode(1), 0)
+			c.runFor(2 * time.Second)
+			c.restartDamaged(1, damageCheckpoint)
+			if isRestarted {
+				c.restartNode(2, nil)
+			}
+			c.healLinks()
+			c.waitUntil("node 1 is repaired", func() bool { return c.getStatus(1).RepairCount > 0 })
+			requireEqual(t, "proposals applied on node 2", c.getMachine(2).appliedCount, 204)
+		})
+	}
+}
+
 func TestRecoveredReplicaCopiesTheLogOfADamagedOne(t *testing.T) {
 	c := newSettledCluster(t, rareCheckpoints)
 	c.crashNode(3)

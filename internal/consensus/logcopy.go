@@ -11,7 +11,8 @@ import (
 // A learner may hold the most recent log that a restarted voter has heard of. The voter then votes for no other
 // log, and the learner cannot campaign. So the voter copies that log (rule N3), in parts and in order. Each
 // state in between is a prefix of the learner's log, and the voter acknowledges none of it to anyone.
-// The same holds for the log of a voter that damage bars from leading.
+// The same holds for the log of a voter that damage bars from leading. It sends no snapshot, so the learners
+// supply what its log no longer has.
 
 // findLogSource returns the member whose log this replica must copy, or nil.
 func (g *group) findLogSource() (source *member) {
@@ -63,11 +64,25 @@ func (g *group) requestLogCopy() {
 	if copied := g.recovery.copied; copied.index < committed.index || !g.log.containsEntry(copied) {
 		g.recovery.copied = committed
 	}
-	w := g.beginMessage(source, kindLogRequest)
+	g.sendLogRequest(source, committed, g.recovery.copied)
+	for _, m := range g.members {
+		if isPrefixSource(m, source) {
+			g.sendLogRequest(m, committed, g.log.getLastID())
+		}
+	}
+}
+
+// isPrefixSource reports whether m may have to supply the start of the log of source, which may be nil.
+func isPrefixSource(m, source *member) bool {
+	return source != nil && source != m && source.report.isBarredFromLeading && !m.isVoter
+}
+
+func (g *group) sendLogRequest(m *member, committed, previous entryID) {
+	w := g.beginMessage(m, kindLogRequest)
 	w.PutUint(g.term)
 	putEntryID(w, committed)
-	putEntryID(w, g.recovery.copied)
-	g.sendMessage(source, false)
+	putEntryID(w, previous)
+	g.sendMessage(m, false)
 }
 
 func (g *group) raiseTerm(term uint64) {
@@ -131,11 +146,15 @@ func (g *group) handleLogEntries(m *member, r *wire.Reader) {
 	sourceLast, previous, commitIndex := getEntryID(r), getEntryID(r), getOrdinal(r)
 	g.processReady()
 	entries := decodeEntries(r, previous, g.term)
-	if r.Err != nil || len(entries) == 0 || g.findLogSource() != m || !g.log.containsEntry(previous) {
+	if r.Err != nil || len(entries) == 0 || !g.log.containsEntry(previous) {
 		return
 	}
+	source := g.findLogSource()
+	if isPrefixSource(m, source) {
+		g.extendPrefix(entries, commitIndex)
+	}
 	// The message may be from before the source's log became the most recent one.
-	if !g.coversReports(sourceLast) {
+	if source != m || !g.coversReports(sourceLast) {
 		return
 	}
 	last := entries[len(entries)-1]
@@ -146,6 +165,19 @@ func (g *group) handleLogEntries(m *member, r *wire.Reader) {
 	g.storeCopiedEntries(entries, min(commitIndex, last.GetIndex()))
 	g.recovery.copied = entryID{term: last.GetTerm(), index: last.GetIndex()}
 	g.requestLogCopy()
+}
+
+// extendPrefix stores entries of a log that need not be the most recent one, so only a committed entry replaces another.
+func (g *group) extendPrefix(entries []*raftpb.Entry, commitIndex uint64) {
+	entries = g.skipContainedEntries(entries)
+	if len(entries) == 0 {
+		return
+	}
+	firstIndex, lastIndex := entries[0].GetIndex(), entries[len(entries)-1].GetIndex()
+	if firstIndex > g.log.getLastIndex() || g.commitIndex < firstIndex && firstIndex <= commitIndex {
+		g.storeCopiedEntries(entries, min(commitIndex, lastIndex))
+		g.requestLogCopy()
+	}
 }
 
 func (g *group) skipContainedEntries(entries []*raftpb.Entry) []*raftpb.Entry {

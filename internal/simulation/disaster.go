@@ -73,8 +73,9 @@ func (s *simulation) runDisaster() {
 	s.cluster.Spawn(func() {
 		// A slow disk delays the report of a loss, so the operator looks again.
 		var leaderless []ident.GroupID
+		pending := map[ident.GroupID]pendingRecovery{}
 		for ; !isOver; s.cluster.Sleep(operatorDelay) {
-			leaderless = s.forceRecoveries(leaderless)
+			leaderless = s.forceRecoveries(leaderless, pending)
 		}
 	})
 	s.writeDurableCounters(2)
@@ -149,13 +150,29 @@ func (s *simulation) readDurableCounters(expected int64, isAvailable bool) {
 	})
 }
 
+// pendingRecovery is a forced recovery that source may still be writing to its disk.
+type pendingRecovery struct {
+	source *engine.Engine
+	// generation is that of the group's descriptor before the recovery.
+	generation uint64
+}
+
+func getGeneration(source *engine.Engine, group ident.GroupID) uint64 {
+	return source.GetStatus().Topology.GetGroup(group).Descriptor.Generation
+}
+
 // forceRecoveries recovers each group that has a loss, or is in wasLeaderless and still has no leader. It returns
 // the other groups without a leader.
-func (s *simulation) forceRecoveries(wasLeaderless []ident.GroupID) (leaderless []ident.GroupID) {
+func (s *simulation) forceRecoveries(wasLeaderless []ident.GroupID, pending map[ident.GroupID]pendingRecovery) (leaderless []ident.GroupID) {
 	for _, group := range s.faults.topology.Groups {
 		source, hasLeader, hasLoss := s.findBestReplica(group.ID)
 		switch {
 		case hasLoss || !hasLeader && slices.Contains(wasLeaderless, group.ID):
+			if previous, exists := pending[group.ID]; exists && getGeneration(previous.source, group.ID) == previous.generation {
+				// As the manual says, the operator runs one recovery at a time.
+				source = previous.source
+			}
+			pending[group.ID] = pendingRecovery{source: source, generation: getGeneration(source, group.ID)}
 			s.faults.counts["forced_recovery"]++
 			if err := source.ForceRecovery(group.ID); err != nil {
 				s.cluster.Failf("the forced recovery of group %d failed: %v", group.ID, err)

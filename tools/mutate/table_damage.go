@@ -19,6 +19,7 @@ func listDamageMutants() []mutant {
 		newMutant("manifest-ends-at-damage", disableCondition(storeFile+"manifestfs.go", "mirrorRecordCount > recordCount")))
 	addMutants("internal/consensus",
 		newMutant("damaged-replica-leads", replaceText("consensus/election.go", "!g.isBarredFromLeading()", "!g.hasDamagedQuorum()")),
+		newMutant("lagging-voter-ignores-learner", replaceText("consensus/logcopy.go", "source != nil && source != m", "false")),
 		newMutant("damaged-replica-has-the-longest-log", replaceText("consensus/logcopy.go", " && !m.report.isBarredFromLeading", "")),
 		newMutant("snapshot-ends-at-damage", replaceText("consensus/snapshot_sender.go", "t.hasFailed = true", "")),
 		newMutant("repair-discards-acknowledged-entries",
