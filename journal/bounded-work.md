@@ -74,9 +74,20 @@ Parts of a round as separate messages were not built, because one frame would ha
 Renewals also took 28% of the coordinator's processor time, in the random order of the client's map, and had four times the timers' budget in each step. The client now keeps the order of `Begin`,
 and a step renews 1,024 handles. With all of that, transactions still expired after a failover in 4 of 8 runs on 3 cores, and in one of those also without it.
 
+## The whole test
+
+On three fresh machines of 8 cores, `test/limits -full` then failed three times: twice with extra elections in the million locks' failover, and once both with expired
+transactions among 200,000 and with elections under 4 MiB inputs. Three changes followed. A large index consists of 64 tables that grow at different counts. A checkpoint refers to long
+lists of locks, where it had copied them twice. The default of open transactions is 150,000.
+
+Moving an index's slots gradually into one larger table was not built: the first few insertions would touch all of its huge pages, which is the cost.
+
+The million locks then passed on three fresh machines of three, and the whole test on five of five, each of which had run one case before. We did not measure the changes apart, nor their
+cost to `mix`. Nothing was changed for the 4 MiB inputs.
+
 ## What remains
 
-- A checkpoint starts on the loop and copies a shard's logged locks, at most 64 MiB, and a hash index doubles in one step.
+- A checkpoint starts on the loop and copies the locks of a shard's small transactions.
 - An acknowledgement of a round lists every member with callees, and a shard's change of leader visits each transaction once.
 - The loop handles an executor's whole backlog once that is 200 ms old.
 - 256 clients that repeat inputs of 4 MiB caused elections in 3 of 9 runs, and 300 of the largest quotes in 3 of 12, both with two processors a node.

@@ -104,3 +104,38 @@ Next we would read the store off the executor's thread, give each shard its own 
 | --- | --- | --- |
 | emulated | 145, 144, 144 | 194, 192, 192 |
 | in the network | 132, 127, 128 | 172, 170, 171 |
+
+## The figures of 0.1.0
+
+On 128 server cores, `mix` commits 61,000 bookings a second for 120 s; 60,000 are required. The service level held in four runs of five, **and in neither
+of two runs with a variation**. A booking waits for its slowest site, so one machine whose host is busy for a few seconds breaks it. **The goal, 120,000 `plain` bookings within the service level, is missed.**
+
+| | |
+| --- | --- |
+| Commit | 7bd78a5 to 866129a |
+| Servers | 16 virtual machines of 6 cores and 4 of 8 (AMD EPYC), chosen from 41 for speed and low steal time; for the fifth `mix` run and the last two of `clock-skew`, from 35 others. Each runs the nodes of two opposite sites, with `GOMAXPROCS=4`. |
+| Network | A user-space tunnel on the servers' cores, which adds about 3 ms to each emulated round trip |
+| Generators | Three more machines of 8 cores, each with `GOGC=off fencetx bench --join PRIMARY:7000` and the primary's `FENCETX_TOKEN` |
+| Deployment | As in [scaling](../docs/scaling.md), with `NODES_PER_HOST=1`, the host list twice, and no relays or tuning. Each run starts an empty cluster. |
+| Command | `fencetx bench --url URL --generators 3 --listen :7000 --scenario mix --rate 63000 --warm-up 30s --duration 120s` |
+
+| Scenario | Offered/s | Duration, s | Goodput/s | p99, ms | System aborts |
+| --- | --- | --- | --- | --- | --- |
+| `mix` | 63,000 | 120 | 61,079, 61,121, 61,037, 61,126, 61,093 | 237, 222, **307**, 235, 212 | At most 0.03% |
+| `mix` without `GOMAXPROCS` | 63,000 | 120 | 61,107 | **287** | Under 0.01% |
+| `mix` with timing probes in the build | 63,000 | 120 | 60,927 | **468** | 0.35% |
+| `plain` | 100,000 | 120 | 96,754 | 220 | 0 |
+| `plain` | 95,000 | 30 | 91,036 | **464** | 0.32% |
+| `plain` | 125,000 | 30 | 120,748 | **293** | 0.03% |
+
+In `mix` the nodes use 41 cores together, and at most 1,140 MiB each. When the full load starts at once, the first 5 to 20 s miss the service level,
+while caches fill and memory is first touched.
+
+Faults on the same machines, at 60,000 a second. The crash is `--fault cut-off-site`.
+
+| Scenario | Result |
+| --- | --- |
+| `coordinator-crash --duration 50s` | Last lock free in 0.78 s; bookings for those records recover in **2.13 s** |
+| `long-bookings --duration 80s` | 97.6% of goodput; extensions 0.19% of messages; no hold lost; 1,293 MiB |
+| `clock-skew --duration 50s` | Last lock free in **1.77, 1.36, 1.22 s**. Of healthy bookings, **1.52%**, 0.04%, 0.03% failed; under 1% is required. In the first run nearly all were refused as overload, in the 6 s after the crash. |
+| `site-outage --duration 21s`, cut off | Bookings for the site recover in 1.73 s |
