@@ -134,6 +134,7 @@ This follows from removing a voter before adding its substitute (N4).
 | 9f96b6b, and that variant of c99e252 | 19,547 | none at 9f96b6b; in the variant, bug 27 and seeds 603500382 and 604300345 |
 | c56acb6, and that variant of 01f83a7 | 19,697 and 18,193 | bug 28; in the variant, seed 701300584 |
 | After bug 28 | 51,839 | 6: bug 29, and seeds 801900375 and 804803135 |
+| ad9a2c4 | 89,769 | 3, which docs/testing.md lists |
 
 docs/testing.md has the latest run.
 
