@@ -154,7 +154,7 @@ func (m *testMachine) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) {
 		changes = append(changes, storage.Write{Key: []byte(key), Value: m.inFlight[key]})
 	}
 	state := encodeTestState(m.appliedCount)
-	return [][]byte{state[:1], nil, state[1:]}, slices.Values(changes)
+	return [][]byte{state[:4], nil, state[4:]}, slices.Values(changes)
 }
 
 func (m *testMachine) EndCheckpoint() {
