@@ -54,10 +54,12 @@ type Executor struct {
 	input
 	// handledCount is the position in input.events, and budget what remains of the argument of the last handleInput.
 	handledCount, budget int
-	messages             messages
-	run                  messageRun
-	reader               wire.Reader
-	retainer             wire.Retainer
+	// handledTotal is the sum of the budgets that handleInput has used.
+	handledTotal uint64
+	messages     messages
+	run          messageRun
+	reader       wire.Reader
+	retainer     wire.Retainer
 
 	batchers             []*replication.Batcher
 	proposals            []proposal
@@ -138,6 +140,14 @@ func (e *Executor) handleInput(budget int) {
 			e.handledCount = 0
 		}
 	}
+	e.handledTotal += uint64(budget - e.budget)
+}
+
+// GetHandledCount returns the number of messages and requests so far, in the units of the budget of Receive.
+func (e *Executor) GetHandledCount() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.handledTotal
 }
 
 func (e *Executor) handleEvent(input *event) {

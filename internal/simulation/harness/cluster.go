@@ -1,4 +1,4 @@
-// Package harness runs real engines on one thread, on simulated clocks, links and disks.
+// Package harness runs real engines on one thread, on simulated clocks, processors, links and disks.
 //
 // Invariant: an execution is a function of its Config and of the calls made on its Cluster. All
 // randomness comes from Cluster.GetRandom, and at most one goroutine runs at any moment.

@@ -38,6 +38,9 @@ func (t *throttle) tryStep(c *Cluster) (isAllowed bool) {
 
 // runExecutors runs a step of each executor now or, as a thread of its own would, after later iterations of the loop.
 func (p *process) runExecutors() (hasMore bool) {
+	if p.hasFiniteProcessor() {
+		return p.startExecutorSteps()
+	}
 	c := p.node.cluster
 	for index, executor := range p.engine.GetExecutors() {
 		switch {

@@ -42,6 +42,9 @@ type Link struct {
 	// connection is the latest connection between the two nodes. Both directions share it.
 	connection *connection
 	isDialing  bool
+
+	shaper                 shaper
+	sentBytes, queuedBytes int
 }
 
 // connection is a socket between two processes.
@@ -136,7 +139,8 @@ func (p *process) sendFrame(peer ident.NodeID, frame []byte) {
 	if p.connections[peer-1] == nil && !link.dialPeer() {
 		return
 	}
-	link.transmitFrame(p.connections[peer-1], frame)
+	p.chargeFrame(len(frame))
+	link.queueFrame(p.connections[peer-1], bytes.Clone(frame))
 }
 
 // dialPeer connects the link's sender. If the receiver is stopped, the sender gets a link-down event.
@@ -187,7 +191,6 @@ func (l *Link) transmitFrame(used *connection, frame []byte) {
 }
 
 func (l *Link) scheduleDelivery(used *connection, frame []byte, delay time.Duration) {
-	frame = bytes.Clone(frame)
 	l.from.cluster.Schedule(delay, func() { l.deliverFrame(used, frame) })
 }
 
@@ -203,6 +206,7 @@ func (l *Link) deliverFrame(used *connection, frame []byte) {
 	default:
 		receiver.setConnection(l.from.id, used)
 		receiver.enqueueInput(func() {
+			receiver.chargeFrame(len(frame))
 			borrowed := wire.Writer{Data: bytes.Clone(frame)}
 			receiver.engine.HandleFrame(l.from.id, borrowed.Data)
 			if len(frame) <= wire.MaxBorrowedBytes {

@@ -3,13 +3,13 @@ package harness
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -40,6 +40,13 @@ type Node struct {
 	storeStalledUntil time.Duration
 	process           *process
 	wasSuperseded     bool
+
+	processor             Processor
+	processorStalledUntil time.Duration
+	loopBusyTime          time.Duration
+	executorBusyTimes     [engine.ExecutorCount]time.Duration
+	// shaper is the node's network interface.
+	shaper shaper
 }
 
 // process is one lifetime of an engine.
@@ -62,6 +69,7 @@ type process struct {
 	hasParallelExecutors    bool
 	isExecutorDelayed       [engine.ExecutorCount]bool
 	throttles               [engine.ExecutorCount]throttle
+	threads
 }
 
 func newNode(c *Cluster, id ident.NodeID, layout *topology.Topology) *Node {
@@ -97,8 +105,8 @@ func (n *Node) Start() {
 	p := &process{node: n, connections: make([]*connection, len(c.nodes)), hasParallelExecutors: c.random.IntN(4) != 0}
 	config := engine.Config{
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
-		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: [...]activity.Scheduler{p, p},
-		Instance: n.disk.GetInstance(), SaveInstance: n.disk.SaveInstance,
+		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: p.listSchedulers(),
+		Instance: n.disk.GetInstance(), SaveInstance: n.disk.SaveInstance, GetQueuedBytes: p.getUnwrittenBytes,
 		Procedures: c.config.Procedures, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 	}
 	for index := range config.Seed {
@@ -230,18 +238,27 @@ func (p *process) enqueueInput(deliver func()) {
 	p.wakeLoop()
 }
 
+func (p *process) deliverInputs() {
+	count := 0
+	for ; count < len(p.inputs) && p.getLoopDelay() < maxInputCost; count++ {
+		p.inputs[count]()
+	}
+	p.inputs = slices.Delete(p.inputs, 0, count)
+}
+
 // runLoop is one iteration of the node's loop.
 func (p *process) runLoop() {
 	if p.isCrashed || p.isPaused {
 		return
 	}
-	for _, deliver := range p.inputs {
-		deliver()
+	if delay := p.getLoopDelay(); delay > 0 {
+		p.scheduleLoop(delay)
+		return
 	}
-	clear(p.inputs)
-	p.inputs = p.inputs[:0]
+	p.deliverInputs()
 	p.engine.Distribute()
-	hasMore := p.runExecutors()
+	p.chargeBacklogs()
+	hasMore := p.runExecutors() || len(p.inputs) > 0
 	next, err := p.engine.Flush()
 	if errors.Is(err, errInjected) || errors.Is(err, instance.ErrSuperseded) {
 		p.node.wasSuperseded = p.node.wasSuperseded || errors.Is(err, instance.ErrSuperseded)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 )
 
@@ -142,8 +143,24 @@ func (p *parker) Unpark() {
 	}
 }
 
+// scheduler is the activity.Scheduler of one executor.
+type scheduler struct {
+	*process
+	index int
+}
+
+func (p *process) listSchedulers() (schedulers [engine.ExecutorCount]activity.Scheduler) {
+	for index := range schedulers {
+		schedulers[index] = scheduler{process: p, index: index}
+	}
+	return schedulers
+}
+
 // Spawn implements activity.Scheduler.
-func (p *process) Spawn(body activity.Task) { p.node.cluster.spawnTask(p, body.Run) }
+func (s scheduler) Spawn(body activity.Task) {
+	s.unchargedTaskCounts[s.index]++
+	s.node.cluster.spawnTask(s.process, body.Run)
+}
 
 // NewParker implements activity.Scheduler.
 func (p *process) NewParker() activity.Parker { return p.node.cluster.newParker() }
