@@ -22,6 +22,8 @@ const (
 	clientTimeout, maxRetryAfter = 5 * time.Second, 400 * time.Millisecond
 	// headroom is the ratio of a limited resource's capacity to its use by the steady load.
 	headroom = 1.3
+	// counterCount is the number of records at a site. Their names are numbers.
+	counterCount = 200
 )
 
 // fixture is a running cluster on a ring with round trips of 10 to 80 ms. Sites are numbered from 0.
@@ -68,7 +70,23 @@ func startFixture(t *testing.T, siteCount int, hasRelays bool) *fixture {
 			t.Fatalf("node %d did not settle", node.GetID())
 		}
 	}
+	for site := range siteCount {
+		f.createCounters(site)
+	}
 	return f
+}
+
+func (f *fixture) createCounters(site int) {
+	var calls []activity.Call
+	for index := range counterCount {
+		calls = append(calls, f.newCall(site, protocol.Operation{Kind: protocol.OperationPut, Key: protocol.Key{Name: strconv.Itoa(index)},
+			Value: protocol.Value{Kind: protocol.ValueCounter}}))
+	}
+	var err *txerror.Error
+	client := f.Spawn(func() { err = f.runFanOut(site, "", calls) })
+	if !f.RunUntil(time.Minute, client.IsDone) || err != nil {
+		f.t.Fatalf("create the counters of site %d: %v", site, err)
+	}
 }
 
 var seed = flag.Uint64("seed", 0, "the seed of every cluster")
@@ -105,7 +123,7 @@ func (f *fixture) newAdd(site int, name string) activity.Call {
 func (f *fixture) drawCalls(firstSite, width int) (calls []activity.Call) {
 	random := f.GetRandom()
 	for _, index := range random.Perm(len(f.layout.Sites) - firstSite)[:width] {
-		calls = append(calls, f.newAdd(firstSite+index, strconv.Itoa(random.IntN(200))))
+		calls = append(calls, f.newAdd(firstSite+index, strconv.Itoa(random.IntN(counterCount))))
 	}
 	return calls
 }
