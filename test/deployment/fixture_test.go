@@ -87,8 +87,11 @@ func newDeployment(t *testing.T, settings string, extraNodeCount int) *deploymen
 		d.nodes = append(d.nodes, &node{address: member.ClientAddress, peerAddress: member.PeerAddress, directory: t.TempDir()})
 		members[index%len(sites)] += fmt.Sprintf("{name = 'node-%d', client-address = %q, peer-address = %q},", index, member.ClientAddress, member.PeerAddress)
 	}
-	// The long deadline keeps a hold from expiring because the test's own process was slow.
-	topology := "cluster-id = 'test'\ndeadline = '10s'\nlog-level = 'debug'\n" + settings + "\n"
+	if !strings.HasPrefix(settings, "deadline") {
+		// The long deadline keeps a hold from expiring because the test's own process was slow.
+		settings = "deadline = '10s'\n" + settings
+	}
+	topology := "cluster-id = 'test'\nlog-level = 'debug'\n" + settings + "\n"
 	for index, site := range sites {
 		topology += fmt.Sprintf("[[sites]]\nname = %q\ncoordinators = 1\nnodes = [%s]\n", site, members[index])
 	}

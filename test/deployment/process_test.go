@@ -102,7 +102,8 @@ func TestSlowerHeartbeatsOfOneNodeCauseNoElection(t *testing.T) {
 
 func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 	const maxTransactionCount = 400
-	d := startDeployment(t, "[tuning]\n"+slowElectionTuning, 0)
+	// No transaction expires, so the heap fills at any request rate, and only the aborts free it.
+	d := startDeployment(t, "deadline = '30m'\n[tuning]\n"+slowElectionTuning, 0)
 	d.stopNode(0)
 	d.startNode(0, "1", func(process *exec.Cmd) { process.Env = append(process.Env, "GOMEMLIMIT=128MiB") })
 	d.waitUntilSettled()
