@@ -128,3 +128,55 @@ func TestNewCoordinatorAcknowledgesRelease(t *testing.T) {
 	s.waitForResponse(s.abortHold(nodeP, handle))
 	s.beginRoot(nodeB).requireNoSkip()
 }
+
+func withLazyElimination(config *harness.Config) {
+	config.Settings.Elimination = protocol.EliminationLazy
+}
+
+func TestLazyReleaseAcknowledgedByTime(t *testing.T) {
+	s := newScenario(t, withLazyElimination)
+	handle := s.openHold()
+	s.partitionNode(nodeA, nodeX)
+	wait := s.abortHold(nodeA, handle)
+	if !s.runUntil(3*deadline, wait.IsDone) {
+		s.restoreLinks()
+		s.waitForResponse(wait)
+	}
+	s.beginRoot(nodeB).requireNoSkip()
+}
+
+// The wait starts after the coordinator has discarded the list of participants.
+func TestLazyReleaseOfForgottenTransaction(t *testing.T) {
+	s := newScenario(t, withLazyElimination)
+	handle := s.openHold()
+	s.partitionNode(nodeA, nodeX)
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: handle})
+	s.runFor(3 * deadline)
+	wait := s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestAwaitRelease, Handle: handle})
+	if !s.runUntil(deadline, wait.IsDone) {
+		s.restoreLinks()
+		s.waitForResponse(wait)
+	}
+	s.beginRoot(nodeB).requireNoSkip()
+}
+
+// Only the lost reply of the call at Y names X, so the root does not know that participant.
+func TestLazyReleaseOmitsUnknownShard(t *testing.T) {
+	s := newScenario(t, withLazyElimination)
+	handle, caller := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle, s.newActor()
+	s.submitBody(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardY}, caller.runBody)
+	nested := caller.waitUntilStarted().callShard(shardX)
+	nested.writeRecords(1, x)
+	nested.returnFromBody(nil)
+	s.runFor(deliveryDelay)
+	s.crashNode(nodeY)
+	s.partitionNode(nodeA, nodeX)
+	wait := s.abortHold(nodeA, handle)
+	if !s.runUntil(3*deadline, wait.IsDone) {
+		s.restoreLinks()
+		s.waitForResponse(wait)
+	}
+	if locks := s.cluster.GetNode(nodeX).GetEngine().DescribeTransaction(handle.Transaction, 1).Locks; len(locks) > 0 {
+		t.Fatalf("X has %d locks of a transaction whose release was acknowledged, expected 0", len(locks))
+	}
+}

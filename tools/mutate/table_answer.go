@@ -22,5 +22,10 @@ func listSkipMutants() []mutant {
 		newMutant("abort-acknowledged-before-release", replaceText("engine/activity/root.go", "t.runtime.trackRelease(t.id, t.timestamp)", "")),
 		newMutant("release-acknowledged-before-logged", replaceText("engine/shard/release.go", "l.requestReadIndex()", "0")),
 		newMutant("new-coordinator-acknowledges-release", disableCondition("engine/activity/release.go", "id.Term < leader.GetTerm()")),
+		newMutant("lazy-release-acknowledged-by-time",
+			replaceText("engine/activity/release.go", "p.isListed && len(p.waiters) == 0", "env.Clock.GetNow() >= p.releaseAt")),
+		newMutant("lazy-release-of-forgotten-transaction", disableCondition("engine/activity/release.go", "!r.env.Policy.ExpiresLocks")),
+		newMutant("lazy-release-omits-unknown-shard",
+			insertAfter("engine/activity/release.go", "case !slices.ContainsFunc(t.GetFailures(), isAborted)", " || true")),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -22,12 +23,13 @@ const releaseQueryInterval = 250 * time.Millisecond
 type pendingRelease struct {
 	runtime *Runtime
 	id      ident.TransactionID
-	// releaseAt is an upper bound of the transaction's release times.
+	// releaseAt is an upper bound of the transaction's release times. It is unused if locks do not expire.
 	releaseAt clock.Timestamp
-	// shards has the participants that have not acknowledged. It is empty while they are not all known.
-	shards  []ident.GroupID
-	waiters []*releaseWaiter
-	timer   timer.Timer
+	// isListed reports that shards has every shard that may hold a lock and has not acknowledged.
+	isListed bool
+	shards   []ident.GroupID
+	waiters  []*releaseWaiter
+	timer    timer.Timer
 }
 
 // releaseWaiter is a RequestAwaitRelease that has no response yet. It implements Ticket.
@@ -47,7 +49,7 @@ func (w *releaseWaiter) Cancel() {
 // nil if their release time has passed.
 func (r *Runtime) trackRelease(id ident.TransactionID, abortedAt clock.Timestamp) *pendingRelease {
 	releaseAt := abortedAt.Add(r.env.Policy.Deadline + r.env.Policy.ReleaseDelay)
-	if r.env.Clock.GetNow() >= releaseAt {
+	if r.env.Policy.ExpiresLocks && r.env.Clock.GetNow() >= releaseAt {
 		return nil
 	}
 	if r.pendingReleases == nil {
@@ -65,18 +67,32 @@ func (t *root) listReleasedShards() {
 	p := t.runtime.pendingReleases[t.id]
 	// An aborted call may not have replied, so its own calls may have locks at shards that the root does not know.
 	isAborted := func(failure nesting.Fact) bool { return failure.Status == nesting.Aborted }
-	if p == nil || slices.ContainsFunc(t.GetFailures(), isAborted) {
+	switch {
+	case p == nil:
 		return
-	}
-	for _, participant := range t.participants {
-		p.shards = append(p.shards, participant.Shard)
-	}
-	if len(p.shards) == 0 {
-		p.releaseAt = env.Clock.GetNow()
+	case !slices.ContainsFunc(t.GetFailures(), isAborted):
+		p.isListed = true
+		for _, participant := range t.participants {
+			p.shards = append(p.shards, participant.Shard)
+		}
+	case env.Policy.ExpiresLocks:
+		return
+	default:
+		p.listAllShards()
 	}
 	if len(p.shards) == 0 || len(p.waiters) > 0 {
 		t.leader.FlushOutcomes()
 		env.Timers.Set(&p.timer, env.Clock.GetNow(), p)
+	}
+}
+
+// listAllShards replaces the wait for the release time if locks do not expire and the participants are unknown.
+func (p *pendingRelease) listAllShards() {
+	p.isListed = true
+	for _, group := range p.runtime.env.Topology.Groups {
+		if group.Role == topology.RoleShard {
+			p.shards = append(p.shards, group.ID)
+		}
 	}
 }
 
@@ -92,6 +108,10 @@ func (r *Runtime) awaitRelease(leader *coordinator.Leader, request *protocol.Req
 	}
 	id := request.Handle.Transaction
 	p := r.pendingReleases[id]
+	if p == nil && !r.env.Policy.ExpiresLocks {
+		p = r.trackRelease(id, r.env.Clock.GetNow())
+		p.listAllShards()
+	}
 	if p == nil && id.Term < leader.GetTerm() {
 		p = r.trackRelease(id, leader.GetTermStart())
 	}
@@ -112,6 +132,9 @@ func (r *Runtime) awaitRelease(leader *coordinator.Leader, request *protocol.Req
 // sendQueries queries the remaining shards if a client waits, and sets the timer.
 func (p *pendingRelease) sendQueries() {
 	env, due := p.runtime.env, p.releaseAt
+	if !env.Policy.ExpiresLocks {
+		due = env.Clock.GetNow().Add(env.Policy.Deadline)
+	}
 	if len(p.waiters) > 0 {
 		due = min(due, env.Clock.GetNow().Add(releaseQueryInterval))
 		for _, shard := range p.shards {
@@ -121,10 +144,23 @@ func (p *pendingRelease) sendQueries() {
 	env.Timers.Set(&p.timer, due, p)
 }
 
+// mayFinish reports that no shard can have a lock, or that a later awaitRelease can start anew.
+func (p *pendingRelease) mayFinish() bool {
+	env := p.runtime.env
+	switch {
+	case p.isListed && len(p.shards) == 0:
+		return true
+	case env.Policy.ExpiresLocks:
+		return env.Clock.GetNow() >= p.releaseAt
+	default:
+		return p.isListed && len(p.waiters) == 0
+	}
+}
+
 // HandleTimer implements timer.Handler.
 func (p *pendingRelease) HandleTimer() {
 	env := p.runtime.env
-	if env.Clock.GetNow() >= p.releaseAt {
+	if p.mayFinish() {
 		p.finishRelease(protocol.Response{Outcome: protocol.OutcomeAborted})
 		return
 	}
