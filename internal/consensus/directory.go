@@ -193,8 +193,11 @@ func (h *Host) markUnsettled(e *directoryEntry) {
 	}
 }
 
-// HasUnsettledReplica reports that the node is about to start or delete a replica.
-func (h *Host) HasUnsettledReplica() bool { return len(h.directory.unsettled) > 0 }
+// HasUnsettledReplica reports that the node is about to start or delete a replica, or to change a group's members.
+func (h *Host) HasUnsettledReplica() bool {
+	isChanging := func(g *group) bool { return g.isServing && g.hasPendingDescriptor() }
+	return len(h.directory.unsettled) > 0 || slices.ContainsFunc(h.groups, isChanging)
+}
 
 // HasUnstartedVoter reports that the node is a voter of a group that GetStatus does not list yet.
 func (h *Host) HasUnstartedVoter() bool {

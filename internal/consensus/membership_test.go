@@ -118,6 +118,22 @@ func TestRemovedMemberMustReport(t *testing.T) {
 	}
 }
 
+// The demotion of node 3 commits with node 3's own acknowledgement, after node 2 has failed. Node 2 and a node 1 with an
+// old disk could not distinguish a promotion by nodes 1 and 3 from the death of node 3, so the group waits.
+func TestVoterFailsDuringDemotionOfAnother(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	requireEqual(t, "error", c.proposeState(1, 3, learner), nil)
+	requireEqual(t, "HasUnsettledReplica", c.getNode(1).host.HasUnsettledReplica(), true)
+	c.isolateNode(2)
+	c.waitUntil("the demotion commits", func() bool { return !c.getDescriptor(1).HasVoter(3) })
+	requireEqual(t, "error", c.proposeState(1, 3, voter), nil)
+	c.runFor(5 * time.Second)
+	requireEqual(t, "state of node 3", c.getDescriptor(1).GetMemberState(3), learner)
+	c.healLinks()
+	c.commitProposals(c.waitForLeader(1), 1)
+	c.waitForRecovery(1, 2, 3)
+}
+
 func TestRemovalInOneEntry(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
 	c.requireRefusal(c.proposeState(1, 3, absent), "node 3 must first become a learner")

@@ -111,6 +111,8 @@ type injector struct {
 	nodes         map[*harness.Node]*nodeFaults
 	pausedCount   int
 	lastResume    time.Duration
+	// effectsEndAt is the time of the last restart or delayed frame that an ended fault has scheduled.
+	effectsEndAt time.Duration
 }
 
 type nodeFaults struct {
@@ -136,6 +138,14 @@ func (i *injector) startFaults() {
 		i.scheduleRandomFault()
 	}
 }
+
+// extendEffects records that an ended fault acts for another delay.
+func (i *injector) extendEffects(delay time.Duration) {
+	i.effectsEndAt = max(i.effectsEndAt, i.cluster.GetTime()+delay)
+}
+
+// waitForEffects runs the cluster until the ended faults have no restart or delayed frame outstanding.
+func (i *injector) waitForEffects() { i.cluster.RunFor(max(i.effectsEndAt-i.cluster.GetTime(), 0)) }
 
 // stopFaults ends every fault. Clock offsets remain.
 func (i *injector) stopFaults() {

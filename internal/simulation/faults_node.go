@@ -35,7 +35,9 @@ func (i *injector) crashCluster(faultTarget) func() {
 	}
 	return func() {
 		for _, node := range i.cluster.GetNodes() {
-			i.cluster.Schedule(delay+i.drawDuration(time.Millisecond, time.Second), func() { i.startNode(node) })
+			startDelay := delay + i.drawDuration(time.Millisecond, time.Second)
+			i.cluster.Schedule(startDelay, func() { i.startNode(node) })
+			i.extendEffects(startDelay)
 		}
 	}
 }

@@ -118,6 +118,10 @@ func (s *simulation) runPhases() error {
 		s.waitUntil("a topology goal", func() bool { return changes.reachedCount > count })
 	}
 
+	if s.config.HasOutage && s.config.Settings.ReplacementDelay == shortReplacementDelay {
+		// The outage must be the only fault, because a group that has demoted another voter needs the absent node (rule N3).
+		s.faults.waitForEffects()
+	}
 	s.waitUntilSettled()
 	nodes, endOutage := cluster.GetNodes(), func() {}
 	if s.config.HasOutage {

@@ -1,0 +1,45 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+)
+
+func startSimulation(t *testing.T) *simulation {
+	s, err := newSimulation(1, nil, &Statistics{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := s.cluster.Close(phaseTimeout); err != nil {
+			t.Error(err)
+		}
+	})
+	s.startCluster()
+	return s
+}
+
+func TestEndedClusterCrashDoesNotRestartAbsentNode(t *testing.T) {
+	s := startSimulation(t)
+	s.runEvent(s.faults.crashCluster(faultTarget{}))
+	s.faults.waitForEffects()
+	absent := s.cluster.GetNode(1)
+	absent.Crash(false)
+	s.cluster.RunFor(maxFaultDuration)
+	if !absent.IsStopped() {
+		t.Error("node 1 has restarted, expected it to stay absent")
+	}
+}
+
+func TestEffectsOfLinkFaultIncludeDelayedFrames(t *testing.T) {
+	const delay = 3 * time.Second
+	s := startSimulation(t)
+	s.runEvent(s.faults.setLinkFault(faultTarget{s.cluster.GetNode(1), 2}, harness.LinkFault{ExtraDelay: delay}))
+	endTime := s.cluster.GetTime()
+	s.faults.waitForEffects()
+	if elapsed := s.cluster.GetTime() - endTime; elapsed != delay {
+		t.Errorf("waitForEffects took %s, expected %s", elapsed, delay)
+	}
+}
