@@ -1,10 +1,7 @@
 package freight
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math"
 
@@ -16,25 +13,20 @@ func adjustInventory(ctx context.Context, tx *fencetx.Tx, request inventoryReque
 	if err := request.validateAdjustment(); err != nil {
 		return 0, err
 	}
-	digest := sha256.Sum256(appendItems(nil, request.items))
-	id := idInsert{key: fencetx.Key{Name: adjustmentPrefix + request.id}, record: append([]byte{recordVersion}, digest[:]...)}
+	id := newRequestID(adjustmentPrefix+request.id, appendItems(nil, request.items))
 	operations := appendItemOperations(nil, request.items, operationAdjust)
 
 	outcomes, err := executeWithID(ctx, tx, operations, &id, nil)
-	switch reason, isSameContent := bytes.CutPrefix(id.Existing, id.record); {
-	case !id.Exists:
-	case !isSameContent:
-		return 0, newError(ErrIDReused, "id %q belongs to an adjustment with other changes", request.id)
-	case len(reason) > 0:
-		return 0, newError(errAlreadyRejected, "%s", reason)
-	default:
-		return 0, id.RecordError(nil, errAlreadyCommitted)
-	}
+	return recordCount(len(request.items)), id.finishRequest("id", request.id, interpretChanges(operations, outcomes, err))
+}
+
+// interpretChanges is interpretOutcomes for an adjustment. err is the error of a failed call.
+func interpretChanges(operations []operation, outcomes []outcome, err error) error {
 	for _, result := range outcomes {
 		op := &operations[result.index]
 		switch {
 		case result.isUnknownRecord():
-			return 0, newUnknownRecordError(fmt.Sprintf("changes[%d]", op.entryIndex), "id", op.key, result.status)
+			return newUnknownRecordError(fmt.Sprintf("changes[%d]", op.entryIndex), "id", op.key, result.status)
 		case err != nil || result.status != outcomeRefused:
 			// As for a booking, a failed call may be the one that would have found the ID.
 		case op.number > 0:
@@ -43,10 +35,7 @@ func adjustInventory(ctx context.Context, tx *fencetx.Tx, request inventoryReque
 			err = newShortageError(op.key, uint64(-op.number))
 		}
 	}
-	if errors.Is(err, errRejected) {
-		err = id.RecordError(append(id.record, err.Error()...), err)
-	}
-	return recordCount(len(request.items)), err
+	return err
 }
 
 func (r *inventoryRequest) validateAdjustment() error {

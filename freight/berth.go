@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/galloway-freight/fencetx"
 )
@@ -136,6 +134,14 @@ func claimOverlapping(ctx context.Context, tx *fencetx.Tx, booking *Booking, cho
 	return nil
 }
 
+// appendReleases appends the release of each berth request of booking.
+func appendReleases(operations []operation, booking *Booking) []operation {
+	for index := range booking.Berths {
+		operations = append(operations, newReleaseOperation(booking, index))
+	}
+	return operations
+}
+
 // newReleaseOperation returns the release of a berth request, addressed to its first choice.
 func newReleaseOperation(booking *Booking, requestIndex int) operation {
 	claim := newBerthClaim(booking, requestIndex)
@@ -209,16 +215,4 @@ func selectWindows(requests []BerthRequest, choices string) []BerthWindow {
 		windows[index] = requests[index].Choices[choices[index]]
 	}
 	return windows
-}
-
-func newBerthsTakenError(booking *Booking, requestIndex int) error {
-	var descriptions []string
-	for _, choice := range booking.Berths[requestIndex].Choices {
-		descriptions = append(descriptions, fmt.Sprintf("berth %q window %d at site %q", choice.Berth, choice.Window, choice.Site))
-	}
-	state := "taken"
-	if booking.SkipLocked {
-		state = "taken or locked"
-	}
-	return newError(errRejected, "every choice of berths[%d] is %s: %s", requestIndex, state, strings.Join(descriptions, ", "))
 }

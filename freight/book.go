@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/galloway-freight/fencetx"
@@ -37,14 +36,14 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest, limit
 	}
 	err = interpretOutcomes(booking, plan.operations, outcomes, err, choices)
 	if err == nil && request.rejection != "" {
-		err = newError(errRejected, "%s", request.rejection)
+		err = newError(ErrRejected, "%s", request.rejection)
 	}
 	if err == nil {
 		err = claimOverlapping(ctx, tx, booking, choices)
 	}
 	switch {
-	case errors.Is(err, errRejected):
-		err = plan.id.RecordError(append(encodeRejectionPrefix(booking), err.Error()...), err)
+	case errors.Is(err, ErrRejected):
+		err = plan.id.RecordError(encodeRejection(booking, err.Error()), err)
 	case errors.Is(err, fencetx.ErrConflict) && request.contention == contentionBrief:
 		err = errStockUncertain
 	case errors.Is(err, errStockUncertain):
@@ -73,7 +72,7 @@ func (p *bookingPlan) planBooking(request *bookRequest) {
 	keys.names.Grow(typicalNameBytes*operationCount + len(booking.ID))
 
 	p.id.booking, p.id.key = *booking, keys.buildKey("", bookingPrefix, booking.ID)
-	p.id.record = appendBookingRecord(p.id.record[:0], StatusCommitted, booking)
+	p.id.record = appendBookingRecord(p.id.record[:0], &StoredBooking{Status: StatusCommitted, Booking: *booking})
 	p.operations = p.operations[:0]
 	if request.rejection != "" {
 		return
@@ -84,6 +83,11 @@ func (p *bookingPlan) planBooking(request *bookRequest) {
 		addKind = operationAdd
 	}
 	operations = appendCounterOperations(operations, &keys, booking, addKind, -1)
+	p.operations = appendBerthOperations(operations, &keys, booking)
+}
+
+// appendBerthOperations appends the checks and claims of booking, except those of claimOverlapping.
+func appendBerthOperations(operations []operation, keys *keyBuilder, booking *Booking) []operation {
 	for requestIndex, berth := range booking.Berths {
 		// Every choice is checked, so that an unknown berth is an error whether or not the fallback reaches it.
 		for choiceIndex, choice := range berth.Choices {
@@ -95,7 +99,7 @@ func (p *bookingPlan) planBooking(request *bookRequest) {
 				key: keys.buildWindowKey(berth.Choices[0])})
 		}
 	}
-	p.operations = operations
+	return operations
 }
 
 // appendCounterOperations appends an operation for each slot request and for the payment. Its number is
@@ -125,6 +129,8 @@ func interpretOutcomes(booking *Booking, operations []operation, outcomes []outc
 			uncertainty = errStockUncertain
 		case result.status == outcomeDone:
 			choices[op.entryIndex] = byte(result.number)
+		case op.number > 0:
+			return newOverflowError(op.key, op.number)
 		case rejection != nil:
 		case op.kind == operationClaim:
 			rejection = newBerthsTakenError(booking, int(op.entryIndex))
@@ -147,19 +153,6 @@ func newUnknownBookingRecordError(op *operation, status outcomeStatus) error {
 	return newUnknownRecordError(entry, kind.String(), op.key, status)
 }
 
-// matchBookingRecord returns the status in record, or ErrIDReused if its content is not that of booking, or
-// errAlreadyRejected with the recorded reason.
-func matchBookingRecord(booking *Booking, record string) (Status, error) {
-	stored, err := decodeBookingRecord(booking.ID, record)
-	if err != nil || record == string(appendBookingRecord(make([]byte, 0, typicalRecordBytes), stored.Status, booking)) {
-		return stored.Status, err
-	}
-	if strings.HasPrefix(record, string(encodeRejectionPrefix(booking))) {
-		return stored.Status, newError(errAlreadyRejected, "%s", stored.Rejection)
-	}
-	return stored.Status, newError(ErrIDReused, "id %q belongs to a booking with other content", booking.ID)
-}
-
 // inspectBooking runs in a snapshot after book aborted without an answer. In one round it finds the state
 // of an existing booking or, under contention, a shortage that rejects an absent one. It returns
 // StatusAbsent if it finds neither.
@@ -180,13 +173,16 @@ func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (b
 	if values[0].status == outcomeAbsent {
 		return bookingState{}, findShortage(operations[firstCounterIndex:], values[firstCounterIndex:])
 	}
-	status, err := matchBookingRecord(booking, values[0].data)
-	if err != nil || status == StatusCancelled {
-		return bookingState{status: status}, err
+	stored, err := matchBookingRecord(booking, values[0].data)
+	if err != nil || !stored.Status.IsActive() {
+		return newBookingState(&stored, ""), err
+	}
+	if stored.Revision > 0 {
+		return readBookingState(ctx, tx, rawString(booking.ID))
 	}
 	choices := make([]byte, len(booking.Berths))
 	copyFallbacks(choices, operations[1:firstCounterIndex], values[1:])
-	return bookingState{status: status, choices: string(choices)}, nil
+	return newBookingState(&stored, string(choices)), nil
 }
 
 // findShortage returns a rejection if a counter's value is below the sum of the numbers of its reads.

@@ -2,58 +2,38 @@ package freight
 
 import (
 	"context"
-	"errors"
 
 	"github.com/galloway-freight/fencetx"
 )
 
-// cancelBooking is the root of a cancel. It returns 1 if it cancelled the booking, and 0 for a repeat.
-func cancelBooking(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (recordCount, error) {
+// cancelBooking is the root of a cancel.
+func cancelBooking(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
 	if err := validateName("bookingId", string(bookingID)); err != nil {
-		return 0, err
+		return transition{}, err
 	}
 	return cancelAtShardProcedure.Call(ctx, tx, GetBookingKey(string(bookingID)), bookingID)
 }
 
 // cancelAtShard runs at the booking's record, whose exclusive lock makes the refund happen exactly once.
-func cancelAtShard(ctx context.Context, tx *fencetx.Tx, input rawString) (recordCount, error) {
-	bookingID := string(input)
-	key := GetBookingKey(bookingID)
-	record, err := tx.Get(ctx, key, fencetx.ForUpdate())
-	if errors.Is(err, fencetx.ErrNotFound) {
-		return 0, newBookingNotFoundError(bookingID)
-	} else if err != nil {
-		return 0, err
+func cancelAtShard(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
+	stored, err := lockBooking(ctx, tx, string(bookingID))
+	if err != nil || !stored.Status.IsActive() {
+		return transition{status: stored.Status, isRepeat: true}, err
 	}
-	stored, err := decodeBookingRecord(bookingID, string(record))
-	if err != nil || stored.Status == StatusCancelled {
-		return 0, err
-	}
-	if stored.Status == StatusAbsent {
-		return 0, newBookingNotFoundError(bookingID)
+	return transition{status: StatusCancelled}, endBooking(ctx, tx, &stored, StatusCancelled)
+}
+
+// endBooking gives an active booking its final status, and returns its slots, windows and money.
+func endBooking(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, status Status) error {
+	stored.Status = status
+	if err := putBooking(ctx, tx, stored); err != nil {
+		return err
 	}
 	booking := &stored.Booking
-	if err := tx.Put(ctx, key, appendBookingRecord(record[:0], StatusCancelled, booking)); err != nil {
-		return 0, err
-	}
-
 	operations := make([]operation, 0, len(booking.Slots)+1+len(booking.Berths))
 	var keys keyBuilder
 	keys.names.Grow(typicalNameBytes * cap(operations))
-	operations = appendCounterOperations(operations, &keys, booking, operationAdd, 1)
-	for index := range booking.Berths {
-		operations = append(operations, newReleaseOperation(booking, index))
-	}
+	operations = appendReleases(appendCounterOperations(operations, &keys, booking, operationAdd, 1), booking)
 	outcomes, err := executeOperations(ctx, tx, operations)
-	if err != nil {
-		return 0, err
-	}
-	if len(outcomes) > 0 {
-		result, op := outcomes[0], &operations[outcomes[0].index]
-		if result.isUnknownRecord() {
-			return 0, newUnknownBookingRecordError(op, result.status)
-		}
-		return 0, newOverflowError(op.key, op.number)
-	}
-	return 1, nil
+	return interpretOutcomes(booking, operations, outcomes, err, nil)
 }

@@ -65,15 +65,15 @@ func (c *Client) runBook(ctx context.Context, request bookRequest, result Result
 func (c *Client) resolveBooking(ctx context.Context, request bookRequest, result *Result, attempt func(bookRequest) (bookingState, error)) error {
 	for {
 		state, err := attempt(request)
-		if errors.Is(err, errAlreadyCommitted) || errors.Is(err, errStockUncertain) || errors.Is(err, errStockPending) {
+		if errors.Is(err, ErrAlreadyCommitted) || errors.Is(err, errStockUncertain) || errors.Is(err, errStockPending) {
 			request.contention = contentionLasting
-			if errors.Is(err, errAlreadyCommitted) {
+			if errors.Is(err, ErrAlreadyCommitted) {
 				request.contention = contentionUnknown
 			}
 			var info fencetx.RunInfo
 			state, err = inspectProcedure.Run(ctx, c.cluster, request, fencetx.WithSnapshot(), fencetx.WithInfo(&info))
 			switch {
-			case errors.Is(err, errRejected):
+			case errors.Is(err, ErrRejected):
 				// A snapshot cannot record its rejection, so the next attempt does (rule N5).
 				request.rejection = getRejectionReason(err)
 				continue
@@ -87,13 +87,23 @@ func (c *Client) resolveBooking(ctx context.Context, request bookRequest, result
 		if err != nil {
 			return err
 		}
-		result.Status, result.Berths = state.status, selectWindows(request.booking.Berths, state.choices)
-		return nil
+		return result.setState(&request.booking, state)
 	}
 }
 
-func isRejection(err error) bool {
-	return errors.Is(err, errRejected) || errors.Is(err, errAlreadyRejected)
+// setState copies the answer to a request with booking.
+func (r *Result) setState(booking *Booking, state bookingState) error {
+	if state.record == "" {
+		r.Status, r.Berths = state.status, selectWindows(booking.Berths, state.choices)
+		return nil
+	}
+	stored, err := decodeStoredBooking(booking.ID, state.record, state.choices)
+	r.setStoredBooking(&stored)
+	return err
+}
+
+func (r *Result) setStoredBooking(stored *StoredBooking) {
+	r.Status, r.Berths, r.ExpiresAt, r.Revision = stored.Status, stored.Berths, stored.ExpiresAt, stored.Revision
 }
 
 // finishResult turns a rejection, which a procedure returns as an error, into a Result.
@@ -102,17 +112,11 @@ func finishResult(result Result, err error) (Result, error) {
 		return result, err
 	}
 	result.Status, result.Reason, result.IsRepeat = StatusRejected, getRejectionReason(err), errors.Is(err, errAlreadyRejected)
-	result.Timestamp = 0
+	result.Rejection, result.Timestamp = GetRejection(err), 0
 	return result, nil
 }
 
-// getRejectionReason returns the procedure's message, without the error of a context that has ended since.
-func getRejectionReason(err error) string {
-	rejection, _ := errors.AsType[*fencetx.Error](err)
-	return rejection.Message
-}
-
-// GetBooking returns the status of a booking, or ErrBookingNotFound if it has not committed. It reads under a lock, so it reflects
+// GetBooking returns the status and content of a booking, or ErrBookingNotFound if it has not committed. It reads under a lock, so it reflects
 // every commit that any node has acknowledged, and the ID of an open hold is a conflict. ErrBookingNotFound
 // does not resolve an unknown outcome, because the booking may commit later.
 func (c *Client) GetBooking(ctx context.Context, bookingID string) (Result, error) {
@@ -125,15 +129,22 @@ func (c *Client) GetBooking(ctx context.Context, bookingID string) (Result, erro
 	if err != nil {
 		return Result{}, err
 	}
+	stored, err := decodeExistingBooking(bookingID, output)
+	if err != nil {
+		return Result{}, err
+	}
+	result.setStoredBooking(&stored)
+	result.Booking = &stored.Booking
+	return result, nil
+}
+
+// decodeExistingBooking decodes the output of readBookings for one ID, or returns ErrBookingNotFound.
+func decodeExistingBooking(bookingID string, output stringList) (StoredBooking, error) {
 	stored, err := decodeStoredBooking(bookingID, output[0], output[1])
 	if err == nil && stored.Status == StatusAbsent {
 		err = newBookingNotFoundError(bookingID)
 	}
-	if err != nil {
-		return Result{}, err
-	}
-	result.Status, result.Berths = stored.Status, stored.Berths
-	return result, nil
+	return stored, err
 }
 
 // ReadBookings returns the state and content of up to MaxRecords bookings from one snapshot, in order.
@@ -179,9 +190,9 @@ func (c *Client) Cancel(ctx context.Context, bookingID string) (Result, error) {
 	}
 	var result Result
 	err = repeatWhileUnknown(ctx, func() error {
-		cancelCount, err := runProcedure(ctx, c, cancelProcedure, rawString(bookingID), &result)
+		answer, err := runProcedure(ctx, c, cancelProcedure, rawString(bookingID), &result)
 		if err == nil {
-			result.Status, result.IsRepeat = StatusCancelled, cancelCount == 0
+			result.Status, result.IsRepeat = answer.status, answer.isRepeat
 		}
 		return err
 	})
@@ -220,7 +231,7 @@ func (c *Client) AdjustInventory(ctx context.Context, adjustmentID string, chang
 	var result Result
 	err := repeatWhileUnknown(ctx, func() error {
 		_, err := runProcedure(ctx, c, adjustProcedure, ids.inventory, &result)
-		if errors.Is(err, errAlreadyCommitted) {
+		if errors.Is(err, ErrAlreadyCommitted) {
 			err, result.IsRepeat = nil, true
 		}
 		if err == nil {

@@ -1,16 +1,11 @@
 package freight
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 )
-
-// recordVersion is the first byte of every stored booking, adjustment and berth.
-const recordVersion = 1
-
-// typicalRecordBytes sizes the buffers of a booking record. A longer one costs another allocation.
-const typicalRecordBytes = 1024
 
 // decoder reads the values that the append functions wrote. Its strings share the memory of data, so
 // decoding a message allocates once for all of them. After a failure every read returns a zero value.
@@ -127,6 +122,16 @@ func (d *decoder) readWindows(maxLength int) []BerthWindow {
 
 // appendContent encodes the fields that a repeat must match. Equal content has equal encodings.
 func appendContent(data []byte, booking *Booking) []byte {
+	return appendMetadata(appendRequests(data, booking), booking.Metadata)
+}
+
+func (d *decoder) readContent(booking *Booking) {
+	d.readRequests(booking)
+	booking.Metadata = d.readMetadata()
+}
+
+// appendRequests encodes the slots, the berths and the payment.
+func appendRequests(data []byte, booking *Booking) []byte {
 	data = appendIndex(data, len(booking.Slots))
 	for _, slot := range booking.Slots {
 		data = appendEntry(data, slot.Site, slot.Voyage, slot.Count)
@@ -138,7 +143,7 @@ func appendContent(data []byte, booking *Booking) []byte {
 	return appendEntry(data, booking.Payment.Site, booking.Payment.Account, booking.Payment.Amount)
 }
 
-func (d *decoder) readContent(booking *Booking) {
+func (d *decoder) readRequests(booking *Booking) {
 	booking.Slots = makeList[SlotRequest](d, MaxSlotRequests)
 	for index := range booking.Slots {
 		slot := &booking.Slots[index]
@@ -151,33 +156,27 @@ func (d *decoder) readContent(booking *Booking) {
 	booking.Payment.Site, booking.Payment.Account, booking.Payment.Amount = d.readEntry()
 }
 
-// appendBookingRecord appends the stored form of a committed or cancelled booking: the version, the status and
-// the content. The ID is in the key.
-func appendBookingRecord(data []byte, status Status, booking *Booking) []byte {
-	return appendContent(append(data, recordVersion, byte(status)), booking)
+// appendMetadata encodes the entries in the order of their keys.
+func appendMetadata(data []byte, metadata map[string]string) []byte {
+	data = appendIndex(data, len(metadata))
+	if len(metadata) == 0 {
+		return data
+	}
+	for _, key := range slices.Sorted(maps.Keys(metadata)) {
+		data = appendString(appendString(data, key), metadata[key])
+	}
+	return data
 }
 
-// encodeRejectionPrefix returns the stored form of a rejected booking up to its reason: the version, the status
-// and the digest of the content.
-func encodeRejectionPrefix(booking *Booking) []byte {
-	digest := sha256.Sum256(appendContent(make([]byte, 0, typicalRecordBytes), booking))
-	return append([]byte{recordVersion, byte(StatusRejected)}, digest[:]...)
-}
-
-// decodeBookingRecord is the inverse of appendBookingRecord. A rejected booking has not committed, so its
-// record gives StatusAbsent.
-func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
-	d := decoder{data: record}
-	if version := d.readByte(); version != recordVersion {
-		return StoredBooking{}, newInvalidError("the record of booking %q has version %d; this program reads version %d", bookingID, version, recordVersion)
+func (d *decoder) readMetadata() map[string]string {
+	entryCount := d.readIndex(MaxMetadataEntries)
+	if entryCount == 0 {
+		return nil
 	}
-	stored := StoredBooking{Status: Status(d.readByte()), Booking: Booking{ID: bookingID}}
-	if stored.Status == StatusRejected && len(d.data) >= sha256.Size {
-		return StoredBooking{Booking: stored.Booking, Rejection: d.data[sha256.Size:]}, nil
+	metadata := make(map[string]string, entryCount)
+	for range entryCount {
+		key := d.readString()
+		metadata[key] = d.readString()
 	}
-	if stored.Status != StatusCommitted && stored.Status != StatusCancelled {
-		d.markFailed()
-	}
-	d.readContent(&stored.Booking)
-	return stored, d.finishDecoding("booking record")
+	return metadata
 }

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/galloway-freight/fencetx"
 	"pgregory.net/rapid"
@@ -25,6 +26,9 @@ func drawBooking(t *rapid.T) Booking {
 		Payment: rapid.Make[Payment]().Draw(t, "payment"), SkipLocked: rapid.Bool().Draw(t, "skipLocked")}
 	for range rapid.IntRange(0, 4).Draw(t, "berthCount") {
 		booking.Berths = append(booking.Berths, BerthRequest{Choices: drawList[BerthWindow](t, MaxChoices)})
+	}
+	if metadata := rapid.MapOfN(rapid.String(), rapid.String(), 0, 3).Draw(t, "metadata"); len(metadata) > 0 {
+		booking.Metadata = metadata
 	}
 	return booking
 }
@@ -53,7 +57,9 @@ func checkRoundTrip[T encoding.BinaryAppender, P decodable[T]](t *rapid.T, expec
 func TestMessagesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		checkRoundTrip(t, bookRequest{drawBooking(t), contention(rapid.IntRange(0, 2).Draw(t, "contention")), rapid.String().Draw(t, "rejection")})
-		checkRoundTrip(t, bookingState{rapid.Make[Status]().Draw(t, "status"), rapid.String().Draw(t, "choices")})
+		checkRoundTrip(t, bookingState{rapid.Make[Status]().Draw(t, "status"), rapid.String().Draw(t, "choices"), rapid.String().Draw(t, "record")})
+		checkRoundTrip(t, amendRequest{rapid.String().Draw(t, "amendmentID"), drawBooking(t)})
+		checkRoundTrip(t, transition{rapid.Make[Status]().Draw(t, "status"), rapid.Bool().Draw(t, "isRepeat")})
 		checkRoundTrip(t, stringList(drawList[string](t, 10)))
 		checkRoundTrip(t, quoteRequest{Voyages: drawList[Record](t, 10), Berths: drawList[BerthWindow](t, 10), Accounts: drawList[Record](t, 10)})
 		checkRoundTrip(t, quoteResponse{Voyages: drawList[int64](t, 10), Berths: drawList[string](t, 10), Accounts: drawList[int64](t, 10)})
@@ -65,7 +71,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 func TestBookingRecordRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := StoredBooking{Status: rapid.SampledFrom([]Status{StatusCommitted, StatusCancelled}).Draw(t, "status"), Booking: drawBooking(t)}
-		record := string(appendBookingRecord(nil, expected.Status, &expected.Booking))
+		record := string(appendBookingRecord(nil, &expected))
 		expected.Booking.SkipLocked = false
 		if actual, err := decodeBookingRecord(expected.Booking.ID, record); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", actual, err, expected)
@@ -103,10 +109,43 @@ var exampleBooking = Booking{ID: "bk-1",
 	Berths:  []BerthRequest{{Choices: []BerthWindow{{"s2", "B1", 480}, {"s3", "B7", 480}}}},
 	Payment: Payment{"s1", "C9", 125000}}
 
+var extendedExample = StoredBooking{Status: StatusReserved, ExpiresAt: time.UnixMilli(1000).UTC(), Revision: 3, originalDigest: "xy",
+	Booking: Booking{ID: "bk-1", Payment: Payment{"s1", "C9", 1}, Metadata: map[string]string{"b": "2", "a": "1"}}}
+
+func TestExtendedRecordFormatIsStable(t *testing.T) {
+	const expected = "0206" + "0000" + "047331" + "044339" + "02" + "04" + "02610231" + "02620232" + "d00f" + "06" + "047879"
+	record := appendBookingRecord(nil, &extendedExample)
+	if actual := hex.EncodeToString(record); actual != expected {
+		t.Errorf("record is %s, expected %s", actual, expected)
+	}
+	if actual, err := decodeBookingRecord("bk-1", string(record)); err != nil || !reflect.DeepEqual(actual, extendedExample) {
+		t.Errorf("decoded %+v with error %v, expected %+v", actual, err, extendedExample)
+	}
+}
+
+func TestRejectionsRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		site, id, number := rapid.String().Draw(t, "site"), rapid.String().Draw(t, "id"), rapid.Int64Min(0).Draw(t, "number")
+		booking := Booking{SkipLocked: rapid.Bool().Draw(t, "skipLocked"),
+			Berths: []BerthRequest{{}, {Choices: []BerthWindow{{site, id, number}, {"s2", "B2", 1}}}}}
+		for expected, err := range map[Rejection]error{
+			{Cause: CauseSoldOut, Site: site, ID: id, Quantity: number}:           newShortageError(GetVoyageKey(site, id), uint64(number)),
+			{Cause: CauseInsufficientFunds, Site: site, ID: id, Quantity: number}: newShortageError(GetAccountKey(site, id), uint64(number)),
+			{Cause: CauseBerthsTaken, Site: site, ID: id, BerthRequest: 1}:        newBerthsTakenError(&booking, 1),
+			{Cause: CauseBookingEnded, ID: id}:                                    newError(ErrRejected, bookingEndedFormat, id, StatusExpired),
+			{}:                                                                    newBookingNotFoundError(id),
+		} {
+			if actual := GetRejection(err); actual != expected {
+				t.Fatalf("error %q has the fields %+v, expected %+v", err, actual, expected)
+			}
+		}
+	})
+}
+
 // Stored data outlives the program, so a change to one of these values needs a new record version.
 func TestRecordFormatIsStable(t *testing.T) {
 	const expectedRecord = "0101" + "02" + "047332" + "045631" + "04" + "0204" + "047332" + "044231" + "c007" + "047333" + "044237" + "c007" + "047331" + "044339" + "90a10f"
-	if actual := hex.EncodeToString(appendBookingRecord(nil, StatusCommitted, &exampleBooking)); actual != expectedRecord {
+	if actual := hex.EncodeToString(appendBookingRecord(nil, &StoredBooking{Status: StatusCommitted, Booking: exampleBooking})); actual != expectedRecord {
 		t.Errorf("record is %s, expected %s", actual, expectedRecord)
 	}
 	choices := exampleBooking.Berths[0].Choices
@@ -118,9 +157,9 @@ func TestRecordFormatIsStable(t *testing.T) {
 }
 
 func TestBookingRecordOfLaterVersionIsRefused(t *testing.T) {
-	record := "\x02" + string(appendBookingRecord(nil, StatusCommitted, &exampleBooking))[1:]
-	if _, err := decodeBookingRecord("bk-1", record); err == nil || !strings.Contains(err.Error(), "version 2") {
-		t.Fatalf("error is %v, expected one that names version 2", err)
+	record := "\x03" + string(appendBookingRecord(nil, &StoredBooking{Status: StatusCommitted, Booking: exampleBooking}))[1:]
+	if _, err := decodeBookingRecord("bk-1", record); err == nil || !strings.Contains(err.Error(), "version 3") {
+		t.Fatalf("error is %v, expected one that names version 3", err)
 	}
 }
 
@@ -140,7 +179,7 @@ func FuzzDecoders(f *testing.F) {
 	for _, message := range []encoding.BinaryAppender{
 		bookRequest{booking: exampleBooking}, stringList{"a", ""}, inventoryRequest{"id", []Item{{KindVoyage, "s1", "V1", -5}}},
 		quoteRequest{Berths: exampleBooking.Berths[0].Choices}, quoteResponse{Voyages: []int64{1 << 40}},
-		rawString(appendBookingRecord(nil, StatusCancelled, &exampleBooking)), rawString(newReleaseOperation(&exampleBooking, 0).data),
+		rawString(appendBookingRecord(nil, &extendedExample)), rawString(newReleaseOperation(&exampleBooking, 0).data),
 	} {
 		data, err := message.AppendBinary(nil)
 		if err != nil {
@@ -159,7 +198,7 @@ func FuzzDecoders(f *testing.F) {
 		if claim, err := decodeBerthClaim(string(data)); err == nil && (len(claim.choices) == 0 || len(claim.choices) > MaxChoices) {
 			t.Fatalf("decoded a claim with %d choices", len(claim.choices))
 		}
-		if stored, err := decodeBookingRecord("id", string(data)); err == nil && stored.Status != StatusCommitted && stored.Status != StatusCancelled {
+		if stored, err := decodeBookingRecord("id", string(data)); err == nil && (stored.Status > StatusExpired || stored.Status >= StatusRejected && stored.Status <= StatusAborted) {
 			t.Fatalf("decoded a record with status %s", stored.Status)
 		}
 		for d := (decoder{data: string(data)}); d.data != ""; {

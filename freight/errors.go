@@ -12,17 +12,19 @@ var (
 	ErrInvalidField = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "invalid_field", Message: "invalid field"}
 	// ErrUnknownRecord is a site, voyage, berth or account that does not exist.
 	ErrUnknownRecord = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "unknown_record", Message: "unknown record"}
-	// ErrIDReused is a booking or adjustment ID that committed or was rejected with other content.
+	// ErrIDReused is a booking, amendment or adjustment ID that committed or was rejected with other content.
 	ErrIDReused = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "id_reused", Message: "ID committed with other content"}
 	// ErrBookingNotFound is a booking ID that has not committed.
 	ErrBookingNotFound = &fencetx.Error{Code: fencetx.CodeNotFound, Reason: "booking_not_found", Message: "booking not found"}
+	// ErrRejected is how a procedure reports a rejection. GetRejection returns its fields. A Client returns a Result instead.
+	ErrRejected = fencetx.NewError("rejected", "rejected")
+	// ErrAlreadyCommitted is how a procedure reports the repeat of an ID. A Client returns a Result instead.
+	ErrAlreadyCommitted = fencetx.NewError("already_committed", "the ID has already committed")
 )
 
 // A procedure undoes its writes with these errors. Client turns each into a Result or a retry.
 var (
-	errRejected         = fencetx.NewError("rejected", "rejected")
-	errAlreadyRejected  = fencetx.NewError("already_rejected", "the ID has already been rejected")
-	errAlreadyCommitted = fencetx.NewError("already_committed", "the ID has already committed")
+	errAlreadyRejected = fencetx.NewError("already_rejected", "the ID has already been rejected")
 	// errStockUncertain replaces the conflict of an Add, so that Procedure.Run does not retry it.
 	errStockUncertain = fencetx.NewError("stock_uncertain", "open transactions decide whether the quantity suffices")
 	// errStockPending is errStockUncertain for a booking whose next attempt should wait for those transactions.
@@ -50,15 +52,6 @@ func newUnknownRecordError(entry, idField string, key fencetx.Key, status outcom
 	}
 	kind, id := splitName(key.Name)
 	return newError(ErrUnknownRecord, "%s.%s: %s %q does not exist at site %q", entry, idField, kind, id, key.Site)
-}
-
-// newShortageError rejects a request that takes amount from the voyage or account at key.
-func newShortageError(key fencetx.Key, amount uint64) error {
-	kind, id := splitName(key.Name)
-	if kind == KindVoyage {
-		return newError(errRejected, "voyage %q at site %q has too few free slots for a count of %d", id, key.Site, amount)
-	}
-	return newError(errRejected, "account %q at site %q has too low a balance for an amount of %d", id, key.Site, amount)
 }
 
 // newOverflowError refuses a request that adds amount to the voyage or account at key.

@@ -85,7 +85,8 @@ func executeOperations(ctx context.Context, tx *fencetx.Tx, operations []operati
 
 // idInsert is the insert of a request's ID, and its result.
 type idInsert struct {
-	key    fencetx.Key
+	key fencetx.Key
+	// record is nil if there is nothing to insert, as for the claims of an amendment.
 	record []byte
 	// booking is zero for another kind of request.
 	booking Booking
@@ -106,12 +107,13 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 	if unknownSiteIndex >= 0 {
 		return []outcome{{index: unknownSiteIndex, status: outcomeUnknownSite}}, nil
 	}
-	if id != nil {
+	hasInsert := id != nil && id.record != nil
+	if hasInsert {
 		f.batch.QueueInsert(id.key, id.record)
 	}
 	f.batch.Run(ctx)
 	var insertErr error
-	if id != nil {
+	if hasInsert {
 		id.Insertion, insertErr = f.batch.GetInsertion(f.stepCount)
 	}
 	outcomes, err := f.collectOutcomes(buffer[:0])

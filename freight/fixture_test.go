@@ -199,3 +199,13 @@ func (f *fixture) observeCommit(timestamp fencetx.Timestamp) {
 	f.Helper()
 	f.getQuote(freight.Query{MinTimestamp: timestamp})
 }
+
+// repeatWhileRetryable outlasts freight.ConflictTimeout, which concurrent requests can reach on a busy machine.
+func (f *fixture) repeatWhileRetryable(request func() (freight.Result, error)) (freight.Result, error) {
+	for {
+		result, err := request()
+		if fencetx.GetRetryClass(err) == fencetx.RetryNever || f.ctx.Err() != nil {
+			return result, err
+		}
+	}
+}

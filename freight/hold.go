@@ -24,7 +24,7 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 	var result Result
 	err = c.resolveBooking(ctx, bookRequest{booking: booking}, &result, func(request bookRequest) (bookingState, error) {
 		if request.rejection != "" {
-			return bookingState{}, newError(errRejected, "%s", request.rejection)
+			return bookingState{}, newError(ErrRejected, "%s", request.rejection)
 		}
 		for start := time.Now(); ; {
 			state, err := c.attemptHold(ctx, request, &result)
@@ -34,7 +34,7 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 			}
 		}
 	})
-	if errors.Is(err, errRejected) {
+	if errors.Is(err, ErrRejected) {
 		// A hold's ID is not prepared, so a transaction of its own records the rejection.
 		return c.runBook(ctx, bookRequest{booking: booking, rejection: getRejectionReason(err)}, result)
 	}

@@ -14,8 +14,9 @@ const (
 	berthPrefix      = "b/" // the record version; never changed
 	windowPrefix     = "w/" // the holder's booking ID; absent if the window is free
 	fallbackPrefix   = "f/" // one byte: the index of the choice that was taken; absent for index 0
-	bookingPrefix    = "k/" // global: see appendBookingRecord and encodeRejectionPrefix
+	bookingPrefix    = "k/" // global: see appendBookingRecord and encodeRejection
 	adjustmentPrefix = "j/" // global: the record version, the SHA-256 digest of the changes, and the reason of a rejection
+	amendmentPrefix  = "m/" // global: as for an adjustment, with the digest of the booking's ID and new content
 )
 
 var kindPrefixes = [...]string{KindVoyage: voyagePrefix, KindBerth: berthPrefix, KindAccount: accountPrefix}

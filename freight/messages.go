@@ -64,21 +64,65 @@ func (r *bookRequest) UnmarshalBinary(data []byte) error {
 	return d.finishDecoding("booking")
 }
 
-// bookingState is the status of a booking whose content the caller knows.
+// bookingState is the answer to a request that has a booking.
 type bookingState struct {
 	status Status
 	// choices has one byte for each berth request of a committed booking: the index of the choice taken.
 	choices string
+	// record is the booking's record, or empty if the booking is plain.
+	record string
+}
+
+func newBookingState(stored *StoredBooking, choices string) bookingState {
+	state := bookingState{status: stored.Status, choices: choices}
+	if !stored.isPlain() {
+		state.record = string(appendBookingRecord(nil, stored))
+	}
+	return state
 }
 
 func (s bookingState) AppendBinary(data []byte) ([]byte, error) {
-	return appendString(append(data, byte(s.status)), s.choices), nil
+	return appendString(appendString(append(data, byte(s.status)), s.choices), s.record), nil
 }
 
 func (s *bookingState) UnmarshalBinary(data []byte) error {
 	d := decoder{data: string(data)}
-	s.status, s.choices = Status(d.readByte()), d.readString()
+	s.status, s.choices, s.record = Status(d.readByte()), d.readString(), d.readString()
 	return d.finishDecoding("booking state")
+}
+
+// amendRequest is the input of the procedures that amend a booking.
+type amendRequest struct {
+	id      string
+	booking Booking
+}
+
+func (r amendRequest) AppendBinary(data []byte) ([]byte, error) {
+	data = appendBool(appendString(data, r.id), r.booking.SkipLocked)
+	return appendContent(appendString(data, r.booking.ID), &r.booking), nil
+}
+
+func (r *amendRequest) UnmarshalBinary(data []byte) error {
+	d := decoder{data: string(data)}
+	r.id, r.booking.SkipLocked, r.booking.ID = d.readString(), d.readBool(), d.readString()
+	d.readContent(&r.booking)
+	return d.finishDecoding("amendment")
+}
+
+// transition is the answer to a request that changes only a booking's status.
+type transition struct {
+	status   Status
+	isRepeat bool
+}
+
+func (t transition) AppendBinary(data []byte) ([]byte, error) {
+	return appendBool(append(data, byte(t.status)), t.isRepeat), nil
+}
+
+func (t *transition) UnmarshalBinary(data []byte) error {
+	d := decoder{data: string(data)}
+	t.status, t.isRepeat = Status(d.readByte()), d.readBool()
+	return d.finishDecoding("transition")
 }
 
 // quoteRequest is a Query without its options, which go to the transaction.

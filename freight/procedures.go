@@ -11,7 +11,9 @@ var (
 	bookProcedure          = fencetx.NewProcedure[bookRequest, bookingState]("freight.book")
 	inspectProcedure       = fencetx.NewProcedure[bookRequest, bookingState]("freight.inspect")
 	readProcedure          = fencetx.NewProcedure[stringList, stringList]("freight.read")
-	cancelProcedure        = fencetx.NewProcedure[rawString, recordCount]("freight.cancel")
+	cancelProcedure        = fencetx.NewProcedure[rawString, transition]("freight.cancel")
+	amendProcedure         = fencetx.NewProcedure[amendRequest, bookingState]("freight.amend")
+	readStateProcedure     = fencetx.NewProcedure[rawString, bookingState]("freight.read_state")
 	quoteProcedure         = fencetx.NewProcedure[quoteRequest, quoteResponse]("freight.quote")
 	adjustProcedure        = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.adjust")
 	loadProcedure          = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.load")
@@ -22,13 +24,15 @@ var (
 var (
 	executeProcedure       = fencetx.NewProcedure[operationList, rawString]("freight.ops")
 	claimProcedure         = fencetx.NewProcedure[berthClaim, outcome]("freight.claim")
-	cancelAtShardProcedure = fencetx.NewProcedure[rawString, recordCount]("freight.cancel_at_shard")
+	cancelAtShardProcedure = fencetx.NewProcedure[rawString, transition]("freight.cancel_at_shard")
+	amendAtShardProcedure  = fencetx.NewProcedure[amendRequest, bookingState]("freight.amend_at_shard")
 )
 
 // Register adds the freight procedures to registry. Their names start with "freight.". It reserves the
 // freight records, so that a client can change them only through the procedures.
 func Register(registry *fencetx.Registry) {
-	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix, adjustmentPrefix)
+	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix,
+		adjustmentPrefix, amendmentPrefix)
 	limiter := newWaitLimiter()
 	bookProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
 		return runBooking(ctx, tx, &request, limiter)
@@ -36,6 +40,8 @@ func Register(registry *fencetx.Registry) {
 	inspectProcedure.RegisterPublic(registry, inspectBooking)
 	readProcedure.RegisterPublic(registry, readBookings)
 	cancelProcedure.RegisterPublic(registry, cancelBooking)
+	amendProcedure.RegisterPublic(registry, amendBooking)
+	readStateProcedure.RegisterPublic(registry, readBookingState)
 	quoteProcedure.RegisterPublic(registry, readQuote)
 	adjustProcedure.RegisterPublic(registry, adjustInventory)
 	loadProcedure.RegisterPublic(registry, loadInventory)
@@ -43,4 +49,5 @@ func Register(registry *fencetx.Registry) {
 	executeProcedure.Register(registry, executeAtShard)
 	claimProcedure.Register(registry, claimWindow)
 	cancelAtShardProcedure.Register(registry, cancelAtShard)
+	amendAtShardProcedure.Register(registry, amendAtShard)
 }

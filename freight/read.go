@@ -36,7 +36,7 @@ func readBookings(ctx context.Context, tx *fencetx.Tx, bookingIDs stringList) (s
 		if err != nil {
 			return nil, err
 		}
-		if stored.Status == StatusCommitted {
+		if stored.Status.IsActive() {
 			reads = appendFallbackReads(reads, &stored.Booking, offsets[index])
 			offsets[index+1] += len(stored.Booking.Berths)
 		}
@@ -53,6 +53,16 @@ func readBookings(ctx context.Context, tx *fencetx.Tx, bookingIDs stringList) (s
 		output = append(output, record.data, string(choices[offsets[index]:offsets[index+1]]))
 	}
 	return output, nil
+}
+
+// readBookingState returns the state of one booking with its record, or ErrBookingNotFound.
+func readBookingState(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (bookingState, error) {
+	output, err := readBookings(ctx, tx, stringList{string(bookingID)})
+	if err != nil {
+		return bookingState{}, err
+	}
+	stored, err := decodeExistingBooking(string(bookingID), output)
+	return bookingState{status: stored.Status, record: output[0], choices: output[1]}, err
 }
 
 // quotePlan is the reusable memory of readQuote.

@@ -18,7 +18,7 @@ func TestRepeatWhileUnknown(t *testing.T) {
 		"a known outcome is final":                {[]error{fencetx.ErrConflict}, fencetx.ErrConflict},
 		"a commit resolves":                       {[]error{unknown, unknown, fencetx.ErrConflict, nil}, nil},
 		"other content resolves":                  {[]error{unknown, ErrIDReused}, ErrIDReused},
-		"a rejection resolves":                    {[]error{unknown, errRejected}, errRejected},
+		"a rejection resolves":                    {[]error{unknown, ErrRejected}, ErrRejected},
 		"not found does not resolve":              {[]error{unknown, ErrBookingNotFound}, unknown},
 		"an outage until the end stays ambiguous": {[]error{unknown, fencetx.ErrUnavailable}, unknown},
 	} {

@@ -52,7 +52,7 @@ func TestRepeatReportsWrongWindow(t *testing.T) {
 		}
 		for _, expected := range []Result{{Status: StatusCommitted, Berths: choices[c.heldIndex:][:1]}, {Status: StatusCancelled}} {
 			_, err := bookProcedure.Run(ctx, client.cluster, bookRequest{booking: booking})
-			if _, isKnown := decodeRepeat(err); !errors.Is(err, errAlreadyCommitted) || isKnown != (c.isKnown || expected.Berths == nil) {
+			if _, isKnown := decodeRepeat(err); !errors.Is(err, ErrAlreadyCommitted) || isKnown != (c.isKnown || expected.Berths == nil) {
 				t.Errorf("case %+v: the first round of a repeat with status %s gave %v", c, expected.Status, err)
 			}
 			repeat := requireResult(client.Book(ctx, booking))
@@ -88,7 +88,7 @@ func TestAttemptsOnUncertainStock(t *testing.T) {
 	if _, err := client.CommitHold(ctx, hold.HoldID); err != nil {
 		t.Fatal(err)
 	}
-	checkAttempt(contentionBrief, errRejected)
+	checkAttempt(contentionBrief, ErrRejected)
 }
 
 func TestWaitLimiterAdmitsAWaitOnlyAfterAnIdleInterval(t *testing.T) {

@@ -41,7 +41,7 @@ func (s *Snapshot) IterateInventory(ctx context.Context) iter.Seq2[Item, error] 
 	}
 }
 
-// IterateBookings yields each committed or cancelled booking, ordered by ID. It keeps in memory one key for
+// IterateBookings yields each booking that has committed, whatever its status, ordered by ID. It keeps in memory one key for
 // each berth request of a committed booking that did not get its first choice.
 func (s *Snapshot) IterateBookings(ctx context.Context) iter.Seq2[StoredBooking, error] {
 	return func(yield func(StoredBooking, error) bool) {
@@ -85,7 +85,7 @@ func (s *Snapshot) readFallbacks(ctx context.Context) (map[fencetx.Key]byte, err
 // joinFallbacks decodes a booking's record and sets the windows that it holds.
 func joinFallbacks(record fencetx.Record, fallbacks map[fencetx.Key]byte) (StoredBooking, error) {
 	stored, err := decodeBookingRecord(strings.TrimPrefix(record.Key.Name, bookingPrefix), string(record.Value))
-	if err != nil || stored.Status != StatusCommitted {
+	if err != nil || !stored.Status.IsActive() {
 		return stored, err
 	}
 	for index, request := range stored.Booking.Berths {

@@ -16,6 +16,8 @@ type Booking struct {
 	Berths []BerthRequest
 	// Payment is optional: the zero value debits nothing.
 	Payment Payment
+	// Metadata is the caller's own data, such as a customer reference. It is part of the content.
+	Metadata map[string]string
 	// SkipLocked treats a window under a hold as taken, where it would otherwise be a conflict.
 	// It is not part of the content that a repeat must match.
 	SkipLocked bool
@@ -47,7 +49,7 @@ type Payment struct {
 // Status is the state of a booking, a hold or an adjustment.
 type Status uint8
 
-// The statuses. The values of StatusCommitted, StatusCancelled and StatusRejected are part of the record format.
+// The statuses. The values are part of the record format.
 const (
 	// StatusAbsent means that the booking ID has not committed.
 	StatusAbsent Status = iota
@@ -61,9 +63,16 @@ const (
 	StatusHeld
 	// StatusAborted means that a hold ended without a commit.
 	StatusAborted
+	// StatusReserved means that the booking is durable, and expires unless it is confirmed in time.
+	StatusReserved
+	// StatusExpired means that a reservation was not confirmed in time, and has returned what it held.
+	StatusExpired
 )
 
-var statusNames = [...]string{"absent", "committed", "cancelled", "rejected", "held", "aborted"}
+var statusNames = [...]string{"absent", "committed", "cancelled", "rejected", "held", "aborted", "reserved", "expired"}
+
+// IsActive reports whether a stored booking with this status has its slots, windows and money.
+func (s Status) IsActive() bool { return s == StatusCommitted || s == StatusReserved }
 
 // String returns the status's name in lower case.
 func (s Status) String() string {
@@ -78,12 +87,18 @@ type Result struct {
 	Status Status
 	// Berths has the window taken for each berth request of a committed or held booking.
 	Berths []BerthWindow
-	// Reason names the record that caused StatusRejected.
-	Reason string
+	// Reason names the record that caused StatusRejected, and Rejection has the same as fields.
+	Reason    string
+	Rejection Rejection
+	// Booking is the current content. Only GetBooking sets it.
+	Booking *Booking
+	// ExpiresAt and Revision are those of StoredBooking. A request that has only a booking ID, other than GetBooking, omits them.
+	ExpiresAt time.Time
+	Revision  int64
 	// HoldID identifies the open transaction of StatusHeld. It works only with the token that opened the hold.
 	HoldID string
 	// Timestamp is the commit timestamp, or a later one for a repeat. A quote with this MinTimestamp
-	// reflects Status. It is 0 unless Status is StatusCommitted or StatusCancelled.
+	// reflects Status. It is 0 for StatusRejected, StatusHeld and StatusAborted.
 	Timestamp fencetx.Timestamp
 	// IsRepeat reports that an earlier request or attempt had already brought about Status.
 	IsRepeat bool
@@ -93,13 +108,20 @@ type Result struct {
 
 // StoredBooking is the committed state of a booking ID.
 type StoredBooking struct {
-	// Status is StatusAbsent, StatusCommitted or StatusCancelled.
+	// Status is StatusAbsent, StatusCommitted, StatusCancelled, StatusReserved or StatusExpired.
 	Status  Status
 	Booking Booking
-	// Berths has the window taken for each berth request. It is empty unless Status is StatusCommitted.
+	// Berths has the window taken for each berth request. It is empty unless Status.IsActive.
 	Berths []BerthWindow
 	// Rejection is the reason of an ID that was rejected. Its Status is StatusAbsent.
 	Rejection string
+	// ExpiresAt is the deadline of a reservation that was not confirmed, and zero for any other booking.
+	ExpiresAt time.Time
+	// Revision counts the booking's amendments.
+	Revision int64
+
+	// originalDigest is that of the ID's first request. It is empty if Booking still has that content.
+	originalDigest string
 }
 
 // EndedHold describes a hold that KeepAlive did not renew.

@@ -16,6 +16,10 @@ const (
 	MaxBerthRequests = 32
 	// MaxChoices is the maximum length of BerthRequest.Choices.
 	MaxChoices = 16
+	// MaxMetadataEntries is the maximum length of Booking.Metadata.
+	MaxMetadataEntries = 32
+	// MaxMetadataBytes is the maximum total length of the keys and values of Booking.Metadata.
+	MaxMetadataBytes = 4096
 	// MaxRecords is the maximum number of entries of a Query, of an adjustment and of ReadBookings.
 	MaxRecords = 5000
 )
@@ -48,6 +52,29 @@ func (b *Booking) Validate() error {
 		if err := validateEntry(b.Payment.Site, "account", b.Payment.Account, "amount", b.Payment.Amount, 0); err != nil {
 			return fmt.Errorf("payment.%w", err)
 		}
+	}
+	return validateMetadata(b.Metadata)
+}
+
+func validateMetadata(metadata map[string]string) error {
+	if len(metadata) == 0 {
+		return nil
+	}
+	if err := validateLength("metadata", len(metadata), 0, MaxMetadataEntries); err != nil {
+		return err
+	}
+	byteCount := 0
+	for key, value := range metadata {
+		if err := validateName("metadata key", key); err != nil {
+			return err
+		}
+		if !utf8.ValidString(value) {
+			return newInvalidError("metadata[%q] is not valid UTF-8", key)
+		}
+		byteCount += len(key) + len(value)
+	}
+	if byteCount > MaxMetadataBytes {
+		return newInvalidError("metadata has %d bytes of keys and values; the maximum is %d", byteCount, MaxMetadataBytes)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/inventory"
@@ -34,15 +35,18 @@ type (
 		Amount  int64  `json:"amount,string"`
 	}
 	bookingObject struct {
-		ID      string        `json:"id"`
-		Slots   []slotObject  `json:"slots,omitempty"`
-		Berths  []berthObject `json:"berths,omitempty"`
-		Payment paymentObject `json:"payment,omitzero"`
+		ID       string            `json:"id"`
+		Slots    []slotObject      `json:"slots,omitempty"`
+		Berths   []berthObject     `json:"berths,omitempty"`
+		Payment  paymentObject     `json:"payment,omitzero"`
+		Metadata map[string]string `json:"metadata,omitempty"`
 	}
 	storedBookingObject struct {
-		Booking bookingObject  `json:"booking"`
-		Status  string         `json:"status"`
-		Berths  []windowObject `json:"berths,omitempty"`
+		Booking   bookingObject  `json:"booking"`
+		Status    string         `json:"status"`
+		Berths    []windowObject `json:"berths,omitempty"`
+		Revision  int64          `json:"revision,omitzero,string"`
+		ExpiresAt time.Time      `json:"expiresAt,omitzero"`
 	}
 )
 
@@ -60,14 +64,16 @@ func writeBookingsJSONLines(output io.Writer, bookings iter.Seq2[freight.StoredB
 		if err != nil {
 			return err
 		}
-		booking := bookingObject{ID: stored.Booking.ID, Payment: paymentObject(stored.Booking.Payment)}
+		booking := bookingObject{ID: stored.Booking.ID, Payment: paymentObject(stored.Booking.Payment), Metadata: stored.Booking.Metadata}
 		for _, slot := range stored.Booking.Slots {
 			booking.Slots = append(booking.Slots, slotObject(slot))
 		}
 		for _, request := range stored.Booking.Berths {
 			booking.Berths = append(booking.Berths, berthObject{convertWindows(request.Choices)})
 		}
-		if err := encoder.Encode(storedBookingObject{booking, statusPrefix + strings.ToUpper(stored.Status.String()), convertWindows(stored.Berths)}); err != nil {
+		status := statusPrefix + strings.ToUpper(stored.Status.String())
+		object := storedBookingObject{booking, status, convertWindows(stored.Berths), stored.Revision, stored.ExpiresAt}
+		if err := encoder.Encode(object); err != nil {
 			return err
 		}
 	}
@@ -95,21 +101,21 @@ func writeBookingsCSV(output io.Writer, bookings iter.Seq2[freight.StoredBooking
 }
 
 func formatBookingRows(stored freight.StoredBooking) (rows [][]string) {
-	booking, isCommitted := stored.Booking, stored.Status == freight.StatusCommitted
+	booking, isActive := stored.Booking, stored.Status.IsActive()
 	addRow := func(kind freight.Kind, site, id, quantity, window, request string, isHeld bool) {
 		rows = append(rows, []string{inventory.EscapeCell(booking.ID), stored.Status.String(), kind.String(),
 			inventory.EscapeCell(site), inventory.EscapeCell(id), quantity, window, request, strconv.FormatBool(isHeld)})
 	}
 	for _, slot := range booking.Slots {
-		addRow(freight.KindVoyage, slot.Site, slot.Voyage, strconv.FormatInt(slot.Count, 10), "", "", isCommitted)
+		addRow(freight.KindVoyage, slot.Site, slot.Voyage, strconv.FormatInt(slot.Count, 10), "", "", isActive)
 	}
 	for index, request := range booking.Berths {
 		for _, choice := range request.Choices {
-			addRow(freight.KindBerth, choice.Site, choice.Berth, "", strconv.FormatInt(choice.Window, 10), strconv.Itoa(index), isCommitted && stored.Berths[index] == choice)
+			addRow(freight.KindBerth, choice.Site, choice.Berth, "", strconv.FormatInt(choice.Window, 10), strconv.Itoa(index), isActive && stored.Berths[index] == choice)
 		}
 	}
 	if payment := booking.Payment; payment != (freight.Payment{}) {
-		addRow(freight.KindAccount, payment.Site, payment.Account, strconv.FormatInt(payment.Amount, 10), "", "", isCommitted)
+		addRow(freight.KindAccount, payment.Site, payment.Account, strconv.FormatInt(payment.Amount, 10), "", "", isActive)
 	}
 	return rows
 }

@@ -3,6 +3,8 @@ package freightservice
 import (
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/freightv1"
@@ -14,6 +16,15 @@ var statuses = map[freight.Status]freightv1.BookingStatus{
 	freight.StatusRejected:  freightv1.BookingStatus_BOOKING_STATUS_REJECTED,
 	freight.StatusHeld:      freightv1.BookingStatus_BOOKING_STATUS_HELD,
 	freight.StatusAborted:   freightv1.BookingStatus_BOOKING_STATUS_ABORTED,
+	freight.StatusReserved:  freightv1.BookingStatus_BOOKING_STATUS_RESERVED,
+	freight.StatusExpired:   freightv1.BookingStatus_BOOKING_STATUS_EXPIRED,
+}
+
+var rejectionCauses = map[freight.RejectionCause]freightv1.RejectionCause{
+	freight.CauseSoldOut:           freightv1.RejectionCause_REJECTION_CAUSE_SOLD_OUT,
+	freight.CauseInsufficientFunds: freightv1.RejectionCause_REJECTION_CAUSE_INSUFFICIENT_FUNDS,
+	freight.CauseBerthsTaken:       freightv1.RejectionCause_REJECTION_CAUSE_BERTHS_TAKEN,
+	freight.CauseBookingEnded:      freightv1.RejectionCause_REJECTION_CAUSE_BOOKING_ENDED,
 }
 
 // DecodeBooking returns message, which may be nil, as a freight.Booking. It does not validate it.
@@ -29,7 +40,46 @@ func DecodeBooking(message *freightv1.Booking) freight.Booking {
 		}),
 		Payment:    freight.Payment{Site: payment.GetSite(), Account: payment.GetAccount(), Amount: payment.GetAmount()},
 		SkipLocked: message.GetSkipLocked(),
+		Metadata:   message.GetMetadata(),
 	}
+}
+
+// encodeBooking is the inverse of DecodeBooking for a stored booking.
+func encodeBooking(booking *freight.Booking) *freightv1.Booking {
+	message := &freightv1.Booking{
+		Id: booking.ID,
+		Slots: convertList(booking.Slots, func(slot freight.SlotRequest) *freightv1.SlotRequest {
+			return &freightv1.SlotRequest{Site: slot.Site, Voyage: slot.Voyage, Count: slot.Count}
+		}),
+		Berths: convertList(booking.Berths, func(request freight.BerthRequest) *freightv1.BerthRequest {
+			return &freightv1.BerthRequest{Choices: encodeWindows(request.Choices)}
+		}),
+		Metadata: booking.Metadata,
+	}
+	if payment := booking.Payment; payment != (freight.Payment{}) {
+		message.Payment = &freightv1.Payment{Site: payment.Site, Account: payment.Account, Amount: payment.Amount}
+	}
+	return message
+}
+
+// encodeRejection returns nil for a zero rejection.
+func encodeRejection(rejection freight.Rejection) *freightv1.Rejection {
+	if rejection.Cause == "" {
+		return nil
+	}
+	message := &freightv1.Rejection{Cause: rejectionCauses[rejection.Cause], Site: rejection.Site, Id: rejection.ID, Quantity: rejection.Quantity}
+	if rejection.Cause == freight.CauseBerthsTaken {
+		message.BerthRequest = new(int32(rejection.BerthRequest))
+	}
+	return message
+}
+
+// encodeTime returns nil for the zero time.
+func encodeTime(value time.Time) *timestamppb.Timestamp {
+	if value.IsZero() {
+		return nil
+	}
+	return timestamppb.New(value)
 }
 
 // DecodeQuery returns message, which may be nil, as a freight.Query. It does not validate it.

@@ -73,7 +73,7 @@ func hasZeroNumber(request proto.Message) bool {
 
 func isWindowZero[Message windowMessage](message Message) bool { return message.GetWindow() == 0 }
 
-// bookingRequest is a request of Book or Hold.
+// bookingRequest is a request that has a booking.
 type bookingRequest interface{ GetBooking() *freightv1.Booking }
 
 // checkPayment refuses a payment that is present and empty, which DecodeBooking would drop.

@@ -78,7 +78,7 @@ func interceptRequest(next connect.UnaryFunc) connect.UnaryFunc {
 // isUndecided reports whether an earlier attempt of request may commit although this one has failed with err.
 func isUndecided(request any, err error) bool {
 	switch request.(type) {
-	case *freightv1.CancelRequest, *freightv1.AdjustInventoryRequest:
+	case *freightv1.CancelRequest, *freightv1.AmendRequest, *freightv1.AdjustInventoryRequest:
 		// Their ErrInvalidField may be an overflow, which depends on the record's quantity.
 		return !errors.Is(err, freight.ErrIDReused)
 	case *freightv1.BookRequest:
@@ -97,17 +97,30 @@ type service struct {
 func (s service) Book(ctx context.Context, request *connect.Request[freightv1.BookRequest]) (*connect.Response[freightv1.BookResponse], error) {
 	result, err := s.client.Book(ctx, DecodeBooking(request.Msg.Booking))
 	return connect.NewResponse(&freightv1.BookResponse{Status: statuses[result.Status], Berths: encodeWindows(result.Berths),
-		Reason: result.Reason, CommitTimestamp: int64(result.Timestamp)}), err
+		Reason: result.Reason, Rejection: encodeRejection(result.Rejection), IsRepeat: result.IsRepeat,
+		CommitTimestamp: int64(result.Timestamp)}), err
 }
 
 func (s service) GetBooking(ctx context.Context, request *connect.Request[freightv1.GetBookingRequest]) (*connect.Response[freightv1.GetBookingResponse], error) {
 	result, err := s.client.GetBooking(ctx, request.Msg.BookingId)
-	return connect.NewResponse(&freightv1.GetBookingResponse{Status: statuses[result.Status], Berths: encodeWindows(result.Berths)}), err
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&freightv1.GetBookingResponse{Status: statuses[result.Status], Berths: encodeWindows(result.Berths),
+		Booking: encodeBooking(result.Booking), Revision: result.Revision, ExpiresAt: encodeTime(result.ExpiresAt)}), nil
+}
+
+func (s service) Amend(ctx context.Context, request *connect.Request[freightv1.AmendRequest]) (*connect.Response[freightv1.AmendResponse], error) {
+	result, err := s.client.Amend(ctx, request.Msg.AmendmentId, DecodeBooking(request.Msg.Booking))
+	return connect.NewResponse(&freightv1.AmendResponse{Status: statuses[result.Status], Berths: encodeWindows(result.Berths),
+		Reason: result.Reason, Rejection: encodeRejection(result.Rejection), IsRepeat: result.IsRepeat,
+		CommitTimestamp: int64(result.Timestamp), Revision: result.Revision}), err
 }
 
 func (s service) Cancel(ctx context.Context, request *connect.Request[freightv1.CancelRequest]) (*connect.Response[freightv1.CancelResponse], error) {
 	result, err := s.client.Cancel(ctx, request.Msg.BookingId)
-	return connect.NewResponse(&freightv1.CancelResponse{Status: statuses[result.Status], CommitTimestamp: int64(result.Timestamp)}), err
+	return connect.NewResponse(&freightv1.CancelResponse{Status: statuses[result.Status], IsRepeat: result.IsRepeat,
+		CommitTimestamp: int64(result.Timestamp)}), err
 }
 
 func (s service) Quote(ctx context.Context, request *connect.Request[freightv1.QuoteRequest]) (*connect.Response[freightv1.QuoteResponse], error) {
@@ -122,7 +135,8 @@ func (s service) Quote(ctx context.Context, request *connect.Request[freightv1.Q
 func (s service) Hold(ctx context.Context, request *connect.Request[freightv1.HoldRequest]) (*connect.Response[freightv1.HoldResponse], error) {
 	result, err := s.client.Hold(ctx, DecodeBooking(request.Msg.Booking))
 	return connect.NewResponse(&freightv1.HoldResponse{Status: statuses[result.Status], HoldId: result.HoldID,
-		Berths: encodeWindows(result.Berths), Reason: result.Reason}), err
+		Berths: encodeWindows(result.Berths), Reason: result.Reason,
+		Rejection: encodeRejection(result.Rejection), IsRepeat: result.IsRepeat}), err
 }
 
 func (s service) KeepAlive(ctx context.Context, request *connect.Request[freightv1.KeepAliveRequest]) (*connect.Response[freightv1.KeepAliveResponse], error) {
@@ -163,5 +177,5 @@ func (s service) AdjustInventory(ctx context.Context, request *connect.Request[f
 	}
 	result, err := s.client.AdjustInventory(ctx, request.Msg.Id, changes)
 	return connect.NewResponse(&freightv1.AdjustInventoryResponse{Status: statuses[result.Status], Reason: result.Reason,
-		CommitTimestamp: int64(result.Timestamp)}), err
+		Rejection: encodeRejection(result.Rejection), IsRepeat: result.IsRepeat, CommitTimestamp: int64(result.Timestamp)}), err
 }

@@ -39,6 +39,8 @@ const (
 	FreightServiceGetBookingProcedure = "/fencetx.freight.v1.FreightService/GetBooking"
 	// FreightServiceCancelProcedure is the fully-qualified name of the FreightService's Cancel RPC.
 	FreightServiceCancelProcedure = "/fencetx.freight.v1.FreightService/Cancel"
+	// FreightServiceAmendProcedure is the fully-qualified name of the FreightService's Amend RPC.
+	FreightServiceAmendProcedure = "/fencetx.freight.v1.FreightService/Amend"
 	// FreightServiceQuoteProcedure is the fully-qualified name of the FreightService's Quote RPC.
 	FreightServiceQuoteProcedure = "/fencetx.freight.v1.FreightService/Quote"
 	// FreightServiceHoldProcedure is the fully-qualified name of the FreightService's Hold RPC.
@@ -63,10 +65,12 @@ type FreightServiceClient interface {
 	// After outcome_unknown, a timeout or a lost connection, repeat it until there is a response or an error with
 	// the reason id_reused or invalid_field. After any other error, unknown_record too, the first request may still commit.
 	Book(context.Context, *connect.Request[BookRequest]) (*connect.Response[BookResponse], error)
-	// GetBooking returns the status of a booking, or not_found for an ID that has not committed.
+	// GetBooking returns the status and content of a booking, or not_found for an ID that has not committed.
 	GetBooking(context.Context, *connect.Request[GetBookingRequest]) (*connect.Response[GetBookingResponse], error)
 	// Cancel returns a booking's slots, windows and money, exactly once.
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
+	// Amend replaces a booking's content atomically, at most once for an amendment ID. Repeat it as Book.
+	Amend(context.Context, *connect.Request[AmendRequest]) (*connect.Response[AmendResponse], error)
 	// Quote reads records from one consistent, committed state.
 	Quote(context.Context, *connect.Request[QuoteRequest]) (*connect.Response[QuoteResponse], error)
 	// Hold runs a booking in an open transaction that the called node's site coordinates.
@@ -108,6 +112,12 @@ func NewFreightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+FreightServiceCancelProcedure,
 			connect.WithSchema(freightServiceMethods.ByName("Cancel")),
+			connect.WithClientOptions(opts...),
+		),
+		amend: connect.NewClient[AmendRequest, AmendResponse](
+			httpClient,
+			baseURL+FreightServiceAmendProcedure,
+			connect.WithSchema(freightServiceMethods.ByName("Amend")),
 			connect.WithClientOptions(opts...),
 		),
 		quote: connect.NewClient[QuoteRequest, QuoteResponse](
@@ -154,6 +164,7 @@ type freightServiceClient struct {
 	book            *connect.Client[BookRequest, BookResponse]
 	getBooking      *connect.Client[GetBookingRequest, GetBookingResponse]
 	cancel          *connect.Client[CancelRequest, CancelResponse]
+	amend           *connect.Client[AmendRequest, AmendResponse]
 	quote           *connect.Client[QuoteRequest, QuoteResponse]
 	hold            *connect.Client[HoldRequest, HoldResponse]
 	keepAlive       *connect.Client[KeepAliveRequest, KeepAliveResponse]
@@ -175,6 +186,11 @@ func (c *freightServiceClient) GetBooking(ctx context.Context, req *connect.Requ
 // Cancel calls fencetx.freight.v1.FreightService.Cancel.
 func (c *freightServiceClient) Cancel(ctx context.Context, req *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error) {
 	return c.cancel.CallUnary(ctx, req)
+}
+
+// Amend calls fencetx.freight.v1.FreightService.Amend.
+func (c *freightServiceClient) Amend(ctx context.Context, req *connect.Request[AmendRequest]) (*connect.Response[AmendResponse], error) {
+	return c.amend.CallUnary(ctx, req)
 }
 
 // Quote calls fencetx.freight.v1.FreightService.Quote.
@@ -213,10 +229,12 @@ type FreightServiceHandler interface {
 	// After outcome_unknown, a timeout or a lost connection, repeat it until there is a response or an error with
 	// the reason id_reused or invalid_field. After any other error, unknown_record too, the first request may still commit.
 	Book(context.Context, *connect.Request[BookRequest]) (*connect.Response[BookResponse], error)
-	// GetBooking returns the status of a booking, or not_found for an ID that has not committed.
+	// GetBooking returns the status and content of a booking, or not_found for an ID that has not committed.
 	GetBooking(context.Context, *connect.Request[GetBookingRequest]) (*connect.Response[GetBookingResponse], error)
 	// Cancel returns a booking's slots, windows and money, exactly once.
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
+	// Amend replaces a booking's content atomically, at most once for an amendment ID. Repeat it as Book.
+	Amend(context.Context, *connect.Request[AmendRequest]) (*connect.Response[AmendResponse], error)
 	// Quote reads records from one consistent, committed state.
 	Quote(context.Context, *connect.Request[QuoteRequest]) (*connect.Response[QuoteResponse], error)
 	// Hold runs a booking in an open transaction that the called node's site coordinates.
@@ -254,6 +272,12 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 		FreightServiceCancelProcedure,
 		svc.Cancel,
 		connect.WithSchema(freightServiceMethods.ByName("Cancel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	freightServiceAmendHandler := connect.NewUnaryHandler(
+		FreightServiceAmendProcedure,
+		svc.Amend,
+		connect.WithSchema(freightServiceMethods.ByName("Amend")),
 		connect.WithHandlerOptions(opts...),
 	)
 	freightServiceQuoteHandler := connect.NewUnaryHandler(
@@ -300,6 +324,8 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 			freightServiceGetBookingHandler.ServeHTTP(w, r)
 		case FreightServiceCancelProcedure:
 			freightServiceCancelHandler.ServeHTTP(w, r)
+		case FreightServiceAmendProcedure:
+			freightServiceAmendHandler.ServeHTTP(w, r)
 		case FreightServiceQuoteProcedure:
 			freightServiceQuoteHandler.ServeHTTP(w, r)
 		case FreightServiceHoldProcedure:
@@ -331,6 +357,10 @@ func (UnimplementedFreightServiceHandler) GetBooking(context.Context, *connect.R
 
 func (UnimplementedFreightServiceHandler) Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.Cancel is not implemented"))
+}
+
+func (UnimplementedFreightServiceHandler) Amend(context.Context, *connect.Request[AmendRequest]) (*connect.Response[AmendResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.Amend is not implemented"))
 }
 
 func (UnimplementedFreightServiceHandler) Quote(context.Context, *connect.Request[QuoteRequest]) (*connect.Response[QuoteResponse], error) {

@@ -9,6 +9,7 @@ package freightv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -33,6 +34,10 @@ const (
 	BookingStatus_BOOKING_STATUS_HELD      BookingStatus = 4
 	// A hold ended without a commit.
 	BookingStatus_BOOKING_STATUS_ABORTED BookingStatus = 5
+	// The booking is durable, and expires unless it is confirmed in time.
+	BookingStatus_BOOKING_STATUS_RESERVED BookingStatus = 6
+	// A reservation was not confirmed in time, and has returned what it held.
+	BookingStatus_BOOKING_STATUS_EXPIRED BookingStatus = 7
 )
 
 // Enum value maps for BookingStatus.
@@ -44,6 +49,8 @@ var (
 		3: "BOOKING_STATUS_CANCELLED",
 		4: "BOOKING_STATUS_HELD",
 		5: "BOOKING_STATUS_ABORTED",
+		6: "BOOKING_STATUS_RESERVED",
+		7: "BOOKING_STATUS_EXPIRED",
 	}
 	BookingStatus_value = map[string]int32{
 		"BOOKING_STATUS_UNSPECIFIED": 0,
@@ -52,6 +59,8 @@ var (
 		"BOOKING_STATUS_CANCELLED":   3,
 		"BOOKING_STATUS_HELD":        4,
 		"BOOKING_STATUS_ABORTED":     5,
+		"BOOKING_STATUS_RESERVED":    6,
+		"BOOKING_STATUS_EXPIRED":     7,
 	}
 )
 
@@ -82,6 +91,146 @@ func (BookingStatus) EnumDescriptor() ([]byte, []int) {
 	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{0}
 }
 
+// RejectionCause classifies a rejection.
+type RejectionCause int32
+
+const (
+	RejectionCause_REJECTION_CAUSE_UNSPECIFIED RejectionCause = 0
+	// A voyage has too few free slots.
+	RejectionCause_REJECTION_CAUSE_SOLD_OUT RejectionCause = 1
+	// An account has too low a balance.
+	RejectionCause_REJECTION_CAUSE_INSUFFICIENT_FUNDS RejectionCause = 2
+	// A berth request has no free choice.
+	RejectionCause_REJECTION_CAUSE_BERTHS_TAKEN RejectionCause = 3
+	// The booking of an amendment is cancelled or expired.
+	RejectionCause_REJECTION_CAUSE_BOOKING_ENDED RejectionCause = 4
+)
+
+// Enum value maps for RejectionCause.
+var (
+	RejectionCause_name = map[int32]string{
+		0: "REJECTION_CAUSE_UNSPECIFIED",
+		1: "REJECTION_CAUSE_SOLD_OUT",
+		2: "REJECTION_CAUSE_INSUFFICIENT_FUNDS",
+		3: "REJECTION_CAUSE_BERTHS_TAKEN",
+		4: "REJECTION_CAUSE_BOOKING_ENDED",
+	}
+	RejectionCause_value = map[string]int32{
+		"REJECTION_CAUSE_UNSPECIFIED":        0,
+		"REJECTION_CAUSE_SOLD_OUT":           1,
+		"REJECTION_CAUSE_INSUFFICIENT_FUNDS": 2,
+		"REJECTION_CAUSE_BERTHS_TAKEN":       3,
+		"REJECTION_CAUSE_BOOKING_ENDED":      4,
+	}
+)
+
+func (x RejectionCause) Enum() *RejectionCause {
+	p := new(RejectionCause)
+	*p = x
+	return p
+}
+
+func (x RejectionCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RejectionCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_fencetx_freight_v1_freight_proto_enumTypes[1].Descriptor()
+}
+
+func (RejectionCause) Type() protoreflect.EnumType {
+	return &file_fencetx_freight_v1_freight_proto_enumTypes[1]
+}
+
+func (x RejectionCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RejectionCause.Descriptor instead.
+func (RejectionCause) EnumDescriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{1}
+}
+
+// Rejection has the fields of a rejection's reason.
+type Rejection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause RejectionCause         `protobuf:"varint,1,opt,name=cause,proto3,enum=fencetx.freight.v1.RejectionCause" json:"cause,omitempty"`
+	// Site and id name the voyage, the account, the berth of the first choice, or the booking, which has no site.
+	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Id   string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The count or amount that the record could not supply. For an amendment it is the increase.
+	Quantity int64 `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// The index into Booking.berths, for BERTHS_TAKEN.
+	BerthRequest  *int32 `protobuf:"varint,5,opt,name=berth_request,json=berthRequest,proto3,oneof" json:"berth_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejection) Reset() {
+	*x = Rejection{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejection) ProtoMessage() {}
+
+func (x *Rejection) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
+func (*Rejection) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Rejection) GetCause() RejectionCause {
+	if x != nil {
+		return x.Cause
+	}
+	return RejectionCause_REJECTION_CAUSE_UNSPECIFIED
+}
+
+func (x *Rejection) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Rejection) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Rejection) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *Rejection) GetBerthRequest() int32 {
+	if x != nil && x.BerthRequest != nil {
+		return *x.BerthRequest
+	}
+	return 0
+}
+
 // Booking takes effect entirely or not at all. It needs at least one slot, berth or payment.
 type Booking struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -92,14 +241,16 @@ type Booking struct {
 	Payment *Payment        `protobuf:"bytes,4,opt,name=payment,proto3" json:"payment,omitempty"`
 	// Treat a window that a hold with another ID has locked as taken, instead of failing with a conflict.
 	// A repeat may change this field.
-	SkipLocked    bool `protobuf:"varint,5,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
+	SkipLocked bool `protobuf:"varint,5,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
+	// The caller's own data, such as a customer reference: at most 32 entries and 4,096 bytes. A repeat must match it.
+	Metadata      map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[0]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +262,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[0]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +275,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{0}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Booking) GetId() string {
@@ -162,6 +313,13 @@ func (x *Booking) GetSkipLocked() bool {
 	return false
 }
 
+func (x *Booking) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 // SlotRequest reserves slots on a voyage.
 type SlotRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -175,7 +333,7 @@ type SlotRequest struct {
 
 func (x *SlotRequest) Reset() {
 	*x = SlotRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[1]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +345,7 @@ func (x *SlotRequest) String() string {
 func (*SlotRequest) ProtoMessage() {}
 
 func (x *SlotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[1]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +358,7 @@ func (x *SlotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRequest.ProtoReflect.Descriptor instead.
 func (*SlotRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{1}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SlotRequest) GetSite() string {
@@ -234,7 +392,7 @@ type BerthRequest struct {
 
 func (x *BerthRequest) Reset() {
 	*x = BerthRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[2]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +404,7 @@ func (x *BerthRequest) String() string {
 func (*BerthRequest) ProtoMessage() {}
 
 func (x *BerthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[2]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +417,7 @@ func (x *BerthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BerthRequest.ProtoReflect.Descriptor instead.
 func (*BerthRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{2}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BerthRequest) GetChoices() []*BerthWindow {
@@ -282,7 +440,7 @@ type BerthWindow struct {
 
 func (x *BerthWindow) Reset() {
 	*x = BerthWindow{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[3]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +452,7 @@ func (x *BerthWindow) String() string {
 func (*BerthWindow) ProtoMessage() {}
 
 func (x *BerthWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[3]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +465,7 @@ func (x *BerthWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BerthWindow.ProtoReflect.Descriptor instead.
 func (*BerthWindow) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{3}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BerthWindow) GetSite() string {
@@ -344,7 +502,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[4]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +514,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[4]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +527,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{4}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Payment) GetSite() string {
@@ -402,7 +560,7 @@ type BookRequest struct {
 
 func (x *BookRequest) Reset() {
 	*x = BookRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[5]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +572,7 @@ func (x *BookRequest) String() string {
 func (*BookRequest) ProtoMessage() {}
 
 func (x *BookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[5]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +585,7 @@ func (x *BookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookRequest.ProtoReflect.Descriptor instead.
 func (*BookRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{5}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BookRequest) GetBooking() *Booking {
@@ -439,21 +597,24 @@ func (x *BookRequest) GetBooking() *Booking {
 
 type BookResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// COMMITTED, REJECTED or, for a repeat, CANCELLED.
+	// COMMITTED, REJECTED or, for a repeat, the current status.
 	Status BookingStatus `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
 	// The window taken for each berth request of a committed booking.
 	Berths []*BerthWindow `protobuf:"bytes,2,rep,name=berths,proto3" json:"berths,omitempty"`
 	// Names the record that caused a rejection.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For QuoteRequest.min_timestamp. A repeat has a timestamp at or after the commit's.
-	CommitTimestamp int64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	CommitTimestamp int64      `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	Rejection       *Rejection `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// An earlier request, or an earlier attempt of this one, had already brought about the status.
+	IsRepeat      bool `protobuf:"varint,6,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BookResponse) Reset() {
 	*x = BookResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[6]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +626,7 @@ func (x *BookResponse) String() string {
 func (*BookResponse) ProtoMessage() {}
 
 func (x *BookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[6]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +639,7 @@ func (x *BookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookResponse.ProtoReflect.Descriptor instead.
 func (*BookResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{6}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BookResponse) GetStatus() BookingStatus {
@@ -509,6 +670,20 @@ func (x *BookResponse) GetCommitTimestamp() int64 {
 	return 0
 }
 
+func (x *BookResponse) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+func (x *BookResponse) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
 type GetBookingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BookingId     string                 `protobuf:"bytes,1,opt,name=booking_id,json=bookingId,proto3" json:"booking_id,omitempty"`
@@ -518,7 +693,7 @@ type GetBookingRequest struct {
 
 func (x *GetBookingRequest) Reset() {
 	*x = GetBookingRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[7]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +705,7 @@ func (x *GetBookingRequest) String() string {
 func (*GetBookingRequest) ProtoMessage() {}
 
 func (x *GetBookingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[7]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +718,7 @@ func (x *GetBookingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookingRequest.ProtoReflect.Descriptor instead.
 func (*GetBookingRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{7}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBookingRequest) GetBookingId() string {
@@ -555,17 +730,23 @@ func (x *GetBookingRequest) GetBookingId() string {
 
 type GetBookingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// COMMITTED or CANCELLED.
+	// COMMITTED, CANCELLED, RESERVED or EXPIRED.
 	Status BookingStatus `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
-	// The window taken for each berth request of a committed booking.
-	Berths        []*BerthWindow `protobuf:"bytes,2,rep,name=berths,proto3" json:"berths,omitempty"`
+	// The window taken for each berth request of a committed or reserved booking.
+	Berths []*BerthWindow `protobuf:"bytes,2,rep,name=berths,proto3" json:"berths,omitempty"`
+	// The current content.
+	Booking *Booking `protobuf:"bytes,3,opt,name=booking,proto3" json:"booking,omitempty"`
+	// The number of amendments.
+	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The deadline of a reservation that was not confirmed.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBookingResponse) Reset() {
 	*x = GetBookingResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[8]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +758,7 @@ func (x *GetBookingResponse) String() string {
 func (*GetBookingResponse) ProtoMessage() {}
 
 func (x *GetBookingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[8]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +771,7 @@ func (x *GetBookingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBookingResponse.ProtoReflect.Descriptor instead.
 func (*GetBookingResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{8}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBookingResponse) GetStatus() BookingStatus {
@@ -607,6 +788,174 @@ func (x *GetBookingResponse) GetBerths() []*BerthWindow {
 	return nil
 }
 
+func (x *GetBookingResponse) GetBooking() *Booking {
+	if x != nil {
+		return x.Booking
+	}
+	return nil
+}
+
+func (x *GetBookingResponse) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *GetBookingResponse) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+type AmendRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AmendmentId string                 `protobuf:"bytes,1,opt,name=amendment_id,json=amendmentId,proto3" json:"amendment_id,omitempty"`
+	// The ID of an existing booking, and its whole new content.
+	Booking       *Booking `protobuf:"bytes,2,opt,name=booking,proto3" json:"booking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendRequest) Reset() {
+	*x = AmendRequest{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendRequest) ProtoMessage() {}
+
+func (x *AmendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendRequest.ProtoReflect.Descriptor instead.
+func (*AmendRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AmendRequest) GetAmendmentId() string {
+	if x != nil {
+		return x.AmendmentId
+	}
+	return ""
+}
+
+func (x *AmendRequest) GetBooking() *Booking {
+	if x != nil {
+		return x.Booking
+	}
+	return nil
+}
+
+type AmendResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// COMMITTED, RESERVED for a reservation, REJECTED or, for a repeat, the booking's current status.
+	Status          BookingStatus  `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
+	Berths          []*BerthWindow `protobuf:"bytes,2,rep,name=berths,proto3" json:"berths,omitempty"`
+	Reason          string         `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	CommitTimestamp int64          `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	Rejection       *Rejection     `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	IsRepeat        bool           `protobuf:"varint,6,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	// The number of the booking's amendments.
+	Revision      int64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendResponse) Reset() {
+	*x = AmendResponse{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendResponse) ProtoMessage() {}
+
+func (x *AmendResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendResponse.ProtoReflect.Descriptor instead.
+func (*AmendResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AmendResponse) GetStatus() BookingStatus {
+	if x != nil {
+		return x.Status
+	}
+	return BookingStatus_BOOKING_STATUS_UNSPECIFIED
+}
+
+func (x *AmendResponse) GetBerths() []*BerthWindow {
+	if x != nil {
+		return x.Berths
+	}
+	return nil
+}
+
+func (x *AmendResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *AmendResponse) GetCommitTimestamp() int64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *AmendResponse) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+func (x *AmendResponse) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
+func (x *AmendResponse) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type CancelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BookingId     string                 `protobuf:"bytes,1,opt,name=booking_id,json=bookingId,proto3" json:"booking_id,omitempty"`
@@ -616,7 +965,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[9]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +977,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[9]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +990,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{9}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelRequest) GetBookingId() string {
@@ -656,13 +1005,14 @@ type CancelResponse struct {
 	// CANCELLED, also for a repeat.
 	Status          BookingStatus `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
 	CommitTimestamp int64         `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	IsRepeat        bool          `protobuf:"varint,3,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[10]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +1024,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[10]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +1037,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{10}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelResponse) GetStatus() BookingStatus {
@@ -704,6 +1054,13 @@ func (x *CancelResponse) GetCommitTimestamp() int64 {
 	return 0
 }
 
+func (x *CancelResponse) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
 // VoyageQuote names a voyage. A response sets its quantity of free slots.
 type VoyageQuote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -716,7 +1073,7 @@ type VoyageQuote struct {
 
 func (x *VoyageQuote) Reset() {
 	*x = VoyageQuote{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[11]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +1085,7 @@ func (x *VoyageQuote) String() string {
 func (*VoyageQuote) ProtoMessage() {}
 
 func (x *VoyageQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[11]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +1098,7 @@ func (x *VoyageQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoyageQuote.ProtoReflect.Descriptor instead.
 func (*VoyageQuote) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{11}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VoyageQuote) GetSite() string {
@@ -778,7 +1135,7 @@ type BerthQuote struct {
 
 func (x *BerthQuote) Reset() {
 	*x = BerthQuote{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[12]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +1147,7 @@ func (x *BerthQuote) String() string {
 func (*BerthQuote) ProtoMessage() {}
 
 func (x *BerthQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[12]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1160,7 @@ func (x *BerthQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BerthQuote.ProtoReflect.Descriptor instead.
 func (*BerthQuote) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{12}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BerthQuote) GetSite() string {
@@ -846,7 +1203,7 @@ type AccountQuote struct {
 
 func (x *AccountQuote) Reset() {
 	*x = AccountQuote{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[13]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1215,7 @@ func (x *AccountQuote) String() string {
 func (*AccountQuote) ProtoMessage() {}
 
 func (x *AccountQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[13]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1228,7 @@ func (x *AccountQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountQuote.ProtoReflect.Descriptor instead.
 func (*AccountQuote) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{13}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountQuote) GetSite() string {
@@ -911,7 +1268,7 @@ type QuoteRequest struct {
 
 func (x *QuoteRequest) Reset() {
 	*x = QuoteRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[14]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1280,7 @@ func (x *QuoteRequest) String() string {
 func (*QuoteRequest) ProtoMessage() {}
 
 func (x *QuoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[14]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1293,7 @@ func (x *QuoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteRequest.ProtoReflect.Descriptor instead.
 func (*QuoteRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{14}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QuoteRequest) GetVoyages() []*VoyageQuote {
@@ -988,7 +1345,7 @@ type QuoteResponse struct {
 
 func (x *QuoteResponse) Reset() {
 	*x = QuoteResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[15]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1357,7 @@ func (x *QuoteResponse) String() string {
 func (*QuoteResponse) ProtoMessage() {}
 
 func (x *QuoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[15]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1370,7 @@ func (x *QuoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteResponse.ProtoReflect.Descriptor instead.
 func (*QuoteResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QuoteResponse) GetVoyages() []*VoyageQuote {
@@ -1053,7 +1410,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[16]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1422,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[16]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1435,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HoldRequest) GetBooking() *Booking {
@@ -1096,13 +1453,15 @@ type HoldResponse struct {
 	HoldId        string         `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	Berths        []*BerthWindow `protobuf:"bytes,3,rep,name=berths,proto3" json:"berths,omitempty"`
 	Reason        string         `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Rejection     *Rejection     `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	IsRepeat      bool           `protobuf:"varint,6,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldResponse) Reset() {
 	*x = HoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[17]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1473,7 @@ func (x *HoldResponse) String() string {
 func (*HoldResponse) ProtoMessage() {}
 
 func (x *HoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[17]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1486,7 @@ func (x *HoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
 func (*HoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HoldResponse) GetStatus() BookingStatus {
@@ -1158,6 +1517,20 @@ func (x *HoldResponse) GetReason() string {
 	return ""
 }
 
+func (x *HoldResponse) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+func (x *HoldResponse) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
 type KeepAliveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HoldIds       []string               `protobuf:"bytes,1,rep,name=hold_ids,json=holdIds,proto3" json:"hold_ids,omitempty"`
@@ -1167,7 +1540,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[18]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1552,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[18]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1565,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeepAliveRequest) GetHoldIds() []string {
@@ -1215,7 +1588,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[19]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1600,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[19]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1613,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeepAliveResponse) GetEnded() []*HoldState {
@@ -1270,7 +1643,7 @@ type HoldState struct {
 
 func (x *HoldState) Reset() {
 	*x = HoldState{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[20]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1655,7 @@ func (x *HoldState) String() string {
 func (*HoldState) ProtoMessage() {}
 
 func (x *HoldState) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[20]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1668,7 @@ func (x *HoldState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldState.ProtoReflect.Descriptor instead.
 func (*HoldState) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldState) GetHoldId() string {
@@ -1328,7 +1701,7 @@ type CommitHoldRequest struct {
 
 func (x *CommitHoldRequest) Reset() {
 	*x = CommitHoldRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[21]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1713,7 @@ func (x *CommitHoldRequest) String() string {
 func (*CommitHoldRequest) ProtoMessage() {}
 
 func (x *CommitHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[21]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1726,7 @@ func (x *CommitHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHoldRequest.ProtoReflect.Descriptor instead.
 func (*CommitHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommitHoldRequest) GetHoldId() string {
@@ -1374,7 +1747,7 @@ type CommitHoldResponse struct {
 
 func (x *CommitHoldResponse) Reset() {
 	*x = CommitHoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[22]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1759,7 @@ func (x *CommitHoldResponse) String() string {
 func (*CommitHoldResponse) ProtoMessage() {}
 
 func (x *CommitHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[22]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1772,7 @@ func (x *CommitHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHoldResponse.ProtoReflect.Descriptor instead.
 func (*CommitHoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommitHoldResponse) GetStatus() BookingStatus {
@@ -1425,7 +1798,7 @@ type AbortHoldRequest struct {
 
 func (x *AbortHoldRequest) Reset() {
 	*x = AbortHoldRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[23]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1810,7 @@ func (x *AbortHoldRequest) String() string {
 func (*AbortHoldRequest) ProtoMessage() {}
 
 func (x *AbortHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[23]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1823,7 @@ func (x *AbortHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortHoldRequest.ProtoReflect.Descriptor instead.
 func (*AbortHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AbortHoldRequest) GetHoldId() string {
@@ -1470,7 +1843,7 @@ type AbortHoldResponse struct {
 
 func (x *AbortHoldResponse) Reset() {
 	*x = AbortHoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1855,7 @@ func (x *AbortHoldResponse) String() string {
 func (*AbortHoldResponse) ProtoMessage() {}
 
 func (x *AbortHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1868,7 @@ func (x *AbortHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortHoldResponse.ProtoReflect.Descriptor instead.
 func (*AbortHoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AbortHoldResponse) GetStatus() BookingStatus {
@@ -1520,7 +1893,7 @@ type InventoryChange struct {
 
 func (x *InventoryChange) Reset() {
 	*x = InventoryChange{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1905,7 @@ func (x *InventoryChange) String() string {
 func (*InventoryChange) ProtoMessage() {}
 
 func (x *InventoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1918,7 @@ func (x *InventoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryChange.ProtoReflect.Descriptor instead.
 func (*InventoryChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InventoryChange) GetKind() string {
@@ -1587,7 +1960,7 @@ type AdjustInventoryRequest struct {
 
 func (x *AdjustInventoryRequest) Reset() {
 	*x = AdjustInventoryRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1972,7 @@ func (x *AdjustInventoryRequest) String() string {
 func (*AdjustInventoryRequest) ProtoMessage() {}
 
 func (x *AdjustInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1985,7 @@ func (x *AdjustInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustInventoryRequest.ProtoReflect.Descriptor instead.
 func (*AdjustInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdjustInventoryRequest) GetId() string {
@@ -1635,13 +2008,15 @@ type AdjustInventoryResponse struct {
 	Status          BookingStatus `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
 	Reason          string        `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	CommitTimestamp int64         `protobuf:"varint,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	Rejection       *Rejection    `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	IsRepeat        bool          `protobuf:"varint,5,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdjustInventoryResponse) Reset() {
 	*x = AdjustInventoryResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +2028,7 @@ func (x *AdjustInventoryResponse) String() string {
 func (*AdjustInventoryResponse) ProtoMessage() {}
 
 func (x *AdjustInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +2041,7 @@ func (x *AdjustInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustInventoryResponse.ProtoReflect.Descriptor instead.
 func (*AdjustInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AdjustInventoryResponse) GetStatus() BookingStatus {
@@ -1690,18 +2065,43 @@ func (x *AdjustInventoryResponse) GetCommitTimestamp() int64 {
 	return 0
 }
 
+func (x *AdjustInventoryResponse) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+func (x *AdjustInventoryResponse) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
 var File_fencetx_freight_v1_freight_proto protoreflect.FileDescriptor
 
 const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\n" +
-	" fencetx/freight/v1/freight.proto\x12\x12fencetx.freight.v1\"\xe2\x01\n" +
+	" fencetx/freight/v1/freight.proto\x12\x12fencetx.freight.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc1\x01\n" +
+	"\tRejection\x128\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\".fencetx.freight.v1.RejectionCauseR\x05cause\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
+	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12(\n" +
+	"\rberth_request\x18\x05 \x01(\x05H\x00R\fberthRequest\x88\x01\x01B\x10\n" +
+	"\x0e_berth_request\"\xe6\x02\n" +
 	"\aBooking\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x05slots\x18\x02 \x03(\v2\x1f.fencetx.freight.v1.SlotRequestR\x05slots\x128\n" +
 	"\x06berths\x18\x03 \x03(\v2 .fencetx.freight.v1.BerthRequestR\x06berths\x125\n" +
 	"\apayment\x18\x04 \x01(\v2\x1b.fencetx.freight.v1.PaymentR\apayment\x12\x1f\n" +
 	"\vskip_locked\x18\x05 \x01(\bR\n" +
-	"skipLocked\"O\n" +
+	"skipLocked\x12E\n" +
+	"\bmetadata\x18\x06 \x03(\v2).fencetx.freight.v1.Booking.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
 	"\vSlotRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06voyage\x18\x02 \x01(\tR\x06voyage\x12\x14\n" +
@@ -1717,24 +2117,42 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\"D\n" +
 	"\vBookRequest\x125\n" +
-	"\abooking\x18\x01 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\"\xc5\x01\n" +
+	"\abooking\x18\x01 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\"\x9f\x02\n" +
 	"\fBookResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x127\n" +
 	"\x06berths\x18\x02 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\"2\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\x12;\n" +
+	"\trejection\x18\x05 \x01(\v2\x1d.fencetx.freight.v1.RejectionR\trejection\x12\x1b\n" +
+	"\tis_repeat\x18\x06 \x01(\bR\bisRepeat\"2\n" +
 	"\x11GetBookingRequest\x12\x1d\n" +
 	"\n" +
-	"booking_id\x18\x01 \x01(\tR\tbookingId\"\x88\x01\n" +
+	"booking_id\x18\x01 \x01(\tR\tbookingId\"\x96\x02\n" +
 	"\x12GetBookingResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x127\n" +
-	"\x06berths\x18\x02 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\".\n" +
+	"\x06berths\x18\x02 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\x125\n" +
+	"\abooking\x18\x03 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x129\n" +
+	"\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"h\n" +
+	"\fAmendRequest\x12!\n" +
+	"\famendment_id\x18\x01 \x01(\tR\vamendmentId\x125\n" +
+	"\abooking\x18\x02 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\"\xbc\x02\n" +
+	"\rAmendResponse\x129\n" +
+	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x127\n" +
+	"\x06berths\x18\x02 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\x12;\n" +
+	"\trejection\x18\x05 \x01(\v2\x1d.fencetx.freight.v1.RejectionR\trejection\x12\x1b\n" +
+	"\tis_repeat\x18\x06 \x01(\bR\bisRepeat\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x03R\brevision\".\n" +
 	"\rCancelRequest\x12\x1d\n" +
 	"\n" +
-	"booking_id\x18\x01 \x01(\tR\tbookingId\"v\n" +
+	"booking_id\x18\x01 \x01(\tR\tbookingId\"\x93\x01\n" +
 	"\x0eCancelResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x03R\x0fcommitTimestamp\"g\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x03R\x0fcommitTimestamp\x12\x1b\n" +
+	"\tis_repeat\x18\x03 \x01(\bR\bisRepeat\"g\n" +
 	"\vVoyageQuote\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06voyage\x18\x02 \x01(\tR\x06voyage\x12\x1f\n" +
@@ -1764,12 +2182,14 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\baccounts\x18\x03 \x03(\v2 .fencetx.freight.v1.AccountQuoteR\baccounts\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\"D\n" +
 	"\vHoldRequest\x125\n" +
-	"\abooking\x18\x01 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\"\xb3\x01\n" +
+	"\abooking\x18\x01 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\"\x8d\x02\n" +
 	"\fHoldResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\tR\x06holdId\x127\n" +
 	"\x06berths\x18\x03 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"-\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12;\n" +
+	"\trejection\x18\x05 \x01(\v2\x1d.fencetx.freight.v1.RejectionR\trejection\x12\x1b\n" +
+	"\tis_repeat\x18\x06 \x01(\bR\bisRepeat\"-\n" +
 	"\x10KeepAliveRequest\x12\x19\n" +
 	"\bhold_ids\x18\x01 \x03(\tR\aholdIds\"\x89\x01\n" +
 	"\x11KeepAliveResponse\x123\n" +
@@ -1795,23 +2215,34 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\"g\n" +
 	"\x16AdjustInventoryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12=\n" +
-	"\achanges\x18\x02 \x03(\v2#.fencetx.freight.v1.InventoryChangeR\achanges\"\x97\x01\n" +
+	"\achanges\x18\x02 \x03(\v2#.fencetx.freight.v1.InventoryChangeR\achanges\"\xf1\x01\n" +
 	"\x17AdjustInventoryResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x03R\x0fcommitTimestamp*\xbd\x01\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x03R\x0fcommitTimestamp\x12;\n" +
+	"\trejection\x18\x04 \x01(\v2\x1d.fencetx.freight.v1.RejectionR\trejection\x12\x1b\n" +
+	"\tis_repeat\x18\x05 \x01(\bR\bisRepeat*\xf6\x01\n" +
 	"\rBookingStatus\x12\x1e\n" +
 	"\x1aBOOKING_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18BOOKING_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
 	"\x17BOOKING_STATUS_REJECTED\x10\x02\x12\x1c\n" +
 	"\x18BOOKING_STATUS_CANCELLED\x10\x03\x12\x17\n" +
 	"\x13BOOKING_STATUS_HELD\x10\x04\x12\x1a\n" +
-	"\x16BOOKING_STATUS_ABORTED\x10\x052\x9f\x06\n" +
+	"\x16BOOKING_STATUS_ABORTED\x10\x05\x12\x1b\n" +
+	"\x17BOOKING_STATUS_RESERVED\x10\x06\x12\x1a\n" +
+	"\x16BOOKING_STATUS_EXPIRED\x10\a*\xbc\x01\n" +
+	"\x0eRejectionCause\x12\x1f\n" +
+	"\x1bREJECTION_CAUSE_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18REJECTION_CAUSE_SOLD_OUT\x10\x01\x12&\n" +
+	"\"REJECTION_CAUSE_INSUFFICIENT_FUNDS\x10\x02\x12 \n" +
+	"\x1cREJECTION_CAUSE_BERTHS_TAKEN\x10\x03\x12!\n" +
+	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x042\xed\x06\n" +
 	"\x0eFreightService\x12I\n" +
 	"\x04Book\x12\x1f.fencetx.freight.v1.BookRequest\x1a .fencetx.freight.v1.BookResponse\x12[\n" +
 	"\n" +
 	"GetBooking\x12%.fencetx.freight.v1.GetBookingRequest\x1a&.fencetx.freight.v1.GetBookingResponse\x12O\n" +
 	"\x06Cancel\x12!.fencetx.freight.v1.CancelRequest\x1a\".fencetx.freight.v1.CancelResponse\x12L\n" +
+	"\x05Amend\x12 .fencetx.freight.v1.AmendRequest\x1a!.fencetx.freight.v1.AmendResponse\x12L\n" +
 	"\x05Quote\x12 .fencetx.freight.v1.QuoteRequest\x1a!.fencetx.freight.v1.QuoteResponse\x12I\n" +
 	"\x04Hold\x12\x1f.fencetx.freight.v1.HoldRequest\x1a .fencetx.freight.v1.HoldResponse\x12X\n" +
 	"\tKeepAlive\x12$.fencetx.freight.v1.KeepAliveRequest\x1a%.fencetx.freight.v1.KeepAliveResponse\x12[\n" +
@@ -1832,89 +2263,108 @@ func file_fencetx_freight_v1_freight_proto_rawDescGZIP() []byte {
 	return file_fencetx_freight_v1_freight_proto_rawDescData
 }
 
-var file_fencetx_freight_v1_freight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_fencetx_freight_v1_freight_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(BookingStatus)(0),              // 0: fencetx.freight.v1.BookingStatus
-	(*Booking)(nil),                 // 1: fencetx.freight.v1.Booking
-	(*SlotRequest)(nil),             // 2: fencetx.freight.v1.SlotRequest
-	(*BerthRequest)(nil),            // 3: fencetx.freight.v1.BerthRequest
-	(*BerthWindow)(nil),             // 4: fencetx.freight.v1.BerthWindow
-	(*Payment)(nil),                 // 5: fencetx.freight.v1.Payment
-	(*BookRequest)(nil),             // 6: fencetx.freight.v1.BookRequest
-	(*BookResponse)(nil),            // 7: fencetx.freight.v1.BookResponse
-	(*GetBookingRequest)(nil),       // 8: fencetx.freight.v1.GetBookingRequest
-	(*GetBookingResponse)(nil),      // 9: fencetx.freight.v1.GetBookingResponse
-	(*CancelRequest)(nil),           // 10: fencetx.freight.v1.CancelRequest
-	(*CancelResponse)(nil),          // 11: fencetx.freight.v1.CancelResponse
-	(*VoyageQuote)(nil),             // 12: fencetx.freight.v1.VoyageQuote
-	(*BerthQuote)(nil),              // 13: fencetx.freight.v1.BerthQuote
-	(*AccountQuote)(nil),            // 14: fencetx.freight.v1.AccountQuote
-	(*QuoteRequest)(nil),            // 15: fencetx.freight.v1.QuoteRequest
-	(*QuoteResponse)(nil),           // 16: fencetx.freight.v1.QuoteResponse
-	(*HoldRequest)(nil),             // 17: fencetx.freight.v1.HoldRequest
-	(*HoldResponse)(nil),            // 18: fencetx.freight.v1.HoldResponse
-	(*KeepAliveRequest)(nil),        // 19: fencetx.freight.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),       // 20: fencetx.freight.v1.KeepAliveResponse
-	(*HoldState)(nil),               // 21: fencetx.freight.v1.HoldState
-	(*CommitHoldRequest)(nil),       // 22: fencetx.freight.v1.CommitHoldRequest
-	(*CommitHoldResponse)(nil),      // 23: fencetx.freight.v1.CommitHoldResponse
-	(*AbortHoldRequest)(nil),        // 24: fencetx.freight.v1.AbortHoldRequest
-	(*AbortHoldResponse)(nil),       // 25: fencetx.freight.v1.AbortHoldResponse
-	(*InventoryChange)(nil),         // 26: fencetx.freight.v1.InventoryChange
-	(*AdjustInventoryRequest)(nil),  // 27: fencetx.freight.v1.AdjustInventoryRequest
-	(*AdjustInventoryResponse)(nil), // 28: fencetx.freight.v1.AdjustInventoryResponse
+	(RejectionCause)(0),             // 1: fencetx.freight.v1.RejectionCause
+	(*Rejection)(nil),               // 2: fencetx.freight.v1.Rejection
+	(*Booking)(nil),                 // 3: fencetx.freight.v1.Booking
+	(*SlotRequest)(nil),             // 4: fencetx.freight.v1.SlotRequest
+	(*BerthRequest)(nil),            // 5: fencetx.freight.v1.BerthRequest
+	(*BerthWindow)(nil),             // 6: fencetx.freight.v1.BerthWindow
+	(*Payment)(nil),                 // 7: fencetx.freight.v1.Payment
+	(*BookRequest)(nil),             // 8: fencetx.freight.v1.BookRequest
+	(*BookResponse)(nil),            // 9: fencetx.freight.v1.BookResponse
+	(*GetBookingRequest)(nil),       // 10: fencetx.freight.v1.GetBookingRequest
+	(*GetBookingResponse)(nil),      // 11: fencetx.freight.v1.GetBookingResponse
+	(*AmendRequest)(nil),            // 12: fencetx.freight.v1.AmendRequest
+	(*AmendResponse)(nil),           // 13: fencetx.freight.v1.AmendResponse
+	(*CancelRequest)(nil),           // 14: fencetx.freight.v1.CancelRequest
+	(*CancelResponse)(nil),          // 15: fencetx.freight.v1.CancelResponse
+	(*VoyageQuote)(nil),             // 16: fencetx.freight.v1.VoyageQuote
+	(*BerthQuote)(nil),              // 17: fencetx.freight.v1.BerthQuote
+	(*AccountQuote)(nil),            // 18: fencetx.freight.v1.AccountQuote
+	(*QuoteRequest)(nil),            // 19: fencetx.freight.v1.QuoteRequest
+	(*QuoteResponse)(nil),           // 20: fencetx.freight.v1.QuoteResponse
+	(*HoldRequest)(nil),             // 21: fencetx.freight.v1.HoldRequest
+	(*HoldResponse)(nil),            // 22: fencetx.freight.v1.HoldResponse
+	(*KeepAliveRequest)(nil),        // 23: fencetx.freight.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),       // 24: fencetx.freight.v1.KeepAliveResponse
+	(*HoldState)(nil),               // 25: fencetx.freight.v1.HoldState
+	(*CommitHoldRequest)(nil),       // 26: fencetx.freight.v1.CommitHoldRequest
+	(*CommitHoldResponse)(nil),      // 27: fencetx.freight.v1.CommitHoldResponse
+	(*AbortHoldRequest)(nil),        // 28: fencetx.freight.v1.AbortHoldRequest
+	(*AbortHoldResponse)(nil),       // 29: fencetx.freight.v1.AbortHoldResponse
+	(*InventoryChange)(nil),         // 30: fencetx.freight.v1.InventoryChange
+	(*AdjustInventoryRequest)(nil),  // 31: fencetx.freight.v1.AdjustInventoryRequest
+	(*AdjustInventoryResponse)(nil), // 32: fencetx.freight.v1.AdjustInventoryResponse
+	nil,                             // 33: fencetx.freight.v1.Booking.MetadataEntry
+	(*timestamppb.Timestamp)(nil),   // 34: google.protobuf.Timestamp
 }
 var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
-	2,  // 0: fencetx.freight.v1.Booking.slots:type_name -> fencetx.freight.v1.SlotRequest
-	3,  // 1: fencetx.freight.v1.Booking.berths:type_name -> fencetx.freight.v1.BerthRequest
-	5,  // 2: fencetx.freight.v1.Booking.payment:type_name -> fencetx.freight.v1.Payment
-	4,  // 3: fencetx.freight.v1.BerthRequest.choices:type_name -> fencetx.freight.v1.BerthWindow
-	1,  // 4: fencetx.freight.v1.BookRequest.booking:type_name -> fencetx.freight.v1.Booking
-	0,  // 5: fencetx.freight.v1.BookResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	4,  // 6: fencetx.freight.v1.BookResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	0,  // 7: fencetx.freight.v1.GetBookingResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	4,  // 8: fencetx.freight.v1.GetBookingResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	0,  // 9: fencetx.freight.v1.CancelResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	12, // 10: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
-	13, // 11: fencetx.freight.v1.QuoteRequest.berths:type_name -> fencetx.freight.v1.BerthQuote
-	14, // 12: fencetx.freight.v1.QuoteRequest.accounts:type_name -> fencetx.freight.v1.AccountQuote
-	12, // 13: fencetx.freight.v1.QuoteResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
-	13, // 14: fencetx.freight.v1.QuoteResponse.berths:type_name -> fencetx.freight.v1.BerthQuote
-	14, // 15: fencetx.freight.v1.QuoteResponse.accounts:type_name -> fencetx.freight.v1.AccountQuote
-	1,  // 16: fencetx.freight.v1.HoldRequest.booking:type_name -> fencetx.freight.v1.Booking
-	0,  // 17: fencetx.freight.v1.HoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	4,  // 18: fencetx.freight.v1.HoldResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	21, // 19: fencetx.freight.v1.KeepAliveResponse.ended:type_name -> fencetx.freight.v1.HoldState
-	21, // 20: fencetx.freight.v1.KeepAliveResponse.unreachable:type_name -> fencetx.freight.v1.HoldState
-	0,  // 21: fencetx.freight.v1.HoldState.status:type_name -> fencetx.freight.v1.BookingStatus
-	0,  // 22: fencetx.freight.v1.CommitHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	0,  // 23: fencetx.freight.v1.AbortHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	26, // 24: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
-	0,  // 25: fencetx.freight.v1.AdjustInventoryResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	6,  // 26: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
-	8,  // 27: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
-	10, // 28: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
-	15, // 29: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
-	17, // 30: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
-	19, // 31: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
-	22, // 32: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
-	24, // 33: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
-	27, // 34: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
-	7,  // 35: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
-	9,  // 36: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
-	11, // 37: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
-	16, // 38: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
-	18, // 39: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
-	20, // 40: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
-	23, // 41: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
-	25, // 42: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
-	28, // 43: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	1,  // 0: fencetx.freight.v1.Rejection.cause:type_name -> fencetx.freight.v1.RejectionCause
+	4,  // 1: fencetx.freight.v1.Booking.slots:type_name -> fencetx.freight.v1.SlotRequest
+	5,  // 2: fencetx.freight.v1.Booking.berths:type_name -> fencetx.freight.v1.BerthRequest
+	7,  // 3: fencetx.freight.v1.Booking.payment:type_name -> fencetx.freight.v1.Payment
+	33, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
+	6,  // 5: fencetx.freight.v1.BerthRequest.choices:type_name -> fencetx.freight.v1.BerthWindow
+	3,  // 6: fencetx.freight.v1.BookRequest.booking:type_name -> fencetx.freight.v1.Booking
+	0,  // 7: fencetx.freight.v1.BookResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	6,  // 8: fencetx.freight.v1.BookResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	2,  // 9: fencetx.freight.v1.BookResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	0,  // 10: fencetx.freight.v1.GetBookingResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	6,  // 11: fencetx.freight.v1.GetBookingResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	3,  // 12: fencetx.freight.v1.GetBookingResponse.booking:type_name -> fencetx.freight.v1.Booking
+	34, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
+	3,  // 14: fencetx.freight.v1.AmendRequest.booking:type_name -> fencetx.freight.v1.Booking
+	0,  // 15: fencetx.freight.v1.AmendResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	6,  // 16: fencetx.freight.v1.AmendResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	2,  // 17: fencetx.freight.v1.AmendResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	0,  // 18: fencetx.freight.v1.CancelResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	16, // 19: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
+	17, // 20: fencetx.freight.v1.QuoteRequest.berths:type_name -> fencetx.freight.v1.BerthQuote
+	18, // 21: fencetx.freight.v1.QuoteRequest.accounts:type_name -> fencetx.freight.v1.AccountQuote
+	16, // 22: fencetx.freight.v1.QuoteResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
+	17, // 23: fencetx.freight.v1.QuoteResponse.berths:type_name -> fencetx.freight.v1.BerthQuote
+	18, // 24: fencetx.freight.v1.QuoteResponse.accounts:type_name -> fencetx.freight.v1.AccountQuote
+	3,  // 25: fencetx.freight.v1.HoldRequest.booking:type_name -> fencetx.freight.v1.Booking
+	0,  // 26: fencetx.freight.v1.HoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	6,  // 27: fencetx.freight.v1.HoldResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	2,  // 28: fencetx.freight.v1.HoldResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	25, // 29: fencetx.freight.v1.KeepAliveResponse.ended:type_name -> fencetx.freight.v1.HoldState
+	25, // 30: fencetx.freight.v1.KeepAliveResponse.unreachable:type_name -> fencetx.freight.v1.HoldState
+	0,  // 31: fencetx.freight.v1.HoldState.status:type_name -> fencetx.freight.v1.BookingStatus
+	0,  // 32: fencetx.freight.v1.CommitHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	0,  // 33: fencetx.freight.v1.AbortHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	30, // 34: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
+	0,  // 35: fencetx.freight.v1.AdjustInventoryResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	2,  // 36: fencetx.freight.v1.AdjustInventoryResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	8,  // 37: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
+	10, // 38: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
+	14, // 39: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
+	12, // 40: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
+	19, // 41: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
+	21, // 42: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
+	23, // 43: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
+	26, // 44: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
+	28, // 45: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
+	31, // 46: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
+	9,  // 47: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
+	11, // 48: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
+	15, // 49: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
+	13, // 50: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
+	20, // 51: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
+	22, // 52: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
+	24, // 53: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
+	27, // 54: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
+	29, // 55: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
+	32, // 56: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
+	47, // [47:57] is the sub-list for method output_type
+	37, // [37:47] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_freight_v1_freight_proto_init() }
@@ -1922,15 +2372,16 @@ func file_fencetx_freight_v1_freight_proto_init() {
 	if File_fencetx_freight_v1_freight_proto != nil {
 		return
 	}
-	file_fencetx_freight_v1_freight_proto_msgTypes[11].OneofWrappers = []any{}
-	file_fencetx_freight_v1_freight_proto_msgTypes[13].OneofWrappers = []any{}
+	file_fencetx_freight_v1_freight_proto_msgTypes[0].OneofWrappers = []any{}
+	file_fencetx_freight_v1_freight_proto_msgTypes[14].OneofWrappers = []any{}
+	file_fencetx_freight_v1_freight_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_freight_v1_freight_proto_rawDesc), len(file_fencetx_freight_v1_freight_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   28,
+			NumEnums:      2,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

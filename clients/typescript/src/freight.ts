@@ -18,6 +18,7 @@ const policies: Record<MethodName, RetryPolicy> = {
   book: { effect: "idempotent" },
   getBooking: { effect: "none" },
   cancel: { effect: "idempotent" },
+  amend: { effect: "idempotent" },
   quote: { effect: "none" },
   // A hold whose response is lost expires, because nobody has its ID.
   hold: { effect: "none" },
@@ -48,6 +49,7 @@ export function createFreightClient(client: Client): FreightClient {
     ...service,
     book: (request, options) => service.book(request, options).then(observeCommit),
     cancel: (request, options) => service.cancel(request, options).then(observeCommit),
+    amend: (request, options) => service.amend(request, options).then(observeCommit),
     commitHold: (request, options) => service.commitHold(request, options).then(observeCommit),
     adjustInventory: (request, options) => service.adjustInventory(request, options).then(observeCommit),
     quote: async (request, options) => {

@@ -4,13 +4,60 @@
 
 import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Timestamp } from "@bufbuild/protobuf/wkt";
+import { file_google_protobuf_timestamp } from "@bufbuild/protobuf/wkt";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file fencetx/freight/v1/freight.proto.
  */
 export const file_fencetx_freight_v1_freight: GenFile = /*@__PURE__*/
-  fileDesc("CiBmZW5jZXR4L2ZyZWlnaHQvdjEvZnJlaWdodC5wcm90bxISZmVuY2V0eC5mcmVpZ2h0LnYxIroBCgdCb29raW5nEgoKAmlkGAEgASgJEi4KBXNsb3RzGAIgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLlNsb3RSZXF1ZXN0EjAKBmJlcnRocxgDIAMoCzIgLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFJlcXVlc3QSLAoHcGF5bWVudBgEIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5QYXltZW50EhMKC3NraXBfbG9ja2VkGAUgASgIIjoKC1Nsb3RSZXF1ZXN0EgwKBHNpdGUYASABKAkSDgoGdm95YWdlGAIgASgJEg0KBWNvdW50GAMgASgDIkAKDEJlcnRoUmVxdWVzdBIwCgdjaG9pY2VzGAEgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoV2luZG93IjoKC0JlcnRoV2luZG93EgwKBHNpdGUYASABKAkSDQoFYmVydGgYAiABKAkSDgoGd2luZG93GAMgASgDIjgKB1BheW1lbnQSDAoEc2l0ZRgBIAEoCRIPCgdhY2NvdW50GAIgASgJEg4KBmFtb3VudBgDIAEoAyI7CgtCb29rUmVxdWVzdBIsCgdib29raW5nGAEgASgLMhsuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmcinAEKDEJvb2tSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIvCgZiZXJ0aHMYAiADKAsyHy5mZW5jZXR4LmZyZWlnaHQudjEuQmVydGhXaW5kb3cSDgoGcmVhc29uGAMgASgJEhgKEGNvbW1pdF90aW1lc3RhbXAYBCABKAMiJwoRR2V0Qm9va2luZ1JlcXVlc3QSEgoKYm9va2luZ19pZBgBIAEoCSJ4ChJHZXRCb29raW5nUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSLwoGYmVydGhzGAIgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoV2luZG93IiMKDUNhbmNlbFJlcXVlc3QSEgoKYm9va2luZ19pZBgBIAEoCSJdCg5DYW5jZWxSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIYChBjb21taXRfdGltZXN0YW1wGAIgASgDIk8KC1ZveWFnZVF1b3RlEgwKBHNpdGUYASABKAkSDgoGdm95YWdlGAIgASgJEhUKCHF1YW50aXR5GAMgASgDSACIAQFCCwoJX3F1YW50aXR5Ik0KCkJlcnRoUXVvdGUSDAoEc2l0ZRgBIAEoCRINCgViZXJ0aBgCIAEoCRIOCgZ3aW5kb3cYAyABKAMSEgoKYm9va2luZ19pZBgEIAEoCSJRCgxBY2NvdW50UXVvdGUSDAoEc2l0ZRgBIAEoCRIPCgdhY2NvdW50GAIgASgJEhUKCHF1YW50aXR5GAMgASgDSACIAQFCCwoJX3F1YW50aXR5ItUBCgxRdW90ZVJlcXVlc3QSMAoHdm95YWdlcxgBIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5Wb3lhZ2VRdW90ZRIuCgZiZXJ0aHMYAiADKAsyHi5mZW5jZXR4LmZyZWlnaHQudjEuQmVydGhRdW90ZRIyCghhY2NvdW50cxgDIAMoCzIgLmZlbmNldHguZnJlaWdodC52MS5BY2NvdW50UXVvdGUSGAoQbWF4X3N0YWxlbmVzc19tcxgEIAEoDRIVCg1taW5fdGltZXN0YW1wGAUgASgDIrgBCg1RdW90ZVJlc3BvbnNlEjAKB3ZveWFnZXMYASADKAsyHy5mZW5jZXR4LmZyZWlnaHQudjEuVm95YWdlUXVvdGUSLgoGYmVydGhzGAIgAygLMh4uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoUXVvdGUSMgoIYWNjb3VudHMYAyADKAsyIC5mZW5jZXR4LmZyZWlnaHQudjEuQWNjb3VudFF1b3RlEhEKCXRpbWVzdGFtcBgEIAEoAyI7CgtIb2xkUmVxdWVzdBIsCgdib29raW5nGAEgASgLMhsuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmcikwEKDEhvbGRSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIPCgdob2xkX2lkGAIgASgJEi8KBmJlcnRocxgDIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFdpbmRvdxIOCgZyZWFzb24YBCABKAkiJAoQS2VlcEFsaXZlUmVxdWVzdBIQCghob2xkX2lkcxgBIAMoCSJ1ChFLZWVwQWxpdmVSZXNwb25zZRIsCgVlbmRlZBgBIAMoCzIdLmZlbmNldHguZnJlaWdodC52MS5Ib2xkU3RhdGUSMgoLdW5yZWFjaGFibGUYAiADKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuSG9sZFN0YXRlIl4KCUhvbGRTdGF0ZRIPCgdob2xkX2lkGAEgASgJEjEKBnN0YXR1cxgCIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEg0KBWNhdXNlGAMgASgJIiQKEUNvbW1pdEhvbGRSZXF1ZXN0Eg8KB2hvbGRfaWQYASABKAkiYQoSQ29tbWl0SG9sZFJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEhgKEGNvbW1pdF90aW1lc3RhbXAYAiABKAMiIwoQQWJvcnRIb2xkUmVxdWVzdBIPCgdob2xkX2lkGAEgASgJIkYKEUFib3J0SG9sZFJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzIksKD0ludmVudG9yeUNoYW5nZRIMCgRraW5kGAEgASgJEgwKBHNpdGUYAiABKAkSCgoCaWQYAyABKAkSEAoIcXVhbnRpdHkYBCABKAMiWgoWQWRqdXN0SW52ZW50b3J5UmVxdWVzdBIKCgJpZBgBIAEoCRI0CgdjaGFuZ2VzGAIgAygLMiMuZmVuY2V0eC5mcmVpZ2h0LnYxLkludmVudG9yeUNoYW5nZSJ2ChdBZGp1c3RJbnZlbnRvcnlSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIOCgZyZWFzb24YAiABKAkSGAoQY29tbWl0X3RpbWVzdGFtcBgDIAEoAyq9AQoNQm9va2luZ1N0YXR1cxIeChpCT09LSU5HX1NUQVRVU19VTlNQRUNJRklFRBAAEhwKGEJPT0tJTkdfU1RBVFVTX0NPTU1JVFRFRBABEhsKF0JPT0tJTkdfU1RBVFVTX1JFSkVDVEVEEAISHAoYQk9PS0lOR19TVEFUVVNfQ0FOQ0VMTEVEEAMSFwoTQk9PS0lOR19TVEFUVVNfSEVMRBAEEhoKFkJPT0tJTkdfU1RBVFVTX0FCT1JURUQQBTKfBgoORnJlaWdodFNlcnZpY2USSQoEQm9vaxIfLmZlbmNldHguZnJlaWdodC52MS5Cb29rUmVxdWVzdBogLmZlbmNldHguZnJlaWdodC52MS5Cb29rUmVzcG9uc2USWwoKR2V0Qm9va2luZxIlLmZlbmNldHguZnJlaWdodC52MS5HZXRCb29raW5nUmVxdWVzdBomLmZlbmNldHguZnJlaWdodC52MS5HZXRCb29raW5nUmVzcG9uc2USTwoGQ2FuY2VsEiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkNhbmNlbFJlcXVlc3QaIi5mZW5jZXR4LmZyZWlnaHQudjEuQ2FuY2VsUmVzcG9uc2USTAoFUXVvdGUSIC5mZW5jZXR4LmZyZWlnaHQudjEuUXVvdGVSZXF1ZXN0GiEuZmVuY2V0eC5mcmVpZ2h0LnYxLlF1b3RlUmVzcG9uc2USSQoESG9sZBIfLmZlbmNldHguZnJlaWdodC52MS5Ib2xkUmVxdWVzdBogLmZlbmNldHguZnJlaWdodC52MS5Ib2xkUmVzcG9uc2USWAoJS2VlcEFsaXZlEiQuZmVuY2V0eC5mcmVpZ2h0LnYxLktlZXBBbGl2ZVJlcXVlc3QaJS5mZW5jZXR4LmZyZWlnaHQudjEuS2VlcEFsaXZlUmVzcG9uc2USWwoKQ29tbWl0SG9sZBIlLmZlbmNldHguZnJlaWdodC52MS5Db21taXRIb2xkUmVxdWVzdBomLmZlbmNldHguZnJlaWdodC52MS5Db21taXRIb2xkUmVzcG9uc2USWAoJQWJvcnRIb2xkEiQuZmVuY2V0eC5mcmVpZ2h0LnYxLkFib3J0SG9sZFJlcXVlc3QaJS5mZW5jZXR4LmZyZWlnaHQudjEuQWJvcnRIb2xkUmVzcG9uc2USagoPQWRqdXN0SW52ZW50b3J5EiouZmVuY2V0eC5mcmVpZ2h0LnYxLkFkanVzdEludmVudG9yeVJlcXVlc3QaKy5mZW5jZXR4LmZyZWlnaHQudjEuQWRqdXN0SW52ZW50b3J5UmVzcG9uc2VCN1o1Z2l0aHViLmNvbS9nYWxsb3dheS1mcmVpZ2h0L2ZlbmNldHgvZnJlaWdodC9mcmVpZ2h0djFiBnByb3RvMw");
+  fileDesc("CiBmZW5jZXR4L2ZyZWlnaHQvdjEvZnJlaWdodC5wcm90bxISZmVuY2V0eC5mcmVpZ2h0LnYxIpgBCglSZWplY3Rpb24SMQoFY2F1c2UYASABKA4yIi5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uQ2F1c2USDAoEc2l0ZRgCIAEoCRIKCgJpZBgDIAEoCRIQCghxdWFudGl0eRgEIAEoAxIaCg1iZXJ0aF9yZXF1ZXN0GAUgASgFSACIAQFCEAoOX2JlcnRoX3JlcXVlc3QiqAIKB0Jvb2tpbmcSCgoCaWQYASABKAkSLgoFc2xvdHMYAiADKAsyHy5mZW5jZXR4LmZyZWlnaHQudjEuU2xvdFJlcXVlc3QSMAoGYmVydGhzGAMgAygLMiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoUmVxdWVzdBIsCgdwYXltZW50GAQgASgLMhsuZmVuY2V0eC5mcmVpZ2h0LnYxLlBheW1lbnQSEwoLc2tpcF9sb2NrZWQYBSABKAgSOwoIbWV0YWRhdGEYBiADKAsyKS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZy5NZXRhZGF0YUVudHJ5Gi8KDU1ldGFkYXRhRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASI6CgtTbG90UmVxdWVzdBIMCgRzaXRlGAEgASgJEg4KBnZveWFnZRgCIAEoCRINCgVjb3VudBgDIAEoAyJACgxCZXJ0aFJlcXVlc3QSMAoHY2hvaWNlcxgBIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFdpbmRvdyI6CgtCZXJ0aFdpbmRvdxIMCgRzaXRlGAEgASgJEg0KBWJlcnRoGAIgASgJEg4KBndpbmRvdxgDIAEoAyI4CgdQYXltZW50EgwKBHNpdGUYASABKAkSDwoHYWNjb3VudBgCIAEoCRIOCgZhbW91bnQYAyABKAMiOwoLQm9va1JlcXVlc3QSLAoHYm9va2luZxgBIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nIuEBCgxCb29rUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSLwoGYmVydGhzGAIgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoV2luZG93Eg4KBnJlYXNvbhgDIAEoCRIYChBjb21taXRfdGltZXN0YW1wGAQgASgDEjAKCXJlamVjdGlvbhgFIAEoCzIdLmZlbmNldHguZnJlaWdodC52MS5SZWplY3Rpb24SEQoJaXNfcmVwZWF0GAYgASgIIicKEUdldEJvb2tpbmdSZXF1ZXN0EhIKCmJvb2tpbmdfaWQYASABKAki6AEKEkdldEJvb2tpbmdSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIvCgZiZXJ0aHMYAiADKAsyHy5mZW5jZXR4LmZyZWlnaHQudjEuQmVydGhXaW5kb3cSLAoHYm9va2luZxgDIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nEhAKCHJldmlzaW9uGAQgASgDEi4KCmV4cGlyZXNfYXQYBSABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIlIKDEFtZW5kUmVxdWVzdBIUCgxhbWVuZG1lbnRfaWQYASABKAkSLAoHYm9va2luZxgCIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nIvQBCg1BbWVuZFJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEi8KBmJlcnRocxgCIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFdpbmRvdxIOCgZyZWFzb24YAyABKAkSGAoQY29tbWl0X3RpbWVzdGFtcBgEIAEoAxIwCglyZWplY3Rpb24YBSABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgGIAEoCBIQCghyZXZpc2lvbhgHIAEoAyIjCg1DYW5jZWxSZXF1ZXN0EhIKCmJvb2tpbmdfaWQYASABKAkicAoOQ2FuY2VsUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSGAoQY29tbWl0X3RpbWVzdGFtcBgCIAEoAxIRCglpc19yZXBlYXQYAyABKAgiTwoLVm95YWdlUXVvdGUSDAoEc2l0ZRgBIAEoCRIOCgZ2b3lhZ2UYAiABKAkSFQoIcXVhbnRpdHkYAyABKANIAIgBAUILCglfcXVhbnRpdHkiTQoKQmVydGhRdW90ZRIMCgRzaXRlGAEgASgJEg0KBWJlcnRoGAIgASgJEg4KBndpbmRvdxgDIAEoAxISCgpib29raW5nX2lkGAQgASgJIlEKDEFjY291bnRRdW90ZRIMCgRzaXRlGAEgASgJEg8KB2FjY291bnQYAiABKAkSFQoIcXVhbnRpdHkYAyABKANIAIgBAUILCglfcXVhbnRpdHki1QEKDFF1b3RlUmVxdWVzdBIwCgd2b3lhZ2VzGAEgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLlZveWFnZVF1b3RlEi4KBmJlcnRocxgCIAMoCzIeLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFF1b3RlEjIKCGFjY291bnRzGAMgAygLMiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkFjY291bnRRdW90ZRIYChBtYXhfc3RhbGVuZXNzX21zGAQgASgNEhUKDW1pbl90aW1lc3RhbXAYBSABKAMiuAEKDVF1b3RlUmVzcG9uc2USMAoHdm95YWdlcxgBIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5Wb3lhZ2VRdW90ZRIuCgZiZXJ0aHMYAiADKAsyHi5mZW5jZXR4LmZyZWlnaHQudjEuQmVydGhRdW90ZRIyCghhY2NvdW50cxgDIAMoCzIgLmZlbmNldHguZnJlaWdodC52MS5BY2NvdW50UXVvdGUSEQoJdGltZXN0YW1wGAQgASgDIjsKC0hvbGRSZXF1ZXN0EiwKB2Jvb2tpbmcYASABKAsyGy5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZyLYAQoMSG9sZFJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEg8KB2hvbGRfaWQYAiABKAkSLwoGYmVydGhzGAMgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoV2luZG93Eg4KBnJlYXNvbhgEIAEoCRIwCglyZWplY3Rpb24YBSABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgGIAEoCCIkChBLZWVwQWxpdmVSZXF1ZXN0EhAKCGhvbGRfaWRzGAEgAygJInUKEUtlZXBBbGl2ZVJlc3BvbnNlEiwKBWVuZGVkGAEgAygLMh0uZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRTdGF0ZRIyCgt1bnJlYWNoYWJsZRgCIAMoCzIdLmZlbmNldHguZnJlaWdodC52MS5Ib2xkU3RhdGUiXgoJSG9sZFN0YXRlEg8KB2hvbGRfaWQYASABKAkSMQoGc3RhdHVzGAIgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSDQoFY2F1c2UYAyABKAkiJAoRQ29tbWl0SG9sZFJlcXVlc3QSDwoHaG9sZF9pZBgBIAEoCSJhChJDb21taXRIb2xkUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSGAoQY29tbWl0X3RpbWVzdGFtcBgCIAEoAyIjChBBYm9ydEhvbGRSZXF1ZXN0Eg8KB2hvbGRfaWQYASABKAkiRgoRQWJvcnRIb2xkUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMiSwoPSW52ZW50b3J5Q2hhbmdlEgwKBGtpbmQYASABKAkSDAoEc2l0ZRgCIAEoCRIKCgJpZBgDIAEoCRIQCghxdWFudGl0eRgEIAEoAyJaChZBZGp1c3RJbnZlbnRvcnlSZXF1ZXN0EgoKAmlkGAEgASgJEjQKB2NoYW5nZXMYAiADKAsyIy5mZW5jZXR4LmZyZWlnaHQudjEuSW52ZW50b3J5Q2hhbmdlIrsBChdBZGp1c3RJbnZlbnRvcnlSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIOCgZyZWFzb24YAiABKAkSGAoQY29tbWl0X3RpbWVzdGFtcBgDIAEoAxIwCglyZWplY3Rpb24YBCABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgFIAEoCCr2AQoNQm9va2luZ1N0YXR1cxIeChpCT09LSU5HX1NUQVRVU19VTlNQRUNJRklFRBAAEhwKGEJPT0tJTkdfU1RBVFVTX0NPTU1JVFRFRBABEhsKF0JPT0tJTkdfU1RBVFVTX1JFSkVDVEVEEAISHAoYQk9PS0lOR19TVEFUVVNfQ0FOQ0VMTEVEEAMSFwoTQk9PS0lOR19TVEFUVVNfSEVMRBAEEhoKFkJPT0tJTkdfU1RBVFVTX0FCT1JURUQQBRIbChdCT09LSU5HX1NUQVRVU19SRVNFUlZFRBAGEhoKFkJPT0tJTkdfU1RBVFVTX0VYUElSRUQQByq8AQoOUmVqZWN0aW9uQ2F1c2USHwobUkVKRUNUSU9OX0NBVVNFX1VOU1BFQ0lGSUVEEAASHAoYUkVKRUNUSU9OX0NBVVNFX1NPTERfT1VUEAESJgoiUkVKRUNUSU9OX0NBVVNFX0lOU1VGRklDSUVOVF9GVU5EUxACEiAKHFJFSkVDVElPTl9DQVVTRV9CRVJUSFNfVEFLRU4QAxIhCh1SRUpFQ1RJT05fQ0FVU0VfQk9PS0lOR19FTkRFRBAEMu0GCg5GcmVpZ2h0U2VydmljZRJJCgRCb29rEh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tSZXF1ZXN0GiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tSZXNwb25zZRJbCgpHZXRCb29raW5nEiUuZmVuY2V0eC5mcmVpZ2h0LnYxLkdldEJvb2tpbmdSZXF1ZXN0GiYuZmVuY2V0eC5mcmVpZ2h0LnYxLkdldEJvb2tpbmdSZXNwb25zZRJPCgZDYW5jZWwSIS5mZW5jZXR4LmZyZWlnaHQudjEuQ2FuY2VsUmVxdWVzdBoiLmZlbmNldHguZnJlaWdodC52MS5DYW5jZWxSZXNwb25zZRJMCgVBbWVuZBIgLmZlbmNldHguZnJlaWdodC52MS5BbWVuZFJlcXVlc3QaIS5mZW5jZXR4LmZyZWlnaHQudjEuQW1lbmRSZXNwb25zZRJMCgVRdW90ZRIgLmZlbmNldHguZnJlaWdodC52MS5RdW90ZVJlcXVlc3QaIS5mZW5jZXR4LmZyZWlnaHQudjEuUXVvdGVSZXNwb25zZRJJCgRIb2xkEh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRSZXF1ZXN0GiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRSZXNwb25zZRJYCglLZWVwQWxpdmUSJC5mZW5jZXR4LmZyZWlnaHQudjEuS2VlcEFsaXZlUmVxdWVzdBolLmZlbmNldHguZnJlaWdodC52MS5LZWVwQWxpdmVSZXNwb25zZRJbCgpDb21taXRIb2xkEiUuZmVuY2V0eC5mcmVpZ2h0LnYxLkNvbW1pdEhvbGRSZXF1ZXN0GiYuZmVuY2V0eC5mcmVpZ2h0LnYxLkNvbW1pdEhvbGRSZXNwb25zZRJYCglBYm9ydEhvbGQSJC5mZW5jZXR4LmZyZWlnaHQudjEuQWJvcnRIb2xkUmVxdWVzdBolLmZlbmNldHguZnJlaWdodC52MS5BYm9ydEhvbGRSZXNwb25zZRJqCg9BZGp1c3RJbnZlbnRvcnkSKi5mZW5jZXR4LmZyZWlnaHQudjEuQWRqdXN0SW52ZW50b3J5UmVxdWVzdBorLmZlbmNldHguZnJlaWdodC52MS5BZGp1c3RJbnZlbnRvcnlSZXNwb25zZUI3WjVnaXRodWIuY29tL2dhbGxvd2F5LWZyZWlnaHQvZmVuY2V0eC9mcmVpZ2h0L2ZyZWlnaHR2MWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+
+/**
+ * Rejection has the fields of a rejection's reason.
+ *
+ * @generated from message fencetx.freight.v1.Rejection
+ */
+export type Rejection = Message<"fencetx.freight.v1.Rejection"> & {
+  /**
+   * @generated from field: fencetx.freight.v1.RejectionCause cause = 1;
+   */
+  cause: RejectionCause;
+
+  /**
+   * Site and id name the voyage, the account, the berth of the first choice, or the booking, which has no site.
+   *
+   * @generated from field: string site = 2;
+   */
+  site: string;
+
+  /**
+   * @generated from field: string id = 3;
+   */
+  id: string;
+
+  /**
+   * The count or amount that the record could not supply. For an amendment it is the increase.
+   *
+   * @generated from field: int64 quantity = 4;
+   */
+  quantity: bigint;
+
+  /**
+   * The index into Booking.berths, for BERTHS_TAKEN.
+   *
+   * @generated from field: optional int32 berth_request = 5;
+   */
+  berthRequest?: number;
+};
+
+/**
+ * Describes the message fencetx.freight.v1.Rejection.
+ * Use `create(RejectionSchema)` to create a new message.
+ */
+export const RejectionSchema: GenMessage<Rejection> = /*@__PURE__*/
+  messageDesc(file_fencetx_freight_v1_freight, 0);
 
 /**
  * Booking takes effect entirely or not at all. It needs at least one slot, berth or payment.
@@ -47,6 +94,13 @@ export type Booking = Message<"fencetx.freight.v1.Booking"> & {
    * @generated from field: bool skip_locked = 5;
    */
   skipLocked: boolean;
+
+  /**
+   * The caller's own data, such as a customer reference: at most 32 entries and 4,096 bytes. A repeat must match it.
+   *
+   * @generated from field: map<string, string> metadata = 6;
+   */
+  metadata: { [key: string]: string };
 };
 
 /**
@@ -54,7 +108,7 @@ export type Booking = Message<"fencetx.freight.v1.Booking"> & {
  * Use `create(BookingSchema)` to create a new message.
  */
 export const BookingSchema: GenMessage<Booking> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 0);
+  messageDesc(file_fencetx_freight_v1_freight, 1);
 
 /**
  * SlotRequest reserves slots on a voyage.
@@ -85,7 +139,7 @@ export type SlotRequest = Message<"fencetx.freight.v1.SlotRequest"> & {
  * Use `create(SlotRequestSchema)` to create a new message.
  */
 export const SlotRequestSchema: GenMessage<SlotRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 1);
+  messageDesc(file_fencetx_freight_v1_freight, 2);
 
 /**
  * BerthRequest takes the first free window of its choices.
@@ -104,7 +158,7 @@ export type BerthRequest = Message<"fencetx.freight.v1.BerthRequest"> & {
  * Use `create(BerthRequestSchema)` to create a new message.
  */
 export const BerthRequestSchema: GenMessage<BerthRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 2);
+  messageDesc(file_fencetx_freight_v1_freight, 3);
 
 /**
  * BerthWindow is one time window of a berth.
@@ -135,7 +189,7 @@ export type BerthWindow = Message<"fencetx.freight.v1.BerthWindow"> & {
  * Use `create(BerthWindowSchema)` to create a new message.
  */
 export const BerthWindowSchema: GenMessage<BerthWindow> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 3);
+  messageDesc(file_fencetx_freight_v1_freight, 4);
 
 /**
  * Payment debits an account.
@@ -166,7 +220,7 @@ export type Payment = Message<"fencetx.freight.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 4);
+  messageDesc(file_fencetx_freight_v1_freight, 5);
 
 /**
  * @generated from message fencetx.freight.v1.BookRequest
@@ -183,14 +237,14 @@ export type BookRequest = Message<"fencetx.freight.v1.BookRequest"> & {
  * Use `create(BookRequestSchema)` to create a new message.
  */
 export const BookRequestSchema: GenMessage<BookRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 5);
+  messageDesc(file_fencetx_freight_v1_freight, 6);
 
 /**
  * @generated from message fencetx.freight.v1.BookResponse
  */
 export type BookResponse = Message<"fencetx.freight.v1.BookResponse"> & {
   /**
-   * COMMITTED, REJECTED or, for a repeat, CANCELLED.
+   * COMMITTED, REJECTED or, for a repeat, the current status.
    *
    * @generated from field: fencetx.freight.v1.BookingStatus status = 1;
    */
@@ -216,6 +270,18 @@ export type BookResponse = Message<"fencetx.freight.v1.BookResponse"> & {
    * @generated from field: int64 commit_timestamp = 4;
    */
   commitTimestamp: bigint;
+
+  /**
+   * @generated from field: fencetx.freight.v1.Rejection rejection = 5;
+   */
+  rejection?: Rejection;
+
+  /**
+   * An earlier request, or an earlier attempt of this one, had already brought about the status.
+   *
+   * @generated from field: bool is_repeat = 6;
+   */
+  isRepeat: boolean;
 };
 
 /**
@@ -223,7 +289,7 @@ export type BookResponse = Message<"fencetx.freight.v1.BookResponse"> & {
  * Use `create(BookResponseSchema)` to create a new message.
  */
 export const BookResponseSchema: GenMessage<BookResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 6);
+  messageDesc(file_fencetx_freight_v1_freight, 7);
 
 /**
  * @generated from message fencetx.freight.v1.GetBookingRequest
@@ -240,25 +306,46 @@ export type GetBookingRequest = Message<"fencetx.freight.v1.GetBookingRequest"> 
  * Use `create(GetBookingRequestSchema)` to create a new message.
  */
 export const GetBookingRequestSchema: GenMessage<GetBookingRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 7);
+  messageDesc(file_fencetx_freight_v1_freight, 8);
 
 /**
  * @generated from message fencetx.freight.v1.GetBookingResponse
  */
 export type GetBookingResponse = Message<"fencetx.freight.v1.GetBookingResponse"> & {
   /**
-   * COMMITTED or CANCELLED.
+   * COMMITTED, CANCELLED, RESERVED or EXPIRED.
    *
    * @generated from field: fencetx.freight.v1.BookingStatus status = 1;
    */
   status: BookingStatus;
 
   /**
-   * The window taken for each berth request of a committed booking.
+   * The window taken for each berth request of a committed or reserved booking.
    *
    * @generated from field: repeated fencetx.freight.v1.BerthWindow berths = 2;
    */
   berths: BerthWindow[];
+
+  /**
+   * The current content.
+   *
+   * @generated from field: fencetx.freight.v1.Booking booking = 3;
+   */
+  booking?: Booking;
+
+  /**
+   * The number of amendments.
+   *
+   * @generated from field: int64 revision = 4;
+   */
+  revision: bigint;
+
+  /**
+   * The deadline of a reservation that was not confirmed.
+   *
+   * @generated from field: google.protobuf.Timestamp expires_at = 5;
+   */
+  expiresAt?: Timestamp;
 };
 
 /**
@@ -266,7 +353,82 @@ export type GetBookingResponse = Message<"fencetx.freight.v1.GetBookingResponse"
  * Use `create(GetBookingResponseSchema)` to create a new message.
  */
 export const GetBookingResponseSchema: GenMessage<GetBookingResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 8);
+  messageDesc(file_fencetx_freight_v1_freight, 9);
+
+/**
+ * @generated from message fencetx.freight.v1.AmendRequest
+ */
+export type AmendRequest = Message<"fencetx.freight.v1.AmendRequest"> & {
+  /**
+   * @generated from field: string amendment_id = 1;
+   */
+  amendmentId: string;
+
+  /**
+   * The ID of an existing booking, and its whole new content.
+   *
+   * @generated from field: fencetx.freight.v1.Booking booking = 2;
+   */
+  booking?: Booking;
+};
+
+/**
+ * Describes the message fencetx.freight.v1.AmendRequest.
+ * Use `create(AmendRequestSchema)` to create a new message.
+ */
+export const AmendRequestSchema: GenMessage<AmendRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_freight_v1_freight, 10);
+
+/**
+ * @generated from message fencetx.freight.v1.AmendResponse
+ */
+export type AmendResponse = Message<"fencetx.freight.v1.AmendResponse"> & {
+  /**
+   * COMMITTED, RESERVED for a reservation, REJECTED or, for a repeat, the booking's current status.
+   *
+   * @generated from field: fencetx.freight.v1.BookingStatus status = 1;
+   */
+  status: BookingStatus;
+
+  /**
+   * @generated from field: repeated fencetx.freight.v1.BerthWindow berths = 2;
+   */
+  berths: BerthWindow[];
+
+  /**
+   * @generated from field: string reason = 3;
+   */
+  reason: string;
+
+  /**
+   * @generated from field: int64 commit_timestamp = 4;
+   */
+  commitTimestamp: bigint;
+
+  /**
+   * @generated from field: fencetx.freight.v1.Rejection rejection = 5;
+   */
+  rejection?: Rejection;
+
+  /**
+   * @generated from field: bool is_repeat = 6;
+   */
+  isRepeat: boolean;
+
+  /**
+   * The number of the booking's amendments.
+   *
+   * @generated from field: int64 revision = 7;
+   */
+  revision: bigint;
+};
+
+/**
+ * Describes the message fencetx.freight.v1.AmendResponse.
+ * Use `create(AmendResponseSchema)` to create a new message.
+ */
+export const AmendResponseSchema: GenMessage<AmendResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_freight_v1_freight, 11);
 
 /**
  * @generated from message fencetx.freight.v1.CancelRequest
@@ -283,7 +445,7 @@ export type CancelRequest = Message<"fencetx.freight.v1.CancelRequest"> & {
  * Use `create(CancelRequestSchema)` to create a new message.
  */
 export const CancelRequestSchema: GenMessage<CancelRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 9);
+  messageDesc(file_fencetx_freight_v1_freight, 12);
 
 /**
  * @generated from message fencetx.freight.v1.CancelResponse
@@ -300,6 +462,11 @@ export type CancelResponse = Message<"fencetx.freight.v1.CancelResponse"> & {
    * @generated from field: int64 commit_timestamp = 2;
    */
   commitTimestamp: bigint;
+
+  /**
+   * @generated from field: bool is_repeat = 3;
+   */
+  isRepeat: boolean;
 };
 
 /**
@@ -307,7 +474,7 @@ export type CancelResponse = Message<"fencetx.freight.v1.CancelResponse"> & {
  * Use `create(CancelResponseSchema)` to create a new message.
  */
 export const CancelResponseSchema: GenMessage<CancelResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 10);
+  messageDesc(file_fencetx_freight_v1_freight, 13);
 
 /**
  * VoyageQuote names a voyage. A response sets its quantity of free slots.
@@ -336,7 +503,7 @@ export type VoyageQuote = Message<"fencetx.freight.v1.VoyageQuote"> & {
  * Use `create(VoyageQuoteSchema)` to create a new message.
  */
 export const VoyageQuoteSchema: GenMessage<VoyageQuote> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 11);
+  messageDesc(file_fencetx_freight_v1_freight, 14);
 
 /**
  * BerthQuote names a window. A response sets booking_id if a committed booking holds it.
@@ -370,7 +537,7 @@ export type BerthQuote = Message<"fencetx.freight.v1.BerthQuote"> & {
  * Use `create(BerthQuoteSchema)` to create a new message.
  */
 export const BerthQuoteSchema: GenMessage<BerthQuote> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 12);
+  messageDesc(file_fencetx_freight_v1_freight, 15);
 
 /**
  * AccountQuote names an account. A response sets quantity to its balance.
@@ -399,7 +566,7 @@ export type AccountQuote = Message<"fencetx.freight.v1.AccountQuote"> & {
  * Use `create(AccountQuoteSchema)` to create a new message.
  */
 export const AccountQuoteSchema: GenMessage<AccountQuote> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 13);
+  messageDesc(file_fencetx_freight_v1_freight, 16);
 
 /**
  * @generated from message fencetx.freight.v1.QuoteRequest
@@ -441,7 +608,7 @@ export type QuoteRequest = Message<"fencetx.freight.v1.QuoteRequest"> & {
  * Use `create(QuoteRequestSchema)` to create a new message.
  */
 export const QuoteRequestSchema: GenMessage<QuoteRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 14);
+  messageDesc(file_fencetx_freight_v1_freight, 17);
 
 /**
  * QuoteResponse has the lists of the request, in the same order.
@@ -477,7 +644,7 @@ export type QuoteResponse = Message<"fencetx.freight.v1.QuoteResponse"> & {
  * Use `create(QuoteResponseSchema)` to create a new message.
  */
 export const QuoteResponseSchema: GenMessage<QuoteResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 15);
+  messageDesc(file_fencetx_freight_v1_freight, 18);
 
 /**
  * @generated from message fencetx.freight.v1.HoldRequest
@@ -494,7 +661,7 @@ export type HoldRequest = Message<"fencetx.freight.v1.HoldRequest"> & {
  * Use `create(HoldRequestSchema)` to create a new message.
  */
 export const HoldRequestSchema: GenMessage<HoldRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 16);
+  messageDesc(file_fencetx_freight_v1_freight, 19);
 
 /**
  * @generated from message fencetx.freight.v1.HoldResponse
@@ -523,6 +690,16 @@ export type HoldResponse = Message<"fencetx.freight.v1.HoldResponse"> & {
    * @generated from field: string reason = 4;
    */
   reason: string;
+
+  /**
+   * @generated from field: fencetx.freight.v1.Rejection rejection = 5;
+   */
+  rejection?: Rejection;
+
+  /**
+   * @generated from field: bool is_repeat = 6;
+   */
+  isRepeat: boolean;
 };
 
 /**
@@ -530,7 +707,7 @@ export type HoldResponse = Message<"fencetx.freight.v1.HoldResponse"> & {
  * Use `create(HoldResponseSchema)` to create a new message.
  */
 export const HoldResponseSchema: GenMessage<HoldResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 17);
+  messageDesc(file_fencetx_freight_v1_freight, 20);
 
 /**
  * @generated from message fencetx.freight.v1.KeepAliveRequest
@@ -547,7 +724,7 @@ export type KeepAliveRequest = Message<"fencetx.freight.v1.KeepAliveRequest"> & 
  * Use `create(KeepAliveRequestSchema)` to create a new message.
  */
 export const KeepAliveRequestSchema: GenMessage<KeepAliveRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 18);
+  messageDesc(file_fencetx_freight_v1_freight, 21);
 
 /**
  * @generated from message fencetx.freight.v1.KeepAliveResponse
@@ -574,7 +751,7 @@ export type KeepAliveResponse = Message<"fencetx.freight.v1.KeepAliveResponse"> 
  * Use `create(KeepAliveResponseSchema)` to create a new message.
  */
 export const KeepAliveResponseSchema: GenMessage<KeepAliveResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 19);
+  messageDesc(file_fencetx_freight_v1_freight, 22);
 
 /**
  * HoldState describes a hold that was not renewed.
@@ -605,7 +782,7 @@ export type HoldState = Message<"fencetx.freight.v1.HoldState"> & {
  * Use `create(HoldStateSchema)` to create a new message.
  */
 export const HoldStateSchema: GenMessage<HoldState> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 20);
+  messageDesc(file_fencetx_freight_v1_freight, 23);
 
 /**
  * @generated from message fencetx.freight.v1.CommitHoldRequest
@@ -622,7 +799,7 @@ export type CommitHoldRequest = Message<"fencetx.freight.v1.CommitHoldRequest"> 
  * Use `create(CommitHoldRequestSchema)` to create a new message.
  */
 export const CommitHoldRequestSchema: GenMessage<CommitHoldRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 21);
+  messageDesc(file_fencetx_freight_v1_freight, 24);
 
 /**
  * @generated from message fencetx.freight.v1.CommitHoldResponse
@@ -646,7 +823,7 @@ export type CommitHoldResponse = Message<"fencetx.freight.v1.CommitHoldResponse"
  * Use `create(CommitHoldResponseSchema)` to create a new message.
  */
 export const CommitHoldResponseSchema: GenMessage<CommitHoldResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 22);
+  messageDesc(file_fencetx_freight_v1_freight, 25);
 
 /**
  * @generated from message fencetx.freight.v1.AbortHoldRequest
@@ -663,7 +840,7 @@ export type AbortHoldRequest = Message<"fencetx.freight.v1.AbortHoldRequest"> & 
  * Use `create(AbortHoldRequestSchema)` to create a new message.
  */
 export const AbortHoldRequestSchema: GenMessage<AbortHoldRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 23);
+  messageDesc(file_fencetx_freight_v1_freight, 26);
 
 /**
  * @generated from message fencetx.freight.v1.AbortHoldResponse
@@ -682,7 +859,7 @@ export type AbortHoldResponse = Message<"fencetx.freight.v1.AbortHoldResponse"> 
  * Use `create(AbortHoldResponseSchema)` to create a new message.
  */
 export const AbortHoldResponseSchema: GenMessage<AbortHoldResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 24);
+  messageDesc(file_fencetx_freight_v1_freight, 27);
 
 /**
  * InventoryChange has the fields of a row of an inventory file.
@@ -720,7 +897,7 @@ export type InventoryChange = Message<"fencetx.freight.v1.InventoryChange"> & {
  * Use `create(InventoryChangeSchema)` to create a new message.
  */
 export const InventoryChangeSchema: GenMessage<InventoryChange> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 25);
+  messageDesc(file_fencetx_freight_v1_freight, 28);
 
 /**
  * @generated from message fencetx.freight.v1.AdjustInventoryRequest
@@ -744,7 +921,7 @@ export type AdjustInventoryRequest = Message<"fencetx.freight.v1.AdjustInventory
  * Use `create(AdjustInventoryRequestSchema)` to create a new message.
  */
 export const AdjustInventoryRequestSchema: GenMessage<AdjustInventoryRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 26);
+  messageDesc(file_fencetx_freight_v1_freight, 29);
 
 /**
  * @generated from message fencetx.freight.v1.AdjustInventoryResponse
@@ -766,6 +943,16 @@ export type AdjustInventoryResponse = Message<"fencetx.freight.v1.AdjustInventor
    * @generated from field: int64 commit_timestamp = 3;
    */
   commitTimestamp: bigint;
+
+  /**
+   * @generated from field: fencetx.freight.v1.Rejection rejection = 4;
+   */
+  rejection?: Rejection;
+
+  /**
+   * @generated from field: bool is_repeat = 5;
+   */
+  isRepeat: boolean;
 };
 
 /**
@@ -773,7 +960,7 @@ export type AdjustInventoryResponse = Message<"fencetx.freight.v1.AdjustInventor
  * Use `create(AdjustInventoryResponseSchema)` to create a new message.
  */
 export const AdjustInventoryResponseSchema: GenMessage<AdjustInventoryResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 27);
+  messageDesc(file_fencetx_freight_v1_freight, 30);
 
 /**
  * BookingStatus is the state of a booking, a hold or an adjustment.
@@ -814,6 +1001,20 @@ export enum BookingStatus {
    * @generated from enum value: BOOKING_STATUS_ABORTED = 5;
    */
   ABORTED = 5,
+
+  /**
+   * The booking is durable, and expires unless it is confirmed in time.
+   *
+   * @generated from enum value: BOOKING_STATUS_RESERVED = 6;
+   */
+  RESERVED = 6,
+
+  /**
+   * A reservation was not confirmed in time, and has returned what it held.
+   *
+   * @generated from enum value: BOOKING_STATUS_EXPIRED = 7;
+   */
+  EXPIRED = 7,
 }
 
 /**
@@ -821,6 +1022,52 @@ export enum BookingStatus {
  */
 export const BookingStatusSchema: GenEnum<BookingStatus> = /*@__PURE__*/
   enumDesc(file_fencetx_freight_v1_freight, 0);
+
+/**
+ * RejectionCause classifies a rejection.
+ *
+ * @generated from enum fencetx.freight.v1.RejectionCause
+ */
+export enum RejectionCause {
+  /**
+   * @generated from enum value: REJECTION_CAUSE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * A voyage has too few free slots.
+   *
+   * @generated from enum value: REJECTION_CAUSE_SOLD_OUT = 1;
+   */
+  SOLD_OUT = 1,
+
+  /**
+   * An account has too low a balance.
+   *
+   * @generated from enum value: REJECTION_CAUSE_INSUFFICIENT_FUNDS = 2;
+   */
+  INSUFFICIENT_FUNDS = 2,
+
+  /**
+   * A berth request has no free choice.
+   *
+   * @generated from enum value: REJECTION_CAUSE_BERTHS_TAKEN = 3;
+   */
+  BERTHS_TAKEN = 3,
+
+  /**
+   * The booking of an amendment is cancelled or expired.
+   *
+   * @generated from enum value: REJECTION_CAUSE_BOOKING_ENDED = 4;
+   */
+  BOOKING_ENDED = 4,
+}
+
+/**
+ * Describes the enum fencetx.freight.v1.RejectionCause.
+ */
+export const RejectionCauseSchema: GenEnum<RejectionCause> = /*@__PURE__*/
+  enumDesc(file_fencetx_freight_v1_freight, 1);
 
 /**
  * FreightService books cargo across sites. Every node serves every method.
@@ -844,7 +1091,7 @@ export const FreightService: GenService<{
     output: typeof BookResponseSchema;
   },
   /**
-   * GetBooking returns the status of a booking, or not_found for an ID that has not committed.
+   * GetBooking returns the status and content of a booking, or not_found for an ID that has not committed.
    *
    * @generated from rpc fencetx.freight.v1.FreightService.GetBooking
    */
@@ -862,6 +1109,16 @@ export const FreightService: GenService<{
     methodKind: "unary";
     input: typeof CancelRequestSchema;
     output: typeof CancelResponseSchema;
+  },
+  /**
+   * Amend replaces a booking's content atomically, at most once for an amendment ID. Repeat it as Book.
+   *
+   * @generated from rpc fencetx.freight.v1.FreightService.Amend
+   */
+  amend: {
+    methodKind: "unary";
+    input: typeof AmendRequestSchema;
+    output: typeof AmendResponseSchema;
   },
   /**
    * Quote reads records from one consistent, committed state.
