@@ -25,6 +25,6 @@ func copyRegistry(registry *Registry) (map[string]hosting.Procedure[Tx], hosting
 		return nil, hosting.Policy{}
 	}
 	policy := registry.policy
-	policy.IsPublic = maps.Clone(policy.IsPublic)
+	policy.IsPublic, policy.Topics = maps.Clone(policy.IsPublic), maps.Clone(policy.Topics)
 	return maps.Clone(registry.handlers), policy
 }

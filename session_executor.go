@@ -1,6 +1,7 @@
 package fencetx
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -99,4 +100,10 @@ func (e sessionExecutor) AddFailedChild(err error) hosting.Child {
 	c.runErr = err
 	close(c.done)
 	return c
+}
+
+func (e sessionExecutor) EmitEvent(ctx context.Context, event []byte) error {
+	defer e.beginBlocking()()
+	_, err := e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestEmit, Arguments: bytes.Clone(event)})
+	return err
 }

@@ -58,7 +58,8 @@ func (w *waiter) awaitResponse(ctx context.Context, kind protocol.RequestKind, c
 // hasEffect reports whether a request of the given kind can change what a transaction commits.
 func hasEffect(kind protocol.RequestKind) bool {
 	switch kind {
-	case protocol.RequestRunSnapshot, protocol.RequestBegin, protocol.RequestRenew, protocol.RequestGetOutcome, protocol.RequestAwaitRelease:
+	case protocol.RequestRunSnapshot, protocol.RequestBegin, protocol.RequestRenew, protocol.RequestGetOutcome, protocol.RequestAwaitRelease,
+		protocol.RequestReadFeed:
 		return false
 	default:
 		return true

@@ -204,6 +204,7 @@ func New(config Config) (*Engine, error) {
 	e.mergeDirectory()
 	clear(e.denylistTimes)
 	e.scheduleDenylisting(0)
+	e.publishInstance()
 	// The clock must be above the readings in the log before the first frame.
 	e.lockExecutors()
 	e.unlockExecutors()

@@ -203,7 +203,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 		e.gateway.Advance()
 		env.Gate.Advance(env.Clock.GetElapsed(), env.Clock.GetNow())
 		e.runtime.FinishStep()
-		hasMore = e.advanceLeaders() || hasMore || e.budget <= 0
+		hasMore = e.advanceLeaders() || hasMore || e.budget <= 0 || e.gateway.HasWork()
 		e.proposeBatches()
 	}
 	e.isAdvanceDue = false

@@ -36,6 +36,9 @@ func retainFields(retainer *wire.Retainer, message protocol.Message) {
 		m.ProcedureBytes, m.Arguments = retainer.Retain(m.ProcedureBytes), retainer.Retain(m.Arguments)
 	case *protocol.Reply:
 		m.Result = retainer.Retain(m.Result)
+		if m.Events != nil {
+			m.Events = retainer.Retain(m.Events)
+		}
 	case *protocol.Forward:
 		if m.Request != nil {
 			operation := &m.Request.Operation

@@ -64,4 +64,15 @@ func (e *Engine) resolveInstance() {
 	e.logger.Info("joined the cluster", "instance", id.String())
 	e.instance.Own = id
 	e.links.SetInstance(id)
+	e.publishInstance()
+}
+
+// publishInstance sets Environment.Instance of the executors.
+func (e *Engine) publishInstance() {
+	for _, executor := range e.lockExecutors() {
+		if id := e.instance.Own; id.IsValid() {
+			executor.env.Instance = id.Nonce
+		}
+	}
+	e.unlockExecutors()
 }

@@ -36,6 +36,8 @@ type Status struct {
 	DataStatus
 	// Coordinators has one element for each coordinator and term that has state on this node.
 	Coordinators []protocol.Usage
+	// FeedBytes is the size of the changes that the node's coordinator replicas retain.
+	FeedBytes int64
 	// PendingDecisions counts the (commit, shard) pairs that the node's coordinators still have to deliver.
 	PendingDecisions int
 	Revocations      int
@@ -91,6 +93,7 @@ func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*pro
 		status.IsSettled = status.IsSettled && isServing == (e.env.Topology.GetGroup(group).Replicas[0] == e.env.Self)
 	}
 	for _, replica := range e.coordinators {
+		status.FeedBytes += replica.GetFeedBytes()
 		if replica.GetLeader() != nil {
 			status.PendingDecisions += replica.GetUndeliveredCount()
 		}

@@ -89,3 +89,7 @@ func (f *childFrame) runBody(a *activity.Activity) ([]byte, error) {
 func (e activityExecutor) AddFailedChild(err error) hosting.Child {
 	return e.activity.AddFailedChild(err)
 }
+
+func (e activityExecutor) EmitEvent(ctx context.Context, event []byte) error {
+	return e.activity.EmitEvent(ctx, event)
+}

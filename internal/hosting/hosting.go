@@ -51,7 +51,12 @@ type Policy struct {
 	IsPublic map[string]bool
 	// PublicPrefixes and ReservedPrefixes select records by the start of their names.
 	PublicPrefixes, ReservedPrefixes []string
+	// Topics has an entry for each registered topic.
+	Topics map[string]TopicAccess
 }
+
+// TopicAccess is fencetx.TopicAccess.
+type TopicAccess struct{ CanRead, CanEmit bool }
 
 // MergeContexts returns a context with the values of ctx that ends, with the same cause, when ctx or
 // other ends.

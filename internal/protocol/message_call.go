@@ -150,6 +150,12 @@ type Participant struct {
 	Flags ParticipantFlags
 }
 
+// The flags of an encoded Reply.
+const (
+	replyHasWrites byte = 1 << iota
+	replyHasEvents
+)
+
 // Reply ends a call.
 type Reply struct {
 	Activity ActivityID
@@ -165,6 +171,8 @@ type Reply struct {
 	Err      *txerror.Error
 	// Writers is SnapshotReads.Writers of the subtree.
 	Writers ident.GroupSet
+	// Events has the encoded events of a subtree that has succeeded.
+	Events []byte
 }
 
 // GetKind implements Message.
@@ -174,7 +182,16 @@ func (*Reply) GetKind() MessageKind { return MessageReply }
 func (m *Reply) Encode(w *wire.Writer) {
 	putActivityID(w, m.Activity)
 	w.PutByte(byte(m.Status))
-	w.PutBool(m.HasWrites)
+	var flags byte
+	if m.HasWrites {
+		flags = replyHasWrites
+	}
+	if len(m.Events) == 0 {
+		w.PutByte(flags)
+	} else {
+		w.PutByte(flags | replyHasEvents)
+		w.PutBytes(m.Events)
+	}
 	w.PutInt(m.BusyTime.Microseconds())
 	w.PutCount(len(m.Participants))
 	for _, participant := range m.Participants {
@@ -189,7 +206,12 @@ func (m *Reply) Encode(w *wire.Writer) {
 
 // Decode implements Message. It reuses the memory of Participants and Writers.
 func (m *Reply) Decode(r *wire.Reader) {
-	m.Activity, m.Status, m.HasWrites = getActivityID(r), ReplyStatus(r.GetByte()), r.GetBool()
+	m.Activity, m.Status = getActivityID(r), ReplyStatus(r.GetByte())
+	flags := r.GetByte()
+	m.HasWrites, m.Events = flags&replyHasWrites != 0, nil
+	if flags&replyHasEvents != 0 {
+		m.Events = r.GetBytes()
+	}
 	m.BusyTime, m.Participants = time.Duration(r.GetInt())*time.Microsecond, m.Participants[:0]
 	for range r.GetCount() {
 		m.Participants = append(m.Participants, Participant{Shard: GetGroup(r), Flags: ParticipantFlags(r.GetByte())})

@@ -38,6 +38,15 @@ const (
 	RequestAwaitRelease
 	// RequestCancelChild undoes the child with ChildID. The Outcome is OutcomeCommitted if it has been accepted.
 	RequestCancelChild
+	// RequestEmit adds the event that Arguments encodes to Handle.
+	RequestEmit
+	// RequestReadFeed returns the changefeed.Page for the changefeed.Query in Arguments.
+	RequestReadFeed
+	// RequestFetchChanges returns a coordinator's changefeed.Batch for the changefeed.Fetch in Arguments.
+	// Only nodes send it and the kinds after it.
+	RequestFetchChanges
+	// RequestAnnounce returns once the coordinator has logged that readers must include the coordinator Shard (rule N10).
+	RequestAnnounce
 )
 
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and

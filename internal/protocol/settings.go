@@ -91,6 +91,9 @@ type Settings struct {
 	// CheckpointInterval and CheckpointBytes start a group's checkpoint, whichever is reached first.
 	CheckpointInterval time.Duration
 	CheckpointBytes    int
+	// FeedRetention and FeedRetentionBytes bound the changes that one coordinator keeps, whichever is reached first.
+	FeedRetention      time.Duration
+	FeedRetentionBytes int64
 	// CacheBytes bounds the unlocked records that one shard leader keeps in memory.
 	CacheBytes int
 	// VersionBytes bounds the replaced values that one shard leader keeps. Above it, old snapshots are refused sooner.
@@ -131,6 +134,8 @@ func NewSettings() Settings {
 		ProposalInterval:       10 * time.Millisecond,
 		CheckpointInterval:     20 * time.Second,
 		CheckpointBytes:        32 << 20,
+		FeedRetention:          7 * 24 * time.Hour,
+		FeedRetentionBytes:     1 << 30,
 		CacheBytes:             64 << 20,
 		VersionBytes:           128 << 20,
 		ShardLimits:            ShardLimits{MaxBytes: 4 * MaxShardBytes, MaxLocks: 2_000_000},

@@ -45,6 +45,8 @@ type Counters struct {
 	LockWaits uint64
 	// RepeatedSnapshots counts the runs of snapshot transactions after the first of their request (rule N1).
 	RepeatedSnapshots uint64
+	// FeedEvents counts the events that the node has returned to consumers of the change feed.
+	FeedEvents uint64
 	// AbortsByCode divides Aborts by the code of their cause.
 	AbortsByCode [txerror.Unimplemented + 1]uint64
 	// These have the time from admission to commit of each committed attempt.

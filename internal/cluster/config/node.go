@@ -91,6 +91,8 @@ type Tuning struct {
 	MaxRunningTransactions uint32   `toml:"max-running-transactions,omitempty"`
 	MaxOpenTransactions    uint32   `toml:"max-open-transactions,omitempty"`
 	VersionBytes           uint32   `toml:"version-bytes,omitempty"`
+	FeedRetention          Duration `toml:"feed-retention,omitzero"`
+	FeedRetentionBytes     uint64   `toml:"feed-retention-bytes,omitempty"`
 	// MaxShardLocks and MaxShardBytes set protocol.Settings.ShardLimits.
 	MaxShardLocks uint32 `toml:"max-shard-locks,omitempty"`
 	MaxShardBytes uint32 `toml:"max-shard-bytes,omitempty"`
@@ -104,6 +106,9 @@ const (
 	// minPendingBytes fits the largest request.
 	minPendingBytes        = 4 * protocol.MaxPayloadBytes
 	defaultClientIOTimeout = 30 * time.Second
+	// maxFeedRetentionBytes bounds the index of segments, which each checkpoint of a coordinator has, to about 5 MB.
+	maxFeedRetentionBytes = 64 << 30
+	maxFeedRetention      = 10 * 365 * 24 * time.Hour
 )
 
 // LoadNode reads and validates the node file at path and the cluster file that it names.
@@ -224,6 +229,10 @@ func (n *Node) validateTuning() error {
 	switch {
 	case n.Tuning.MaxPendingBytes < minPendingBytes:
 		return fmt.Errorf("tuning.max-pending-bytes %d is below the minimum %d", n.Tuning.MaxPendingBytes, minPendingBytes)
+	case n.Tuning.FeedRetentionBytes > maxFeedRetentionBytes:
+		return fmt.Errorf("tuning.feed-retention-bytes %d is above the maximum %d", n.Tuning.FeedRetentionBytes, maxFeedRetentionBytes)
+	case settings.FeedRetention > maxFeedRetention:
+		return fmt.Errorf("tuning.feed-retention %s is above the maximum %s", settings.FeedRetention, maxFeedRetention)
 	case n.Tuning.ParallelUtilization < 0 || math.IsNaN(n.Tuning.ParallelUtilization):
 		return fmt.Errorf("tuning.parallel-utilization %g is not positive", n.Tuning.ParallelUtilization)
 	case n.Tuning.TickInterval.Duration > settings.HeartbeatInterval:
@@ -255,6 +264,8 @@ func (n *Node) GetSettings() protocol.Settings {
 	settings.ProposalInterval = cmp.Or(tuning.ProposalInterval.Duration, settings.ProposalInterval)
 	settings.CheckpointInterval = cmp.Or(tuning.CheckpointInterval.Duration, settings.CheckpointInterval)
 	settings.CheckpointBytes = cmp.Or(int(tuning.CheckpointBytes), settings.CheckpointBytes)
+	settings.FeedRetention = cmp.Or(tuning.FeedRetention.Duration, settings.FeedRetention)
+	settings.FeedRetentionBytes = cmp.Or(int64(tuning.FeedRetentionBytes), settings.FeedRetentionBytes)
 	settings.CacheBytes = cmp.Or(int(tuning.CacheBytes), settings.CacheBytes)
 	settings.VersionBytes = cmp.Or(int(tuning.VersionBytes), settings.VersionBytes)
 	settings.ShardLimits.MaxLocks = cmp.Or(int(tuning.MaxShardLocks), settings.ShardLimits.MaxLocks)

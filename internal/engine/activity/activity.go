@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime/debug"
@@ -39,6 +40,8 @@ type Activity struct {
 	procedure    Procedure
 	// payload has the arguments, and once the activity is ending its result.
 	payload []byte
+	// events has the encoded events of the activity and of its accepted descendants.
+	events []byte
 	// err is the returned error, or the cause if isFenced.
 	err   *txerror.Error
 	waits *waits
@@ -243,7 +246,7 @@ func (a *Activity) finishActivity() {
 	invariant.Check(a.phase == phaseEnding && a.runningCount == 0, "an activity finishes once, after all its children (rule F7)")
 	a.isFinishQueued = false
 	if a.err == nil {
-		if err := a.findUnknownOutcome(); err != nil {
+		if err := cmp.Or(a.findUnknownOutcome(), a.checkEvents()); err != nil {
 			a.failActivity(err, errParentFailed)
 		}
 	}

@@ -149,7 +149,7 @@ func (t *tree) sendReply() {
 	reply := &r.reply
 	reply.Activity, reply.Status, reply.HasWrites, reply.BusyTime = a.getID(), protocol.ReplySucceeded, a.hasWrites, t.busyTime
 	reply.Participants, reply.Failures, reply.Result, reply.Err = reply.Participants[:0], nil, a.payload, a.err
-	reply.Writers = nil
+	reply.Writers, reply.Events = nil, nil
 	if t.isFresh() {
 		// Admission control would take the wait for the read index for queueing, because other reads have none.
 		reply.BusyTime += r.env.Clock.GetElapsed()
@@ -172,6 +172,8 @@ func (t *tree) sendReply() {
 		t.sendFacts([]nesting.Fact{aborted})
 	case a.err != nil:
 		reply.Status, mask = protocol.ReplyFailed, protocol.ParticipantInView
+	default:
+		reply.Events = a.events
 	}
 	if !t.isSnapshot() && (t.hasAccessed || t.flags&protocol.CallTracked != 0) {
 		reply.Participants = append(reply.Participants, protocol.Participant{Shard: own.Shard, Flags: own.Flags & mask})

@@ -46,6 +46,8 @@ type childExtra struct {
 	questions *questions
 	// participants has the shards of a tentative call's subtree, except the called one.
 	participants []protocol.Participant
+	// events are those of a tentative call.
+	events []byte
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
 }

@@ -148,6 +148,8 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 			respond(protocol.Response{Result: c.payload})
 			c.payload = nil
 		})
+	case protocol.RequestEmit:
+		respond(protocol.Response{Err: a.addEvent(request.Arguments)})
 	case protocol.RequestCancelChild:
 		done(t.session.cancelable.cancelChild(a, request.ChildID))
 	case protocol.RequestGetOutcome:

@@ -73,6 +73,7 @@ func (c *Child) acceptChild() {
 	}
 	c.parent.hasWrites = c.parent.hasWrites || c.hasWrites
 	c.inheritParticipants()
+	c.inheritEvents()
 	c.settleChild(nesting.Settled)
 }
 

@@ -63,6 +63,9 @@ func (c *Child) applyReply(reply *protocol.Reply) {
 		c.abandonCall(c.extra.cause)
 	case reply.Status == protocol.ReplySucceeded:
 		c.hasWrites = reply.HasWrites
+		if len(reply.Events) > 0 {
+			c.ensureExtra().events = reply.Events
+		}
 		c.completeChild(reply.Result)
 		c.countOutput(reply.Result)
 	case reply.Status == protocol.ReplyFailed:

@@ -30,6 +30,9 @@ func (r *Runtime) Execute(leader *coordinator.Leader, request *protocol.Request,
 		return r.enqueueRequest(leader, request, done)
 	case protocol.RequestAwaitRelease:
 		return r.awaitRelease(leader, request, done)
+	case protocol.RequestFetchChanges, protocol.RequestAnnounce:
+		leader.HandleFeedRequest(request, done)
+		return nil
 	case protocol.RequestRenew:
 		r.renewHandles(leader, request, done)
 		return nil

@@ -205,7 +205,7 @@ func (t *root) finishTransaction() {
 	switch {
 	case t.session != nil:
 		t.leader.Commit(&t.entry, t.timestamp, r.writers, t.session.describeCommit(), nil)
-	case len(r.writers) > 0:
+	case len(r.writers) > 0 || len(t.GetEvents()) > 0:
 		t.leader.Commit(&t.entry, t.timestamp, r.writers, nil, t.getReplacement())
 	case t.isSnapshot():
 		t.timestamp = t.age

@@ -8,6 +8,7 @@ type rootMemory struct {
 	waits        waits
 	children     [pooledFanOut]*Child
 	participants [pooledFanOut]participant
+	events       []byte
 	// hasParticipants reports that participants is not zero.
 	hasParticipants bool
 }
@@ -16,6 +17,7 @@ func (t *root) acquireMemory() {
 	m := t.runtime.rootMemoryPool.Get()
 	t.memory, m.hasParticipants = m, !t.isSnapshot()
 	t.top.waits, t.top.children = m.waits.initializeSlices(), m.children[:0]
+	t.top.events = m.events[:0]
 	if m.hasParticipants {
 		t.participants = m.participants[:0]
 	}
@@ -23,6 +25,10 @@ func (t *root) acquireMemory() {
 
 // freeMemory follows the end of the transaction.
 func (t *root) freeMemory() {
+	if cap(t.top.events) <= maxSmallEventBytes {
+		t.memory.events = t.top.events
+	}
+	t.top.events = nil
 	t.runtime.freedRootMemory = append(t.runtime.freedRootMemory, t.memory)
 	t.memory, t.top.waits, t.top.children, t.participants = nil, nil, nil, nil
 }

@@ -25,9 +25,7 @@ func (l *Leader) HandleLastCommitQuery(from ident.NodeID, query *protocol.LastCo
 	if !query.IsRequired && len(l.entries) == 0 && l.env.Clock.GetNow().Sub(lastCommit) > idleDelay {
 		return
 	}
-	if !l.batcher.HasRecords() {
-		l.batcher.BeginRecord(recordTick)
-	}
+	l.requireEntry()
 	message := protocol.LastCommit{Coordinator: query.Coordinator, Round: query.Round, Timestamp: lastCommit, Origin: query.Origin}
 	l.answers.Push(lastCommitAnswer{batch: l.batcher.GetOpenBatch(), to: from, message: message})
 }

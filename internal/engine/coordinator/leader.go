@@ -8,6 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/feed"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -35,6 +36,8 @@ type Root interface {
 	HandleCallee(shard ident.GroupID)
 	// GetFailures returns the failed activities that the root knows.
 	GetFailures() []nesting.Fact
+	// GetEvents returns the encoded events that commit with the transaction.
+	GetEvents() []byte
 }
 
 // Entry is a Root's registration with the leader.
@@ -68,6 +71,7 @@ type Leader struct {
 	env      *environment.Environment
 	term     uint32
 	batcher  *replication.Batcher
+	feed     *feed.Server
 	handover handover
 	// isEnded reports a step-down, after which a release could contradict a proposed commit.
 	isEnded   bool
@@ -97,6 +101,7 @@ func newLeader(replica *Replica, term uint32) *Leader {
 	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group),
 		entries: map[uint64]*Entry{}, streams: make([]*stream, len(env.Topology.Groups)+1)}
 	l.termStart = env.Clock.GetNow()
+	l.feed = feed.NewServer(env, replica.group, replica.changes, l.batcher)
 	// The replica has applied the empty entry of this term, and so every decision of earlier terms.
 	replica.term = term
 	env.Revocations.RevokeTerms(replica.group, term)
@@ -186,15 +191,16 @@ func (l *Leader) Commit(entry *Entry, timestamp clock.Timestamp, writers []ident
 		retained.ID, retained.Timestamp = entry.ID, timestamp
 		putRetained(w, *retained)
 	}
+	if events := entry.root.GetEvents(); len(events) > 0 {
+		l.feed.PutChange(w, timestamp, events)
+	}
 	l.proposals.Push(proposal{batch: l.batcher.GetOpenBatch(), entry: entry})
 }
 
 // ConfirmTerm calls HandleCommit once an entry that is proposed after this call has committed. Every
 // revocation of this term then has a clock reading above the current one.
 func (l *Leader) ConfirmTerm(entry *Entry) {
-	if !l.batcher.HasRecords() {
-		l.batcher.BeginRecord(recordTick)
-	}
+	l.requireEntry()
 	l.proposals.Push(proposal{batch: l.batcher.GetOpenBatch(), entry: entry})
 }
 
@@ -232,6 +238,7 @@ func (l *Leader) endTerm() {
 	l.handover.phase = handoverOneShot
 	l.stepDownCause = txerror.New(txerror.Unavailable, "the leader of coordinator %s stepped down in term %d",
 		l.env.Topology.GetGroup(l.replica.group).Name, l.term)
+	l.feed.Close(l.stepDownCause)
 	(*stepDown)(l).HandleTimer()
 }
 
@@ -261,7 +268,8 @@ func (l *Leader) Advance() (hasMore bool) {
 	}
 	l.advanceRounds()
 	l.FlushOutcomes()
-	return l.unsentRounds.GetLength() > 0
+	hasMore = l.feed.Advance(l.replica.closed)
+	return hasMore || l.unsentRounds.GetLength() > 0
 }
 
 // FlushOutcomes sends the queued commits and releases.
@@ -276,3 +284,19 @@ func (l *Leader) FlushOutcomes() {
 
 // GetBatcher returns the batcher whose records the caller must propose.
 func (l *Leader) GetBatcher() *replication.Batcher { return l.batcher }
+
+// GetFeed returns the leader's part of the change feed.
+func (l *Leader) GetFeed() *feed.Server { return l.feed }
+
+// HandleFeedRequest passes request to the feed, which answers it after a read index.
+func (l *Leader) HandleFeedRequest(request *protocol.Request, done func(protocol.Response)) {
+	l.requireEntry()
+	l.feed.HandleRequest(request, done)
+}
+
+// requireEntry makes the open batch an entry, even if it gets no other record.
+func (l *Leader) requireEntry() {
+	if !l.batcher.HasRecords() {
+		l.batcher.BeginRecord(recordTick)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/feed"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -23,7 +24,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// The kinds of log records. A checkpoint is a sequence of the same records.
+// The kinds of log records. A checkpoint is a sequence of the same records. Package feed has those from 32.
 const (
 	// recordTick has no fields. It makes an entry, whose clock reading closes a timestamp.
 	recordTick byte = iota + 1
@@ -59,6 +60,7 @@ type Replica struct {
 	term        uint32
 	undelivered undeliveredCommits
 	retained    retainedCommits
+	changes     *feed.Log
 	// lastCommit is at least the timestamp of every applied decision.
 	lastCommit clock.Timestamp
 
@@ -68,7 +70,7 @@ type Replica struct {
 
 // NewReplica returns a replica of group, which Restore initializes.
 func NewReplica(env *environment.Environment, group ident.GroupID) *Replica {
-	return &Replica{env: env, group: group}
+	return &Replica{env: env, group: group, changes: feed.NewLog(nil)}
 }
 
 // GetGroup returns the coordinator's ID.
@@ -78,8 +80,8 @@ func (c *Replica) GetGroup() ident.GroupID { return c.group }
 func (c *Replica) GetLeader() *Leader { return c.leader }
 
 // Restore implements consensus.Machine.
-func (c *Replica) Restore(state []byte, _ consensus.Records) error {
-	*c = Replica{env: c.env, group: c.group, OnCommit: c.OnCommit}
+func (c *Replica) Restore(state []byte, records consensus.Records) error {
+	*c = Replica{env: c.env, group: c.group, OnCommit: c.OnCommit, changes: feed.NewLog(records)}
 	c.undelivered.setGroupCount(len(c.env.Topology.Groups))
 	if len(state) == 0 {
 		return nil
@@ -169,11 +171,11 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 	case recordPosition:
 		c.closed, c.term, c.retained.forgotten = protocol.GetTimestamp(r), r.GetUint32(), protocol.GetTransactionID(r)
 	default:
-		r.Fail()
+		c.changes.ApplyRecord(kind, r)
 	}
 }
 
-// BeginCheckpoint implements consensus.Machine. A coordinator has no records.
+// BeginCheckpoint implements consensus.Machine. A coordinator's only records are those of its feed.
 func (c *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Write]) {
 	w := replication.BeginCheckpoint(c.env)
 	w.PutByte(recordPosition)
@@ -190,11 +192,15 @@ func (c *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	for index := range c.retained.order.GetLength() {
 		putRetained(w, c.retained.byID[*c.retained.order.Get(index)])
 	}
-	return [][]byte{w.Data}, nil
+	changes = c.changes.BeginCheckpoint(w)
+	return [][]byte{w.Data}, changes
 }
 
 // EndCheckpoint implements consensus.Machine.
-func (c *Replica) EndCheckpoint() {}
+func (c *Replica) EndCheckpoint() { c.changes.EndCheckpoint() }
+
+// GetFeedBytes returns the size of the retained changes.
+func (c *Replica) GetFeedBytes() int64 { return c.changes.GetRetainedBytes() }
 
 // BecomeLeader implements consensus.Machine.
 func (c *Replica) BecomeLeader(term uint64) { c.leader = newLeader(c, uint32(term)) }

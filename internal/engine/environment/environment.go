@@ -35,6 +35,8 @@ type Environment struct {
 	Logger      *slog.Logger
 	// Random is a cryptographic generator. Its output is unpredictable if its seed is.
 	Random *rand.ChaCha8
+	// Instance distinguishes this life of the cluster from every other. It is 0 until the node has joined.
+	Instance uint64
 	// Propose appends data to the log of a group that this node leads.
 	Propose func(group ident.GroupID, data []byte)
 	// DrainDeadline is the Clock.GetElapsed at which a draining node stops waiting for interactive transactions, or 0.

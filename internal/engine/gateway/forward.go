@@ -73,7 +73,7 @@ func (f *forward) HandleLoss() {
 	case f.delivery.Node == 0:
 		err = txerror.New(txerror.Unavailable, "coordinator %s has no reachable leader", name)
 	case request.Kind == protocol.RequestBegin || request.Kind == protocol.RequestRenew || request.Kind == protocol.RequestGetOutcome,
-		request.Kind == protocol.RequestAwaitRelease:
+		request.Kind == protocol.RequestAwaitRelease || request.Kind == protocol.RequestFetchChanges:
 		err = txerror.New(txerror.Unavailable, "the leader of coordinator %s did not answer", name)
 	}
 	f.finishRequest(protocol.Response{Err: err, Age: request.Age})

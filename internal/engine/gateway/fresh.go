@@ -201,4 +201,5 @@ func (g *Gateway) Advance() {
 		g.repeats.GetFront().repeatRun()
 	}
 	g.queries.sendDueQueries()
+	g.advanceFeed()
 }

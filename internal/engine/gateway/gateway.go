@@ -15,8 +15,10 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/feed"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -31,7 +33,7 @@ const (
 )
 
 var (
-	errAbandoned = txerror.New(txerror.Unavailable, "the snapshot request was abandoned while it waited")
+	errAbandoned = txerror.New(txerror.Unavailable, "the request was abandoned while it waited")
 	errCanceled  = txerror.New(txerror.Canceled, "the client canceled the request")
 )
 
@@ -54,12 +56,16 @@ type Gateway struct {
 	margins map[string]*margin
 	// repeats has the snapshots that Advance runs again.
 	repeats container.List[*freshSnapshot]
+
+	feed *feed.Merger
 }
 
 // New returns a gateway of a node without coordinator replicas.
 func New(env *environment.Environment, runtime *activity.Runtime) *Gateway {
-	return &Gateway{env: env, runtime: runtime, nextID: env.Random.Uint64(), queries: newCommitQueries(env), margins: map[string]*margin{},
+	g := &Gateway{env: env, runtime: runtime, nextID: env.Random.Uint64(), queries: newCommitQueries(env), margins: map[string]*margin{},
 		outbound: map[uint64]*forward{}, inbound: map[inboundID]activity.Ticket{}}
+	g.feed = feed.NewMerger(env, g.submitFeedRequest)
+	return g
 }
 
 // SetCoordinators replaces the node's coordinator replicas. Those whose home is the node's site come first.
@@ -67,7 +73,7 @@ func (g *Gateway) SetCoordinators(coordinators []*coordinator.Replica) { g.coord
 
 func (g *Gateway) validateRequest(request *protocol.Request) *txerror.Error {
 	switch {
-	case request.Kind < protocol.RequestRun || request.Kind > protocol.RequestCancelChild:
+	case request.Kind < protocol.RequestRun || request.Kind >= protocol.RequestFetchChanges:
 		return txerror.New(txerror.InvalidArgument, "request kind %d is unknown", request.Kind)
 	case len(request.Procedure) > protocol.MaxKeyBytes:
 		return txerror.New(txerror.InvalidArgument, "procedure name has %d bytes, above the limit %d", len(request.Procedure), protocol.MaxKeyBytes)
@@ -79,6 +85,9 @@ func (g *Gateway) validateRequest(request *protocol.Request) *txerror.Error {
 		return txerror.New(txerror.InvalidArgument, "handle count %d is above the limit %d", len(request.Handles), maxRenewHandles)
 	case request.Kind == protocol.RequestAccess:
 		return request.Operation.Validate()
+	case request.Kind == protocol.RequestEmit:
+		_, err := changefeed.ParseEvent(request.Arguments)
+		return err
 	default:
 		return nil
 	}
@@ -99,6 +108,8 @@ func (g *Gateway) Submit(request *protocol.Request, done func(protocol.Response)
 		return g.submitSnapshot(request, done)
 	case protocol.RequestRun, protocol.RequestBegin:
 		return g.submitTo(g.chooseCoordinator(request), request, done)
+	case protocol.RequestReadFeed:
+		return g.feed.ReadPage(request.Arguments, done)
 	case protocol.RequestRenew:
 		g.submitRenew(request, done)
 		return nil
@@ -285,6 +296,7 @@ func (w *clockWait) failRequest(err *txerror.Error) {
 
 // Close fails the requests that wait for another node or for the clock.
 func (g *Gateway) Close() {
+	g.feed.Close(errAbandoned)
 	for g.waiting.GetLength() > 0 {
 		switch request := g.waiting.GetFront().(type) {
 		case *forward:

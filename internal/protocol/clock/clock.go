@@ -23,6 +23,8 @@ type Clock struct {
 	monotonic     time.Duration
 	wall          time.Duration
 	elapsed       time.Duration
+	// wallOffset is wall minus elapsed at the last reading of the wall clock.
+	wallOffset time.Duration
 	// jumpCount changes whenever elapsed stops matching the source, which invalidates rate measurements.
 	jumpCount uint64
 	jumpedAt  time.Duration
@@ -36,6 +38,7 @@ type Clock struct {
 // New returns a clock that reads source. With usesWallClock it is never below the wall clock.
 func New(source Source, usesWallClock bool) *Clock {
 	c := &Clock{source: source, usesWallClock: usesWallClock, monotonic: source.GetMonotonic(), wall: source.GetWall(), now: 1, monitor: newMonitor()}
+	c.wallOffset = c.wall
 	c.Update()
 	return c
 }
@@ -61,6 +64,9 @@ func (c *Clock) GetNow() Timestamp { return c.now }
 
 // GetWall returns the wall clock at the last Evaluate.
 func (c *Clock) GetWall() time.Duration { return c.wall }
+
+// EstimateWall extrapolates the wall clock from its last reading. It also works on an executor's copy.
+func (c *Clock) EstimateWall() time.Duration { return c.wallOffset + c.elapsed }
 
 // GetElapsed returns the sum of the steps of Update. It is local time for pacing and retries.
 func (c *Clock) GetElapsed() time.Duration { return c.elapsed }

@@ -213,6 +213,7 @@ func (c *Clock) isLevelWithMajority() bool {
 func (c *Clock) Evaluate() {
 	m := &c.monitor
 	c.wall = c.source.GetWall()
+	c.wallOffset = c.wall - c.elapsed
 	// The node itself is one vote in each median.
 	rates, leads, skews := []float64{1}, []time.Duration{0}, []time.Duration{0}
 	for _, peer := range m.peers {

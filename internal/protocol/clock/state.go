@@ -6,12 +6,13 @@ import "time"
 type State struct {
 	now, floor        Timestamp
 	elapsed, jumpedAt time.Duration
+	wallOffset        time.Duration
 	isConfirmed       bool
 }
 
 // GetState returns the argument for another clock's MergeState.
 func (c *Clock) GetState() State {
-	return State{now: c.now, floor: c.floor, elapsed: c.elapsed, jumpedAt: c.jumpedAt, isConfirmed: c.isConfirmed}
+	return State{now: c.now, floor: c.floor, elapsed: c.elapsed, jumpedAt: c.jumpedAt, wallOffset: c.wallOffset, isConfirmed: c.isConfirmed}
 }
 
 // MergeState raises the clock to state, which is of the same process. The zero Clock is a copy that
@@ -20,4 +21,7 @@ func (c *Clock) MergeState(state State) {
 	c.now, c.floor = max(c.now, state.now), max(c.floor, state.floor)
 	c.elapsed, c.jumpedAt = max(c.elapsed, state.elapsed), max(c.jumpedAt, state.jumpedAt)
 	c.isConfirmed = c.isConfirmed || state.isConfirmed
+	if c.source == nil {
+		c.wallOffset = state.wallOffset
+	}
 }

@@ -5,7 +5,9 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -43,4 +45,39 @@ func (s *Service) authorizeRecord(caller *auth.Caller, name string) error {
 	default:
 		return txerror.New(txerror.PermissionDenied, "record %.64q has none of the prefixes %q that the application passed to Registry.PublishRecords", name, s.policy.PublicPrefixes)
 	}
+}
+
+func (s *Service) getTopicAccess(topic string) hosting.TopicAccess {
+	if access, isRegistered := s.policy.Topics[topic]; isRegistered {
+		return access
+	}
+	return hosting.TopicAccess{CanRead: s.isDevelopment, CanEmit: s.isDevelopment}
+}
+
+func (s *Service) authorizeEvent(caller *auth.Caller, arguments []byte) error {
+	event, err := changefeed.ParseEvent(arguments)
+	if err != nil {
+		return err
+	}
+	if !s.getTopicAccess(string(event.Topic)).CanEmit {
+		return txerror.New(txerror.PermissionDenied, "topic %.64q is not registered with CanEmit, so only a procedure may emit to it", event.Topic)
+	}
+	return caller.CheckRight(auth.RightApplication)
+}
+
+// authorizeFeed lets an operator read every topic, as a backup shows every record.
+func (s *Service) authorizeFeed(caller *auth.Caller, arguments []byte) error {
+	query, err := changefeed.ParseQuery(arguments)
+	if err != nil {
+		return err
+	}
+	if err := caller.CheckRight(auth.RightOperator); err == nil || len(query.Topics) == 0 {
+		return err
+	}
+	for _, topic := range query.Topics {
+		if !s.getTopicAccess(topic).CanRead {
+			return txerror.New(txerror.PermissionDenied, "topic %.64q is not registered with CanRead, so only an operator may read it", topic)
+		}
+	}
+	return caller.CheckRight(auth.RightApplication)
 }

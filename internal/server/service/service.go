@@ -92,6 +92,10 @@ func (s *Service) admitRequest(caller *auth.Caller, request *protocol.Request) e
 			return err
 		}
 		return keyspace.CheckPlacement(s.node.Live.GetTopology(), request.Shard, request.Operation.Key)
+	case protocol.RequestEmit:
+		return s.authorizeEvent(caller, request.Arguments)
+	case protocol.RequestReadFeed:
+		return s.authorizeFeed(caller, request.Arguments)
 	case protocol.RequestRenew:
 		return checkHandleCount(len(request.Handles))
 	}

@@ -76,6 +76,8 @@ func (s scrape) addLocks(status *engine.Status) {
 	s.addCounter("lock_conflicts_total", "Operations refused because of another transaction's lock.", counters.Conflicts)
 	s.addCounter("lock_preemptions_total", "Transactions aborted for an older one.", counters.Preemptions)
 	s.addCounter("snapshot_repeats_total", "Snapshots that ran again at a later timestamp in order to be fresh.", counters.RepeatedSnapshots)
+	s.addCounter("feed_events_read_total", "Events returned to consumers of the change feed.", counters.FeedEvents)
+	s.addGauge("feed_retained_bytes", "Uncompressed size of the changes in the node's coordinator replicas.", float64(status.FeedBytes))
 	const releaseHelp = "Lock holders released without an outcome from their coordinator."
 	s.addCounter("orphan_releases_total", releaseHelp, counters.ExpiredLockHolders, "cause", "expired")
 	s.addCounter("orphan_releases_total", releaseHelp, counters.RevokedLockHolders, "cause", "revoked")
