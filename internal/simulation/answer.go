@@ -49,6 +49,7 @@ func answerRequest(s *scope) error {
 	case workErr == nil:
 		// Children that still run are accepted only with the root.
 		s.step.Children = append([]*history.Step{step}, work.step.Children...)
+		s.step.Event = work.step.Event
 	case errors.Is(workErr, errPlanned) || s.drawBool(0.5):
 		s.transaction.recordedErr = txerror.New(txerror.Application, "%srejected", s.getErrorPrefix())
 	default:

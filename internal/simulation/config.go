@@ -134,6 +134,10 @@ func drawSettings(g generator) protocol.Settings {
 	if g.drawBool(0.05) {
 		settings.MaxRunningTransactions, settings.MaxOpenTransactions = 2, 1
 	}
+	if g.drawBool(0.3) {
+		settings.FeedRetention = g.drawDuration(200*time.Millisecond, 10*time.Second)
+		settings.FeedRetentionBytes = drawElement(g, 200, settings.FeedRetentionBytes)
+	}
 	return settings
 }
 

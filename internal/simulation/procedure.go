@@ -120,6 +120,7 @@ func (s *scope) runCalls(calls []activity.Call, bodies []func(*scope) error, may
 
 // runRandomTree is the body of an activity that draws its actions.
 func runRandomTree(s *scope) error {
+	s.emitRandomEvent()
 	var running []runningChild
 	actionCount := s.drawInt(1, 5)
 	if s.ignoresErrors {

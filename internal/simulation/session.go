@@ -163,6 +163,7 @@ func (s *session) commitTransaction() {
 func (s *session) runRandomActions() (err error) {
 	// waitFunctions has one function for each running child, which returns the child's error.
 	var waitFunctions []func() error
+	err = s.sendRandomEvent()
 	for remaining := s.drawInt(1, 6); remaining > 0 && s.transaction.remainingSteps > 0 && !s.transaction.mustAbort && s.shouldContinue(err); remaining-- {
 		var wait func() error
 		switch action := s.drawAction(); {

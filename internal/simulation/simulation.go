@@ -105,6 +105,9 @@ func (s *simulation) runPhases() error {
 	for range w.config.ClientCount {
 		clients = append(clients, cluster.Spawn(w.runClient))
 	}
+	for range consumerCount {
+		clients = append(clients, cluster.Spawn(w.runConsumer))
+	}
 	cluster.Schedule(0, w.cleanup.checkPeriodically)
 	s.faults.startFaults()
 	changes := &changer{workload: w}
@@ -147,6 +150,7 @@ func (s *simulation) runPhases() error {
 		s.startCluster()
 		s.checkFinalState(cluster.GetNodes())
 	}
+	s.runTask("the whole change feed", w.readWholeFeed)
 	// The bound is known only for the transactions of the history.
 	w.cleanup.isEnabled = false
 	if w.drawBool(restoreProbability) {
@@ -258,7 +262,11 @@ func (s *simulation) checkHistory() error {
 	if err := s.cluster.Close(phaseTimeout); err != nil {
 		return err
 	}
-	report, err := history.Check(s.workload.getHistory())
+	transactions := s.workload.getHistory()
+	report, err := history.Check(transactions)
+	if err == nil {
+		err = s.workload.checkFeedReads(transactions)
+	}
 	statistics.Commits, statistics.Views, statistics.ReorderedViews = uint64(report.CommitCount), uint64(report.ViewCount), uint64(report.ReorderedViewCount)
 	statistics.FreshViews = uint64(report.FreshViewCount)
 	return err

@@ -59,6 +59,9 @@ func TestFixedSeeds(t *testing.T) {
 			t.Errorf("no seed has the event %s", name)
 		}
 	}
+	if totals.FeedChanges == 0 || totals.ExpiredCursors == 0 {
+		t.Error("no consumer received a change, or no cursor expired")
+	}
 	if totals.RecordedErrors == 0 {
 		t.Error("no seed recorded an error as a final answer")
 	}

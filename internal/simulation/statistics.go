@@ -31,6 +31,8 @@ type Statistics struct {
 	Views, ReorderedViews uint64
 	// FreshViews counts the answers of snapshots that had to be fresh, and RepeatedSnapshots their additional runs.
 	FreshViews, RepeatedSnapshots uint64
+	// FeedChanges counts the changes that consumers received, and ExpiredCursors their restarts.
+	FeedChanges, ExpiredCursors uint64
 	// ChildEvents counts the cancellations, rejected outputs and deadlocks of children by kind.
 	ChildEvents map[string]uint64
 }
@@ -56,6 +58,8 @@ func (s *Statistics) Add(other *Statistics) {
 	s.ReorderedViews += other.ReorderedViews
 	s.FreshViews += other.FreshViews
 	s.RepeatedSnapshots += other.RepeatedSnapshots
+	s.FeedChanges += other.FeedChanges
+	s.ExpiredCursors += other.ExpiredCursors
 	s.ChildEvents = addCounts(s.ChildEvents, other.ChildEvents)
 }
 
@@ -79,10 +83,11 @@ transactions:   %d (%d committed, %d with a recorded error, %d with an unknown o
 reads:          %d (%d in aborted activities, %d results received by orphans)
 views:          %d (%d in another serial order)
 fresh answers:  %d (%d repeated runs)
+feed changes:   %d (%d expired cursors)
 children:       %s`,
 		s.Seeds, formatCounts(s.Variants), s.SimulatedTime.Round(time.Second), s.Events, s.Frames, formatCounts(s.Faults), formatCounts(s.TopologyChanges),
 		s.Transactions, s.Commits, s.RecordedErrors, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.Views, s.ReorderedViews,
-		s.FreshViews, s.RepeatedSnapshots, formatCounts(s.ChildEvents))
+		s.FreshViews, s.RepeatedSnapshots, s.FeedChanges, s.ExpiredCursors, formatCounts(s.ChildEvents))
 }
 
 func formatCounts(counts map[string]uint64) string {

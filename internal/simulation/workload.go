@@ -106,6 +106,7 @@ type workload struct {
 	// lastCommit is the timestamp of the last commit that any client received.
 	lastCommit clock.Timestamp
 	statistics *Statistics
+	feedReads  []*history.FeedRead
 }
 
 // transaction is one attempt of a top-level transaction.

@@ -17,7 +17,8 @@ func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listInputMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
-		listLargeTransactionMutants(), listDirectCallMutants(), listFreshnessMutants(), listCleanupMutants(), listProcessMutants(),
+		listLargeTransactionMutants(), listDirectCallMutants(), listFreshnessMutants(), listFeedMutants(),
+		listCleanupMutants(), listProcessMutants(),
 		listLossMutants(), listSimulationMutants())
 }
 

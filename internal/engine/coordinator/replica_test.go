@@ -25,6 +25,7 @@ type testRoot struct {
 }
 
 func (r *testRoot) GetFailures() []nesting.Fact { return r.failures }
+func (r *testRoot) GetEvents() []byte           { return nil }
 
 func (*testRoot) HandleCommit() {}
 

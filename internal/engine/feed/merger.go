@@ -57,6 +57,8 @@ type PageRequest struct {
 	eventCount                int
 }
 
+func (p *PageRequest) estimateBytes() int { return min(p.limit*typicalEventBytes, maxPageBytes) }
+
 // Cancel fails the request, unless it has been answered.
 func (p *PageRequest) Cancel() {
 	if p.reader != nil && p.reader.request == p {

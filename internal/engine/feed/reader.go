@@ -84,6 +84,7 @@ func (r *reader) startRequest(request *PageRequest) {
 	r.request = request
 	r.merger.active.PushBack(&r.link, r)
 	r.startRound()
+	r.updateReservation()
 	r.HandleTimer()
 }
 
@@ -202,14 +203,15 @@ func (r *reader) sendPage(hasMore bool) {
 
 func (r *reader) updateReservation() {
 	byteCount := 0
-	if r.request != nil {
-		byteCount = len(r.request.changes)
-	}
 	for _, s := range r.sources {
 		byteCount += len(s.changes)
 		if s.isFetching {
 			byteCount += s.batchBytes
 		}
+	}
+	if r.request != nil {
+		// The first fetches follow only in the next step.
+		byteCount = max(byteCount, r.request.estimateBytes()) + len(r.request.changes)
 	}
 	r.merger.reservedBytes += byteCount - r.reservedBytes
 	r.reservedBytes = byteCount

@@ -101,7 +101,7 @@ func (r *reader) sendFetch(s *source) {
 		s.batchBytes *= 2
 	}
 	sourceCount := len(r.sources)
-	s.batchBytes = min(max(s.batchBytes, r.request.limit*typicalEventBytes/sourceCount, 1), maxBatchBytes, maxRoundBytes/sourceCount)
+	s.batchBytes = min(max(s.batchBytes, r.request.estimateBytes()/sourceCount, 1), maxBatchBytes, maxRoundBytes/sourceCount)
 	s.isFetching = true
 	round := r.round
 	fetch := changefeed.Fetch{Filter: r.filter, After: max(s.through, r.position.GetLastTimestamp(s.coordinator)),

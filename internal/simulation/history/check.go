@@ -23,6 +23,8 @@ const (
 	ViolationView ViolationKind = "view"
 	// ViolationFreshness is a snapshot that omits a commit which was acknowledged before its request.
 	ViolationFreshness ViolationKind = "freshness"
+	// ViolationFeed is a change that a consumer missed, or received twice, out of order or without a commit.
+	ViolationFeed ViolationKind = "feed"
 )
 
 // Violation is the error that Check returns.

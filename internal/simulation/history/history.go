@@ -128,6 +128,8 @@ type Step struct {
 	// Operation is nil for an activity.
 	Operation *Operation
 	Children  []*Step
+	// Event is the key of the event that an activity has emitted, or "".
+	Event string
 	// Started and Received are when the parent started the step and learned its Status. Finished is
 	// when an operation took effect or an activity returned.
 	Started, Finished, Received Sequence

@@ -1,0 +1,268 @@
+package hazards
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// Rule N10: the change feed. A consumer reads through Z.
+
+func encodeEvent(key string, valueBytes int) []byte {
+	var w wire.Writer
+	changefeed.PutEvent(&w, "topic", key, make([]byte, valueBytes))
+	return w.Data
+}
+
+func (a *actor) emitEvent(key string) *actor {
+	a.s.t.Helper()
+	err := a.activity.EmitEvent(context.Background(), encodeEvent(key, 0))
+	a.s.requireSetup(err == nil, "event %s was refused: %v", key, err)
+	return a
+}
+
+// submitEvent starts a transaction at node that only emits an event.
+func (s *scenario) submitEvent(node ident.NodeID, key string, valueBytes int) *harness.Call {
+	return s.submitBody(node, protocol.Request{Kind: protocol.RequestRun}, func(a *activity.Activity) error {
+		return a.EmitEvent(a.GetContext(), encodeEvent(key, valueBytes))
+	})
+}
+
+func (s *scenario) commitEvent(node ident.NodeID, key string, valueBytes int) {
+	s.t.Helper()
+	err := s.waitForResponse(s.submitEvent(node, key, valueBytes)).Err
+	s.requireSetup(err == nil, "event %s has not committed: %v", key, err)
+}
+
+// commitSegments commits count events at A, each of which fills a segment, and returns their keys.
+func (s *scenario) commitSegments(count int) (keys []string) {
+	s.t.Helper()
+	for index := range count {
+		keys = append(keys, strconv.Itoa(index))
+		s.commitEvent(nodeA, keys[index], 128<<10)
+	}
+	return keys
+}
+
+type consumer struct {
+	s     *scenario
+	query changefeed.Query
+	keys  []string
+}
+
+func (c *consumer) submitQuery() *harness.Call {
+	return c.s.submitRequest(nodeZ, protocol.Request{Kind: protocol.RequestReadFeed, Arguments: c.query.Encode()})
+}
+
+func (c *consumer) receivePage(call *harness.Call) (hasMore bool, err *txerror.Error) {
+	c.s.t.Helper()
+	response := c.s.waitForResponse(call)
+	if response.Err != nil {
+		return true, response.Err
+	}
+	page := changefeed.ReadPage(&wire.Reader{Data: response.Result})
+	for r := (wire.Reader{Data: page.Changes}); r.HasMore(); {
+		protocol.GetGroup(&r)
+		for events := (wire.Reader{Data: changefeed.ReadChange(&r).Events}); events.HasMore(); {
+			c.keys = append(c.keys, string(changefeed.ReadEvent(&events).Key))
+		}
+	}
+	c.query.Cursor = changefeed.FormatCursor(page.Instance, &c.query.Filter, page.Next)
+	return page.HasMore, nil
+}
+
+// readToEnd returns the first error that is not an outage.
+func (c *consumer) readToEnd() *txerror.Error {
+	c.s.t.Helper()
+	for end := c.s.cluster.GetTime() + progressTimeout; c.s.cluster.GetTime() < end; c.s.runFor(retryInterval) {
+		hasMore, err := c.receivePage(c.submitQuery())
+		if !hasMore || err != nil && err.Code != txerror.Unavailable {
+			return err
+		}
+	}
+	return txerror.New(txerror.Unavailable, "the consumer has not reached the end after %s", progressTimeout)
+}
+
+func (c *consumer) requireKeys(expected ...string) {
+	c.s.t.Helper()
+	err := c.readToEnd()
+	if err != nil || !slices.Equal(c.keys, expected) {
+		c.s.t.Fatalf("the consumer has the events %q and the error %v, expected %q", c.keys, err, expected)
+	}
+}
+
+func (c *consumer) requireError(reason string) {
+	c.s.t.Helper()
+	err := c.readToEnd()
+	if err == nil || err.Reason != reason {
+		c.s.t.Fatalf("the consumer has the events %q and the error %v, expected the reason %s", c.keys, err, reason)
+	}
+}
+
+func withCheckpoints(config *harness.Config) {
+	config.Settings.CheckpointInterval = 200 * time.Millisecond
+}
+
+// withAddedCoordinator makes B the coordinator of an added site.
+func withAddedCoordinator(config *harness.Config) { config.Topology.Sites[1].IsAdded = true }
+
+func TestEventOfCanceledChild(t *testing.T) {
+	s := newScenario(t)
+	root := s.beginRoot(nodeA).emitEvent("root")
+	child := root.callShard(shardX).emitEvent("child")
+	child.returnFromBody(nil)
+	child.child.Cancel()
+	root.commitTransaction()
+	(&consumer{s: s}).requireKeys("root")
+}
+
+func TestEventOfDiscardedWork(t *testing.T) {
+	s := newScenario(t)
+	root := s.beginRoot(nodeA).emitEvent("rejected")
+	err := root.activity.SetFinalAnswer(activity.FinalAnswer{DiscardsWrites: true})
+	s.requireSetup(err == nil, "the final answer was refused: %v", err)
+	root.commitTransaction()
+	(&consumer{s: s}).requireKeys()
+}
+
+// A's first entry answers the fetch. It commits after B's commit, while A's decision in the second is still in flight.
+func TestFeedResolvedFromClock(t *testing.T) {
+	s := newScenario(t)
+	c := &consumer{s: s}
+	s.cutLink(nodeQ, nodeA)
+	var query *harness.Call
+	deliverAcknowledgement := s.interceptFrames(nodeP, nodeA, func() {
+		s.holdLinks(nodeB, nodeZ)
+		query = c.submitQuery()
+	})
+	releaseDecision := s.holdLinks(nodeA, nodeP)
+	pending := s.submitEvent(nodeA, "a", 0)
+	s.runFor(deliveryDelay)
+	s.commitEvent(nodeB, "b", 0)
+	s.cluster.GetLink(nodeZ, nodeB).Release()
+	s.runFor(deliveryDelay)
+	deliverAcknowledgement()
+	s.runFor(deliveryDelay)
+	s.requireSetup(!pending.IsDone(), "A's decision has committed")
+	releaseDecision()
+	_, _ = c.receivePage(query)
+	s.requireSetup(s.waitForResponse(pending).Err == nil, "A's decision was lost")
+	c.requireKeys("a", "b")
+}
+
+func TestFeedPassesSlowCoordinator(t *testing.T) {
+	s := newScenario(t)
+	s.commitEvent(nodeA, "a", 0)
+	s.runFor(deliveryDelay)
+	s.commitEvent(nodeB, "b", 0)
+	s.cluster.Schedule(2*deliveryDelay, s.holdLinks(nodeZ, nodeA))
+	(&consumer{s: s}).requireKeys("a", "b")
+}
+
+func TestTruncatedBatchClosesTimestamp(t *testing.T) {
+	s := newScenario(t)
+	(&consumer{s: s, query: changefeed.Query{Limit: 1}}).requireKeys(s.commitSegments(3)...)
+}
+
+func TestDeposedCoordinatorEndsFeed(t *testing.T) {
+	s := newScenario(t)
+	c := &consumer{s: s}
+	c.requireKeys()
+	s.partitionNode(nodeA, nodeP, nodeQ)
+	s.setClockRate(nodeA, 0.01)
+	s.runFor(time.Second)
+	s.commitEvent(nodeP, "a", 0)
+	s.setClockRate(nodeA, 1)
+	c.requireKeys("a")
+}
+
+func TestReaderOmitsAddedCoordinator(t *testing.T) {
+	s := newScenario(t, withAddedCoordinator)
+	s.runFor(time.Second)
+	s.commitEvent(nodeB, "b", 0)
+	(&consumer{s: s}).requireKeys("b")
+}
+
+// restartEmpty starts another life of the cluster.
+func (s *scenario) restartEmpty() {
+	for _, node := range s.cluster.GetNodes() {
+		node.Crash(false)
+		node.ReplaceDisk(memdisk.New())
+	}
+	for _, node := range s.cluster.GetNodes() {
+		node.Start()
+	}
+}
+
+func TestUnannouncedCoordinatorCommitsEvent(t *testing.T) {
+	s := newScenario(t, withAddedCoordinator)
+	s.restartEmpty()
+	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.getStatus(nodeB).Instance.IsValid() }), "B has not joined")
+	s.partitionNode(nodeB, nodeA)
+	s.waitUntilSettled()
+	var expected []string
+	if s.waitForResponse(s.submitEvent(nodeB, "early", 0)).Err == nil {
+		expected = []string{"early"}
+	}
+	s.runFor(deliveryDelay)
+	c := &consumer{s: s}
+	c.requireKeys(expected...)
+	s.restoreLinks()
+	s.runFor(deadline)
+	s.commitEvent(nodeB, "late", 0)
+	c.requireKeys(append(expected, "late")...)
+}
+
+func TestCheckpointOmitsFeed(t *testing.T) {
+	s := newScenario(t, withCheckpoints)
+	keys := s.commitSegments(30)
+	s.commitEvent(nodeA, "open", 0)
+	s.runFor(time.Second)
+	s.crashNode(nodeA)
+	s.cluster.GetNode(nodeA).ReplaceDisk(memdisk.New())
+	(&consumer{s: s}).requireKeys(append(keys, "open")...)
+	s.restartNode(nodeA)
+	s.waitUntilSettled()
+	(&consumer{s: s}).requireKeys(append(keys, "open")...)
+}
+
+func TestExpiredCursorSkipsChanges(t *testing.T) {
+	const retentionBytes = 1 << 20
+	s := newScenario(t, withCheckpoints, func(config *harness.Config) {
+		config.Settings.FeedRetentionBytes, config.Settings.FeedRetention = retentionBytes, 8*time.Second
+	})
+	slow, current := &consumer{s: s}, &consumer{s: s}
+	slow.requireKeys()
+	keys := s.commitSegments(20)
+	s.runFor(time.Second)
+	slow.requireError(changefeed.ReasonCursorExpired)
+	current.requireKeys(keys[12:]...)
+	if byteCount := s.getStatus(nodeP).FeedBytes; byteCount > retentionBytes*5/4 {
+		t.Fatalf("a follower retains %d bytes with the limit %d", byteCount, retentionBytes)
+	}
+	s.runFor(10 * time.Second)
+	current.requireKeys(keys[12:]...)
+	if byteCount := s.getStatus(nodeP).FeedBytes; byteCount != 0 {
+		t.Fatalf("a follower retains %d bytes after the retention period", byteCount)
+	}
+}
+
+func TestCursorOfEarlierInstance(t *testing.T) {
+	s := newScenario(t)
+	c := &consumer{s: s}
+	c.requireKeys()
+	s.restartEmpty()
+	s.waitUntilSettled()
+	c.requireError(changefeed.ReasonCursorInvalid)
+}
