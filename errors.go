@@ -72,6 +72,8 @@ var (
 	ErrUnknownProcedure error = &Error{Code: CodeUnimplemented, Reason: protocol.ReasonUnknownProcedure, Message: "unknown procedure"}
 	// ErrSkipped reports a record that an operation with SkipLocked has skipped.
 	ErrSkipped error = &Error{Code: CodeConflict, Reason: protocol.ReasonSkipped, Message: "record is held by an open transaction"}
+	// ErrWithdrawn reports a Required operation that stopped waiting because another one failed. It says nothing about its record.
+	ErrWithdrawn error = &Error{Code: CodeConflict, Reason: protocol.ReasonWithdrawn, Message: "another required operation failed"}
 	// ErrAlreadyCommitted reports an Abort, or another operation, on a Session that has committed.
 	ErrAlreadyCommitted error = &Error{Code: CodeInvalidArgument, Reason: "already_committed", Message: "transaction has already committed"}
 )

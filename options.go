@@ -12,7 +12,7 @@ import (
 // LockOption changes how an operation on a record locks it.
 type LockOption func(lockSettings) lockSettings
 
-type lockSettings struct{ isExclusive, noWait, skipsLocked bool }
+type lockSettings struct{ isExclusive, noWait, skipsLocked, isRequired bool }
 
 // ForUpdate makes a read take an exclusive lock. Use it before a write of the same record, so that
 // two such transactions queue instead of conflicting when both upgrade a shared lock.
@@ -31,6 +31,16 @@ func NoWait() LockOption {
 // the same value, so a request that inserts its own ID never skips an earlier attempt of itself.
 func SkipLocked() LockOption {
 	return func(s lockSettings) lockSettings { s.skipsLocked = true; return s }
+}
+
+// Required declares that the transaction cannot commit without the write of an Add or an Insert. If the operation is
+// out of bounds, finds no counter, finds an existing record or has a conflict, the whole transaction can only abort or
+// record an error, and its other required operations stop waiting with ErrWithdrawn.
+//
+// In return an exhausted counter answers any number of requests while others refund it. Its ErrOutOfBounds takes no
+// lock: it was true at an instant during the call, but need not be true together with the transaction's other results.
+func Required() LockOption {
+	return func(s lockSettings) lockSettings { s.isRequired = true; return s }
 }
 
 // CallOption changes a call of a procedure from a Tx.

@@ -17,7 +17,7 @@ const MaxSequenceLength = protocol.MaxSequenceLength
 // It needs the Tx of a procedure.
 //
 // A sequence is one call and one subtransaction, whose steps run in order. ErrNotFound, ErrOutOfBounds, ErrSkipped
-// and a conflict under NoWait are results of single steps. Any other error undoes the sequence, and each step has it.
+// and a conflict under NoWait or Required are results of single steps. Any other error undoes the sequence, and each step has it.
 func (b *Batch) ContinueSequence() { b.continuesSequence = true }
 
 // QueueFallback adds a step to the sequence of the previous one, which must be a QueueInsert, and ends that sequence.

@@ -125,7 +125,7 @@ func (tx *Tx) completeOperation(key Key, operation *protocol.Operation, options 
 		return 0, txerror.New(CodeInvalidArgument, "floor %d of record %s is above ceiling %d", operation.Floor, key, operation.Ceiling)
 	}
 	settings := applyOptions(options)
-	operation.NoWait, operation.SkipsLocked = settings.noWait, settings.skipsLocked
+	operation.NoWait, operation.SkipsLocked, operation.IsRequired = settings.noWait, settings.skipsLocked, settings.isRequired
 	if settings.isExclusive && operation.Kind == protocol.OperationGet {
 		operation.Kind = protocol.OperationGetForUpdate
 	}

@@ -17,7 +17,7 @@ type messages [protocol.MessageLastCommit + 1]protocol.Message
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
-		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{},
+		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.Scarcity{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
 		&protocol.LastCommitQuery{}, &protocol.LastCommit{}} {
 		all[message.GetKind()] = message
@@ -103,6 +103,10 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.runtime.HandleQuiesce(from, m)
 	case *protocol.RaiseQuiesce:
 		e.runtime.HandleRaiseQuiesce(m)
+	case *protocol.Withdraw:
+		e.runtime.HandleWithdraw(m)
+	case *protocol.Scarcity:
+		e.runtime.HandleScarcity(m)
 	case *protocol.AncestorQuery:
 		e.runtime.HandleAncestorQuery(from, m)
 	case *protocol.Facts:

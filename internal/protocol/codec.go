@@ -91,6 +91,7 @@ const (
 	// operationNoCeiling stands for the ceiling math.MaxInt64, whose varint has 10 bytes.
 	operationNoCeiling
 	operationSkipsLocked
+	operationRequired
 )
 
 // PutOperation encodes operation.
@@ -101,6 +102,9 @@ func PutOperation(w *wire.Writer, operation *Operation) {
 	}
 	if operation.SkipsLocked {
 		flags |= operationSkipsLocked
+	}
+	if operation.IsRequired {
+		flags |= operationRequired
 	}
 	if operation.Ceiling == math.MaxInt64 {
 		flags |= operationNoCeiling
@@ -124,7 +128,7 @@ func PutOperation(w *wire.Writer, operation *Operation) {
 func GetOperation(r *wire.Reader) Operation {
 	kind, flags := OperationKind(r.GetByte()), r.GetByte()
 	operation := Operation{Kind: kind, NoWait: flags&operationNoWait != 0, Key: getSharedKey(r)}
-	operation.SkipsLocked = flags&operationSkipsLocked != 0
+	operation.SkipsLocked, operation.IsRequired = flags&operationSkipsLocked != 0, flags&operationRequired != 0
 	switch operation.Kind {
 	case OperationPut, OperationInsert:
 		operation.Value = GetValue(r)

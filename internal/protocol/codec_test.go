@@ -66,6 +66,8 @@ func newSampleMessages() []Message {
 		&RouteInfo{Group: 3, Leader: 4, Term: 5, IsAccepting: true},
 		&Forward{ID: 1, Coordinator: 2},
 		&ForwardResult{ID: 1, IsRefused: true, Response: sampleResponse},
+		&Withdraw{Activity: ActivityID{Path: "\x01"}},
+		&Scarcity{Shard: 3, Key: Key{Space: SpaceGlobal, Name: "stock"}},
 		&LastCommitQuery{Coordinator: 2, Round: 3, IsRequired: true, Origin: 4},
 		&LastCommit{Coordinator: 2, Round: 3, Timestamp: 4, Origin: 5},
 	}

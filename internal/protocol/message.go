@@ -28,6 +28,8 @@ const (
 	MessageRouteInfo
 	MessageForward
 	MessageForwardResult
+	MessageWithdraw
+	MessageScarcity
 	MessageLastCommitQuery
 	MessageLastCommit
 )

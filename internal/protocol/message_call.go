@@ -57,6 +57,8 @@ const (
 	CallSequence
 	// CallContextTimeout marks a call of a procedure whose TimeoutAt is the deadline of a caller's context.
 	CallContextTimeout
+	// CallRequiredFailed marks a transaction that cannot commit, because a required operation has failed.
+	CallRequiredFailed
 )
 
 // Call starts a child activity at a shard's leader.
@@ -142,6 +144,8 @@ const (
 	ParticipantHasWrites
 	// ParticipantPrepared marks a shard that has voted.
 	ParticipantPrepared
+	// ParticipantRequiredFailed passes CallRequiredFailed to the caller.
+	ParticipantRequiredFailed
 )
 
 // Participant is a shard at which a subtree may hold locks.

@@ -62,13 +62,18 @@ const (
 // ReasonSkipped is the reason of the conflict with which Operation.SkipsLocked fails.
 const ReasonSkipped = "skipped"
 
+// ReasonWithdrawn is the reason of the conflict with which a required operation stops waiting.
+const ReasonWithdrawn = "withdrawn"
+
 // Operation is one access to a record.
 type Operation struct {
 	Kind OperationKind
 	// NoWait makes the operation fail with a conflict where it would wait for another transaction.
 	NoWait bool
 	// SkipsLocked makes it fail with ReasonSkipped at an unprepared exclusive lock of an interactive transaction.
-	SkipsLocked           bool
+	SkipsLocked bool
+	// IsRequired marks an Add or an Insert without whose write the transaction cannot commit.
+	IsRequired            bool
 	Key                   Key
 	Value                 Value
 	Delta, Floor, Ceiling int64
@@ -85,6 +90,8 @@ func (o *Operation) Validate() *txerror.Error {
 		return txerror.New(txerror.InvalidArgument, "value of record %q has %d bytes, above the limit %d", name, len(o.Value.Bytes), MaxValueBytes)
 	case o.Kind == OperationAdd && o.Floor > o.Ceiling:
 		return txerror.New(txerror.InvalidArgument, "floor %d is above ceiling %d for counter %q", o.Floor, o.Ceiling, name)
+	case o.IsRequired && o.Kind != OperationAdd && o.Kind != OperationInsert:
+		return txerror.New(txerror.InvalidArgument, "operation on record %q is required, but is neither an Add nor an Insert", name)
 	default:
 		return nil
 	}

@@ -47,7 +47,7 @@ func ReadStepResult(r *wire.Reader) (output []byte, err *txerror.Error) {
 // IsStepResult reports whether err, which may be nil, is an answer to operation, after which its sequence continues.
 func IsStepResult(operation *Operation, err *txerror.Error) bool {
 	return err == nil || err.Code == txerror.NotFound || err.Code == txerror.OutOfBounds || err.Reason == ReasonSkipped ||
-		err.Code == txerror.Conflict && operation.NoWait
+		err.Code == txerror.Conflict && (operation.NoWait || operation.IsRequired)
 }
 
 // NeedsFallback reports whether insert has skipped its record or found another value than its own.

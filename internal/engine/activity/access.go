@@ -89,6 +89,7 @@ func (a *Activity) recordResult(access *lock.Access) {
 	if access.Err != nil && access.Err.Reason == protocol.ReasonSkipped {
 		a.tree.residency.RequireReadIndex()
 	}
+	a.tree.recordRequiredResult(access)
 }
 
 // accessWait is an operation that waits at the hosting shard.
@@ -111,6 +112,9 @@ func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
 	}
 	a.getWaits().accesses = append(a.getWaits().accesses, wait)
 	a.tree.residency.Wait(&wait.Wait, a.tree.age)
+	if a.tree.flags&protocol.CallRequiredFailed != 0 {
+		wait.withdrawIfRequired()
+	}
 	return wait
 }
 
@@ -119,6 +123,10 @@ func (w *accessWait) applyEffect() {
 	a := w.activity
 	prefetch.Value(a)
 	prefetch.Value(a.tree)
+	if a.waits == nil {
+		// A withdrawal has queued the effect a second time.
+		return
+	}
 	index := slices.Index(a.waits.accesses, w)
 	if index < 0 {
 		return

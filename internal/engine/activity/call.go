@@ -17,7 +17,7 @@ import (
 
 // inheritedFlags pass from an activity to its calls.
 const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protocol.CallSnapshot | protocol.CallTracked | protocol.CallSampled |
-	protocol.CallFresh | protocol.CallSerial
+	protocol.CallFresh | protocol.CallSerial | protocol.CallRequiredFailed
 
 // call is the part of a Child that only a remote call uses.
 type call struct {
@@ -203,7 +203,7 @@ func (e *callEvents) Transmit(node ident.NodeID) {
 	c.isSent = true
 	message := &t.runtime.call
 	message.Activity, message.Shard, message.Flags = c.getID(), c.shard, c.flags
-	message.Age, message.Quiesce, message.Release, message.TimeoutAt = t.age, c.quiesce, c.release, c.timeoutAt
+	message.Age, message.Quiesce, message.Release, message.TimeoutAt = t.getLockAge(), c.quiesce, c.release, c.timeoutAt
 	message.Ancestors, message.Facts = message.Ancestors[:0], c.getExtra().facts
 	message.Procedure, message.Arguments = c.procedure, c.payload
 	for depth := range t.top.path.GetDepth() {

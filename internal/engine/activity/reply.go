@@ -84,6 +84,10 @@ func (c *Child) applyReply(reply *protocol.Reply) {
 // addReportedParticipant adds a shard of the call's subtree to the tree. Its writes and its vote count only once
 // the call is accepted, because the shard forgets them if the call is aborted.
 func (c *Child) addReportedParticipant(reported protocol.Participant) {
+	if reported.Flags&protocol.ParticipantRequiredFailed != 0 {
+		c.flags |= protocol.CallRequiredFailed
+		c.parent.tree.markRequiredFailure()
+	}
 	p := c.parent.tree.addParticipant(reported.Shard, 0)
 	if reported.Flags&protocol.ParticipantInView == 0 || c.isQuiescing() {
 		return

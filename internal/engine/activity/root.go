@@ -150,6 +150,10 @@ func (t *root) finishPreparing() (isFinished bool) {
 	if t.state != rootRunning && t.state != rootPreparing {
 		return true
 	}
+	if t.commitsDespiteRequiredFailure() {
+		t.fenceTree(errRequiredFailed)
+		return false
+	}
 	if t.state == rootRunning {
 		t.state = rootPreparing
 		if t.isDiscardingWrites() {

@@ -73,6 +73,8 @@ type Runtime struct {
 	treePool       container.Pool[tree]
 	waitPool       container.Pool[accessWait]
 	rootMemoryPool container.Pool[rootMemory]
+
+	scarceCounters []scarceCounter
 }
 
 // NewRuntime returns a runtime with no activity.

@@ -29,10 +29,10 @@ func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers
 		}
 		return ReceiverShards
 	case protocol.MessageCall, protocol.MessageQuiesce, protocol.MessageRaiseQuiesce, protocol.MessageOutcomes, protocol.MessageExtend,
-		protocol.MessageReleaseQuery:
+		protocol.MessageReleaseQuery, protocol.MessageWithdraw:
 		return ReceiverShards
 	case protocol.MessageOutcomeAck, protocol.MessageExtendAck, protocol.MessageInquiry, protocol.MessageForward, protocol.MessageForwardResult,
-		protocol.MessageReleaseAck,
+		protocol.MessageReleaseAck, protocol.MessageScarcity,
 		protocol.MessageLastCommitQuery, protocol.MessageLastCommit:
 		return ReceiverCoordinators
 	}

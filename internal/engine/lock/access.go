@@ -2,6 +2,7 @@ package lock
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -20,7 +21,17 @@ type Access struct {
 	HasWritten bool
 	// isBlockedBySibling reports that the last verdict was verdictSibling.
 	isBlockedBySibling bool
-	Err                *txerror.Error
+	// isDeferred reports that Try found an increase that must wait for an epoch.
+	isDeferred bool
+	Err        *txerror.Error
+}
+
+// HasFailedRequirement reports whether the result of the access keeps its transaction from committing.
+func (a *Access) HasFailedRequirement() bool {
+	if a.Err == nil {
+		return a.Value.Kind != protocol.ValueAbsent && a.Operation.IsRequired
+	}
+	return a.Operation.IsRequired && protocol.IsStepResult(&a.Operation, a.Err)
 }
 
 type verdict uint8
@@ -39,15 +50,20 @@ var unlockedRecord recordLocks
 // Try executes access if it needs no wait, and reports whether it has a result. Otherwise the caller
 // passes it to Wait.
 func (table *Table) Try(access *Access) (isFinished bool) {
-	var older olderWaiters
+	var older waiterSummary
+	access.isDeferred = false
 	if locks := access.Record.locks; locks != nil && locks.waitQueue != nil {
-		older = locks.summarizeOlderWaiters(access.Transaction)
+		access.isDeferred = table.observeIncrease(access)
+		if access.isDeferred {
+			return false
+		}
+		older = locks.waiters.summarizeOlder(access.Transaction, math.MaxUint64)
 	}
 	return table.evaluateAccess(access, older) == verdictFinished
 }
 
 // evaluateAccess executes or refuses access, or says what it waits for. older has the waiters that precede it.
-func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
+func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict {
 	t, record, kind := access.Transaction, access.Record, access.Operation.Kind
 	record.CheckLoaded()
 	if err := table.checkLimits(t); err != nil {
@@ -68,7 +84,7 @@ func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 	access.isBlockedBySibling = false
 	if e.holder != nil {
 		// A holder does not queue: the older waiters may be waiting for it.
-		e.own, e.older, e.value = &e.holder.summary, olderWaiters{}, e.holder.getValue()
+		e.own, e.older, e.value = &e.holder.summary, waiterSummary{}, e.holder.getValue()
 		e.others.addSummary(e.own, -1)
 		_, hasSibling := e.holder.findSibling(access.Path, kind == protocol.OperationGet)
 		access.isBlockedBySibling = hasSibling && e.includeSiblings() == verdictSibling
@@ -83,6 +99,9 @@ func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 		if record.isClaimed {
 			table.satisfyClaim(access)
 		}
+		if e.holder == nil && e.locks.waitQueue != nil {
+			e.locks.waiters.markHolder(access)
+		}
 		return verdictFinished
 	}
 	switch {
@@ -93,7 +112,7 @@ func (table *Table) evaluateAccess(access *Access, older olderWaiters) verdict {
 		// Any other holder may have ended, with its client answered, before the operation began (rule N2).
 		access.Err = newConflict(record, "is held by an open interactive transaction")
 		access.Err.Reason = protocol.ReasonSkipped
-	case e.others.idle > 0 && !t.IsInteractive:
+	case e.others.idle > 0 && !t.IsInteractive && !e.awaitsOneShotHolders():
 		access.Err = newConflict(record, "is locked by an open interactive transaction")
 		table.claimRecord(access)
 	case access.Operation.NoWait:
@@ -115,7 +134,7 @@ type evaluation struct {
 	holder *holder
 	own    *summary
 	others totals
-	older  olderWaiters
+	older  waiterSummary
 	// value is the committed value with the transaction's own changes.
 	value protocol.Value
 	// siblings is zero unless the access is an Add beside those of concurrent activities of its transaction.

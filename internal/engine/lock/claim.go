@@ -53,7 +53,7 @@ func (table *Table) claimRecord(access *Access) {
 }
 
 // addClaimant adds the claim on the record of access to older, if it takes precedence.
-func (table *Table) addClaimant(access *Access, older *olderWaiters) {
+func (table *Table) addClaimant(access *Access, older *waiterSummary) {
 	t := access.Transaction
 	if c := table.claims.byRecord[access.Record]; t.IsInteractive && c.age < t.Age && !access.Operation.NoWait {
 		older.classes |= c.class

@@ -36,6 +36,11 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	*granted = newEntry(access.Path, 0)
 	switch isBelowFloor := highest.isBelow(failureFloor); {
 	case isBelowFloor || failureCeiling.isBelow(lowest):
+		if operation.IsRequired {
+			// The transaction cannot commit, so the failure needs no lock.
+			access.Err = newOutOfBounds(&access.Operation, isBelowFloor)
+			return false
+		}
 		// A protected failure blocks deltas of the opposite sign, so a stream of failures must not overtake one.
 		if (isBelowFloor && e.older.hasAny(classIncrease)) || (!isBelowFloor && e.older.hasAny(classDecrease)) {
 			return false
@@ -49,13 +54,28 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 		return true
 	case lowest.isBelow(minimum) || maximum.isBelow(highest):
 		return false
-	case operation.Delta > 0 && e.older.hasAny(classDecrease) && e.others.idle == 0:
+	case operation.Delta < 0 && e.older.hasThresholdUpTo(committed+e.others.negative+e.others.positive):
+		// The free amount is reserved for an older waiter that the pending increases will serve.
+		return false
+	case operation.Delta > 0 && e.older.hasAny(classDecrease) && e.others.idle == 0 && !e.locks.isScarce():
 		// A stream of pending increases would keep a waiting decrease uncertain until its deadline.
 		return false
 	default:
 		granted.delta, granted.low, granted.high = operation.Delta, minimum.clampToInt64(), maximum.clampToInt64()
 		return operation.Delta == 0 || (e.others.readers == 0 && e.admitsDelta(lowest, highest))
 	}
+}
+
+// awaitsOneShotHolders reports whether the access is a decrease that one-shot holders may still decide, although open
+// interactive transactions hold a part of the counter: it succeeds if they all commit, or fails with any such part.
+func (e *evaluation) awaitsOneShotHolders() bool {
+	operation := &e.access.Operation
+	if operation.Delta >= 0 || e.holder != nil || e.value.Kind != protocol.ValueCounter || !e.others.hasOnlyIdleDecreases() {
+		return false
+	}
+	threshold, lowest := getThreshold(operation), e.value.Counter+e.others.negative
+	awaitsIncreases := e.others.positive > 0 && threshold <= lowest+e.others.positive
+	return !e.older.hasAny(classShared|classExclusive) && (awaitsIncreases || threshold > lowest-e.others.idleNegative)
 }
 
 // admitsDelta reports whether the other holders' results still hold with the access's delta pending.

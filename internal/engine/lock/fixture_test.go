@@ -52,6 +52,7 @@ func getCode(err *txerror.Error) txerror.Code {
 type inquiries struct {
 	urgencies map[*Transaction]protocol.Urgency
 	owners    []ident.Path
+	notified  []ident.GroupID
 }
 
 func (i *inquiries) AskCoordinator(holder *Transaction, urgency protocol.Urgency) {
@@ -62,6 +63,10 @@ func (i *inquiries) AskCoordinator(holder *Transaction, urgency protocol.Urgency
 }
 
 func (i *inquiries) AskAncestor(_ *Request, owner ident.Path) { i.owners = append(i.owners, owner) }
+
+func (i *inquiries) ReportScarcity(coordinator ident.GroupID, _ protocol.Key) {
+	i.notified = append(i.notified, coordinator)
+}
 
 // fixture is a table with one counter.
 type fixture struct {

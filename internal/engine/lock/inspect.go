@@ -84,16 +84,24 @@ func (h *holder) yieldLocks(yield func(*Transaction, inspection.Lock) bool) (sho
 	return true
 }
 
-// GetQueue returns the number of transactions that hold a lock on r, and its waiters, oldest first.
-// The caller must neither keep nor change the slice.
-func (r *Record) GetQueue() (holderCount int, waiters []*Request) {
-	if r.locks == nil {
-		return 0, nil
+// GetQueue returns the numbers of transactions that hold a lock on r and of its waiters, and the first limit waiters.
+func (r *Record) GetQueue(limit int) (holderCount, waiterCount int, waiters []*Request) {
+	locks := r.locks
+	if locks == nil {
+		return 0, 0, nil
 	}
-	if r.locks.waitQueue != nil {
-		waiters = r.locks.waiters
+	if locks.waitQueue == nil {
+		return int(locks.totals.holders), 0, nil
 	}
-	return int(r.locks.totals.holders), waiters
+	for _, requests := range []iter.Seq[*Request]{locks.waiters.iterateWaiters(matchAll), locks.deferred.Iterate()} {
+		for request := range requests {
+			if len(waiters) >= limit {
+				break
+			}
+			waiters = append(waiters, request)
+		}
+	}
+	return int(locks.totals.holders), locks.waiters.count + locks.deferred.GetLength(), waiters
 }
 
 // DescribeWait returns the lock that r waits for. The caller sets its Holder.

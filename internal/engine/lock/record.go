@@ -41,7 +41,6 @@ func (r *Record) CheckLoaded() {
 func (r *Record) IsLocked() bool { return r.locks != nil || r.isClaimed }
 
 // recordLocks exists while a record has holders or waiters. Its totals are the sum of their summaries.
-// It fills three cache lines.
 type recordLocks struct {
 	record *Record
 	// writerGroups has the prepared holders that change the record, and others the rest.
@@ -51,7 +50,7 @@ type recordLocks struct {
 	// floors and ceilings have the bounds that protected escrow results put on the lowest and the
 	// highest value that the counter can reach. A ceiling is stored as its complement, which reverses the order.
 	floors, ceilings boundSet
-	// waitQueue is nil unless the record has a waiter.
+	// waitQueue is nil unless the record has a waiter or is a scarce counter.
 	*waitQueue
 }
 
@@ -60,7 +59,12 @@ type recordLocks struct {
 type totals struct {
 	holders, readers, writers, adders, inDoubt, idle int32
 	negative, positive                               int64
+	// idleNegative and idlePositive are the parts of open interactive transactions.
+	idleNegative, idlePositive int64
 }
+
+// hasOnlyIdleDecreases is false if an open interactive transaction may have a read, a write or an increase.
+func (t *totals) hasOnlyIdleDecreases() bool { return t.readers+t.writers == 0 && t.idlePositive == 0 }
 
 func (t *totals) addSummary(s *summary, sign int32) {
 	t.holders += sign * int32(s.holders)
@@ -71,6 +75,10 @@ func (t *totals) addSummary(s *summary, sign int32) {
 	t.idle += sign * int32(s.idle)
 	t.negative += int64(sign) * s.negative
 	t.positive += int64(sign) * s.positive
+	if s.idle > 0 {
+		t.idleNegative += int64(sign) * s.negative
+		t.idlePositive += int64(sign) * s.positive
+	}
 }
 
 // summary is one holder's contribution to recordLocks. Each count is 0 or 1.

@@ -1,9 +1,12 @@
 package lock
 
 import (
+	"time"
+
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -14,6 +17,10 @@ type Table struct {
 	// The owner sets Limits and MemoryPressure.
 	Limits         protocol.ShardLimits
 	MemoryPressure protocol.MemoryPressure
+	// EpochPeriod is the interval at which a scarce counter admits increases. With 0, no counter becomes scarce.
+	EpochPeriod time.Duration
+	// now is the argument of the last SetTime, and epochStart the last multiple of EpochPeriod up to it.
+	now, epochStart clock.Timestamp
 	// sweeps has the transactions for which IsSweeping is true.
 	sweeps container.List[*Transaction]
 	// holderCount and changedBytes are sums over all transactions.
@@ -90,10 +97,13 @@ func (table *Table) removeHolder(h *holder) {
 // settleRecord schedules the waiters of a changed record, or frees its locks if nothing uses them.
 func (table *Table) settleRecord(locks *recordLocks) {
 	if locks.waitQueue != nil {
-		if len(locks.waiters) > 0 {
+		if locks.waiters.count > 0 {
 			if !locks.dirtyLink.IsLinked() {
 				table.dirty.PushBack(&locks.dirtyLink, locks)
 			}
+			return
+		}
+		if locks.isScarce() {
 			return
 		}
 		locks.contendedLink.Remove()

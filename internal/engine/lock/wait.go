@@ -1,16 +1,13 @@
 package lock
 
 import (
-	"math/bits"
-	"slices"
-	"sort"
+	"strconv"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
@@ -20,6 +17,9 @@ const (
 	questionDelay = 150 * time.Millisecond
 	// maxQuestionedHolders bounds the holders of one record that one Inspect asks about.
 	maxQuestionedHolders = 64
+	// maxWaiters bounds the waiters of one record. fullQueueRetryAfter is the retry hint of a further request.
+	maxWaiters          = 16384
+	fullQueueRetryAfter = time.Second
 )
 
 // Request is an Access that waits.
@@ -28,10 +28,14 @@ type Request struct {
 	// OnFinish is called from Advance, once the access has a result.
 	OnFinish func()
 
+	waiterNode
 	since, deadline, queriedAt clock.Timestamp
-	isQueued                   bool
-	finishedLink               container.Link[*Request]
-	inquirer                   Inquirer
+	// admissionTime is that of a deferred increase.
+	admissionTime clock.Timestamp
+	isQueued      bool
+	// listLink is in scarcity.deferred while the request is queued, and in Table.finished afterwards.
+	listLink container.Link[*Request]
+	inquirer Inquirer
 	// oldestSince is when the request was first seen at the head of its queue, if hasBeenOldest.
 	oldestSince   clock.Timestamp
 	hasBeenOldest bool
@@ -41,9 +45,8 @@ type Request struct {
 
 // waitQueue has the waiters of one record.
 type waitQueue struct {
-	// waiters is sorted by age, and oldestWaiters has its first element of each class, or nil.
-	waiters                  []*Request
-	oldestWaiters            [classCount]*Request
+	waiters waiterTree
+	scarcity
 	contendedLink, dirtyLink container.Link[*recordLocks]
 }
 
@@ -53,62 +56,8 @@ type Inquirer interface {
 	AskCoordinator(holder *Transaction, urgency protocol.Urgency)
 	// AskAncestor asks whether the common ancestor of owner and the request's activity has inherited owner's locks.
 	AskAncestor(request *Request, owner ident.Path)
-}
-
-// waitClass is a bit for the operations that can mostly hold a record together.
-type waitClass uint8
-
-const (
-	classShared waitClass = 1 << iota
-	classExclusive
-	classIncrease
-	classDecrease
-
-	classCount = iota
-)
-
-func classifyOperation(operation *protocol.Operation) waitClass {
-	switch {
-	case operation.Kind == protocol.OperationGet:
-		return classShared
-	case operation.Kind != protocol.OperationAdd:
-		return classExclusive
-	case operation.Delta > 0:
-		return classIncrease
-	default:
-		return classDecrease
-	}
-}
-
-// olderWaiters summarizes the waiters that precede an access, so that one pass can retry a whole queue.
-type olderWaiters struct {
-	last    *Transaction
-	classes waitClass
-}
-
-func (o *olderWaiters) addWaiter(waiter *Request) {
-	o.last, o.classes = waiter.Transaction, o.classes|classifyOperation(&waiter.Operation)
-}
-
-func (o *olderWaiters) hasAny(classes waitClass) bool { return o.classes&classes != 0 }
-
-func (r *Request) getClassIndex() int {
-	return bits.TrailingZeros8(uint8(classifyOperation(&r.Operation)))
-}
-
-// summarizeOlderWaiters covers the waiters that are not younger than t. The result's last is any of them.
-func (l *recordLocks) summarizeOlderWaiters(t *Transaction) (older olderWaiters) {
-	for _, waiter := range l.oldestWaiters {
-		if waiter != nil && waiter.Transaction.compareAge(t) <= 0 {
-			older.addWaiter(waiter)
-		}
-	}
-	return older
-}
-
-// findWaiterIndex returns the number of waiters that are not younger than t.
-func (l *recordLocks) findWaiterIndex(t *Transaction) int {
-	return sort.Search(len(l.waiters), func(index int) bool { return l.waiters[index].Transaction.compareAge(t) > 0 })
+	// ReportScarcity tells coordinator that the counter at key is scarce.
+	ReportScarcity(coordinator ident.GroupID, key protocol.Key)
 }
 
 // Wait queues a request for which Try has just returned false. It fails with a conflict at deadline.
@@ -118,44 +67,52 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 		locks.waitQueue = &waitQueue{}
 	}
 	request.since, request.deadline, request.isQueued, request.inquirer = now, deadline, true, inquirer
-	locks.waiters = slices.Insert(locks.waiters, locks.findWaiterIndex(request.Transaction), request)
-	if oldest := &locks.oldestWaiters[request.getClassIndex()]; *oldest == nil || request.Transaction.compareAge((*oldest).Transaction) < 0 {
-		*oldest = request
-	}
 	if !locks.contendedLink.IsLinked() {
 		table.contended.PushBack(&locks.contendedLink, locks)
 	}
-	request.hasBeenOldest, request.oldestSince = locks.waiters[0] == request, now
+	// The two have separate bounds, so that a rush of decreases refuses no increase.
+	if request.isDeferred && locks.deferred.GetLength() < maxWaiters {
+		request.admissionTime = table.getAdmissionTime(request.Transaction)
+		locks.deferred.PushBack(&request.listLink, request)
+		return
+	}
+	if request.isDeferred || locks.waiters.count >= maxWaiters {
+		request.isQueued, request.Err = false, newConflict(request.Record, "has "+strconv.Itoa(maxWaiters)+" waiters")
+		request.Err.RetryAfter = fullQueueRetryAfter
+		table.finished.PushBack(&request.listLink, request)
+		return
+	}
+	locks.waiters.addWaiter(request)
+	locks.notifyCoordinator(request)
+	request.hasBeenOldest, request.oldestSince = locks.waiters.getOldest() == request, now
 	request.querySibling(now)
 }
 
 // Cancel withdraws request, whose OnFinish is then not called. It reports false if the request has
 // already been executed or refused, and so has its result.
 func (table *Table) Cancel(request *Request) bool {
-	request.finishedLink.Remove()
 	if !request.isQueued {
+		request.listLink.Remove()
 		return false
 	}
-	locks := request.Record.locks
-	request.isQueued = false
-	locks.removeWaiter(request)
-	table.settleRecord(locks)
+	request.leaveQueue()
+	table.settleRecord(request.Record.locks)
 	return true
 }
 
-func (l *recordLocks) removeWaiter(request *Request) {
-	index, classIndex := l.findWaiterIndex(request.Transaction)-1, request.getClassIndex()
-	if index < 0 || l.waiters[index] != request {
-		// The transaction has several waiters.
-		index = slices.Index(l.waiters, request)
+func (r *Request) leaveQueue() {
+	if r.listLink.IsLinked() {
+		r.listLink.Remove()
+	} else {
+		r.Record.locks.waiters.removeWaiter(r)
 	}
-	if l.waiters = slices.Delete(l.waiters, index, index+1); l.oldestWaiters[classIndex] != request {
-		return
-	}
-	l.oldestWaiters[classIndex] = nil
-	if offset := slices.IndexFunc(l.waiters[index:], func(waiter *Request) bool { return waiter.getClassIndex() == classIndex }); offset >= 0 {
-		l.oldestWaiters[classIndex] = l.waiters[index+offset]
-	}
+	r.isQueued = false
+}
+
+// finishWaiter schedules the OnFinish of a queued request that has its result. The caller settles the record.
+func (table *Table) finishWaiter(request *Request) {
+	request.leaveQueue()
+	table.finished.PushBack(&request.listLink, request)
 }
 
 // HasWork reports whether Advance has something to do.
@@ -173,89 +130,44 @@ func (table *Table) Advance() {
 	}
 }
 
-// retryWaiters lets every waiter of the oldest one's class follow it at once. In strict order of age, each
-// change of class in the queue would cost one transaction's duration (journal/uneven-workloads.md). Nobody
-// starves, because a waiter is overtaken at most once for each older one.
-func (table *Table) retryWaiters(locks *recordLocks) {
-	oldest := locks.waiters[0]
-	class := classifyOperation(&oldest.Operation)
-	if class != classExclusive {
-		table.finishWaiters(locks, func(request *Request, _ olderWaiters) bool {
-			isFollower := !oldest.isQueued && classifyOperation(&request.Operation) == class
-			return (request == oldest || isFollower) && table.retryWaiter(request, olderWaiters{})
-		})
-	}
-	if locks.waitQueue != nil {
-		table.finishWaiters(locks, table.retryWaiter)
-	}
-}
-
-func (table *Table) retryWaiter(request *Request, older olderWaiters) (isFinished bool) {
-	t := request.Transaction
-	// A parent may time out an activity before the shard's timer fences it. A sibling would inherit a later grant.
-	if t.knowledge.HasEnded(request.Path) {
-		request.Err = txerror.New(txerror.Aborted, "activity %s%s ended while it waited for record %q", t.ID, request.Path, request.Record.Key.Name)
-		return true
-	}
-	result := table.evaluateAccess(&request.Access, older)
-	// The lock may have passed to another sibling. One answer serves all the transaction's waiters.
-	if result == verdictSibling && older.last != t {
-		if owner, _ := request.findSibling(); owner != request.queriedOwner {
-			request.querySibling(request.queriedAt)
-		}
-	}
-	return result == verdictFinished
-}
-
-// finishWaiters removes the waiters for which isFinished, given the older ones that remain, is true.
-func (table *Table) finishWaiters(locks *recordLocks, isFinished func(request *Request, older olderWaiters) bool) {
-	var older olderWaiters
-	length := 0
-	clear(locks.oldestWaiters[:])
-	for _, request := range locks.waiters {
-		if isFinished(request, older) {
-			request.isQueued = false
-			table.finished.PushBack(&request.finishedLink, request)
-		} else {
-			if oldest := &locks.oldestWaiters[request.getClassIndex()]; *oldest == nil {
-				*oldest = request
-			}
-			older.addWaiter(request)
-			locks.waiters[length] = request
-			length++
-		}
-	}
-	if length < len(locks.waiters) {
-		clear(locks.waiters[length:])
-		locks.waiters = locks.waiters[:length]
-		table.settleRecord(locks)
-	}
-}
-
 // Inspect ends the waits that have reached their deadline and asks about the holders of the others.
 func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 	table.expireClaims(now)
 	for locks := range table.contended.Iterate() {
 		// The oldest waiter is the one that may preempt the most holders. Its delay counts from when it became
 		// the oldest, or else a long queue would preempt each holder as soon as that has left the queue.
-		oldest := locks.waiters[0]
+		oldest := locks.waiters.getOldest()
+		if oldest == nil {
+			continue
+		}
 		if !oldest.hasBeenOldest {
 			oldest.hasBeenOldest, oldest.oldestSince = true, now
 		}
 		if now.Sub(oldest.oldestSince) >= questionDelay {
 			locks.questionHolders(oldest.Transaction, now, inquirer)
 		}
-		table.finishWaiters(locks, func(request *Request, _ olderWaiters) bool {
-			if now >= request.deadline {
-				request.Err = newConflict(request.Record, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
-				table.claimRecord(&request.Access)
-				return true
-			}
-			if now.Sub(request.queriedAt) >= questionDelay {
-				request.querySibling(now)
-			}
-			return false
-		})
+		if locks.isScarce() {
+			locks.preemptDisplacedHolders(now, inquirer)
+		}
+		table.inspectWaiters(locks, now)
+	}
+}
+
+// inspectWaiters ends the waits that have reached their deadline, and repeats the queries about siblings.
+func (table *Table) inspectWaiters(locks *recordLocks, now clock.Timestamp) {
+	initialCount := locks.waiters.count
+	isDue := func(waiters *waiterSummary) bool { return waiters.hasHolder || now >= waiters.deadline }
+	for request := range locks.waiters.iterateWaiters(isDue) {
+		if now >= request.deadline {
+			request.Err = newConflict(request.Record, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
+			table.claimRecord(&request.Access)
+			table.finishWaiter(request)
+		} else if now.Sub(request.queriedAt) >= questionDelay {
+			request.querySibling(now)
+		}
+	}
+	if locks.waiters.count < initialCount {
+		table.settleRecord(locks)
 	}
 }
 
@@ -284,9 +196,16 @@ func (l *recordLocks) questionHolders(waiter *Transaction, now clock.Timestamp, 
 		if waiter.compareAge(t) < 0 && (waiter.IsInteractive || !t.IsInteractive) {
 			urgency = protocol.UrgencyPreempt
 		}
-		if t != waiter && (now.Sub(t.questionedAt) >= questionDelay || urgency > t.urgency) {
-			t.questionedAt, t.urgency = now, urgency
-			inquirer.AskCoordinator(t, urgency)
+		if t != waiter {
+			t.askCoordinator(urgency, now, inquirer)
 		}
+	}
+}
+
+// askCoordinator asks about the holder t, unless a recent question was as urgent.
+func (t *Transaction) askCoordinator(urgency protocol.Urgency, now clock.Timestamp, inquirer Inquirer) {
+	if now.Sub(t.questionedAt) >= questionDelay || urgency > t.urgency {
+		t.questionedAt, t.urgency = now, urgency
+		inquirer.AskCoordinator(t, urgency)
 	}
 }

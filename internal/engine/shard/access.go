@@ -87,6 +87,10 @@ func (i *inquirer) AskCoordinator(holder *lock.Transaction, urgency protocol.Urg
 	i.origins[holder.ID.Coordinator].queueQuestion(holder.ID, urgency)
 }
 
+func (i *inquirer) ReportScarcity(coordinator ident.GroupID, key protocol.Key) {
+	i.env.SendToLeader(coordinator, &protocol.Scarcity{Shard: i.replica.group, Key: key})
+}
+
 func (i *inquirer) AskAncestor(request *lock.Request, owner ident.Path) {
 	ancestor := protocol.ActivityID{Transaction: request.Transaction.ID, Path: owner.GetCommonAncestor(request.Path)}
 	for r := range i.transactions.Get(ancestor.Transaction).residents.Iterate() {

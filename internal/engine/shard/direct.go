@@ -82,7 +82,7 @@ func (l *Leader) tryDirectLock(from ident.NodeID, call *protocol.Call, access *l
 	// The record would otherwise keep the whole frame in memory.
 	access.Operation.Value.Bytes = bytes.Clone(access.Operation.Value.Bytes)
 	isFinished := l.table.Try(access)
-	if !isFinished || access.Err != nil || len(access.Value.Bytes) > link.MaxUnlimitedBytes {
+	if !isFinished || access.Err != nil || access.HasFailedRequirement() || len(access.Value.Bytes) > link.MaxUnlimitedBytes {
 		invariant.Check(!access.HasWritten, "an operation that is repeated by an activity has left no write")
 		return false
 	}

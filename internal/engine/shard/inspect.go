@@ -56,7 +56,7 @@ func (s *termTransactions) yieldHolders(yield func(*lock.Transaction) bool) {
 
 func (l *Leader) describeHolder(id ident.TransactionID) inspection.Holder {
 	t, now := l.transactions.Get(id), l.env.Clock.GetNow()
-	holder := inspection.Holder{ID: id, Shard: l.replica.group, State: "unprepared", IsInteractive: t.IsInteractive, Age: now.Sub(t.Age), RecordCount: t.GetRecordCount()}
+	holder := inspection.Holder{ID: id, Shard: l.replica.group, State: "unprepared", IsInteractive: t.IsInteractive, Age: max(now.Sub(t.Age), 0), RecordCount: t.GetRecordCount()}
 	switch {
 	case t.IsInDoubt():
 		holder.State = "in-doubt"
@@ -148,8 +148,8 @@ func (l *Leader) DescribeRecord(record *lock.Record, limit int) inspection.Recor
 	if record.IsUnloaded {
 		l.loadValue(record, readBlocking)
 	}
-	holderCount, waiters := record.GetQueue()
-	result := inspection.Record{Shard: l.replica.group, Key: record.CopyKey(), Value: record.Value, HolderCount: holderCount, WaiterCount: len(waiters)}
+	holderCount, waiterCount, waiters := record.GetQueue(limit)
+	result := inspection.Record{Shard: l.replica.group, Key: record.CopyKey(), Value: record.Value, HolderCount: holderCount, WaiterCount: waiterCount}
 	for t, held := range record.IterateLocks() {
 		if t.IsReleased() {
 			continue
@@ -158,7 +158,7 @@ func (l *Leader) DescribeRecord(record *lock.Record, limit int) inspection.Recor
 			break
 		}
 	}
-	for _, request := range waiters[:min(len(waiters), limit)] {
+	for _, request := range waiters {
 		result.Locks = append(result.Locks, l.DescribeWait(request))
 	}
 	return result

@@ -117,6 +117,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l.versions.oldest = env.Clock.GetNow()
 	l.table.Budget.Limit, l.roundBudget.Limit = env.Settings.StepBudget, env.Settings.StepBudget
 	l.table.Limits = env.Settings.ShardLimits
+	l.table.EpochPeriod = env.Settings.GetEpochPeriod()
 	l.beginRestoration()
 	return l
 }
@@ -268,6 +269,7 @@ func (l *Leader) Advance() (hasMore bool) {
 		l.versions.trimVersions(horizon, l.env.Settings.VersionBytes)
 		l.endProbations(horizon.Add(-probationMargin))
 	}
+	l.table.SetTime(l.env.Clock.GetNow())
 	l.table.Advance()
 	l.evictRecords()
 	l.renewLease()

@@ -1,0 +1,99 @@
+package lock
+
+import (
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// retryWaiters lets every waiter of the oldest one's class follow it at once. In strict order of age, each
+// change of class in the queue would cost one transaction's duration (journal/uneven-workloads.md). Nobody
+// starves, because a waiter is overtaken at most once for each older one.
+func (table *Table) retryWaiters(locks *recordLocks) {
+	oldest, initialCount := locks.waiters.getOldest(), locks.waiters.count
+	if oldest == nil {
+		return
+	}
+	if class := oldest.own.classes; class != classExclusive {
+		followers := retryPass{table: table, locks: locks, followingClass: class}
+		followers.retryWaiter(oldest)
+		if !oldest.isQueued {
+			followers.runPass()
+		}
+	}
+	all := retryPass{table: table, locks: locks}
+	all.runPass()
+	if locks.waiters.count < initialCount {
+		table.settleRecord(locks)
+	}
+}
+
+// retryPass visits, in order of age, the waiters of one record that its locks may decide.
+type retryPass struct {
+	table *Table
+	locks *recordLocks
+	// followingClass, unless 0, is the only class that the pass visits. It passes the waiters of other classes.
+	followingClass waitClass
+	// lastBlocked is the transaction of the last visited waiter that stays queued.
+	lastBlocked *Transaction
+	// A waiter that stays queued may block all younger waiters, the grants of decreases, or their protected failures.
+	blocksAll, blocksGrants, blocksFailures bool
+}
+
+func (p *retryPass) runPass() {
+	for request := range p.locks.waiters.iterateWaiters(p.mayDecide) {
+		p.retryWaiter(request)
+	}
+}
+
+// mayDecide is the waiterFilter of the pass.
+func (p *retryPass) mayDecide(waiters *waiterSummary) bool {
+	totals, value := &p.locks.totals, &p.locks.record.Value
+	lowest, highest := value.Counter+totals.negative, value.Counter+totals.positive
+	switch {
+	case p.followingClass != 0 && !waiters.hasAny(p.followingClass):
+		return false
+	case waiters.hasHolder || totals.inDoubt > 0:
+		return true
+	case totals.idle > 0 && (p.blocksAll || !totals.hasOnlyIdleDecreases()):
+		// The one-shot waiters end with a conflict.
+		return true
+	case p.blocksAll:
+		return false
+	case waiters.hasAny(^classDecrease) || value.Kind != protocol.ValueCounter:
+		return true
+	case waiters.hasThresholdAbove(highest) && (waiters.hasRequired || !p.blocksFailures):
+		return true
+	default:
+		return !p.blocksGrants && waiters.hasThresholdUpTo(max(lowest+totals.positive, lowest-totals.idleNegative))
+	}
+}
+
+func (p *retryPass) retryWaiter(request *Request) {
+	t, locks := request.Transaction, p.locks
+	// A parent may time out an activity before the shard's timer fences it. A sibling would inherit a later grant.
+	if t.knowledge.HasEnded(request.Path) {
+		request.Err = txerror.New(txerror.Aborted, "activity %s%s ended while it waited for record %q", t.ID, request.Path, request.Record.Key.Name)
+		p.table.finishWaiter(request)
+		return
+	}
+	older := locks.waiters.summarizeOlder(t, request.ticket)
+	if p.followingClass != 0 {
+		older.classes = 0
+	}
+	result := p.table.evaluateAccess(&request.Access, older)
+	if result == verdictFinished {
+		p.table.finishWaiter(request)
+		return
+	}
+	// The lock may have passed to another sibling. One answer serves all the transaction's waiters.
+	if result == verdictSibling && p.lastBlocked != t {
+		if owner, _ := request.findSibling(); owner != request.queriedOwner {
+			request.querySibling(request.queriedAt)
+		}
+	}
+	highest := locks.record.Value.Counter + locks.totals.positive
+	p.lastBlocked = t
+	p.blocksAll = p.blocksAll || request.own.classes == classExclusive
+	p.blocksGrants = p.blocksGrants || request.own.hasThresholdUpTo(highest+locks.totals.negative)
+	p.blocksFailures = p.blocksFailures || older.hasAny(classIncrease)
+}

@@ -1,0 +1,147 @@
+package lock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// A decrease fails only at an instant at which the committed value and the pending increases are too low, and a stream
+// of increases leaves no such instant. So a scarce counter admits its increases in batches, at the start of epochs on
+// the fence clock. This file only schedules: no result depends on it (journal/scarce-counters.md).
+
+const (
+	// scarceIncreaseCount increases that meet one queue of required decreases make their counter scarce.
+	scarceIncreaseCount = 3
+	// scarceEpochCount is the number of epochs for which it stays scarce after the last such increase.
+	scarceEpochCount = 6
+)
+
+// scarcity is the part of a waitQueue that schedules a scarce counter.
+type scarcity struct {
+	// deferred has the increases that wait for an epoch. They are not among the waiters, and block nobody.
+	deferred container.List[*Request]
+	// scarceUntil is 0 unless the counter is scarce. admittedAt is the start of the last epoch that admitted increases.
+	scarceUntil, admittedAt clock.Timestamp
+	increaseCount           int
+	// notified has the coordinators that were told of the scarcity in this epoch.
+	notified map[ident.GroupID]bool
+}
+
+func (l *recordLocks) isScarce() bool { return l.waitQueue != nil && l.scarceUntil != 0 }
+
+// getAdmissionTime returns the time after which an epoch admits the increases of t. It depends only on the age, so that
+// all shards select the same epoch, and it leaves time for the calls to arrive. An old transaction takes the next epoch.
+func (table *Table) getAdmissionTime(t *Transaction) clock.Timestamp {
+	admissionTime := t.Age.Add(table.EpochPeriod / 3)
+	if table.now.Sub(admissionTime).Abs() > table.EpochPeriod {
+		return table.now
+	}
+	return admissionTime
+}
+
+// observeIncrease counts the arrival of access at a record with a queue, and reports whether it must wait for an epoch.
+func (table *Table) observeIncrease(access *Access) (isDeferred bool) {
+	t, locks := access.Transaction, access.Record.locks
+	if classifyOperation(&access.Operation) != classIncrease || table.EpochPeriod == 0 {
+		return false
+	}
+	if root := locks.waiters.root; root != nil && root.subtree.hasRequired {
+		locks.increaseCount++
+		if locks.increaseCount == scarceIncreaseCount {
+			locks.admittedAt, locks.notified = table.epochStart, map[ident.GroupID]bool{}
+		}
+		if locks.increaseCount >= scarceIncreaseCount {
+			locks.scarceUntil = table.now.Add(scarceEpochCount * table.EpochPeriod)
+		}
+	}
+	mayWait := !access.Operation.NoWait && !t.IsInteractive && t.findHolder(access.Record) == nil
+	return mayWait && locks.isScarce() && table.getAdmissionTime(t) >= locks.admittedAt
+}
+
+// notifyCoordinator tells the coordinator of a new waiter, once in each epoch, that the counter is scarce.
+func (l *recordLocks) notifyCoordinator(request *Request) {
+	if coordinator := request.Transaction.ID.Coordinator; l.isScarce() && !l.notified[coordinator] {
+		l.notified[coordinator] = true
+		request.inquirer.ReportScarcity(coordinator, l.record.Key)
+	}
+}
+
+// SetTime sets the reading of the fence clock, and starts an epoch if one is due.
+func (table *Table) SetTime(now clock.Timestamp) {
+	table.now = now
+	period := clock.Timestamp(table.EpochPeriod)
+	if period == 0 || now < table.epochStart+period {
+		return
+	}
+	table.epochStart = now - now%period
+	// A counter whose decreases need more than one epoch skips the odd ones, so all shards still share the even ones.
+	isOptional := table.epochStart/period%2 == 1
+	for locks := range table.contended.Iterate() {
+		if locks.isScarce() && (!isOptional || locks.getLongestWait(now) < table.EpochPeriod*3/4) {
+			table.admitIncreases(locks)
+		}
+	}
+}
+
+func (l *recordLocks) getLongestWait(now clock.Timestamp) time.Duration {
+	root := l.waiters.root
+	if root == nil {
+		return 0
+	}
+	first := findWaiter(root, nil, 0, func(waiters *waiterSummary) bool { return waiters.deadline == root.subtree.deadline })
+	return now.Sub(first.since)
+}
+
+// admitIncreases turns the deferred increases of the new epoch into waiters, or all of them if the scarcity ends.
+func (table *Table) admitIncreases(locks *recordLocks) {
+	locks.admittedAt = table.epochStart
+	clear(locks.notified)
+	if table.now >= locks.scarceUntil {
+		locks.scarceUntil, locks.increaseCount = 0, 0
+	}
+	for request := range locks.deferred.Iterate() {
+		if request.admissionTime < locks.admittedAt || !locks.isScarce() {
+			request.listLink.Remove()
+			locks.waiters.addWaiter(request)
+		}
+	}
+	table.settleRecord(locks)
+}
+
+// preemptDisplacedHolders assigns the counter to its decreases in order of age, whether they hold or wait, and preempts
+// the holders that get nothing. Under wound-wait alone, each such inversion would cost most of an epoch.
+func (l *recordLocks) preemptDisplacedHolders(now clock.Timestamp, inquirer Inquirer) {
+	oldest := l.waiters.getOldest().Transaction
+	available := l.record.Value.Counter + l.totals.negative + l.totals.positive
+	var younger []*holder
+	for _, group := range l.writerGroups.slots {
+		group.yieldHolders(func(h *holder) bool {
+			if t := h.transaction; h.summary.negative < 0 && !t.IsInteractive && oldest.compareAge(t) < 0 {
+				younger, available = append(younger, h), available-h.summary.negative
+			}
+			return true
+		})
+	}
+	slices.SortFunc(younger, func(left, right *holder) int { return left.transaction.compareAge(right.transaction) })
+	isServed := func(waiters *waiterSummary) bool { return waiters.hasThresholdUpTo(available) }
+	lastServed := &Request{}
+	for _, h := range younger {
+		for {
+			waiter := findWaiter(l.waiters.root, lastServed.Transaction, lastServed.ticket, isServed)
+			if waiter == nil || waiter.Transaction.compareAge(h.transaction) >= 0 {
+				break
+			}
+			lastServed, available = waiter, available+waiter.Operation.Delta
+		}
+		if remaining := available + h.summary.negative; remaining >= h.summary.floor {
+			available = remaining
+		} else {
+			h.transaction.askCoordinator(protocol.UrgencyPreempt, now, inquirer)
+		}
+	}
+}
