@@ -67,6 +67,11 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 	for _, problem := range status.DataProblems {
 		summary = append(summary, []any{"Data problem", problem})
 	}
+	for _, node := range status.Nodes {
+		for _, description := range admin.ListDegradations(node) {
+			summary = append(summary, []any{"Degraded", node.Name + ": " + description})
+		}
+	}
 	appendList("Clock doubt", status.ClockDoubtNodes)
 	appendList("Unreachable sites", status.UnreachableSites)
 	appendList("Without a leader", status.LeaderlessGroups)

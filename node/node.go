@@ -44,6 +44,7 @@ func Start(ctx context.Context, configPath string, application fencetx.Applicati
 		client:  client,
 		stopped: make(chan struct{}),
 	}
+	n.service.IsSlow = runtime.IsSlow
 	go func() {
 		defer close(n.stopped)
 		n.err = runtime.Wait()

@@ -76,7 +76,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 	result.Counters = &adminv1.Counters{}
 	for _, node := range result.Nodes {
 		result.IsHealthy = result.IsHealthy && node.IsReady && !node.IsClockDoubt
-		result.IsHealthy = result.IsHealthy && node.CertificateError == ""
+		result.IsHealthy = result.IsHealthy && node.CertificateError == "" && !isDegraded(node)
 		result.ClusterVersion = max(result.ClusterVersion, node.ClusterVersion)
 		maxSkew = max(maxSkew, node.ClockSkew.AsDuration().Abs())
 		addCounters(result.Counters, node.Counters)

@@ -189,7 +189,7 @@ func listProblems(status *adminv1.ClusterStatus) (problems []*adminv1.Problem) {
 		if node.IsClockDoubt {
 			addProblem(node.Name, "clock doubt: skew %s, rate %.3f", node.ClockSkew.AsDuration().Round(time.Millisecond), node.ClockRate)
 		}
-		for _, problem := range ListCertificateProblems(node) {
+		for _, problem := range append(ListDegradations(node), ListCertificateProblems(node)...) {
 			addProblem(node.Name, "%s", problem)
 		}
 		if node.IsDraining {

@@ -23,6 +23,8 @@ type sharedLog struct {
 	// timedPosition is the outstanding sync whose age is measured, since timedAt.
 	timedPosition storage.Position
 	timedAt       time.Duration
+	// lastSyncDuration is the final age of the last such sync.
+	lastSyncDuration time.Duration
 	// isUrgent reports that a commit is expected to wait for a record that has no sync yet.
 	isUrgent      bool
 	pacer         timer.Pacer
@@ -75,8 +77,10 @@ func (l *sharedLog) pollDurable(now time.Duration) (isAdvanced bool, err error) 
 	if err != nil || position == l.durablePosition {
 		return false, err
 	}
+	age := l.getSyncAge(now)
 	l.durablePosition = position
 	if position >= l.timedPosition {
+		l.lastSyncDuration = age
 		l.timedPosition, l.timedAt = l.syncPosition, now
 	}
 	return true, nil
@@ -87,6 +91,11 @@ func (l *sharedLog) getSyncAge(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - l.timedAt
+}
+
+// GetSyncDuration returns the duration of the log's last sync, or the age of the outstanding one if that is longer.
+func (h *Host) GetSyncDuration() time.Duration {
+	return max(h.wal.lastSyncDuration, h.wal.getSyncAge(h.now))
 }
 
 // writeRecord appends the group's term, its commit index and entries to both logs.

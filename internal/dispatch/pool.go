@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +26,7 @@ type Config struct {
 }
 
 // Pool sends each request to the most preferred node that works. It connects to another node only
-// when all more preferred ones have failed, and returns to those when they recover.
+// when all more preferred ones have failed or are slow, and returns to those when they recover.
 type Pool struct {
 	config    Config
 	transport *auth.Transport
@@ -71,9 +73,10 @@ func (p *Pool) Dispatch(ctx context.Context, request protocol.Request) protocol.
 
 // selectStream returns the stream of the most preferred endpoint that works. It waits for the first
 // connection attempt to an endpoint. Later attempts run in the background, so that a node that hangs
-// delays requests only once.
+// delays requests only once. In place of a slow endpoint it returns any of the next substituteCount.
 func (p *Pool) selectStream(ctx context.Context, now time.Duration) (*stream, *txerror.Error) {
-	var suspended *stream
+	var fallback *stream
+	var skipCount int
 	var firstErr error
 	endpoints := p.view.Load().endpoints
 	for _, e := range endpoints {
@@ -95,18 +98,23 @@ func (p *Pool) selectStream(ctx context.Context, now time.Duration) (*stream, *t
 				continue
 			}
 		}
-		if int64(now) >= e.suspensionEnd.Load() {
+		switch {
+		case s.isSlow.Load():
+			s.refreshSlowness(now)
+			fallback, skipCount = cmp.Or(fallback, s), rand.IntN(substituteCount)
+		case int64(now) < e.suspensionEnd.Load():
+			fallback = cmp.Or(fallback, s)
+		case skipCount > 0:
+			fallback, skipCount = s, skipCount-1
+		default:
 			return s, nil
-		}
-		if suspended == nil {
-			suspended = s
 		}
 	}
 	switch {
 	case p.ctx.Err() != nil:
 		return nil, txerror.New(txerror.Canceled, "%v", errClosed)
-	case suspended != nil:
-		return suspended, nil
+	case fallback != nil:
+		return fallback, nil
 	case isCredentialsError(firstErr):
 		return nil, txerror.Convert(firstErr)
 	default:

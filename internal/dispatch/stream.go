@@ -49,7 +49,8 @@ type stream struct {
 	hasReceived atomic.Bool
 	// announcedVersion is that of the node's description, as of its last frame.
 	announcedVersion atomic.Uint32
-	fetchMutex       sync.Mutex
+	slowness
+	fetchMutex sync.Mutex
 
 	mutex sync.Mutex
 	// isClosed means that the stream takes no more requests.
@@ -182,6 +183,7 @@ func (s *stream) receiveBatches() error {
 		}
 		s.hasReceived.Store(true)
 		s.refreshView(control >> exchange.ControlVersionShift)
+		s.isSlow.Store(control&exchange.ControlSlow != 0)
 		if control&exchange.ControlDraining != 0 {
 			s.stopRequests()
 		}

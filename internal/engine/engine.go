@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -23,6 +24,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
@@ -125,6 +127,10 @@ type Engine struct {
 	knowsAllPeers func() bool
 	progress      *progress.Tracker
 
+	health  *health.Monitor
+	offload health.Offload
+	isSlow  atomic.Bool
+
 	// denylistTimes has the local time from which each removed node is denylisted.
 	denylistTimes map[ident.NodeID]time.Duration
 
@@ -166,10 +172,12 @@ func New(config Config) (*Engine, error) {
 	e.knowsAllPeers = config.KnowsAllPeers
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers})
+	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval})
+	e.health.SetTopology(config.Topology)
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
 		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval,
-		Instance: config.Instance, OnInstance: e.handleInstance, Section: e.progress,
+		Instance: config.Instance, OnInstance: e.handleInstance, Section: (*frameSections)(e),
 		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send,
 		GetQueuedBytes: e.router.GetQueuedBytes})
 	e.ports[shardIndex] = &port{executor: e.newExecutor(&config, topology.RoleShard, link.ReceiverShards, config.Schedulers[shardIndex])}
@@ -288,11 +296,15 @@ func (e *Engine) Distribute() {
 	}
 	e.takeClientEvents()
 	e.startDueRound()
+	var longestBacklog time.Duration
 	for _, p := range e.ports {
-		if e.postInput(p) > maxBacklog {
+		backlog := e.postInput(p)
+		if backlog > maxBacklog {
 			e.lockExecutor(p).mutex.Unlock()
 		}
+		longestBacklog = max(longestBacklog, backlog)
 	}
+	e.monitorHealth(longestBacklog)
 }
 
 // Flush proposes the executors' entries and sends frames. It returns the interval after which the

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -103,7 +104,8 @@ type mailbox struct {
 	// lastHeard is the result of link.Set.GetLastHeard.
 	lastHeard time.Duration
 	// round numbers the proposal rounds. An executor proposes at most once in each.
-	round uint64
+	round   uint64
+	offload health.Offload
 
 	// The executor writes these fields.
 	outputFence fence
@@ -156,6 +158,7 @@ func (e *Engine) postInput(p *port) (backlog time.Duration) {
 	moveElements(&m.events, &p.events)
 	moveElements(&m.commits, &p.commits)
 	m.lastHeard, m.round = e.links.GetLastHeard(), e.rounds.number
+	m.offload = e.offload
 	return now - m.postedAt
 }
 
@@ -191,6 +194,7 @@ func (e *Executor) takeInput() {
 		moveElements(&e.events, &m.events)
 	}
 	e.env.Links.SetLastHeard(m.lastHeard)
+	e.gateway.SetOffload(m.offload)
 	m.mutex.Unlock()
 	e.mergeFence(&taken)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -32,7 +33,9 @@ type Status struct {
 	IsClockDoubt bool
 	// ClockSkew is this node's wall clock minus the median of its peers' wall clocks.
 	ClockSkew time.Duration
-	Groups    []consensus.GroupStatus
+	// Health is what the node reports to its peers.
+	Health health.Report
+	Groups []consensus.GroupStatus
 	DataStatus
 	// Coordinators has one element for each coordinator and term that has state on this node.
 	Coordinators []protocol.Usage
@@ -51,11 +54,11 @@ type Status struct {
 // GetStatus returns the node's state. Its cost is independent of the number of transactions.
 func (e *Engine) GetStatus() Status {
 	e.mutex.Lock()
-	health := e.clock.GetHealth()
+	clockHealth := e.clock.GetHealth()
 	status := Status{IsReady: !e.isClosed && !e.topology.GetNode(e.self).IsRemoved && e.host.HasPulledDirectory() && !e.host.HasUnstartedVoter(),
 		IsSettled: !e.host.HasUnsettledReplica(), Steps: map[ident.GroupID]membership.Step{},
-		Topology: e.topology, Now: e.clock.GetNow(), ClockRate: health.Rate, ClockSkew: health.Skew,
-		IsClockDoubt: health.IsRateDoubt || health.IsAhead || health.Skew.Abs() > e.settings.SkewBound,
+		Topology: e.topology, Now: e.clock.GetNow(), ClockRate: clockHealth.Rate, ClockSkew: clockHealth.Skew, Health: e.health.GetReport(),
+		IsClockDoubt: clockHealth.IsRateDoubt || clockHealth.IsAhead || clockHealth.Skew.Abs() > e.settings.SkewBound,
 		Groups:       e.host.GetStatus(), Revocations: e.revocations.GetSingleCount(), ConnectionCount: e.router.CountConnections(), Counters: e.counters}
 	for _, m := range e.machines {
 		if m.isLeading && m.reconciliation.step.WaitReason != "" {

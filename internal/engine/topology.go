@@ -99,6 +99,7 @@ func (e *Engine) setTopology(next *topology.Topology) {
 	}
 	e.router.SetTopology(next)
 	e.progress.SetTopology(next)
+	e.health.SetTopology(next)
 	e.overlayPeers = next.ListOverlayPeers(e.self)
 	e.links.SetTopology(len(next.Nodes), next.Changes, !hasRaftPeer(next, e.self))
 	e.scheduleDenylisting(denylistDelay)

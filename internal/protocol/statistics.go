@@ -41,6 +41,8 @@ type Counters struct {
 	SocketFrames, RelayedFrames uint64
 	// Sent is all traffic; Extension is the part that belongs to extension rounds.
 	Sent, Extension Traffic
+	// OffloadedRequests counts the new transactions that were sent to a neighbour because a node was slow or busy.
+	OffloadedRequests uint64
 	// LockWaits counts the operations that waited for a lock.
 	LockWaits uint64
 	// RepeatedSnapshots counts the runs of snapshot transactions after the first of their request (rule N1).

@@ -240,6 +240,9 @@ func (s *Server) Submit(request *protocol.Request, done func(protocol.Response))
 // Cancel abandons a submitted request. Its done function still runs.
 func (s *Server) Cancel(ticket engine.Ticket) { s.engine.Cancel(ticket) }
 
+// IsSlow reports that clients should prefer another node.
+func (s *Server) IsSlow() bool { return s.engine.IsSlow() }
+
 // GetTopology returns the newest version of the cluster's sites, nodes and groups.
 func (s *Server) GetTopology() *topology.Topology { return s.config.Live.GetTopology() }
 

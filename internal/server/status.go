@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -58,6 +59,9 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	result.Scrub = &adminv1.ScrubStatus{
 		PassCount: uint64(status.Integrity.ScrubPassCount), Progress: status.Integrity.ScrubProgress,
 		DamagedFileCount: uint64(status.Integrity.DamagedFileCount),
+	}
+	if cause := status.Health.SlowCause; cause != health.CauseNone {
+		result.SlowCause, result.SlowDelay = cause.String(), durationpb.New(status.Health.Delays[cause])
 	}
 	addDataStatus(result, &status)
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())

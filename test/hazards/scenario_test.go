@@ -112,6 +112,7 @@ func newScenario(t *testing.T, options ...option) *scenario {
 		GetRoundTrip: getRoundTrip,
 		DiskLatency:  200 * time.Microsecond, TaskLatency: 50 * time.Microsecond,
 	}
+	config.Settings.IsPlacementFixed = true
 	for _, apply := range options {
 		apply(&config)
 	}

@@ -662,6 +662,12 @@ type NodeStatus struct {
 	// A running node of the cluster that the topology of this node lacks, or 0.
 	UnknownPeerId uint32       `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
 	Scrub         *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	// Empty unless the node is much slower than its neighbours: "processor", "disk", "network" or "overload".
+	SlowCause string `protobuf:"bytes,140,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	// The current delay from slow_cause.
+	SlowDelay *durationpb.Duration `protobuf:"bytes,141,opt,name=slow_delay,json=slowDelay,proto3" json:"slow_delay,omitempty"`
+	// The nodes that this one reaches only through a third.
+	DetouredPeers []string `protobuf:"bytes,142,rep,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +929,27 @@ func (x *NodeStatus) GetUnknownPeerId() uint32 {
 func (x *NodeStatus) GetScrub() *ScrubStatus {
 	if x != nil {
 		return x.Scrub
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSlowDelay() *durationpb.Duration {
+	if x != nil {
+		return x.SlowDelay
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDetouredPeers() []string {
+	if x != nil {
+		return x.DetouredPeers
 	}
 	return nil
 }
@@ -3266,8 +3293,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xdc\n" +
-	"\n" +
+	"waitingFor\"\xdf\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3312,7 +3338,12 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +
 	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x123\n" +
-	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\"v\n" +
+	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12\x1e\n" +
+	"\n" +
+	"slow_cause\x18\x8c\x01 \x01(\tR\tslowCause\x129\n" +
+	"\n" +
+	"slow_delay\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tslowDelay\x12&\n" +
+	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -3618,78 +3649,79 @@ var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	46, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
 	10, // 23: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	47, // 24: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	47, // 25: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	13, // 26: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	13, // 27: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	47, // 28: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
-	43, // 29: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
-	17, // 30: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
-	47, // 31: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
-	13, // 32: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
-	44, // 33: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	44, // 34: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	44, // 35: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	44, // 36: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	44, // 37: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	44, // 38: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	44, // 39: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	21, // 40: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	23, // 41: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	25, // 42: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	43, // 43: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
-	35, // 44: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	36, // 45: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	35, // 46: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	35, // 47: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	35, // 48: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 49: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 50: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 51: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	48, // 52: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	49, // 53: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	50, // 54: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	51, // 55: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	52, // 56: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	53, // 57: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	21, // 58: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	23, // 59: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	25, // 60: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	54, // 61: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	27, // 62: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	29, // 63: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	14, // 64: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
-	31, // 65: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
-	33, // 66: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
-	37, // 67: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	39, // 68: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	41, // 69: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 70: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 71: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 72: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	55, // 73: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	56, // 74: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	57, // 75: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	58, // 76: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	59, // 77: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	60, // 78: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	22, // 79: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	24, // 80: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	26, // 81: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	61, // 82: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	28, // 83: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	30, // 84: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	15, // 85: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
-	32, // 86: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
-	34, // 87: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
-	38, // 88: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	40, // 89: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	42, // 90: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	70, // [70:91] is the sub-list for method output_type
-	49, // [49:70] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	44, // 24: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	47, // 25: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	47, // 26: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	13, // 27: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	13, // 28: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	47, // 29: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
+	43, // 30: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
+	17, // 31: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
+	47, // 32: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
+	13, // 33: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
+	44, // 34: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	44, // 35: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	44, // 36: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	44, // 37: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	44, // 38: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	44, // 39: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	44, // 40: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	21, // 41: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	23, // 42: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	25, // 43: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	43, // 44: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
+	35, // 45: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	36, // 46: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	35, // 47: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	35, // 48: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	35, // 49: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 50: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 51: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 52: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	48, // 53: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	49, // 54: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	50, // 55: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	51, // 56: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	52, // 57: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	53, // 58: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	21, // 59: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	23, // 60: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	25, // 61: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	54, // 62: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	27, // 63: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	29, // 64: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	14, // 65: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
+	31, // 66: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
+	33, // 67: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
+	37, // 68: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	39, // 69: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	41, // 70: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 71: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 72: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 73: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	55, // 74: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	56, // 75: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	57, // 76: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	58, // 77: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	59, // 78: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	60, // 79: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	22, // 80: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	24, // 81: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	26, // 82: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	61, // 83: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	28, // 84: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	30, // 85: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	15, // 86: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
+	32, // 87: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
+	34, // 88: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
+	38, // 89: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	40, // 90: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	42, // 91: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	71, // [71:92] is the sub-list for method output_type
+	50, // [50:71] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }

@@ -26,6 +26,9 @@ type forward struct {
 	message    protocol.Forward
 	done       func(protocol.Response)
 	isCanceled bool
+	// isOffloaded reports that the request could run without this coordinator. resubmitted is its ticket once it does.
+	isOffloaded bool
+	resubmitted activity.Ticket
 	// refusals has the coordinators that refused to begin an interactive transaction.
 	refusals []ident.GroupID
 	delivery route.Delivery
@@ -52,19 +55,31 @@ func (f *forward) setTimer(delay time.Duration) {
 	f.gateway.env.Timers.Set(&f.timer, f.gateway.env.Clock.GetNow().Add(delay), f)
 }
 
-func (f *forward) finishRequest(response protocol.Response) {
+func (f *forward) stopTracking() {
 	delete(f.gateway.outbound, f.message.ID)
 	f.link.Remove()
 	f.timer.Stop()
 	f.delivery.Finish()
+}
+
+func (f *forward) finishRequest(response protocol.Response) {
+	f.stopTracking()
 	f.done(response)
 }
 
 // Transmit implements route.Owner.
 func (f *forward) Transmit(node ident.NodeID) { f.gateway.env.Links.Send(node, &f.message) }
 
-// HandleLoss implements route.Owner. It also fails a request that was never sent.
+// HandleLoss implements route.Owner. It also handles a request that was never sent.
 func (f *forward) HandleLoss() {
+	if f.isOffloaded && f.delivery.Node == 0 && !f.isCanceled {
+		f.resubmitRequest()
+	} else {
+		f.failRequest()
+	}
+}
+
+func (f *forward) failRequest() {
 	request, name := f.message.Request, f.gateway.env.Topology.GetGroup(f.message.Coordinator).Name
 	err := txerror.New(txerror.OutcomeUnknown, "the leader of coordinator %s did not answer, and may have executed the request", name)
 	switch {
@@ -73,7 +88,8 @@ func (f *forward) HandleLoss() {
 	case f.delivery.Node == 0:
 		err = txerror.New(txerror.Unavailable, "coordinator %s has no reachable leader", name)
 	case request.Kind == protocol.RequestBegin || request.Kind == protocol.RequestRenew || request.Kind == protocol.RequestGetOutcome,
-		request.Kind == protocol.RequestAwaitRelease || request.Kind == protocol.RequestFetchChanges:
+		request.Kind == protocol.RequestAwaitRelease || request.Kind == protocol.RequestFetchChanges,
+		request.Kind == protocol.RequestRunSnapshot:
 		err = txerror.New(txerror.Unavailable, "the leader of coordinator %s did not answer", name)
 	}
 	f.finishRequest(protocol.Response{Err: err, Age: request.Age})
@@ -94,6 +110,9 @@ func (f *forward) HandleTimer() {
 
 // Cancel implements activity.Ticket.
 func (f *forward) Cancel() {
+	if f.resubmitted != nil {
+		f.resubmitted.Cancel()
+	}
 	if !f.link.IsLinked() || f.isCanceled {
 		return
 	}
@@ -120,11 +139,17 @@ func (g *Gateway) HandleForward(from ident.NodeID, message *protocol.Forward) (i
 		return false
 	}
 	isDone := false
-	ticket := g.runtime.Execute(leader, message.Request, func(response protocol.Response) {
+	sendResult := func(response protocol.Response) {
 		isDone = true
 		delete(g.inbound, id)
 		g.env.Links.Send(from, &protocol.ForwardResult{ID: id.id, Response: response})
-	})
+	}
+	var ticket activity.Ticket
+	if message.Request.Kind == protocol.RequestRunSnapshot {
+		ticket = g.submitSnapshot(message.Request, sendResult)
+	} else {
+		ticket = g.runtime.Execute(leader, message.Request, sendResult)
+	}
 	if !isDone && ticket != nil {
 		g.inbound[id] = ticket
 	}
@@ -141,6 +166,9 @@ func (g *Gateway) HandleResult(from ident.NodeID, result *protocol.ForwardResult
 	case f.isCanceled:
 		f.delivery.Node = 0
 		f.HandleLoss()
+	case f.isOffloaded:
+		g.env.Routes.RecordRefusal(&f.delivery)
+		f.resubmitRequest()
 	case f.message.Request.Kind == protocol.RequestBegin:
 		f.redirectBegin()
 	default:

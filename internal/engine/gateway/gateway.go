@@ -2,6 +2,7 @@
 //
 // A snapshot transaction runs where it arrives, which also proves its result fresh (rule N1).
 // Every other request runs at a coordinator's leader, which holds the transaction's deadlines (rule F3).
+// A slow or busy node offloads new transactions of both kinds to its neighbours.
 // A forwarded request whose answer is lost fails with txerror.OutcomeUnknown, unless it can have no lasting effect.
 package gateway
 
@@ -44,6 +45,7 @@ type Gateway struct {
 	// coordinators has the node's coordinator replicas, those of its own site first.
 	coordinators []*coordinator.Replica
 	rotation     int
+	offloader    offloader
 
 	nextID   uint64
 	outbound map[uint64]*forward
@@ -104,10 +106,8 @@ func (g *Gateway) Submit(request *protocol.Request, done func(protocol.Response)
 		return nil
 	}
 	switch request.Kind {
-	case protocol.RequestRunSnapshot:
-		return g.submitSnapshot(request, done)
-	case protocol.RequestRun, protocol.RequestBegin:
-		return g.submitTo(g.chooseCoordinator(request), request, done)
+	case protocol.RequestRun, protocol.RequestRunSnapshot, protocol.RequestBegin:
+		return g.submitTransaction(request, done, true)
 	case protocol.RequestReadFeed:
 		return g.feed.ReadPage(request.Arguments, done)
 	case protocol.RequestRenew:
@@ -300,7 +300,7 @@ func (g *Gateway) Close() {
 	for g.waiting.GetLength() > 0 {
 		switch request := g.waiting.GetFront().(type) {
 		case *forward:
-			request.HandleLoss()
+			request.failRequest()
 		case *clockWait:
 			request.failRequest(errAbandoned)
 		case *freshSnapshot:

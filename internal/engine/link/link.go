@@ -103,6 +103,7 @@ type link struct {
 	// overtaking has the Raft messages that were sent while unsent had a backlog. Behind it they would cause elections.
 	unsent, overtaking messageQueue
 	isUrgent           bool
+	hasForwarded       bool
 	needsInstance      bool
 	needsHello         bool
 	interval, sentAt   time.Duration

@@ -22,6 +22,8 @@ const (
 	hintCommitted pacingHints = 1 << iota
 	// hintNested marks a message of a chain of calls, which is the slowest part of its transaction.
 	hintNested
+	// hintForwarded marks a client's request or response, which has no slack although its peer is near.
+	hintForwarded
 )
 
 func getPacingHints(message protocol.Message) (hints pacingHints) {
@@ -30,6 +32,8 @@ func getPacingHints(message protocol.Message) (hints pacingHints) {
 		if len(m.Ancestors) > 0 {
 			hints = hintNested
 		}
+	case *protocol.Forward, *protocol.ForwardResult:
+		hints = hintForwarded
 	case *protocol.Reply:
 		if len(m.Participants) > 1 {
 			return hintNested
@@ -49,6 +53,7 @@ func (s *Set) applyPacingHints(l *link, hints pacingHints) {
 	if hints&hintCommitted != 0 {
 		s.committedAt, s.hasNewCommit = now, true
 	}
+	l.hasForwarded = l.hasForwarded || hints&hintForwarded != 0
 	if hints&hintNested != 0 && !l.isUrgent && s.expeditedPacer.GetBurstDelay(now, expeditedFrameInterval, expeditedFrameBurst) == 0 {
 		s.expeditedPacer.RecordBurst(now, expeditedFrameInterval, expeditedFrameBurst)
 		l.isUrgent = true
@@ -65,6 +70,9 @@ func (s *Set) getFrameDelay(l *link, now time.Duration) time.Duration {
 	if l.isUrgent || l.needsHello || l.unsent.hasBacklog() {
 		return 0
 	}
+	if l.hasForwarded {
+		return max(l.sentAt+min(s.config.CommitInterval, l.interval)-now, 0)
+	}
 	delay, margin := l.pacer.GetDelay(now, l.interval), min(s.config.CommitInterval, l.interval)/2
 	switch {
 	case now-s.committedAt > 3*margin:
@@ -77,7 +85,7 @@ func (s *Set) getFrameDelay(l *link, now time.Duration) time.Duration {
 }
 
 func (s *Set) recordFrame(l *link, now time.Duration) {
-	l.sentAt = now
+	l.sentAt, l.hasForwarded = now, false
 	l.pacer.Record(now, l.interval)
 	s.pacer.RecordBurst(now, idleFrameInterval, idleFrameBurst)
 }

@@ -116,11 +116,22 @@ func (t *Table) Dispatch(delivery *Delivery, group ident.GroupID, owner Owner) {
 	t.transmitUnsent(r)
 }
 
-// Redispatch handles the refusal of a message by a node that does not lead, and transmits it again.
-func (t *Table) Redispatch(delivery *Delivery) {
+// IsAcceptedBy reports whether Dispatch would transmit a message for group to node at once.
+func (t *Table) IsAcceptedBy(group ident.GroupID, node ident.NodeID) bool {
+	r := t.getRoute(group)
+	return r.leader == node && !r.isRefusing && t.links.Connect(node) != 0
+}
+
+// RecordRefusal handles the refusal of a message by a node that does not lead.
+func (t *Table) RecordRefusal(delivery *Delivery) {
 	if r := t.getRoute(delivery.group); r.leader == delivery.Node {
 		r.isRefusing = true
 	}
+}
+
+// Redispatch is RecordRefusal, and transmits the message again.
+func (t *Table) Redispatch(delivery *Delivery) {
+	t.RecordRefusal(delivery)
 	t.Dispatch(delivery, delivery.group, delivery.owner)
 }
 

@@ -68,6 +68,9 @@ func (c *Clock) GetWall() time.Duration { return c.wall }
 // EstimateWall extrapolates the wall clock from its last reading. It also works on an executor's copy.
 func (c *Clock) EstimateWall() time.Duration { return c.wallOffset + c.elapsed }
 
+// GetMonotonic returns the monotonic clock at the last Update.
+func (c *Clock) GetMonotonic() time.Duration { return c.monotonic }
+
 // GetElapsed returns the sum of the steps of Update. It is local time for pacing and retries.
 func (c *Clock) GetElapsed() time.Duration { return c.elapsed }
 

@@ -157,6 +157,17 @@ func (c *Clock) Observe(peer ident.NodeID, sample Sample) bool {
 	return true
 }
 
+// GetRoundTrip returns the delay of the last frame from peer plus that of the last one which peer had received. A
+// step of either clock between those frames distorts it.
+func (c *Clock) GetRoundTrip(peer ident.NodeID) (roundTrip time.Duration, isMeasured bool) {
+	state := c.monitor.peers[peer]
+	if state == nil {
+		return 0, false
+	}
+	roundTrip = state.offsets.Elapsed + state.echo.Elapsed
+	return max(roundTrip, 0), roundTrip > -minRateEvidence && roundTrip < time.Minute
+}
+
 func (p *peerClock) isFarAhead() bool { return -p.offsets.Fence > farThreshold }
 
 // getProvenOffset returns the offset nearest to 0 between the bounds that a measured offset and its echo give.

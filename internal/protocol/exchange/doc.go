@@ -4,7 +4,7 @@
 // The stream is an HTTP/1.1 connection that a GET of Path upgrades to Protocol. A frame has a control
 // word and a payload. The node's first payload is a fencetx.v1.DescribeClusterResponse, and every
 // other payload is a batch. The client's control word is the batch interval, in microseconds, that
-// the node should use; the node's has the bit ControlDraining and the version of its description.
+// the node should use; the node's has ControlDraining, ControlSlow and the version of its description.
 // The node answers an empty batch with a batch.
 //
 // A batch is a sequence of entries. A request entry is uvarint(2*ID) and a protocol.Request, a
@@ -27,8 +27,10 @@ const (
 	Protocol = "fencetx-exchange/3"
 	// ControlDraining means that the node completes the requests that it has started and refuses others.
 	ControlDraining = 1
+	// ControlSlow means that the node is much slower than its neighbours, which new requests should prefer.
+	ControlSlow = 2
 	// ControlVersionShift is the position of DescribeClusterResponse.version in the node's control word.
-	ControlVersionShift = 1
+	ControlVersionShift = 2
 )
 
 const (

@@ -37,6 +37,9 @@ const (
 
 // Service is the transaction service of one node.
 type Service struct {
+	// IsSlow, unless nil, reports that clients should prefer another node.
+	IsSlow func() bool
+
 	submitter   dispatch.Submitter[engine.Ticket]
 	node        *config.Node
 	description atomic.Pointer[description]

@@ -136,6 +136,9 @@ func (s *Service) getControlWord() uint32 {
 	if s.drainContext.Err() != nil {
 		control |= exchange.ControlDraining
 	}
+	if s.IsSlow != nil && s.IsSlow() {
+		control |= exchange.ControlSlow
+	}
 	return control
 }
 

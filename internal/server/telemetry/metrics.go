@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -37,6 +38,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	s.addTransactions(&status)
 	s.addLocks(&status)
 	s.addNode(&status)
+	s.addHealth(&status)
 	for _, group := range status.Groups {
 		layout := status.Topology.GetGroup(group.Group)
 		s.addReplica(layout.Name, group)
@@ -102,6 +104,15 @@ func (s scrape) addNode(status *engine.Status) {
 	s.addCounter("link_sent_bytes_total", "Bytes sent to peers.", counters.Sent.Bytes)
 	s.addCounter("extension_sent_messages_total", "Sent messages that belong to extension rounds.", counters.Extension.Messages)
 	s.addCounter("extension_sent_bytes_total", "Sent bytes that belong to extension rounds.", counters.Extension.Bytes)
+}
+
+func (s scrape) addHealth(status *engine.Status) {
+	report := &status.Health
+	for cause := health.CauseProcessor; cause < health.CauseCount; cause++ {
+		s.addGauge("node_slow", "1 if the node is much slower than its neighbours.", convertBool(report.SlowCause == cause), "cause", cause.String())
+		s.addGauge("node_delay_seconds", "Current delay of the node's work.", report.Delays[cause].Seconds(), "cause", cause.String())
+	}
+	s.addCounter("transaction_offloads_total", "New transactions sent to a neighbour because a node was slow or busy.", status.Counters.OffloadedRequests)
 }
 
 func (s scrape) addReplica(name string, group consensus.GroupStatus) {

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/health"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// maxOffloadedBytes bounds the arguments of an offloaded request. The transfer of larger ones would save the node little.
+const maxOffloadedBytes = 64 << 10
+
+// offloader divides new transactions between this node and its neighbours.
+type offloader struct {
+	health.Offload
+	// credit gains Ratio with each request, and loses 1 with each that leaves.
+	credit   float64
+	rotation int
+}
+
+// SetOffload applies to later requests.
+func (g *Gateway) SetOffload(offload health.Offload) { g.offloader.Offload = offload }
+
+// isDue reports whether a request of the given kind should not run at host.
+func (o *offloader) isDue(kind protocol.RequestKind, host, self ident.NodeID) bool {
+	if slices.Contains(o.SlowNodes, host) {
+		return true
+	}
+	// Every later request of an interactive transaction would be forwarded too.
+	if host != self || kind == protocol.RequestBegin {
+		return false
+	}
+	o.credit += o.Ratio
+	if o.credit < 1 {
+		return false
+	}
+	o.credit--
+	return true
+}
+
+// canOffload is false for the operator's procedures, whose results are the pages of a backup.
+func canOffload(request *protocol.Request) bool {
+	return len(request.Arguments) <= maxOffloadedBytes && !strings.HasPrefix(request.Procedure, protocol.OperatorPrefix)
+}
+
+// selectTarget returns the coordinator at whose leader request runs in place of that of group, or 0. group is 0 for a snapshot.
+func (g *Gateway) selectTarget(group ident.GroupID, request *protocol.Request) ident.GroupID {
+	o, env := &g.offloader, g.env
+	if len(o.Targets) == 0 || !canOffload(request) {
+		return 0
+	}
+	host := env.Self
+	if group != 0 && g.findLeader(group, request) == nil {
+		host = env.Routes.GetLeader(group)
+	}
+	isDue := o.isDue(request.Kind, host, env.Self)
+	if !isDue {
+		return 0
+	}
+	for range o.Targets {
+		o.rotation++
+		target := o.Targets[o.rotation%len(o.Targets)]
+		if env.Routes.IsAcceptedBy(target.Coordinator, target.Node) {
+			return target.Coordinator
+		}
+		env.Routes.Probe(target.Coordinator)
+	}
+	return 0
+}
+
+// submitTransaction starts a request that begins a transaction.
+func (g *Gateway) submitTransaction(request *protocol.Request, done func(protocol.Response), mayOffload bool) activity.Ticket {
+	var group, target ident.GroupID
+	if request.Kind != protocol.RequestRunSnapshot {
+		group = g.chooseCoordinator(request)
+	}
+	if mayOffload {
+		target = g.selectTarget(group, request)
+	}
+	switch {
+	case target != 0:
+		g.env.Counters.OffloadedRequests++
+		f := g.startForward(target, request, done)
+		f.isOffloaded = true
+		return f
+	case group == 0:
+		return g.submitSnapshot(request, done)
+	default:
+		return g.submitTo(group, request, done)
+	}
+}
+
+// resubmitRequest runs an offloaded request, which has had no effect, as if it had not been offloaded.
+func (f *forward) resubmitRequest() {
+	f.stopTracking()
+	f.resubmitted = f.gateway.submitTransaction(f.message.Request, f.done, false)
+}

@@ -1,0 +1,119 @@
+// Package health compares a node's delays with those of its neighbours, and decides which work leaves it.
+//
+// Its results are hints: a wrong one costs time, never safety. Each comparison is relative, so a load that delays
+// all nodes moves nothing (journal/slow-machines.md).
+package health
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+const (
+	// windowLength is the minimum period of one measurement.
+	windowLength = 50 * time.Millisecond
+	// maxGap bounds the time that one pause of the loop counts for, so that a single pause makes no node slow.
+	maxGap = 250 * time.Millisecond
+	// peakDecay is the fraction of a reported delay that remains after a window without it.
+	peakDecay = 0.8
+	// loadSmoothing is the weight of one window in the reported utilization and rate.
+	loadSmoothing = 0.1
+)
+
+// Config configures a Monitor.
+type Config struct {
+	Self   ident.NodeID
+	Clock  *clock.Clock
+	Logger *slog.Logger
+	// IterationInterval is the longest interval between the iterations of a loop that runs on time.
+	IterationInterval time.Duration
+}
+
+// Load has the measurements that Monitor.EndWindow does not make itself.
+type Load struct {
+	SyncDuration time.Duration
+	// ShardBusyTime and ShardMessageCount are totals of the shards' executor.
+	ShardBusyTime     time.Duration
+	ShardMessageCount uint64
+}
+
+// window accumulates the iterations since the last EndWindow.
+type window struct {
+	length time.Duration
+	// loopWait and executorWait are integrals of a wait over time, in square nanoseconds.
+	loopWait, executorWait float64
+}
+
+// Monitor belongs to a node's loop.
+type Monitor struct {
+	config Config
+	// now is the sum of the gaps between iterations, and monotonic the clock's reading at the last one.
+	now, monotonic time.Duration
+	window         window
+	// windowCount numbers the values of report.
+	windowCount uint64
+	load        Load
+	report      Report
+	detector    detector
+	// peers is indexed by node ID. neighbours has those with which the node is compared, nearest first.
+	peers      []peer
+	neighbours []neighbour
+	samples    []time.Duration
+}
+
+// NewMonitor returns a Monitor, on which the caller must call SetTopology.
+func NewMonitor(config Config) *Monitor {
+	return &Monitor{config: config, monotonic: config.Clock.GetMonotonic()}
+}
+
+// RecordIteration accounts for an iteration of the loop, at which the oldest input of an executor had waited for
+// backlog. It reports whether EndWindow is due.
+func (m *Monitor) RecordIteration(backlog time.Duration) (isWindowFull bool) {
+	monotonic, w := m.config.Clock.GetMonotonic(), &m.window
+	gap := min(max(monotonic-m.monotonic, 0), maxGap)
+	m.now, m.monotonic = m.now+gap, monotonic
+	lateness := float64(max(gap-m.config.IterationInterval, 0))
+	w.length += gap
+	w.loopWait += lateness * lateness / 2
+	// An executor takes all its input at once, so the mean backlog is half of the wait.
+	w.executorWait += 2 * float64(backlog) * float64(gap)
+	return w.length >= windowLength
+}
+
+// EndWindow updates the node's report.
+func (m *Monitor) EndWindow(load Load) {
+	length, report := float64(m.window.length), &m.report
+	measured := Delays{CauseProcessor: time.Duration(m.window.loopWait / length), CauseDisk: load.SyncDuration,
+		CauseNetwork: m.measureNetworkDelay(), CauseOverload: time.Duration(m.window.executorWait / length)}
+	for cause, delay := range measured {
+		report.Delays[cause] = max(delay, time.Duration(peakDecay*float64(report.Delays[cause])))
+	}
+	utilization := min(float64(load.ShardBusyTime-m.load.ShardBusyTime)/length, 1)
+	messageRate := float64(load.ShardMessageCount-m.load.ShardMessageCount) / m.window.length.Seconds()
+	report.ShardUtilization += loadSmoothing * (utilization - report.ShardUtilization)
+	report.ShardMessageRate += loadSmoothing * (messageRate - report.ShardMessageRate)
+
+	typical, hasNeighbour := m.computeTypicalDelays()
+	if !hasNeighbour {
+		typical = measured
+	}
+	m.updateOffloadRatio(&measured, &typical)
+	m.updateSlowCause(&measured, &typical)
+	m.load, m.window = load, window{}
+	m.windowCount++
+}
+
+// GetReport returns the result of the last EndWindow.
+func (m *Monitor) GetReport() Report { return m.report }
+
+// IsSlow reports whether node, which may be this one, is known to be slow.
+func (m *Monitor) IsSlow(node ident.NodeID) bool {
+	if node == m.config.Self {
+		return m.report.SlowCause != CauseNone
+	}
+	report := m.findReport(node, reportLifetime)
+	return report != nil && report.SlowCause != CauseNone
+}

@@ -1,0 +1,91 @@
+package health
+
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+const (
+	// A node offloads more while its input waits for over busyDelay, and for busyFactor times as long as its neighbours'.
+	busyDelay, busyFactor = 15 * time.Millisecond, 2
+	// Each such window raises the ratio by minRatioStep, and by 1 for each fullStepDelay of the excess.
+	minRatioStep, fullStepDelay = 0.05, 200 * time.Millisecond
+	// offloadDecayTime is how long the ratio takes from 1 to 0.
+	offloadDecayTime = 10 * time.Second
+	// targetSilence is how long a node may be silent before it gets no more work. It covers two heartbeats.
+	targetSilence = 150 * time.Millisecond
+	// maxTargetRoundTrip bounds the latency that a node which is busy, and not slow, adds to a request.
+	maxTargetRoundTrip = 50 * time.Millisecond
+	maxTargetCount     = 6
+)
+
+// Target is a neighbour with spare capacity, and the coordinator that it should lead.
+type Target struct {
+	Node        ident.NodeID
+	Coordinator ident.GroupID
+}
+
+// Offload says where a node starts new transactions. Its slices are immutable.
+type Offload struct {
+	// Ratio is Report.OffloadRatio.
+	Ratio float64
+	// SlowNodes may include this node.
+	SlowNodes []ident.NodeID
+	// Targets is empty if no transaction needs one.
+	Targets []Target
+}
+
+func (m *Monitor) updateOffloadRatio(measured, typical *Delays) {
+	report := &m.report
+	excess := measured.getQueueing() - max(busyDelay, busyFactor*typical.getQueueing())
+	switch {
+	case report.SlowCause != CauseNone:
+		report.OffloadRatio = 1
+	case excess > 0:
+		report.OffloadRatio = min(report.OffloadRatio+minRatioStep+float64(excess)/float64(fullStepDelay), 1)
+	default:
+		report.OffloadRatio = max(report.OffloadRatio-float64(m.window.length)/float64(offloadDecayTime), 0)
+	}
+}
+
+// findResponsiveReport returns the report of node if that is neither silent nor delayed, and otherwise nil.
+func (m *Monitor) findResponsiveReport(node ident.NodeID) *Report {
+	report := m.findReport(node, targetSilence)
+	if report == nil || report.SlowCause != CauseNone || findOutlier(&report.Delays, &Delays{}) != CauseNone {
+		return nil
+	}
+	return report
+}
+
+func (m *Monitor) canTakeTransactions(node ident.NodeID) bool {
+	report := m.findResponsiveReport(node)
+	switch {
+	case report == nil:
+		return false
+	case m.report.SlowCause != CauseNone:
+		return true
+	default:
+		return report.Delays.getQueueing() < busyDelay && report.OffloadRatio <= m.report.OffloadRatio/2 &&
+			m.peers[node].baseRoundTrip <= maxTargetRoundTrip
+	}
+}
+
+// PlanOffload follows EndWindow. It allocates nothing while no node is slow or busy.
+func (m *Monitor) PlanOffload() Offload {
+	plan := Offload{Ratio: m.report.OffloadRatio}
+	for index := range m.peers {
+		if node := ident.NodeID(index); m.IsSlow(node) {
+			plan.SlowNodes = append(plan.SlowNodes, node)
+		}
+	}
+	if plan.Ratio == 0 && len(plan.SlowNodes) == 0 {
+		return plan
+	}
+	for _, n := range m.neighbours {
+		if len(plan.Targets) < maxTargetCount && n.coordinator != 0 && m.canTakeTransactions(n.id) {
+			plan.Targets = append(plan.Targets, Target{Node: n.id, Coordinator: n.coordinator})
+		}
+	}
+	return plan
+}

@@ -1,0 +1,161 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+const (
+	// A node's neighbours are its Raft peers and the nearestCount nearest nodes.
+	nearestCount = 10
+	// reportLifetime is how long the report of a silent peer counts in comparisons.
+	reportLifetime = time.Second
+	// roundTripSampleCount is the number of windows whose median can lower a base round trip. A clock step distorts fewer.
+	roundTripSampleCount = 9
+)
+
+// peer is the state of one other node. Its times are values of Monitor.now.
+type peer struct {
+	report    Report
+	hasReport bool
+	heardAt   time.Duration
+	// sentWindow is the Monitor.windowCount of the last report that was sent to the peer.
+	sentWindow uint64
+	// roundTrip is the lowest of the current window, if isHeard.
+	roundTrip time.Duration
+	isHeard   bool
+	// roundTrips is a ring of the last windows' values, and baseRoundTrip the lowest median that it has had.
+	roundTrips     [roundTripSampleCount]time.Duration
+	roundTripCount int
+	baseRoundTrip  time.Duration
+}
+
+type neighbour struct {
+	id ident.NodeID
+	// coordinator is one that prefers the node as its leader, or 0.
+	coordinator ident.GroupID
+}
+
+// SetTopology selects the neighbours.
+func (m *Monitor) SetTopology(layout *topology.Topology) {
+	self, nodeCount := layout.GetNode(m.config.Self), len(layout.Nodes)
+	m.peers = container.Extend(m.peers, nodeCount+1)
+	isRaftPeer, coordinators := map[ident.NodeID]bool{}, map[ident.NodeID]ident.GroupID{}
+	for index := range layout.Groups {
+		group := &layout.Groups[index]
+		if group.Role == topology.RoleCoordinator {
+			coordinators[group.Replicas[0]] = group.ID
+		}
+		if slices.Contains(group.Replicas, self.ID) {
+			for _, node := range group.Replicas {
+				isRaftPeer[node] = true
+			}
+		}
+	}
+	// Equally near nodes are ordered from this one on, so that the nodes of a large site have different neighbours.
+	getOffset := func(node topology.Node) int { return (int(node.ID) - int(self.ID) + nodeCount) % nodeCount }
+	nodes := slices.SortedFunc(slices.Values(layout.Nodes), func(left, right topology.Node) int {
+		return cmp.Or(cmp.Compare(layout.GetRoundTrip(self.Site, left.Site), layout.GetRoundTrip(self.Site, right.Site)),
+			getOffset(left)-getOffset(right))
+	})
+	m.neighbours = nil
+	for _, node := range nodes {
+		if node.ID != self.ID && !node.IsRemoved && (len(m.neighbours) < nearestCount || isRaftPeer[node.ID]) {
+			m.neighbours = append(m.neighbours, neighbour{id: node.ID, coordinator: coordinators[node.ID]})
+		}
+	}
+}
+
+// EncodeSection implements link.Section. It sends each report once.
+func (m *Monitor) EncodeSection(w *wire.Writer, to ident.NodeID) {
+	p := &m.peers[to]
+	isNew := p.sentWindow != m.windowCount
+	w.PutBool(isNew)
+	if isNew {
+		p.sentWindow = m.windowCount
+		m.report.encodeFields(w)
+	}
+}
+
+// MergeSection implements link.Section.
+func (m *Monitor) MergeSection(r *wire.Reader, from ident.NodeID) {
+	p := &m.peers[from]
+	p.heardAt = m.now
+	roundTrip, isMeasured := m.config.Clock.GetRoundTrip(from)
+	if isMeasured && (!p.isHeard || roundTrip < p.roundTrip) {
+		p.roundTrip, p.isHeard = roundTrip, true
+	}
+	if !r.GetBool() {
+		return
+	}
+	if report := decodeReport(r); r.Err == nil {
+		p.report, p.hasReport = report, true
+	}
+}
+
+// findReport returns nil unless node was heard within maxAge.
+func (m *Monitor) findReport(node ident.NodeID, maxAge time.Duration) *Report {
+	if int(node) >= len(m.peers) || !m.peers[node].hasReport || m.now-m.peers[node].heardAt > maxAge {
+		return nil
+	}
+	return &m.peers[node].report
+}
+
+// computeMedian sorts values and returns their lower median, or 0 if there is none.
+func computeMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// computeTypicalDelays returns the medians of the neighbours' delays.
+func (m *Monitor) computeTypicalDelays() (typical Delays, hasNeighbour bool) {
+	for cause := CauseProcessor; cause < CauseCount; cause++ {
+		m.samples = m.samples[:0]
+		for _, n := range m.neighbours {
+			if report := m.findReport(n.id, reportLifetime); report != nil {
+				m.samples = append(m.samples, report.Delays[cause])
+			}
+		}
+		typical[cause] = computeMedian(m.samples)
+	}
+	return typical, len(m.samples) > 0
+}
+
+// recordRoundTrip ends a window in which the peer was heard.
+func (p *peer) recordRoundTrip() {
+	p.roundTrips[p.roundTripCount%roundTripSampleCount], p.isHeard = p.roundTrip, false
+	p.roundTripCount++
+	sorted := p.roundTrips
+	median := computeMedian(sorted[:min(p.roundTripCount, roundTripSampleCount)])
+	if p.roundTripCount <= roundTripSampleCount || median < p.baseRoundTrip {
+		p.baseRoundTrip = median
+	}
+}
+
+// measureNetworkDelay returns the delay that most of the neighbours' round trips have in common. With one
+// neighbour, the delay could be that one's.
+func (m *Monitor) measureNetworkDelay() time.Duration {
+	m.samples = m.samples[:0]
+	for _, n := range m.neighbours {
+		p := &m.peers[n.id]
+		if p.isHeard {
+			p.recordRoundTrip()
+		}
+		if p.roundTripCount > 0 && m.now-p.heardAt <= reportLifetime {
+			m.samples = append(m.samples, max(p.roundTrip-p.baseRoundTrip, 0))
+		}
+	}
+	if len(m.samples) < 2 {
+		return 0
+	}
+	return computeMedian(m.samples)
+}

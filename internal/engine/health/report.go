@@ -1,0 +1,71 @@
+package health
+
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// Cause is a resource that can delay a node's work.
+type Cause uint8
+
+// The causes, in the order in which one explains the next.
+const (
+	CauseNone Cause = iota
+	// CauseProcessor is the mean wait of input for the loop, which its machine does not run.
+	CauseProcessor
+	// CauseDisk is the duration of the log's syncs.
+	CauseDisk
+	// CauseNetwork is the excess of the round trips to most neighbours over their lowest values.
+	CauseNetwork
+	// CauseOverload is the wait of input for the busier executor.
+	CauseOverload
+	// CauseCount is above every Cause.
+	CauseCount
+)
+
+func (c Cause) String() string { return [...]string{"", "processor", "disk", "network", "overload"}[c] }
+
+// Delays is indexed by Cause.
+type Delays [CauseCount]time.Duration
+
+// getQueueing returns the delay that less work would reduce.
+func (d *Delays) getQueueing() time.Duration { return d[CauseProcessor] + d[CauseOverload] }
+
+// Report is what a node tells its peers about itself.
+type Report struct {
+	// SlowCause is CauseNone unless the node is slow.
+	SlowCause Cause
+	Delays    Delays
+	// OffloadRatio is the fraction of its new one-shot and snapshot transactions that the node sends to neighbours.
+	OffloadRatio float64
+	// ShardUtilization is the busy fraction of the shards' executor, which handles ShardMessageRate messages a second.
+	ShardUtilization, ShardMessageRate float64
+}
+
+// ratioUnits is the encoding of the ratio 1.
+const ratioUnits = 100
+
+func (r *Report) encodeFields(w *wire.Writer) {
+	w.PutByte(byte(r.SlowCause))
+	for _, delay := range r.Delays[CauseProcessor:] {
+		w.PutUint32(uint32(delay.Milliseconds()))
+	}
+	w.PutByte(byte(r.OffloadRatio * ratioUnits))
+	w.PutByte(byte(r.ShardUtilization * ratioUnits))
+	w.PutUint32(uint32(r.ShardMessageRate))
+}
+
+func decodeReport(r *wire.Reader) (report Report) {
+	report.SlowCause = Cause(r.GetByte())
+	if report.SlowCause >= CauseCount {
+		r.Fail()
+	}
+	for cause := CauseProcessor; cause < CauseCount; cause++ {
+		report.Delays[cause] = time.Duration(r.GetUint32()) * time.Millisecond
+	}
+	report.OffloadRatio = float64(r.GetByte()) / ratioUnits
+	report.ShardUtilization = float64(r.GetByte()) / ratioUnits
+	report.ShardMessageRate = float64(r.GetUint32())
+	return report
+}

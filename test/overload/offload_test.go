@@ -1,0 +1,110 @@
+package overload
+
+import (
+	"context"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// hotCounterCount is the number of a site's records that runHotBooking and runHotQuote use, so that each has prepared writers.
+const hotCounterCount = 4
+
+func (f *fixture) getStatus(site int) engine.Status {
+	return f.getHomeNode(site).GetEngine().GetStatus()
+}
+
+// runAttempt runs calls in one attempt of a transaction.
+func (f *fixture) runAttempt(site int, kind protocol.RequestKind, calls []activity.Call) *txerror.Error {
+	arguments := f.registerBody(func(a *activity.Activity) ([]byte, error) {
+		results := make([]activity.Result, len(calls))
+		a.RunCalls(context.Background(), calls, results)
+		var err error
+		for _, result := range results {
+			if result.Err != nil {
+				err = result.Err
+			}
+		}
+		return nil, err
+	})
+	return f.getHomeNode(site).Submit(&protocol.Request{Kind: kind, Procedure: "run", Arguments: arguments}).WaitForResponse().Err
+}
+
+// drawHotCalls returns operation on a hot record of each of half of the sites.
+func (f *fixture) drawHotCalls(operation protocol.Operation) (calls []activity.Call) {
+	random, siteCount := f.GetRandom(), len(f.layout.Sites)
+	for _, site := range random.Perm(siteCount)[:siteCount/2] {
+		operation.Key.Name = strconv.Itoa(random.IntN(hotCounterCount))
+		calls = append(calls, f.newCall(site, operation))
+	}
+	return calls
+}
+
+func (f *fixture) runHotBooking(site int) *txerror.Error {
+	return f.runAttempt(site, protocol.RequestRun, f.drawHotCalls(protocol.Operation{Kind: protocol.OperationAdd, Delta: 1, Ceiling: 1 << 60}))
+}
+
+func (f *fixture) runHotQuote(site int) *txerror.Error {
+	return f.runAttempt(site, protocol.RequestRunSnapshot, f.drawHotCalls(protocol.Operation{Kind: protocol.OperationGet}))
+}
+
+// startMix starts a load of bookings and one of quotes, without retries.
+func (f *fixture) startMix(rate float64, drawEntrySite func() int) []*harness.Load {
+	return []*harness.Load{
+		f.startLoad(rate, func() *txerror.Error { return f.runHotBooking(drawEntrySite()) }),
+		f.startLoad(rate, func() *txerror.Error { return f.runHotQuote(drawEntrySite()) }),
+	}
+}
+
+// maxMixP99s is indexed like the result of startMix. At these low rates closed timestamps are rare, so a hot quote
+// takes up to 240 ms without any fault.
+var maxMixP99s = [...]time.Duration{250 * time.Millisecond, 350 * time.Millisecond}
+
+// requireMixServiceLevel runs for duration, in which no request may fail.
+func (f *fixture) requireMixServiceLevel(phase string, duration time.Duration, loads []*harness.Load) {
+	f.t.Helper()
+	for index, summary := range f.measureLoads(phase, duration, loads...) {
+		f.requireLatency(summary, maxMixP99s[index])
+		if summary.ErrorRatio > 0 || summary.Goodput == 0 {
+			f.t.Errorf("%s: %s, expected no error", phase, summary)
+		}
+	}
+}
+
+// Site 0 gets 4.5 times the mean of the requests, which is more than its coordinators' executor can run.
+func TestBusySiteOffloadsToSeveralNeighbours(t *testing.T) {
+	f := startFixture(t, 8, false)
+	f.setProcessors(harness.Processor{MessageCost: 330 * time.Microsecond})
+	isSkewed := false
+	loads := f.startMix(400, func() int {
+		if isSkewed && f.GetRandom().IntN(2) == 0 {
+			return 0
+		}
+		return f.drawSite(0)
+	})
+	f.RunFor(3 * time.Second)
+	isSkewed = true
+	f.measureLoads("onset", time.Second, loads...)
+	var commitCounts []uint64
+	for site := range f.layout.Sites {
+		commitCounts = append(commitCounts, f.getStatus(site).Counters.Commits)
+	}
+	f.requireMixServiceLevel("skewed", 10*time.Second, loads)
+	var total uint64
+	for site := range commitCounts {
+		commitCounts[site] = f.getStatus(site).Counters.Commits - commitCounts[site]
+		total += commitCounts[site]
+	}
+	t.Logf("commits by site: %v", commitCounts)
+	for site, count := range commitCounts[1:] {
+		if count > total/6 {
+			t.Errorf("site %d hosted %d of %d transactions, expected at most a sixth", site+1, count, total)
+		}
+	}
+}
