@@ -13,6 +13,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/bench/application"
 	"github.com/galloway-freight/fencetx/internal/bench/request"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -70,6 +71,7 @@ func startEngineCluster(b *testing.B, sites []string) *engineCluster {
 	}
 	c, registry := &engineCluster{layout: layout}, fencetx.NewRegistry()
 	freight.Register(registry)
+	application.Register(registry)
 	for _, self := range layout.Nodes {
 		node := &engineNode{Scheduler: scheduler.New(), disk: memdisk.New()}
 		sendFrame := func(peer ident.NodeID, data []byte) {
@@ -181,9 +183,13 @@ func (r *requestRecorder) Dispatch(_ context.Context, request protocol.Request) 
 	return protocol.Response{Err: &txerror.Error{Code: txerror.InvalidArgument}}
 }
 
-func encodeRequests(ctx context.Context, layout *topology.Topology, source workload.Workload) (requests []scheduledRequest) {
+func encodeRequests(ctx context.Context, layout *topology.Topology, source workload.Workload, scenario string) (requests []scheduledRequest) {
 	recorder, builder := &requestRecorder{}, request.NewBuilder(source)
-	client := freight.NewClient(newDispatcherClient(recorder, layout))
+	client := application.NewClient(newDispatcherClient(recorder, layout))
+	book := client.Client.Book
+	if scenario == "application" {
+		book = client.Book
+	}
 	for event := range source.GetEvents() {
 		switch event.Operation {
 		case workload.OperationQuote:
@@ -191,15 +197,15 @@ func encodeRequests(ctx context.Context, layout *topology.Topology, source workl
 		case workload.OperationCancel:
 			_, _ = client.Cancel(ctx, source.GetBookingID(event.Index))
 		default:
-			_, _ = client.Book(ctx, builder.BuildBooking(event.Index))
+			_, _ = book(ctx, builder.BuildBooking(event.Index))
 		}
 		requests = append(requests, scheduledRequest{event: event, request: recorder.request})
 	}
 	return requests
 }
 
-// prepareMix starts 40 sites, and returns the requests of b.N `mix` bookings at rate per simulated second.
-func prepareMix(b *testing.B, rate int) (*engineCluster, []scheduledRequest) {
+// prepareScenario starts 40 sites, and returns the requests of b.N bookings of scenario at rate per simulated second.
+func prepareScenario(b *testing.B, scenario string, rate int) (*engineCluster, []scheduledRequest) {
 	const recordsPerSite = 10_000
 	heap.Tune(b.Context())
 	sites := make([]string, workload.StandardSiteCount)
@@ -207,19 +213,19 @@ func prepareMix(b *testing.B, rate int) (*engineCluster, []scheduledRequest) {
 		sites[index] = fmt.Sprintf("site-%02d", index+1)
 	}
 	source, err := workload.NewStandard(workload.Spec{Seed: 1, Sites: sites, RecordsPerSite: min(max(b.N, workload.MinRecordsPerSite), recordsPerSite),
-		IsMix: true, Phases: []workload.Phase{{Rate: float64(rate), Duration: time.Duration(b.N) * time.Second / time.Duration(rate)}}})
+		IsMix: scenario == "mix", Phases: []workload.Phase{{Rate: float64(rate), Duration: time.Duration(b.N) * time.Second / time.Duration(rate)}}})
 	if err != nil {
 		b.Fatal(err)
 	}
 	cluster := startEngineCluster(b, sites)
 	cluster.loadInventory(b, source)
-	return cluster, encodeRequests(b.Context(), cluster.layout, source)
+	return cluster, encodeRequests(b.Context(), cluster.layout, source, scenario)
 }
 
 // BenchmarkSimulatedLatency measures the part of the latency of `mix` that delays and batching cause: processors and
 // disks take no simulated time. It omits the first half of the requests. Run it with -benchtime 30000x.
 func BenchmarkSimulatedLatency(b *testing.B) {
-	cluster, requests := prepareMix(b, 8000)
+	cluster, requests := prepareScenario(b, "mix", 8000)
 	start, firstFrame, latencies := cluster.GetMonotonic(), cluster.frameCount, map[workload.Operation][]time.Duration{}
 	for index := len(requests) / 2; index < len(requests); index++ {
 		event := requests[index].event
@@ -242,11 +248,17 @@ func BenchmarkSimulatedLatency(b *testing.B) {
 	}
 }
 
-// BenchmarkEngines measures the serial work of one `mix` booking: the engines and procedures of 40 nodes at
+// BenchmarkEngines measures the serial work of one booking: the engines and procedures of 40 nodes at
 // 60,000 bookings per simulated second, without sockets, disks or clients. Run it with -cpu 1 -benchtime 50000x.
-// In a CPU profile, -tagfocus phase=mix selects the measured part.
+// In a CPU profile, -tagfocus phase=load selects the measured part.
 func BenchmarkEngines(b *testing.B) {
-	cluster, requests := prepareMix(b, 60_000)
+	for _, scenario := range []string{"mix", "plain", "application"} {
+		b.Run(scenario, func(b *testing.B) { measureEngines(b, scenario) })
+	}
+}
+
+func measureEngines(b *testing.B, scenario string) {
+	cluster, requests := prepareScenario(b, scenario, 60_000)
 	// Only new workers inherit the profiler's label.
 	for _, node := range cluster.nodes {
 		node.Close()
@@ -257,7 +269,7 @@ func BenchmarkEngines(b *testing.B) {
 	runtime.GC()
 	b.ReportAllocs()
 	b.ResetTimer()
-	pprof.Do(b.Context(), pprof.Labels("phase", "mix"), func(context.Context) {
+	pprof.Do(b.Context(), pprof.Labels("phase", "load"), func(context.Context) {
 		// Rejections and repeats end in errors too.
 		b.ReportMetric(float64(cluster.runRequests(b, requests))/float64(b.N), "errors/op")
 	})
