@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/galloway-freight/fencetx/internal/socket"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -172,7 +173,8 @@ func (t *Transport) CloseIdleConnections() {
 }
 
 func newBaseTransport() *http.Transport {
-	transport := &http.Transport{Protocols: new(http.Protocols), IdleConnTimeout: idleConnectionTimeout, DisableCompression: true}
+	transport := &http.Transport{Protocols: new(http.Protocols), IdleConnTimeout: idleConnectionTimeout, DisableCompression: true,
+		DialContext: socket.Dial}
 	transport.Protocols.SetHTTP1(true)
 	return transport
 }

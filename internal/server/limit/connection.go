@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/socket"
 )
 
 const (
@@ -36,16 +38,16 @@ type Listener struct {
 // Accept implements net.Listener. One goroutine calls it.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
-		socket, err := l.AcceptTCP()
+		accepted, err := l.AcceptTCP()
 		if err != nil {
 			return nil, err
 		}
-		connection := &Connection{Conn: socket, listener: l}
+		connection := &Connection{Conn: socket.NewConnection(accepted), listener: l}
 		isAdded := l.Budget.addConnection(connection, l.MaxConnections)
 		if isAdded {
 			return connection, nil
 		}
-		_ = socket.Close() // The connection has carried nothing.
+		_ = accepted.Close() // The connection has carried nothing.
 		l.OnRefusal()
 	}
 }
@@ -100,7 +102,7 @@ func (c *Connection) Write(data []byte) (writtenCount int, err error) {
 }
 
 // CloseWrite lets net/http deliver a response to a client that is still sending.
-func (c *Connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+func (c *Connection) CloseWrite() error { return c.Conn.(*socket.Connection).CloseWrite() }
 
 // Close implements net.Conn.
 func (c *Connection) Close() error {

@@ -20,7 +20,7 @@ func SyncDirectory(fs vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(SyncFile(fs, directory), directory.Close())
 }
 
 // ReadFile returns the contents of the file at path.
@@ -47,7 +47,7 @@ func WriteFile(fs vfs.FS, path string, content []byte) error {
 	}
 	// Unlike Write, WriteAt leaves content unchanged.
 	_, err = file.WriteAt(content, 0)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, SyncFile(fs, file), file.Close())
 }
 
 // ReplaceFile is an atomic and durable WriteFile.

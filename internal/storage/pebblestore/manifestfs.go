@@ -116,7 +116,7 @@ func (f *metadataFile) Sync() error {
 		f.fs.runUnlessFailed(func() error {
 			// A vfs.File may modify the argument of Write, and a directory accepts not even an empty one.
 			_, err := bytes.NewReader(bytes.Clone(f.pending)).WriteTo(file)
-			return errors.Join(err, file.Sync())
+			return errors.Join(err, fsutil.SyncFile(f.fs.FS, file))
 		})
 	}
 	// Several goroutines sync a directory at once.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
+	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 )
 
 const (
@@ -122,6 +123,10 @@ func (w *checksumWriter) Write(data []byte) (int, error) {
 	w.checksums.addContent(data)
 	return w.File.Write(data)
 }
+
+func (w *checksumWriter) Sync() error { return fsutil.SyncFile(w.store.options.FS, w.File) }
+
+func (w *checksumWriter) SyncData() error { return w.Sync() }
 
 func (w *checksumWriter) Close() error {
 	if err := w.File.Close(); err != nil || w.tablePath == "" {

@@ -45,7 +45,7 @@ type writer struct {
 	spares []spareSegment    // ascending by expiry
 	damage storage.LogDamage // constant after recovery
 
-	file         vfs.File
+	file         *fsutil.SyncedFile
 	salt         uint64
 	offset       int64
 	nextPosition storage.Position
@@ -61,7 +61,7 @@ func (w *writer) writeFrame(buffer *frameBuffer, truncated storage.Position, fla
 		oldestSequence: w.live[obsoleteCount].sequence,
 		flags:          flags,
 	})
-	if err := writeAndSync(w.file, frame, w.offset); err != nil {
+	if err := w.file.WriteAndSync(frame, w.offset); err != nil {
 		return fmt.Errorf("write segment %s at offset %d: %w", w.getPath(w.getOpenSequence()), w.offset, err)
 	}
 	w.offset += int64(len(frame))
@@ -130,7 +130,7 @@ func newSegmentHeader(sequence, oldestSequence uint64, firstPosition storage.Pos
 
 // createSegment durably creates an empty segment, from a spare if there is one. The file gets its
 // name only after its header is durable, so an invalid header in a live segment is always damage.
-func (w *writer) createSegment(header segmentHeader) (vfs.File, error) {
+func (w *writer) createSegment(header segmentHeader) (*fsutil.SyncedFile, error) {
 	sourcePath, path := w.fs.PathJoin(w.directory, temporaryName), w.getPath(header.sequence)
 	if last := len(w.spares) - 1; last >= 0 {
 		// Taking the newest spare lets a surplus expire.
@@ -140,9 +140,13 @@ func (w *writer) createSegment(header segmentHeader) (vfs.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create segment %s: %w", path, err)
 	}
+	if w.offset >= w.segmentSize && w.fs == vfs.Default {
+		// Only a log that fills its segments syncs often enough to gain. Its last frames end after segmentSize.
+		file.EnableAsynchronousWrites(int64(roundUpToBlock(int(w.segmentSize + w.segmentSize/32))))
+	}
 	block := fsutil.AllocateAligned(blockSize)
 	header.encodeFields(block)
-	err = writeAndSync(file, block, 0)
+	err = file.WriteAndSync(block, 0)
 	if err == nil {
 		err = w.fs.Rename(sourcePath, path)
 	}
@@ -155,24 +159,17 @@ func (w *writer) createSegment(header segmentHeader) (vfs.File, error) {
 	return file, nil
 }
 
-func (w *writer) openFile(path string) (vfs.File, error) {
+func (w *writer) openFile(path string) (*fsutil.SyncedFile, error) {
 	file, err := w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	fsutil.EnableDirectIO(file)
-	return file, nil
+	return &fsutil.SyncedFile{File: file}, nil
 }
 
 func (w *writer) getOpenSequence() uint64 { return w.live[len(w.live)-1].sequence }
 
 func (w *writer) getPath(sequence uint64) string {
 	return getSegmentPath(w.fs, w.directory, sequence)
-}
-
-func writeAndSync(file vfs.File, data []byte, offset int64) error {
-	if _, err := file.WriteAt(data, offset); err != nil {
-		return err
-	}
-	return file.SyncData()
 }
