@@ -30,6 +30,17 @@ Each variant was one node of the same cluster: `mix` on 4 sites at 5,200 a secon
 
 Part of a sync now runs in the kernel's worker threads, which these figures omit.
 
+`mix` on 40 sites and 32 otherwise idle cores, at 52,000 a second for 8 s, in three alternating pairs:
+
+| | before | after |
+| --- | --- | --- |
+| Node CPU a booking, ms | 0.462, 0.453, 0.463 | 0.433, 0.440, 0.440 |
+| The whole machine's CPU for the command, s | 558, 481, 498 | 453, 456, 467 |
+| Bookings' p50 / p99, ms | 252 / 468, 206 / 323, 216 / 347 | 181 / 255, 186 / 296, 183 / 260 |
+| Timely bookings in the worst of the first six seconds, % | 0, 72, 92 | 99, 98, 98 |
+
+So most of what looked like a cold start was this. A busy machine gains less CPU, probably because the monitor thread waited for a core too.
+
 ## Consequences
 
 - A write that extends a file completes within `io_submit`, so a new segment first gets its size, as a hole. That starts with the first rotation, so a lightly loaded node is unchanged.
