@@ -80,9 +80,6 @@ func amendAtShard(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 	stored.originalDigest = stored.getOriginalDigest()
 	stored.Booking = *booking
 	stored.Revision++
-	if err := putBooking(ctx, tx, &stored); err != nil {
-		return bookingState{}, err
-	}
 	choices := make([]byte, len(booking.Berths))
 	var rejection error
 	for _, operations := range rounds {
@@ -98,6 +95,9 @@ func amendAtShard(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 		return bookingState{}, rejection
 	}
 	err = claimOverlapping(ctx, tx, booking, choices)
+	if err == nil {
+		err = putBookingWithChoices(ctx, tx, &stored, string(choices))
+	}
 	return newBookingState(&stored, string(choices)), err
 }
 

@@ -52,7 +52,11 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest, limit
 			err = errStockPending
 		}
 	}
-	return bookingState{status: StatusCommitted, choices: string(choices)}, err
+	state := bookingState{status: StatusCommitted, choices: string(choices)}
+	if err == nil {
+		err = emitChange(ctx, tx, booking.ID, plan.id.record, state.choices)
+	}
+	return state, err
 }
 
 // releasePlan drops the insertion, through which the pool would keep the transaction in memory.

@@ -33,6 +33,7 @@ var (
 func Register(registry *fencetx.Registry) {
 	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix,
 		adjustmentPrefix, amendmentPrefix)
+	changeTopic.Register(registry, fencetx.TopicAccess{CanRead: true})
 	limiter := newWaitLimiter()
 	bookProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
 		return runBooking(ctx, tx, &request, limiter)

@@ -10,7 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 )
 
-// Invariant: runBooking inserts a booking's record, and only putBooking changes it.
+// Invariant: runBooking inserts a booking's record, and only putBookingWithChoices changes it. Both emit a Change.
 
 const (
 	// recordVersion is the first byte of every stored adjustment, amendment, berth and rejection, and of a booking
@@ -123,5 +123,14 @@ func lockBooking(ctx context.Context, tx *fencetx.Tx, bookingID string) (StoredB
 
 // putBooking stores a new status or content of a booking that lockBooking returned.
 func putBooking(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking) error {
-	return tx.Put(ctx, GetBookingKey(stored.Booking.ID), appendBookingRecord(make([]byte, 0, typicalRecordBytes), stored))
+	return putBookingWithChoices(ctx, tx, stored, "")
+}
+
+// putBookingWithChoices is putBooking for a step that has taken windows. choices is that of a bookingState.
+func putBookingWithChoices(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, choices string) error {
+	record := appendBookingRecord(make([]byte, 0, typicalRecordBytes), stored)
+	if err := tx.Put(ctx, GetBookingKey(stored.Booking.ID), record); err != nil {
+		return err
+	}
+	return emitChange(ctx, tx, stored.Booking.ID, record, choices)
 }

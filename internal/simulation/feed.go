@@ -85,13 +85,12 @@ func (w *workload) runConsumer() {
 	}
 }
 
-// readWholeFeed follows the last commit of the history.
+// readWholeFeed starts at the oldest retained change, so it also reads stored segments.
 func (w *workload) readWholeFeed() {
 	c := w.newConsumer(1)
 	for isAtEnd := false; !isAtEnd; w.cluster.Sleep(time.Millisecond) {
 		isAtEnd = c.readPage(drawElement(w.generator, 50, 0), 0)
 	}
-	c.read.IsFinal = true
 }
 
 func (c *consumer) readPage(limit int, wait time.Duration) (isAtEnd bool) {

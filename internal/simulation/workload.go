@@ -172,7 +172,7 @@ func (w *workload) recordLoggedCommit(id ident.TransactionID, timestamp clock.Ti
 		w.cluster.Failf("transaction %s committed without having started", id)
 	case t.LoggedTimestamp == 0:
 		w.cluster.Tracef("%s is logged as committed at %d", id, timestamp)
-		t.LoggedTimestamp = int64(timestamp)
+		t.LoggedTimestamp, t.Logged = int64(timestamp), w.newSequence()
 		w.faults.triggerFault(w.getHomeNode(id.Coordinator))
 	case t.LoggedTimestamp != int64(timestamp):
 		w.cluster.Failf("transaction %s is logged with the timestamps %d and %d", id, t.LoggedTimestamp, timestamp)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -20,11 +21,9 @@ type FeedRead struct {
 	MayOmitPrefix bool
 	// Ends has an element for each page that claimed to reach the end of the feed.
 	Ends []FeedEnd
-	// IsFinal reports that the consumer reached the end after the last commit.
-	IsFinal bool
 }
 
-// FeedEnd claims that the first ChangeCount changes have every commit that was acknowledged before Requested.
+// FeedEnd claims that the first ChangeCount changes have every commit that was logged or acknowledged before Requested.
 type FeedEnd struct {
 	Requested   Sequence
 	ChangeCount int
@@ -86,10 +85,10 @@ func (r *FeedRead) isLate(transaction *Transaction, index int) bool {
 	case index < count:
 	case r.MayOmitPrefix && (count == 0 || timestamp < r.Changes[0].Timestamp):
 		return false
-	case r.IsFinal || count > 0 && timestamp < r.Changes[count-1].Timestamp:
+	case count > 0 && timestamp < r.Changes[count-1].Timestamp:
 		return true
 	}
-	return transaction.Outcome == OutcomeCommitted && slices.ContainsFunc(r.Ends, func(end FeedEnd) bool {
-		return transaction.Acknowledged < end.Requested && end.ChangeCount <= index
+	return slices.ContainsFunc(r.Ends, func(end FeedEnd) bool {
+		return cmp.Or(transaction.Logged, transaction.Acknowledged) < end.Requested && end.ChangeCount <= index
 	})
 }

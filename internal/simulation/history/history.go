@@ -189,6 +189,8 @@ type Transaction struct {
 	Timestamp int64
 	// LoggedTimestamp is the commit timestamp that a coordinator reported to have logged, or 0.
 	LoggedTimestamp int64
+	// Logged is when a replica first applied the commit.
+	Logged Sequence
 }
 
 // String formats the transaction as a tree. Each line starts with [Started Finished Received].
