@@ -26,11 +26,24 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest, limit
 	if err := booking.Validate(); err != nil {
 		return bookingState{}, err
 	}
+	stored := StoredBooking{Status: StatusCommitted, Booking: *booking}
+	var timer *fencetx.Future[struct{}]
+	if request.timeout != 0 && request.rejection == "" {
+		var err error
+		timer, err = startReservation(ctx, tx, &stored, request.timeout)
+		if err != nil {
+			return bookingState{}, err
+		}
+	}
 	choices := make([]byte, len(booking.Berths), MaxBerthRequests)
 	plan := planPool.Get().(*bookingPlan)
 	defer plan.releasePlan()
-	plan.planBooking(request)
+	plan.planBooking(request, &stored)
 	outcomes, err := executeWithID(ctx, tx, plan.operations, &plan.id, nil)
+	if timer != nil {
+		_, timerErr := timer.Wait(ctx)
+		err = cmp.Or(err, timerErr)
+	}
 	if plan.id.Exists {
 		return bookingState{}, plan.answerRepeat(outcomes, err)
 	}
@@ -52,7 +65,7 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest, limit
 			err = errStockPending
 		}
 	}
-	state := bookingState{status: StatusCommitted, choices: string(choices)}
+	state := newBookingState(&stored, string(choices))
 	if err == nil {
 		err = emitChange(ctx, tx, booking.ID, plan.id.record, state.choices)
 	}
@@ -66,7 +79,7 @@ func (p *bookingPlan) releasePlan() {
 }
 
 // planBooking replaces the content of p, and reuses its memory.
-func (p *bookingPlan) planBooking(request *bookRequest) {
+func (p *bookingPlan) planBooking(request *bookRequest, stored *StoredBooking) {
 	booking := &request.booking
 	operationCount := 2 + len(booking.Slots) + len(booking.Berths)
 	for _, berth := range booking.Berths {
@@ -76,7 +89,7 @@ func (p *bookingPlan) planBooking(request *bookRequest) {
 	keys.names.Grow(typicalNameBytes*operationCount + len(booking.ID))
 
 	p.id.booking, p.id.key = *booking, keys.buildKey("", bookingPrefix, booking.ID)
-	p.id.record = appendBookingRecord(p.id.record[:0], &StoredBooking{Status: StatusCommitted, Booking: *booking})
+	p.id.record = appendBookingRecord(p.id.record[:0], stored)
 	p.operations = p.operations[:0]
 	if request.rejection != "" {
 		return

@@ -6,12 +6,17 @@ import (
 	"github.com/galloway-freight/fencetx"
 )
 
-// cancelBooking is the root of a cancel.
-func cancelBooking(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
-	if err := validateName("bookingId", string(bookingID)); err != nil {
-		return transition{}, err
+// transitionProcedure changes the status of the booking whose ID is its input.
+type transitionProcedure = fencetx.Procedure[rawString, transition]
+
+// newTransitionRoot returns the body of a procedure that calls atShard at the booking's record.
+func newTransitionRoot(atShard *transitionProcedure) func(context.Context, *fencetx.Tx, rawString) (transition, error) {
+	return func(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
+		if err := validateName("bookingId", string(bookingID)); err != nil {
+			return transition{}, err
+		}
+		return atShard.Call(ctx, tx, GetBookingKey(string(bookingID)), bookingID)
 	}
-	return cancelAtShardProcedure.Call(ctx, tx, GetBookingKey(string(bookingID)), bookingID)
 }
 
 // cancelAtShard runs at the booking's record, whose exclusive lock makes the refund happen exactly once.
@@ -19,6 +24,9 @@ func cancelAtShard(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (tr
 	stored, err := lockBooking(ctx, tx, string(bookingID))
 	if err != nil || !stored.Status.IsActive() {
 		return transition{status: stored.Status, isRepeat: true}, err
+	}
+	if stored.Status == StatusReserved {
+		return transition{status: StatusCancelled}, cancelReservation(ctx, tx, &stored)
 	}
 	return transition{status: StatusCancelled}, endBooking(ctx, tx, &stored, StatusCancelled)
 }

@@ -27,12 +27,13 @@ const retryInterval = 25 * time.Millisecond
 // retry conflicts for ConflictTimeout, brief overloads, and outages and unknown outcomes until ctx ends. An
 // error that does not match fencetx.ErrOutcomeUnknown means that the call changed nothing.
 type Client struct {
-	cluster   *fencetx.Client
-	spellings spellingCache
+	resolver
 }
 
 // NewClient returns a Client for a cluster whose nodes called Register. The caller closes cluster.
-func NewClient(cluster *fencetx.Client) *Client { return &Client{cluster: cluster} }
+func NewClient(cluster *fencetx.Client) *Client {
+	return &Client{resolver: resolver{cluster: cluster, spellings: &spellingCache{}}}
+}
 
 // Book commits or rejects a booking. Either answer is final for the ID: a repeat returns its current status,
 // or ErrIDReused if the content differs. After fencetx.ErrOutcomeUnknown, call Book again.
@@ -182,15 +183,19 @@ func decodeStoredBooking(bookingID, record, choices string) (StoredBooking, erro
 }
 
 // Cancel returns a booking's slots, windows and money, exactly once. It returns StatusCancelled, also for
-// a repeat, or ErrBookingNotFound.
+// a repeat, StatusExpired for a reservation that has expired, or ErrBookingNotFound.
 func (c *Client) Cancel(ctx context.Context, bookingID string) (Result, error) {
+	return c.runTransition(ctx, cancelProcedure, bookingID)
+}
+
+func (c *Client) runTransition(ctx context.Context, procedure *transitionProcedure, bookingID string) (Result, error) {
 	bookingID, err := c.resolveBookingID(ctx, bookingID)
 	if err != nil {
 		return Result{}, err
 	}
 	var result Result
 	err = repeatWhileUnknown(ctx, func() error {
-		answer, err := runProcedure(ctx, c, cancelProcedure, rawString(bookingID), &result)
+		answer, err := runProcedure(ctx, c, procedure, rawString(bookingID), &result)
 		if err == nil {
 			result.Status, result.IsRepeat = answer.status, answer.isRepeat
 		}
@@ -220,17 +225,13 @@ func (c *Client) Quote(ctx context.Context, query Query) (Quote, error) {
 // adjustmentID. An absent record is created, unless the quantity is negative. A change that would take a
 // record below zero rejects them all.
 func (c *Client) AdjustInventory(ctx context.Context, adjustmentID string, changes []Item) (Result, error) {
-	request := inventoryRequest{id: adjustmentID, items: changes}
-	if err := request.validateAdjustment(); err != nil {
-		return Result{}, err
-	}
-	ids := idSet{inventory: request}
-	if err := c.resolveIDs(ctx, &ids); err != nil {
+	request, err := c.prepareAdjustment(ctx, adjustmentID, changes)
+	if err != nil {
 		return Result{}, err
 	}
 	var result Result
-	err := repeatWhileUnknown(ctx, func() error {
-		_, err := runProcedure(ctx, c, adjustProcedure, ids.inventory, &result)
+	err = repeatWhileUnknown(ctx, func() error {
+		_, err := runProcedure(ctx, c, adjustProcedure, request, &result)
 		if errors.Is(err, ErrAlreadyCommitted) {
 			err, result.IsRepeat = nil, true
 		}

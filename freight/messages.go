@@ -3,6 +3,7 @@ package freight
 import (
 	"encoding/binary"
 	"math"
+	"time"
 )
 
 // This file has the inputs and outputs of the procedures. Package fencetx finds their AppendBinary and
@@ -49,16 +50,20 @@ type bookRequest struct {
 	contention contention
 	// rejection, if not empty, is the reason that a snapshot or a hold has found. A booking then only records it.
 	rejection string
+	// timeout is 0 unless the request is a reservation.
+	timeout time.Duration
 }
 
 func (r bookRequest) AppendBinary(data []byte) ([]byte, error) {
 	data = appendBool(append(data, byte(r.contention)), r.booking.SkipLocked)
+	data = binary.AppendVarint(data, int64(r.timeout))
 	return appendString(appendContent(appendString(data, r.booking.ID), &r.booking), r.rejection), nil
 }
 
 func (r *bookRequest) UnmarshalBinary(data []byte) error {
 	d := decoder{data: string(data)}
-	r.contention, r.booking.SkipLocked, r.booking.ID = contention(d.readByte()), d.readBool(), d.readString()
+	r.contention, r.booking.SkipLocked = contention(d.readByte()), d.readBool()
+	r.timeout, r.booking.ID = time.Duration(d.readInt()), d.readString()
 	d.readContent(&r.booking)
 	r.rejection = d.readString()
 	return d.finishDecoding("booking")

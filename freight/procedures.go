@@ -12,6 +12,7 @@ var (
 	inspectProcedure       = fencetx.NewProcedure[bookRequest, bookingState]("freight.inspect")
 	readProcedure          = fencetx.NewProcedure[stringList, stringList]("freight.read")
 	cancelProcedure        = fencetx.NewProcedure[rawString, transition]("freight.cancel")
+	confirmProcedure       = fencetx.NewProcedure[rawString, transition]("freight.confirm")
 	amendProcedure         = fencetx.NewProcedure[amendRequest, bookingState]("freight.amend")
 	readStateProcedure     = fencetx.NewProcedure[rawString, bookingState]("freight.read_state")
 	quoteProcedure         = fencetx.NewProcedure[quoteRequest, quoteResponse]("freight.quote")
@@ -22,10 +23,14 @@ var (
 
 // The procedures that only other procedures call.
 var (
-	executeProcedure       = fencetx.NewProcedure[operationList, rawString]("freight.ops")
-	claimProcedure         = fencetx.NewProcedure[berthClaim, outcome]("freight.claim")
-	cancelAtShardProcedure = fencetx.NewProcedure[rawString, transition]("freight.cancel_at_shard")
-	amendAtShardProcedure  = fencetx.NewProcedure[amendRequest, bookingState]("freight.amend_at_shard")
+	executeProcedure        = fencetx.NewProcedure[operationList, rawString]("freight.ops")
+	claimProcedure          = fencetx.NewProcedure[berthClaim, outcome]("freight.claim")
+	cancelAtShardProcedure  = fencetx.NewProcedure[rawString, transition]("freight.cancel_at_shard")
+	amendAtShardProcedure   = fencetx.NewProcedure[amendRequest, bookingState]("freight.amend_at_shard")
+	confirmAtShardProcedure = fencetx.NewProcedure[rawString, transition]("freight.confirm_at_shard")
+	expireAtShardProcedure  = fencetx.NewProcedure[rawString, transition]("freight.expire_at_shard")
+	// The name and the input of expireProcedure are stored in timers.
+	expireProcedure = fencetx.NewProcedure[rawString, transition]("freight.expire")
 )
 
 // Register adds the freight procedures to registry. Their names start with "freight.". It reserves the
@@ -40,7 +45,8 @@ func Register(registry *fencetx.Registry) {
 	})
 	inspectProcedure.RegisterPublic(registry, inspectBooking)
 	readProcedure.RegisterPublic(registry, readBookings)
-	cancelProcedure.RegisterPublic(registry, cancelBooking)
+	cancelProcedure.RegisterPublic(registry, newTransitionRoot(cancelAtShardProcedure))
+	confirmProcedure.RegisterPublic(registry, newTransitionRoot(confirmAtShardProcedure))
 	amendProcedure.RegisterPublic(registry, amendBooking)
 	readStateProcedure.RegisterPublic(registry, readBookingState)
 	quoteProcedure.RegisterPublic(registry, readQuote)
@@ -51,4 +57,8 @@ func Register(registry *fencetx.Registry) {
 	claimProcedure.Register(registry, claimWindow)
 	cancelAtShardProcedure.Register(registry, cancelAtShard)
 	amendAtShardProcedure.Register(registry, amendAtShard)
+	confirmAtShardProcedure.Register(registry, confirmAtShard)
+	expireAtShardProcedure.Register(registry, expireAtShard)
+	expireProcedure.Register(registry, newTransitionRoot(expireAtShardProcedure))
+	(&composer{limiter: limiter}).registerProcedures(registry)
 }

@@ -51,6 +51,11 @@ var lookupOperations = map[string]operationKind{
 
 // findSpellings runs in a snapshot. It returns the stored ID for each recordName of input, or the empty string.
 func findSpellings(ctx context.Context, tx *fencetx.Tx, input stringList) (stringList, error) {
+	return readSpellings(ctx, tx, input, operationReadCounter)
+}
+
+// readSpellings is findSpellings with an operation of counterKind as the test for a counter.
+func readSpellings(ctx context.Context, tx *fencetx.Tx, input stringList, counterKind operationKind) (stringList, error) {
 	storedIDs := make(stringList, len(input)/lookupFields)
 	var reads []operation
 	var spellings []string
@@ -60,6 +65,9 @@ func findSpellings(ctx context.Context, tx *fencetx.Tx, input stringList) (strin
 		kind, isKnown := lookupOperations[prefix]
 		if !isKnown {
 			return nil, newInvalidError("prefix %.32q is unknown", prefix)
+		}
+		if kind == operationReadCounter {
+			kind = counterKind
 		}
 		for _, spelling := range listSpellings(id) {
 			key := fencetx.Key{Site: site, Name: prefix + spelling}
@@ -164,9 +172,24 @@ func (s *idSet) cloneSlices() {
 	s.inventory.items, s.bookingIDs = slices.Clone(s.inventory.items), slices.Clone(s.bookingIDs)
 }
 
+// resolver finds the stored spellings of IDs: in a snapshot of cluster or, if that is nil, under the locks of tx.
+type resolver struct {
+	cluster   *fencetx.Client
+	tx        *fencetx.Tx
+	spellings *spellingCache
+}
+
+func (r resolver) findStoredIDs(ctx context.Context, input stringList) (stringList, error) {
+	if r.cluster == nil {
+		// An Add of 0 tests for a counter without excluding the Adds of other transactions.
+		return readSpellings(ctx, r.tx, input, operationAdd)
+	}
+	return findSpellingsProcedure.Run(ctx, r.cluster, input, fencetx.WithSnapshot(), fencetx.WithMaxRetryAfter(maxRetryAfter))
+}
+
 // resolveIDs replaces each ID with its stored spelling or, if it has no record, with its normalized one. It sends no
 // request for an ID that has only one spelling, as one in ASCII does.
-func (c *Client) resolveIDs(ctx context.Context, ids *idSet) error {
+func (r resolver) resolveIDs(ctx context.Context, ids *idSet) error {
 	var names []recordName
 	ids.visitIDs(func(name recordName) string {
 		if hasOtherSpellings(name.id) {
@@ -177,7 +200,7 @@ func (c *Client) resolveIDs(ctx context.Context, ids *idSet) error {
 	if len(names) == 0 {
 		return nil
 	}
-	resolvedIDs, err := c.lookUpSpellings(ctx, names)
+	resolvedIDs, err := r.lookUpSpellings(ctx, names)
 	if err != nil {
 		return err
 	}
@@ -191,10 +214,10 @@ func (c *Client) resolveIDs(ctx context.Context, ids *idSet) error {
 	return nil
 }
 
-func (c *Client) lookUpSpellings(ctx context.Context, names []recordName) (map[recordName]string, error) {
+func (r resolver) lookUpSpellings(ctx context.Context, names []recordName) (map[recordName]string, error) {
 	resolvedIDs := make(map[recordName]string, len(names))
 	for _, name := range names {
-		resolvedIDs[name] = c.spellings.getStoredID(name)
+		resolvedIDs[name] = r.spellings.getStoredID(name)
 	}
 	names = slices.DeleteFunc(names, func(name recordName) bool { return resolvedIDs[name] != "" })
 	for batch := range slices.Chunk(names, lookupBatchSize) {
@@ -202,32 +225,42 @@ func (c *Client) lookUpSpellings(ctx context.Context, names []recordName) (map[r
 		for _, name := range batch {
 			input = append(input, name.site, name.prefix, name.id)
 		}
-		storedIDs, err := findSpellingsProcedure.Run(ctx, c.cluster, input, fencetx.WithSnapshot(), fencetx.WithMaxRetryAfter(maxRetryAfter))
+		storedIDs, err := r.findStoredIDs(ctx, input)
 		if err != nil {
 			return nil, err
 		}
 		for index, name := range batch {
 			resolvedIDs[name] = cmp.Or(storedIDs[index], NormalizeID(name.id))
 			if storedIDs[index] != "" && name.site != "" {
-				c.spellings.addStoredID(name, storedIDs[index])
+				r.spellings.addStoredID(name, storedIDs[index])
 			}
 		}
 	}
 	return resolvedIDs, nil
 }
 
-func (c *Client) resolveBookingID(ctx context.Context, bookingID string) (string, error) {
+func (r resolver) resolveBookingID(ctx context.Context, bookingID string) (string, error) {
 	ids := idSet{booking: Booking{ID: bookingID}}
-	err := c.resolveIDs(ctx, &ids)
+	err := r.resolveIDs(ctx, &ids)
 	return ids.booking.ID, err
 }
 
 // prepareBooking validates booking and resolves its IDs.
-func (c *Client) prepareBooking(ctx context.Context, booking Booking) (Booking, error) {
+func (r resolver) prepareBooking(ctx context.Context, booking Booking) (Booking, error) {
 	if err := booking.Validate(); err != nil {
 		return booking, err
 	}
 	ids := idSet{booking: booking}
-	err := c.resolveIDs(ctx, &ids)
+	err := r.resolveIDs(ctx, &ids)
 	return ids.booking, err
+}
+
+// prepareAdjustment validates an adjustment and resolves its IDs.
+func (r resolver) prepareAdjustment(ctx context.Context, adjustmentID string, changes []Item) (inventoryRequest, error) {
+	ids := idSet{inventory: inventoryRequest{id: adjustmentID, items: changes}}
+	err := ids.inventory.validateAdjustment()
+	if err == nil {
+		err = r.resolveIDs(ctx, &ids)
+	}
+	return ids.inventory, err
 }

@@ -2,6 +2,7 @@ package freight
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx"
@@ -10,40 +11,43 @@ import (
 // Booking reserves slots, holds berth windows and debits an account: all of them or none.
 type Booking struct {
 	// ID takes effect at most once, also after the booking is cancelled. A rejected ID stays rejected.
-	ID    string
-	Slots []SlotRequest
+	ID    string        `json:"id"`
+	Slots []SlotRequest `json:"slots,omitempty"`
 	// Berths are served in order: a window that an earlier request took is taken for a later one.
-	Berths []BerthRequest
+	Berths []BerthRequest `json:"berths,omitempty"`
 	// Payment is optional: the zero value debits nothing.
-	Payment Payment
+	Payment Payment `json:"payment,omitzero"`
 	// Metadata is the caller's own data, such as a customer reference. It is part of the content.
-	Metadata map[string]string
+	Metadata map[string]string `json:"metadata,omitempty"`
 	// SkipLocked treats a window under a hold as taken, where it would otherwise be a conflict.
 	// It is not part of the content that a repeat must match.
-	SkipLocked bool
+	SkipLocked bool `json:"skipLocked,omitempty"`
 }
 
 // SlotRequest reserves Count slots on a voyage.
 type SlotRequest struct {
-	Site, Voyage string
-	Count        int64
+	Site   string `json:"site"`
+	Voyage string `json:"voyage"`
+	Count  int64  `json:"count"`
 }
 
 // BerthRequest takes the first free window of Choices.
 type BerthRequest struct {
-	Choices []BerthWindow
+	Choices []BerthWindow `json:"choices"`
 }
 
 // BerthWindow is one non-negative time window of a berth.
 type BerthWindow struct {
-	Site, Berth string
-	Window      int64
+	Site   string `json:"site"`
+	Berth  string `json:"berth"`
+	Window int64  `json:"window"`
 }
 
 // Payment debits Amount from an account.
 type Payment struct {
-	Site, Account string
-	Amount        int64
+	Site    string `json:"site"`
+	Account string `json:"account"`
+	Amount  int64  `json:"amount"`
 }
 
 // Status is the state of a booking, a hold or an adjustment.
@@ -80,6 +84,19 @@ func (s Status) String() string {
 		return statusNames[s]
 	}
 	return fmt.Sprintf("status_%d", uint8(s))
+}
+
+// MarshalText returns the result of String.
+func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (s *Status) UnmarshalText(text []byte) error {
+	index := slices.Index(statusNames[:], string(text))
+	if index < 0 {
+		return newInvalidError("status %.64q is unknown", text)
+	}
+	*s = Status(index)
+	return nil
 }
 
 // Result is the answer to a request that concerns one booking, hold or adjustment.
@@ -195,9 +212,19 @@ func ParseKind(name string) (Kind, error) {
 	return 0, newInvalidError("kind %.64q is not voyage, berth or account", name)
 }
 
+// MarshalText returns the result of String.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText is ParseKind.
+func (k *Kind) UnmarshalText(text []byte) (err error) {
+	*k, err = ParseKind(string(text))
+	return err
+}
+
 // Item is an inventory record with its initial quantity (Load) or a signed amount (AdjustInventory).
 type Item struct {
-	Kind     Kind
-	Site, ID string
-	Quantity int64
+	Kind     Kind   `json:"kind"`
+	Site     string `json:"site"`
+	ID       string `json:"id"`
+	Quantity int64  `json:"quantity"`
 }

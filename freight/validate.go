@@ -3,6 +3,7 @@ package freight
 import (
 	"fmt"
 	"math"
+	"time"
 	"unicode/utf8"
 )
 
@@ -20,6 +21,8 @@ const (
 	MaxMetadataEntries = 32
 	// MaxMetadataBytes is the maximum total length of the keys and values of Booking.Metadata.
 	MaxMetadataBytes = 4096
+	// MaxReservationTimeout is the maximum timeout of Client.Reserve.
+	MaxReservationTimeout = 30 * 24 * time.Hour
 	// MaxRecords is the maximum number of entries of a Query, of an adjustment and of ReadBookings.
 	MaxRecords = 5000
 )

@@ -1,13 +1,17 @@
 package freightcli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/cli"
@@ -15,9 +19,9 @@ import (
 )
 
 type bookFlags struct {
-	id, payment   singleValue
-	slots, berths []string
-	skipLocked    bool
+	id, payment             singleValue
+	slots, berths, metadata []string
+	skipLocked              bool
 }
 
 // singleValue is a pflag.Value that refuses to be empty or repeated, because either would drop a value.
@@ -71,23 +75,10 @@ A rejection exits with code 6. After exit code 5, repeat the command with the sa
 		Args: cobra.MaximumNArgs(1),
 	}
 	remote := cli.AddRemoteFlags(command, requestTimeout)
-	var flags bookFlags
-	command.Flags().Var(&flags.id, "id", "booking `ID`, which takes effect at most once (default: random)")
-	command.Flags().StringArrayVar(&flags.slots, "slot", nil, "reserve `SITE:VOYAGE:COUNT`; repeatable")
-	command.Flags().StringArrayVar(&flags.berths, "berth", nil, "take the first free window of `SITE:BERTH:WINDOW[,...]`; repeatable")
-	command.Flags().Var(&flags.payment, "payment", "debit `SITE:ACCOUNT:AMOUNT`")
-	command.Flags().BoolVar(&flags.skipLocked, "skip-locked", false, "treat a window under a hold as taken, not as a conflict")
+	flags := addBookFlags(command, "booking `ID`, which takes effect at most once (default: random)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := &freightv1.BookRequest{Booking: &freightv1.Booking{}}
-		if len(arguments) == 1 {
-			if err := readRequest(command, arguments[0], request); err != nil {
-				return err
-			}
-			if request.Booking == nil {
-				return newUsageError(`%s has no field "booking"`, arguments[0])
-			}
-		}
-		if err := flags.applyTo(request.Booking); err != nil {
+		if err := flags.fillRequest(command, arguments, request); err != nil {
 			return err
 		}
 		return sendBooking(command, remote, request.Booking)
@@ -95,11 +86,63 @@ A rejection exits with code 6. After exit code 5, repeat the command with the sa
 	return command
 }
 
+// sendBooking calls Book and prints the response.
+func sendBooking(command *cobra.Command, remote *cli.Remote, booking *freightv1.Booking) error {
+	bookingID := selectID(&booking.Id, "", "bk-")
+	response, err := callService(command, remote, freightv1.FreightServiceClient.Book, &freightv1.BookRequest{Booking: booking}, true)
+	if err != nil {
+		return addRepeatAdvice(err, "id", bookingID)
+	}
+	return printAnswer(command, response, formatStatus(bookingID, response.Status, response.Berths))
+}
+
+func addBookFlags(command *cobra.Command, idUsage string) *bookFlags {
+	flags := &bookFlags{}
+	command.Flags().Var(&flags.id, "id", idUsage)
+	command.Flags().StringArrayVar(&flags.slots, "slot", nil, "reserve `SITE:VOYAGE:COUNT`; repeatable")
+	command.Flags().StringArrayVar(&flags.berths, "berth", nil, "take the first free window of `SITE:BERTH:WINDOW[,...]`; repeatable")
+	command.Flags().Var(&flags.payment, "payment", "debit `SITE:ACCOUNT:AMOUNT`")
+	command.Flags().StringArrayVar(&flags.metadata, "metadata", nil, "store `KEY=VALUE` with the booking; repeatable")
+	command.Flags().BoolVar(&flags.skipLocked, "skip-locked", false, "treat a window under a hold as taken, not as a conflict")
+	return flags
+}
+
+// bookingRequest is a request of Book, Reserve or Amend.
+type bookingRequest interface {
+	proto.Message
+	GetBooking() *freightv1.Booking
+}
+
+// fillRequest reads the file in arguments, if there is one, and adds the flags.
+func (f *bookFlags) fillRequest(command *cobra.Command, arguments []string, request bookingRequest) error {
+	if len(arguments) == 1 {
+		if err := readRequest(command, arguments[0], request); err != nil {
+			return err
+		}
+		if request.GetBooking() == nil {
+			return newUsageError(`%s has no field "booking"`, arguments[0])
+		}
+	}
+	return f.applyTo(request.GetBooking())
+}
+
+// selectID sets *field to flag or, if both are empty, to a random ID with prefix. It returns the result.
+func selectID(field *string, flag singleValue, prefix string) string {
+	*field = cmp.Or(string(flag), *field, prefix+rand.Text())
+	return *field
+}
+
 func (f *bookFlags) applyTo(booking *freightv1.Booking) error {
-	if f.id != "" {
-		booking.Id = string(f.id)
-	} else if booking.Id == "" {
-		booking.Id = "bk-" + rand.Text()
+	booking.Id = cmp.Or(string(f.id), booking.Id)
+	for _, entry := range f.metadata {
+		key, value, hasValue := strings.Cut(entry, "=")
+		if _, exists := booking.Metadata[key]; exists || !hasValue {
+			return newUsageError("--metadata %q repeats a key or does not have the form KEY=VALUE", entry)
+		}
+		if booking.Metadata == nil {
+			booking.Metadata = map[string]string{}
+		}
+		booking.Metadata[key] = value
 	}
 	booking.SkipLocked = booking.SkipLocked || f.skipLocked
 	for _, value := range f.slots {
@@ -133,33 +176,63 @@ func (f *bookFlags) applyTo(booking *freightv1.Booking) error {
 	return nil
 }
 
-// sendBooking calls Book and prints the response.
-func sendBooking(command *cobra.Command, remote *cli.Remote, booking *freightv1.Booking) error {
-	response, err := callService(command, remote, freightv1.FreightServiceClient.Book, &freightv1.BookRequest{Booking: booking}, true)
+// addRepeatAdvice names the flag with which a repeat resolves an unknown outcome.
+func addRepeatAdvice(err error, flag, id string) error {
 	if errors.Is(err, fencetx.ErrOutcomeUnknown) {
-		return fmt.Errorf("%w; repeat the command with --id %q to resolve it", err, booking.Id)
-	} else if err != nil {
+		return fmt.Errorf("%w; repeat the command with --%s %q to resolve it", err, flag, id)
+	}
+	return err
+}
+
+// bookingResponse is the response to a bookingRequest.
+type bookingResponse interface {
+	proto.Message
+	GetStatus() freightv1.BookingStatus
+	GetReason() string
+}
+
+// printAnswer prints response or text, and returns the error of a rejection.
+func printAnswer(command *cobra.Command, response bookingResponse, text string) error {
+	if err := cli.PrintResult(command, response, text); err != nil {
 		return err
 	}
-	if err := cli.PrintResult(command, response, formatStatus(booking.Id, response.Status, response.Berths)); err != nil {
-		return err
-	}
-	if response.Status == freightv1.BookingStatus_BOOKING_STATUS_REJECTED {
-		return cli.WithExitCode(errors.New(response.Reason), cli.ExitRejected)
+	if response.GetStatus() == freightv1.BookingStatus_BOOKING_STATUS_REJECTED {
+		return cli.WithExitCode(errors.New(response.GetReason()), cli.ExitRejected)
 	}
 	return nil
 }
 
+// formatContent returns the lines that get-booking --content adds.
+func formatContent(response *freightv1.GetBookingResponse) string {
+	booking := response.GetBooking()
+	var text strings.Builder
+	for _, slot := range booking.GetSlots() {
+		fmt.Fprintf(&text, "\n  voyage %s at %s: %d slots", slot.Voyage, slot.Site, slot.Count)
+	}
+	if payment := booking.GetPayment(); payment != nil {
+		fmt.Fprintf(&text, "\n  account %s at %s: amount %d", payment.Account, payment.Site, payment.Amount)
+	}
+	for _, key := range slices.Sorted(maps.Keys(booking.GetMetadata())) {
+		fmt.Fprintf(&text, "\n  metadata %q: %q", key, booking.Metadata[key])
+	}
+	return fmt.Sprintf("%s\n  revision %d", &text, response.Revision)
+}
+
 func newGetBookingCommand() *cobra.Command {
-	command := &cobra.Command{Use: "get-booking BOOKING_ID", Short: "Show a booking's status and berth windows", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "get-booking BOOKING_ID", Short: "Show a booking's status, berth windows and content", Args: cobra.ExactArgs(1)}
 	remote := cli.AddRemoteFlags(command, requestTimeout)
+	showsContent := command.Flags().Bool("content", false, "also print the slots, payment, metadata and revision, as --json does")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := &freightv1.GetBookingRequest{BookingId: arguments[0]}
 		response, err := callService(command, remote, freightv1.FreightServiceClient.GetBooking, request, false)
 		if err != nil {
 			return err
 		}
-		return cli.PrintResult(command, response, formatStatus(request.BookingId, response.Status, response.Berths))
+		text := formatStatus(request.BookingId, response.Status, response.Berths) + formatExpiry(response.Status, response.ExpiresAt)
+		if *showsContent {
+			text += formatContent(response)
+		}
+		return cli.PrintResult(command, response, text)
 	}
 	return command
 }

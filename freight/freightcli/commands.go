@@ -32,9 +32,10 @@ const requestTimeout = 15 * time.Second
 // statusPrefix starts the name of a booking status in the API.
 const statusPrefix = "BOOKING_STATUS_"
 
-// NewCommands returns the commands load, book, get-booking, cancel, quote and export.
+// NewCommands returns the freight commands.
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newLoadCommand(), newBookCommand(), newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newExportCommand()}
+	return []*cobra.Command{newLoadCommand(), newBookCommand(), newAmendCommand(), newReserveCommand(), newConfirmCommand(),
+		newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newExportCommand()}
 }
 
 // serviceMethod is a method expression of freightv1.FreightServiceClient.

@@ -62,6 +62,18 @@ func TestCommands(t *testing.T) {
 			`berth Pier,East window 5.*\n.*berth 1,2 window 5.*\n.*berth A:1,B window 5`},
 		{"quote --account C9", "", cli.ExitUsage, `--account "C9" does not have the form`},
 		{"quote", "", cli.ExitUsage, `names no record`},
+		{"load -", "kind,site,id,quantity\nvoyage,site-03,V3,3\n", 0, `1 created`},
+		{"reserve --id rs-1 --slot site-03:V3:1", "", cli.ExitUsage, `--expires-in is 0s`},
+		{"reserve --id rs-1 --slot site-03:V3:1 --expires-in 1h", "", 0, `^booking rs-1: reserved\n  expires at 2\S+Z\n$`},
+		{"amend --id rs-1 --slot site-03:V3:3 --metadata reference", "", cli.ExitUsage, `KEY=VALUE`},
+		{"amend --id rs-1 --slot site-03:V3:3 --metadata reference=a=b", "", 0, `^booking rs-1: reserved\n$`},
+		{"amend --json --id rs-1 --slot site-03:V3:4", "", cli.ExitRejected, `"REJECTION_CAUSE_SOLD_OUT", ?"site": ?"site-03", ?"id": ?"V3"`},
+		{"amend --amendment-id am-1 --id rs-1 --slot site-03:V3:4", "", cli.ExitRejected, `^amendment am-1: rejected\n`},
+		{"confirm rs-1", "", 0, `^booking rs-1: committed\n$`},
+		{"confirm --json rs-1", "", 0, `"isRepeat": ?true`},
+		{"get-booking --content rs-1", "", 0, `committed\n  voyage V3 at site-03: 3 slots\n  metadata "reference": "a=b"\n  revision 1\n$`},
+		{"cancel rs-1", "", 0, `cancelled`},
+		{"confirm rs-1", "", cli.ExitRejected, `^booking rs-1: cancelled\n`},
 	} {
 		root := cli.NewCommand("fencetx", application, cli.Options{})
 		root.AddCommand(freightcli.NewCommands()...)

@@ -78,10 +78,10 @@ func interceptRequest(next connect.UnaryFunc) connect.UnaryFunc {
 // isUndecided reports whether an earlier attempt of request may commit although this one has failed with err.
 func isUndecided(request any, err error) bool {
 	switch request.(type) {
-	case *freightv1.CancelRequest, *freightv1.AmendRequest, *freightv1.AdjustInventoryRequest:
+	case *freightv1.CancelRequest, *freightv1.ConfirmRequest, *freightv1.AmendRequest, *freightv1.AdjustInventoryRequest:
 		// Their ErrInvalidField may be an overflow, which depends on the record's quantity.
 		return !errors.Is(err, freight.ErrIDReused)
-	case *freightv1.BookRequest:
+	case *freightv1.BookRequest, *freightv1.ReserveRequest:
 		return !errors.Is(err, freight.ErrIDReused) && !errors.Is(err, freight.ErrInvalidField)
 	case *freightv1.CommitHoldRequest:
 		return !errors.Is(err, fencetx.ErrAborted) && !errors.Is(err, fencetx.ErrExpired)
@@ -115,6 +115,19 @@ func (s service) Amend(ctx context.Context, request *connect.Request[freightv1.A
 	return connect.NewResponse(&freightv1.AmendResponse{Status: statuses[result.Status], Berths: encodeWindows(result.Berths),
 		Reason: result.Reason, Rejection: encodeRejection(result.Rejection), IsRepeat: result.IsRepeat,
 		CommitTimestamp: int64(result.Timestamp), Revision: result.Revision}), err
+}
+
+func (s service) Reserve(ctx context.Context, request *connect.Request[freightv1.ReserveRequest]) (*connect.Response[freightv1.ReserveResponse], error) {
+	result, err := s.client.Reserve(ctx, DecodeBooking(request.Msg.Booking), time.Duration(request.Msg.TimeoutMs)*time.Millisecond)
+	return connect.NewResponse(&freightv1.ReserveResponse{Status: statuses[result.Status], Berths: encodeWindows(result.Berths),
+		Reason: result.Reason, Rejection: encodeRejection(result.Rejection), IsRepeat: result.IsRepeat,
+		CommitTimestamp: int64(result.Timestamp), ExpiresAt: encodeTime(result.ExpiresAt)}), err
+}
+
+func (s service) Confirm(ctx context.Context, request *connect.Request[freightv1.ConfirmRequest]) (*connect.Response[freightv1.ConfirmResponse], error) {
+	result, err := s.client.Confirm(ctx, request.Msg.BookingId)
+	return connect.NewResponse(&freightv1.ConfirmResponse{Status: statuses[result.Status], IsRepeat: result.IsRepeat,
+		CommitTimestamp: int64(result.Timestamp)}), err
 }
 
 func (s service) Cancel(ctx context.Context, request *connect.Request[freightv1.CancelRequest]) (*connect.Response[freightv1.CancelResponse], error) {

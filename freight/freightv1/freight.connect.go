@@ -41,6 +41,10 @@ const (
 	FreightServiceCancelProcedure = "/fencetx.freight.v1.FreightService/Cancel"
 	// FreightServiceAmendProcedure is the fully-qualified name of the FreightService's Amend RPC.
 	FreightServiceAmendProcedure = "/fencetx.freight.v1.FreightService/Amend"
+	// FreightServiceReserveProcedure is the fully-qualified name of the FreightService's Reserve RPC.
+	FreightServiceReserveProcedure = "/fencetx.freight.v1.FreightService/Reserve"
+	// FreightServiceConfirmProcedure is the fully-qualified name of the FreightService's Confirm RPC.
+	FreightServiceConfirmProcedure = "/fencetx.freight.v1.FreightService/Confirm"
 	// FreightServiceQuoteProcedure is the fully-qualified name of the FreightService's Quote RPC.
 	FreightServiceQuoteProcedure = "/fencetx.freight.v1.FreightService/Quote"
 	// FreightServiceHoldProcedure is the fully-qualified name of the FreightService's Hold RPC.
@@ -71,6 +75,10 @@ type FreightServiceClient interface {
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
 	// Amend replaces a booking's content atomically, at most once for an amendment ID. Repeat it as Book.
 	Amend(context.Context, *connect.Request[AmendRequest]) (*connect.Response[AmendResponse], error)
+	// Reserve is Book for a booking that the cluster cancels unless it is confirmed in time. It needs no renewal.
+	Reserve(context.Context, *connect.Request[ReserveRequest]) (*connect.Response[ReserveResponse], error)
+	// Confirm makes a reservation permanent, unless it has expired or was cancelled.
+	Confirm(context.Context, *connect.Request[ConfirmRequest]) (*connect.Response[ConfirmResponse], error)
 	// Quote reads records from one consistent, committed state.
 	Quote(context.Context, *connect.Request[QuoteRequest]) (*connect.Response[QuoteResponse], error)
 	// Hold runs a booking in an open transaction that the called node's site coordinates.
@@ -120,6 +128,18 @@ func NewFreightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(freightServiceMethods.ByName("Amend")),
 			connect.WithClientOptions(opts...),
 		),
+		reserve: connect.NewClient[ReserveRequest, ReserveResponse](
+			httpClient,
+			baseURL+FreightServiceReserveProcedure,
+			connect.WithSchema(freightServiceMethods.ByName("Reserve")),
+			connect.WithClientOptions(opts...),
+		),
+		confirm: connect.NewClient[ConfirmRequest, ConfirmResponse](
+			httpClient,
+			baseURL+FreightServiceConfirmProcedure,
+			connect.WithSchema(freightServiceMethods.ByName("Confirm")),
+			connect.WithClientOptions(opts...),
+		),
 		quote: connect.NewClient[QuoteRequest, QuoteResponse](
 			httpClient,
 			baseURL+FreightServiceQuoteProcedure,
@@ -165,6 +185,8 @@ type freightServiceClient struct {
 	getBooking      *connect.Client[GetBookingRequest, GetBookingResponse]
 	cancel          *connect.Client[CancelRequest, CancelResponse]
 	amend           *connect.Client[AmendRequest, AmendResponse]
+	reserve         *connect.Client[ReserveRequest, ReserveResponse]
+	confirm         *connect.Client[ConfirmRequest, ConfirmResponse]
 	quote           *connect.Client[QuoteRequest, QuoteResponse]
 	hold            *connect.Client[HoldRequest, HoldResponse]
 	keepAlive       *connect.Client[KeepAliveRequest, KeepAliveResponse]
@@ -191,6 +213,16 @@ func (c *freightServiceClient) Cancel(ctx context.Context, req *connect.Request[
 // Amend calls fencetx.freight.v1.FreightService.Amend.
 func (c *freightServiceClient) Amend(ctx context.Context, req *connect.Request[AmendRequest]) (*connect.Response[AmendResponse], error) {
 	return c.amend.CallUnary(ctx, req)
+}
+
+// Reserve calls fencetx.freight.v1.FreightService.Reserve.
+func (c *freightServiceClient) Reserve(ctx context.Context, req *connect.Request[ReserveRequest]) (*connect.Response[ReserveResponse], error) {
+	return c.reserve.CallUnary(ctx, req)
+}
+
+// Confirm calls fencetx.freight.v1.FreightService.Confirm.
+func (c *freightServiceClient) Confirm(ctx context.Context, req *connect.Request[ConfirmRequest]) (*connect.Response[ConfirmResponse], error) {
+	return c.confirm.CallUnary(ctx, req)
 }
 
 // Quote calls fencetx.freight.v1.FreightService.Quote.
@@ -235,6 +267,10 @@ type FreightServiceHandler interface {
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
 	// Amend replaces a booking's content atomically, at most once for an amendment ID. Repeat it as Book.
 	Amend(context.Context, *connect.Request[AmendRequest]) (*connect.Response[AmendResponse], error)
+	// Reserve is Book for a booking that the cluster cancels unless it is confirmed in time. It needs no renewal.
+	Reserve(context.Context, *connect.Request[ReserveRequest]) (*connect.Response[ReserveResponse], error)
+	// Confirm makes a reservation permanent, unless it has expired or was cancelled.
+	Confirm(context.Context, *connect.Request[ConfirmRequest]) (*connect.Response[ConfirmResponse], error)
 	// Quote reads records from one consistent, committed state.
 	Quote(context.Context, *connect.Request[QuoteRequest]) (*connect.Response[QuoteResponse], error)
 	// Hold runs a booking in an open transaction that the called node's site coordinates.
@@ -278,6 +314,18 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 		FreightServiceAmendProcedure,
 		svc.Amend,
 		connect.WithSchema(freightServiceMethods.ByName("Amend")),
+		connect.WithHandlerOptions(opts...),
+	)
+	freightServiceReserveHandler := connect.NewUnaryHandler(
+		FreightServiceReserveProcedure,
+		svc.Reserve,
+		connect.WithSchema(freightServiceMethods.ByName("Reserve")),
+		connect.WithHandlerOptions(opts...),
+	)
+	freightServiceConfirmHandler := connect.NewUnaryHandler(
+		FreightServiceConfirmProcedure,
+		svc.Confirm,
+		connect.WithSchema(freightServiceMethods.ByName("Confirm")),
 		connect.WithHandlerOptions(opts...),
 	)
 	freightServiceQuoteHandler := connect.NewUnaryHandler(
@@ -326,6 +374,10 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 			freightServiceCancelHandler.ServeHTTP(w, r)
 		case FreightServiceAmendProcedure:
 			freightServiceAmendHandler.ServeHTTP(w, r)
+		case FreightServiceReserveProcedure:
+			freightServiceReserveHandler.ServeHTTP(w, r)
+		case FreightServiceConfirmProcedure:
+			freightServiceConfirmHandler.ServeHTTP(w, r)
 		case FreightServiceQuoteProcedure:
 			freightServiceQuoteHandler.ServeHTTP(w, r)
 		case FreightServiceHoldProcedure:
@@ -361,6 +413,14 @@ func (UnimplementedFreightServiceHandler) Cancel(context.Context, *connect.Reque
 
 func (UnimplementedFreightServiceHandler) Amend(context.Context, *connect.Request[AmendRequest]) (*connect.Response[AmendResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.Amend is not implemented"))
+}
+
+func (UnimplementedFreightServiceHandler) Reserve(context.Context, *connect.Request[ReserveRequest]) (*connect.Response[ReserveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.Reserve is not implemented"))
+}
+
+func (UnimplementedFreightServiceHandler) Confirm(context.Context, *connect.Request[ConfirmRequest]) (*connect.Response[ConfirmResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.Confirm is not implemented"))
 }
 
 func (UnimplementedFreightServiceHandler) Quote(context.Context, *connect.Request[QuoteRequest]) (*connect.Response[QuoteResponse], error) {

@@ -956,6 +956,258 @@ func (x *AmendResponse) GetRevision() int64 {
 	return 0
 }
 
+type ReserveRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Booking *Booking               `protobuf:"bytes,1,opt,name=booking,proto3" json:"booking,omitempty"`
+	// From 1 to 2,592,000,000, which is 30 days. A repeat keeps the first deadline.
+	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRequest) Reset() {
+	*x = ReserveRequest{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRequest) ProtoMessage() {}
+
+func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReserveRequest) GetBooking() *Booking {
+	if x != nil {
+		return x.Booking
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type ReserveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// RESERVED, REJECTED or, for a repeat, the current status.
+	Status          BookingStatus  `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
+	Berths          []*BerthWindow `protobuf:"bytes,2,rep,name=berths,proto3" json:"berths,omitempty"`
+	Reason          string         `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	CommitTimestamp int64          `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	Rejection       *Rejection     `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	IsRepeat        bool           `protobuf:"varint,6,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	// The deadline for Confirm.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveResponse) Reset() {
+	*x = ReserveResponse{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveResponse) ProtoMessage() {}
+
+func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
+func (*ReserveResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReserveResponse) GetStatus() BookingStatus {
+	if x != nil {
+		return x.Status
+	}
+	return BookingStatus_BOOKING_STATUS_UNSPECIFIED
+}
+
+func (x *ReserveResponse) GetBerths() []*BerthWindow {
+	if x != nil {
+		return x.Berths
+	}
+	return nil
+}
+
+func (x *ReserveResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ReserveResponse) GetCommitTimestamp() int64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *ReserveResponse) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+func (x *ReserveResponse) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
+func (x *ReserveResponse) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+type ConfirmRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BookingId     string                 `protobuf:"bytes,1,opt,name=booking_id,json=bookingId,proto3" json:"booking_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRequest) Reset() {
+	*x = ConfirmRequest{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRequest) ProtoMessage() {}
+
+func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConfirmRequest) GetBookingId() string {
+	if x != nil {
+		return x.BookingId
+	}
+	return ""
+}
+
+type ConfirmResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// COMMITTED, also for a repeat, EXPIRED or CANCELLED.
+	Status          BookingStatus `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
+	CommitTimestamp int64         `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	IsRepeat        bool          `protobuf:"varint,3,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ConfirmResponse) Reset() {
+	*x = ConfirmResponse{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmResponse) ProtoMessage() {}
+
+func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ConfirmResponse) GetStatus() BookingStatus {
+	if x != nil {
+		return x.Status
+	}
+	return BookingStatus_BOOKING_STATUS_UNSPECIFIED
+}
+
+func (x *ConfirmResponse) GetCommitTimestamp() int64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *ConfirmResponse) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
 type CancelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BookingId     string                 `protobuf:"bytes,1,opt,name=booking_id,json=bookingId,proto3" json:"booking_id,omitempty"`
@@ -965,7 +1217,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[12]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1229,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[12]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1242,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{12}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelRequest) GetBookingId() string {
@@ -1002,7 +1254,7 @@ func (x *CancelRequest) GetBookingId() string {
 
 type CancelResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// CANCELLED, also for a repeat.
+	// CANCELLED, also for a repeat, or EXPIRED for a reservation that has expired.
 	Status          BookingStatus `protobuf:"varint,1,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
 	CommitTimestamp int64         `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	IsRepeat        bool          `protobuf:"varint,3,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
@@ -1012,7 +1264,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[13]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1276,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[13]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1289,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{13}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelResponse) GetStatus() BookingStatus {
@@ -1073,7 +1325,7 @@ type VoyageQuote struct {
 
 func (x *VoyageQuote) Reset() {
 	*x = VoyageQuote{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[14]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1337,7 @@ func (x *VoyageQuote) String() string {
 func (*VoyageQuote) ProtoMessage() {}
 
 func (x *VoyageQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[14]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1350,7 @@ func (x *VoyageQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoyageQuote.ProtoReflect.Descriptor instead.
 func (*VoyageQuote) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{14}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VoyageQuote) GetSite() string {
@@ -1135,7 +1387,7 @@ type BerthQuote struct {
 
 func (x *BerthQuote) Reset() {
 	*x = BerthQuote{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[15]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1399,7 @@ func (x *BerthQuote) String() string {
 func (*BerthQuote) ProtoMessage() {}
 
 func (x *BerthQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[15]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1412,7 @@ func (x *BerthQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BerthQuote.ProtoReflect.Descriptor instead.
 func (*BerthQuote) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BerthQuote) GetSite() string {
@@ -1203,7 +1455,7 @@ type AccountQuote struct {
 
 func (x *AccountQuote) Reset() {
 	*x = AccountQuote{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[16]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1467,7 @@ func (x *AccountQuote) String() string {
 func (*AccountQuote) ProtoMessage() {}
 
 func (x *AccountQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[16]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1480,7 @@ func (x *AccountQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountQuote.ProtoReflect.Descriptor instead.
 func (*AccountQuote) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccountQuote) GetSite() string {
@@ -1268,7 +1520,7 @@ type QuoteRequest struct {
 
 func (x *QuoteRequest) Reset() {
 	*x = QuoteRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[17]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1532,7 @@ func (x *QuoteRequest) String() string {
 func (*QuoteRequest) ProtoMessage() {}
 
 func (x *QuoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[17]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1545,7 @@ func (x *QuoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteRequest.ProtoReflect.Descriptor instead.
 func (*QuoteRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QuoteRequest) GetVoyages() []*VoyageQuote {
@@ -1345,7 +1597,7 @@ type QuoteResponse struct {
 
 func (x *QuoteResponse) Reset() {
 	*x = QuoteResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[18]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1609,7 @@ func (x *QuoteResponse) String() string {
 func (*QuoteResponse) ProtoMessage() {}
 
 func (x *QuoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[18]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1622,7 @@ func (x *QuoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteResponse.ProtoReflect.Descriptor instead.
 func (*QuoteResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *QuoteResponse) GetVoyages() []*VoyageQuote {
@@ -1410,7 +1662,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[19]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1674,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[19]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1687,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldRequest) GetBooking() *Booking {
@@ -1461,7 +1713,7 @@ type HoldResponse struct {
 
 func (x *HoldResponse) Reset() {
 	*x = HoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[20]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1725,7 @@ func (x *HoldResponse) String() string {
 func (*HoldResponse) ProtoMessage() {}
 
 func (x *HoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[20]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1738,7 @@ func (x *HoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
 func (*HoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HoldResponse) GetStatus() BookingStatus {
@@ -1540,7 +1792,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[21]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1804,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[21]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1817,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeepAliveRequest) GetHoldIds() []string {
@@ -1588,7 +1840,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[22]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1852,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[22]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1865,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeepAliveResponse) GetEnded() []*HoldState {
@@ -1643,7 +1895,7 @@ type HoldState struct {
 
 func (x *HoldState) Reset() {
 	*x = HoldState{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[23]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1907,7 @@ func (x *HoldState) String() string {
 func (*HoldState) ProtoMessage() {}
 
 func (x *HoldState) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[23]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1920,7 @@ func (x *HoldState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldState.ProtoReflect.Descriptor instead.
 func (*HoldState) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HoldState) GetHoldId() string {
@@ -1701,7 +1953,7 @@ type CommitHoldRequest struct {
 
 func (x *CommitHoldRequest) Reset() {
 	*x = CommitHoldRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1965,7 @@ func (x *CommitHoldRequest) String() string {
 func (*CommitHoldRequest) ProtoMessage() {}
 
 func (x *CommitHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1978,7 @@ func (x *CommitHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHoldRequest.ProtoReflect.Descriptor instead.
 func (*CommitHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitHoldRequest) GetHoldId() string {
@@ -1747,7 +1999,7 @@ type CommitHoldResponse struct {
 
 func (x *CommitHoldResponse) Reset() {
 	*x = CommitHoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +2011,7 @@ func (x *CommitHoldResponse) String() string {
 func (*CommitHoldResponse) ProtoMessage() {}
 
 func (x *CommitHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +2024,7 @@ func (x *CommitHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHoldResponse.ProtoReflect.Descriptor instead.
 func (*CommitHoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitHoldResponse) GetStatus() BookingStatus {
@@ -1798,7 +2050,7 @@ type AbortHoldRequest struct {
 
 func (x *AbortHoldRequest) Reset() {
 	*x = AbortHoldRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2062,7 @@ func (x *AbortHoldRequest) String() string {
 func (*AbortHoldRequest) ProtoMessage() {}
 
 func (x *AbortHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2075,7 @@ func (x *AbortHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortHoldRequest.ProtoReflect.Descriptor instead.
 func (*AbortHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AbortHoldRequest) GetHoldId() string {
@@ -1843,7 +2095,7 @@ type AbortHoldResponse struct {
 
 func (x *AbortHoldResponse) Reset() {
 	*x = AbortHoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2107,7 @@ func (x *AbortHoldResponse) String() string {
 func (*AbortHoldResponse) ProtoMessage() {}
 
 func (x *AbortHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2120,7 @@ func (x *AbortHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortHoldResponse.ProtoReflect.Descriptor instead.
 func (*AbortHoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AbortHoldResponse) GetStatus() BookingStatus {
@@ -1893,7 +2145,7 @@ type InventoryChange struct {
 
 func (x *InventoryChange) Reset() {
 	*x = InventoryChange{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2157,7 @@ func (x *InventoryChange) String() string {
 func (*InventoryChange) ProtoMessage() {}
 
 func (x *InventoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2170,7 @@ func (x *InventoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryChange.ProtoReflect.Descriptor instead.
 func (*InventoryChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InventoryChange) GetKind() string {
@@ -1960,7 +2212,7 @@ type AdjustInventoryRequest struct {
 
 func (x *AdjustInventoryRequest) Reset() {
 	*x = AdjustInventoryRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2224,7 @@ func (x *AdjustInventoryRequest) String() string {
 func (*AdjustInventoryRequest) ProtoMessage() {}
 
 func (x *AdjustInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2237,7 @@ func (x *AdjustInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustInventoryRequest.ProtoReflect.Descriptor instead.
 func (*AdjustInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AdjustInventoryRequest) GetId() string {
@@ -2016,7 +2268,7 @@ type AdjustInventoryResponse struct {
 
 func (x *AdjustInventoryResponse) Reset() {
 	*x = AdjustInventoryResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2280,7 @@ func (x *AdjustInventoryResponse) String() string {
 func (*AdjustInventoryResponse) ProtoMessage() {}
 
 func (x *AdjustInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2293,7 @@ func (x *AdjustInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustInventoryResponse.ProtoReflect.Descriptor instead.
 func (*AdjustInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AdjustInventoryResponse) GetStatus() BookingStatus {
@@ -2145,7 +2397,27 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\x12;\n" +
 	"\trejection\x18\x05 \x01(\v2\x1d.fencetx.freight.v1.RejectionR\trejection\x12\x1b\n" +
 	"\tis_repeat\x18\x06 \x01(\bR\bisRepeat\x12\x1a\n" +
-	"\brevision\x18\a \x01(\x03R\brevision\".\n" +
+	"\brevision\x18\a \x01(\x03R\brevision\"f\n" +
+	"\x0eReserveRequest\x125\n" +
+	"\abooking\x18\x01 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xdd\x02\n" +
+	"\x0fReserveResponse\x129\n" +
+	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x127\n" +
+	"\x06berths\x18\x02 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\x12;\n" +
+	"\trejection\x18\x05 \x01(\v2\x1d.fencetx.freight.v1.RejectionR\trejection\x12\x1b\n" +
+	"\tis_repeat\x18\x06 \x01(\bR\bisRepeat\x129\n" +
+	"\n" +
+	"expires_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"/\n" +
+	"\x0eConfirmRequest\x12\x1d\n" +
+	"\n" +
+	"booking_id\x18\x01 \x01(\tR\tbookingId\"\x94\x01\n" +
+	"\x0fConfirmResponse\x129\n" +
+	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x12)\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x03R\x0fcommitTimestamp\x12\x1b\n" +
+	"\tis_repeat\x18\x03 \x01(\bR\bisRepeat\".\n" +
 	"\rCancelRequest\x12\x1d\n" +
 	"\n" +
 	"booking_id\x18\x01 \x01(\tR\tbookingId\"\x93\x01\n" +
@@ -2236,13 +2508,15 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\x18REJECTION_CAUSE_SOLD_OUT\x10\x01\x12&\n" +
 	"\"REJECTION_CAUSE_INSUFFICIENT_FUNDS\x10\x02\x12 \n" +
 	"\x1cREJECTION_CAUSE_BERTHS_TAKEN\x10\x03\x12!\n" +
-	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x042\xed\x06\n" +
+	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x042\x95\b\n" +
 	"\x0eFreightService\x12I\n" +
 	"\x04Book\x12\x1f.fencetx.freight.v1.BookRequest\x1a .fencetx.freight.v1.BookResponse\x12[\n" +
 	"\n" +
 	"GetBooking\x12%.fencetx.freight.v1.GetBookingRequest\x1a&.fencetx.freight.v1.GetBookingResponse\x12O\n" +
 	"\x06Cancel\x12!.fencetx.freight.v1.CancelRequest\x1a\".fencetx.freight.v1.CancelResponse\x12L\n" +
-	"\x05Amend\x12 .fencetx.freight.v1.AmendRequest\x1a!.fencetx.freight.v1.AmendResponse\x12L\n" +
+	"\x05Amend\x12 .fencetx.freight.v1.AmendRequest\x1a!.fencetx.freight.v1.AmendResponse\x12R\n" +
+	"\aReserve\x12\".fencetx.freight.v1.ReserveRequest\x1a#.fencetx.freight.v1.ReserveResponse\x12R\n" +
+	"\aConfirm\x12\".fencetx.freight.v1.ConfirmRequest\x1a#.fencetx.freight.v1.ConfirmResponse\x12L\n" +
 	"\x05Quote\x12 .fencetx.freight.v1.QuoteRequest\x1a!.fencetx.freight.v1.QuoteResponse\x12I\n" +
 	"\x04Hold\x12\x1f.fencetx.freight.v1.HoldRequest\x1a .fencetx.freight.v1.HoldResponse\x12X\n" +
 	"\tKeepAlive\x12$.fencetx.freight.v1.KeepAliveRequest\x1a%.fencetx.freight.v1.KeepAliveResponse\x12[\n" +
@@ -2264,7 +2538,7 @@ func file_fencetx_freight_v1_freight_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_freight_v1_freight_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(BookingStatus)(0),              // 0: fencetx.freight.v1.BookingStatus
 	(RejectionCause)(0),             // 1: fencetx.freight.v1.RejectionCause
@@ -2280,34 +2554,38 @@ var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(*GetBookingResponse)(nil),      // 11: fencetx.freight.v1.GetBookingResponse
 	(*AmendRequest)(nil),            // 12: fencetx.freight.v1.AmendRequest
 	(*AmendResponse)(nil),           // 13: fencetx.freight.v1.AmendResponse
-	(*CancelRequest)(nil),           // 14: fencetx.freight.v1.CancelRequest
-	(*CancelResponse)(nil),          // 15: fencetx.freight.v1.CancelResponse
-	(*VoyageQuote)(nil),             // 16: fencetx.freight.v1.VoyageQuote
-	(*BerthQuote)(nil),              // 17: fencetx.freight.v1.BerthQuote
-	(*AccountQuote)(nil),            // 18: fencetx.freight.v1.AccountQuote
-	(*QuoteRequest)(nil),            // 19: fencetx.freight.v1.QuoteRequest
-	(*QuoteResponse)(nil),           // 20: fencetx.freight.v1.QuoteResponse
-	(*HoldRequest)(nil),             // 21: fencetx.freight.v1.HoldRequest
-	(*HoldResponse)(nil),            // 22: fencetx.freight.v1.HoldResponse
-	(*KeepAliveRequest)(nil),        // 23: fencetx.freight.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),       // 24: fencetx.freight.v1.KeepAliveResponse
-	(*HoldState)(nil),               // 25: fencetx.freight.v1.HoldState
-	(*CommitHoldRequest)(nil),       // 26: fencetx.freight.v1.CommitHoldRequest
-	(*CommitHoldResponse)(nil),      // 27: fencetx.freight.v1.CommitHoldResponse
-	(*AbortHoldRequest)(nil),        // 28: fencetx.freight.v1.AbortHoldRequest
-	(*AbortHoldResponse)(nil),       // 29: fencetx.freight.v1.AbortHoldResponse
-	(*InventoryChange)(nil),         // 30: fencetx.freight.v1.InventoryChange
-	(*AdjustInventoryRequest)(nil),  // 31: fencetx.freight.v1.AdjustInventoryRequest
-	(*AdjustInventoryResponse)(nil), // 32: fencetx.freight.v1.AdjustInventoryResponse
-	nil,                             // 33: fencetx.freight.v1.Booking.MetadataEntry
-	(*timestamppb.Timestamp)(nil),   // 34: google.protobuf.Timestamp
+	(*ReserveRequest)(nil),          // 14: fencetx.freight.v1.ReserveRequest
+	(*ReserveResponse)(nil),         // 15: fencetx.freight.v1.ReserveResponse
+	(*ConfirmRequest)(nil),          // 16: fencetx.freight.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),         // 17: fencetx.freight.v1.ConfirmResponse
+	(*CancelRequest)(nil),           // 18: fencetx.freight.v1.CancelRequest
+	(*CancelResponse)(nil),          // 19: fencetx.freight.v1.CancelResponse
+	(*VoyageQuote)(nil),             // 20: fencetx.freight.v1.VoyageQuote
+	(*BerthQuote)(nil),              // 21: fencetx.freight.v1.BerthQuote
+	(*AccountQuote)(nil),            // 22: fencetx.freight.v1.AccountQuote
+	(*QuoteRequest)(nil),            // 23: fencetx.freight.v1.QuoteRequest
+	(*QuoteResponse)(nil),           // 24: fencetx.freight.v1.QuoteResponse
+	(*HoldRequest)(nil),             // 25: fencetx.freight.v1.HoldRequest
+	(*HoldResponse)(nil),            // 26: fencetx.freight.v1.HoldResponse
+	(*KeepAliveRequest)(nil),        // 27: fencetx.freight.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),       // 28: fencetx.freight.v1.KeepAliveResponse
+	(*HoldState)(nil),               // 29: fencetx.freight.v1.HoldState
+	(*CommitHoldRequest)(nil),       // 30: fencetx.freight.v1.CommitHoldRequest
+	(*CommitHoldResponse)(nil),      // 31: fencetx.freight.v1.CommitHoldResponse
+	(*AbortHoldRequest)(nil),        // 32: fencetx.freight.v1.AbortHoldRequest
+	(*AbortHoldResponse)(nil),       // 33: fencetx.freight.v1.AbortHoldResponse
+	(*InventoryChange)(nil),         // 34: fencetx.freight.v1.InventoryChange
+	(*AdjustInventoryRequest)(nil),  // 35: fencetx.freight.v1.AdjustInventoryRequest
+	(*AdjustInventoryResponse)(nil), // 36: fencetx.freight.v1.AdjustInventoryResponse
+	nil,                             // 37: fencetx.freight.v1.Booking.MetadataEntry
+	(*timestamppb.Timestamp)(nil),   // 38: google.protobuf.Timestamp
 }
 var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	1,  // 0: fencetx.freight.v1.Rejection.cause:type_name -> fencetx.freight.v1.RejectionCause
 	4,  // 1: fencetx.freight.v1.Booking.slots:type_name -> fencetx.freight.v1.SlotRequest
 	5,  // 2: fencetx.freight.v1.Booking.berths:type_name -> fencetx.freight.v1.BerthRequest
 	7,  // 3: fencetx.freight.v1.Booking.payment:type_name -> fencetx.freight.v1.Payment
-	33, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
+	37, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
 	6,  // 5: fencetx.freight.v1.BerthRequest.choices:type_name -> fencetx.freight.v1.BerthWindow
 	3,  // 6: fencetx.freight.v1.BookRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 7: fencetx.freight.v1.BookResponse.status:type_name -> fencetx.freight.v1.BookingStatus
@@ -2316,55 +2594,65 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	0,  // 10: fencetx.freight.v1.GetBookingResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	6,  // 11: fencetx.freight.v1.GetBookingResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
 	3,  // 12: fencetx.freight.v1.GetBookingResponse.booking:type_name -> fencetx.freight.v1.Booking
-	34, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
+	38, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
 	3,  // 14: fencetx.freight.v1.AmendRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 15: fencetx.freight.v1.AmendResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	6,  // 16: fencetx.freight.v1.AmendResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
 	2,  // 17: fencetx.freight.v1.AmendResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	0,  // 18: fencetx.freight.v1.CancelResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	16, // 19: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
-	17, // 20: fencetx.freight.v1.QuoteRequest.berths:type_name -> fencetx.freight.v1.BerthQuote
-	18, // 21: fencetx.freight.v1.QuoteRequest.accounts:type_name -> fencetx.freight.v1.AccountQuote
-	16, // 22: fencetx.freight.v1.QuoteResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
-	17, // 23: fencetx.freight.v1.QuoteResponse.berths:type_name -> fencetx.freight.v1.BerthQuote
-	18, // 24: fencetx.freight.v1.QuoteResponse.accounts:type_name -> fencetx.freight.v1.AccountQuote
-	3,  // 25: fencetx.freight.v1.HoldRequest.booking:type_name -> fencetx.freight.v1.Booking
-	0,  // 26: fencetx.freight.v1.HoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	6,  // 27: fencetx.freight.v1.HoldResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	2,  // 28: fencetx.freight.v1.HoldResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	25, // 29: fencetx.freight.v1.KeepAliveResponse.ended:type_name -> fencetx.freight.v1.HoldState
-	25, // 30: fencetx.freight.v1.KeepAliveResponse.unreachable:type_name -> fencetx.freight.v1.HoldState
-	0,  // 31: fencetx.freight.v1.HoldState.status:type_name -> fencetx.freight.v1.BookingStatus
-	0,  // 32: fencetx.freight.v1.CommitHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	0,  // 33: fencetx.freight.v1.AbortHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	30, // 34: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
-	0,  // 35: fencetx.freight.v1.AdjustInventoryResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	2,  // 36: fencetx.freight.v1.AdjustInventoryResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	8,  // 37: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
-	10, // 38: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
-	14, // 39: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
-	12, // 40: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
-	19, // 41: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
-	21, // 42: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
-	23, // 43: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
-	26, // 44: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
-	28, // 45: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
-	31, // 46: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
-	9,  // 47: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
-	11, // 48: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
-	15, // 49: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
-	13, // 50: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
-	20, // 51: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
-	22, // 52: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
-	24, // 53: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
-	27, // 54: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
-	29, // 55: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
-	32, // 56: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
-	47, // [47:57] is the sub-list for method output_type
-	37, // [37:47] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	3,  // 18: fencetx.freight.v1.ReserveRequest.booking:type_name -> fencetx.freight.v1.Booking
+	0,  // 19: fencetx.freight.v1.ReserveResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	6,  // 20: fencetx.freight.v1.ReserveResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	2,  // 21: fencetx.freight.v1.ReserveResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	38, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
+	0,  // 23: fencetx.freight.v1.ConfirmResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	0,  // 24: fencetx.freight.v1.CancelResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	20, // 25: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
+	21, // 26: fencetx.freight.v1.QuoteRequest.berths:type_name -> fencetx.freight.v1.BerthQuote
+	22, // 27: fencetx.freight.v1.QuoteRequest.accounts:type_name -> fencetx.freight.v1.AccountQuote
+	20, // 28: fencetx.freight.v1.QuoteResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
+	21, // 29: fencetx.freight.v1.QuoteResponse.berths:type_name -> fencetx.freight.v1.BerthQuote
+	22, // 30: fencetx.freight.v1.QuoteResponse.accounts:type_name -> fencetx.freight.v1.AccountQuote
+	3,  // 31: fencetx.freight.v1.HoldRequest.booking:type_name -> fencetx.freight.v1.Booking
+	0,  // 32: fencetx.freight.v1.HoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	6,  // 33: fencetx.freight.v1.HoldResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	2,  // 34: fencetx.freight.v1.HoldResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	29, // 35: fencetx.freight.v1.KeepAliveResponse.ended:type_name -> fencetx.freight.v1.HoldState
+	29, // 36: fencetx.freight.v1.KeepAliveResponse.unreachable:type_name -> fencetx.freight.v1.HoldState
+	0,  // 37: fencetx.freight.v1.HoldState.status:type_name -> fencetx.freight.v1.BookingStatus
+	0,  // 38: fencetx.freight.v1.CommitHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	0,  // 39: fencetx.freight.v1.AbortHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	34, // 40: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
+	0,  // 41: fencetx.freight.v1.AdjustInventoryResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	2,  // 42: fencetx.freight.v1.AdjustInventoryResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	8,  // 43: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
+	10, // 44: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
+	18, // 45: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
+	12, // 46: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
+	14, // 47: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
+	16, // 48: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
+	23, // 49: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
+	25, // 50: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
+	27, // 51: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
+	30, // 52: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
+	32, // 53: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
+	35, // 54: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
+	9,  // 55: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
+	11, // 56: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
+	19, // 57: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
+	13, // 58: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
+	15, // 59: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
+	17, // 60: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
+	24, // 61: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
+	26, // 62: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
+	28, // 63: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
+	31, // 64: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
+	33, // 65: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
+	36, // 66: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
+	55, // [55:67] is the sub-list for method output_type
+	43, // [43:55] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_freight_v1_freight_proto_init() }
@@ -2373,15 +2661,15 @@ func file_fencetx_freight_v1_freight_proto_init() {
 		return
 	}
 	file_fencetx_freight_v1_freight_proto_msgTypes[0].OneofWrappers = []any{}
-	file_fencetx_freight_v1_freight_proto_msgTypes[14].OneofWrappers = []any{}
-	file_fencetx_freight_v1_freight_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fencetx_freight_v1_freight_proto_msgTypes[18].OneofWrappers = []any{}
+	file_fencetx_freight_v1_freight_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_freight_v1_freight_proto_rawDesc), len(file_fencetx_freight_v1_freight_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,6 +15,8 @@ const (
 	SpaceSystem
 	// SpaceMetadata has records about the cluster itself. They are placed like global ones, and no backup has them.
 	SpaceMetadata
+	// SpaceTimer has the durable timers, which are placed like global records. NewTimerKey returns their keys.
+	SpaceTimer
 	// SpaceCount is the number of spaces.
 	SpaceCount
 )

@@ -38,6 +38,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/server/grpcport"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
+	"github.com/galloway-freight/fencetx/internal/server/timerservice"
 	"github.com/galloway-freight/fencetx/internal/storage/datadir"
 	"github.com/galloway-freight/fencetx/internal/transport"
 )
@@ -60,6 +61,7 @@ type Server struct {
 	engine    *engine.Engine
 	monitor   *admin.Monitor
 
+	timerService *timerservice.Service
 	certificates *certs.Reloader
 	versions     *upgrade.State
 	// versionMutex orders the changes of versions with those of the transport.
@@ -162,6 +164,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		return err
 	}
 	allProcedures := map[string]activity.Procedure{upgrade.ProcedureName: upgrade.RunProcedure}
+	s.addTimerProcedures(allProcedures)
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
@@ -184,6 +187,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		s.executors.Close()
 		return nil
 	})
+	s.startTimerService()
 	s.startMonitoring()
 	s.startTask(func(ctx context.Context) { s.executors.compensateSpinningTasks(ctx, s.logger) })
 	s.startTask(s.watchCertificates)

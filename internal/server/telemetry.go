@@ -49,5 +49,6 @@ func (s *Server) getProcessMetrics() telemetry.ProcessStatus {
 	return telemetry.ProcessStatus{
 		DataDirectory: s.config.DataDirectory, NodeCount: len(s.GetTopology().ListMembers()), ClusterVersion: s.versions.GetActive(),
 		Certificates: s.certificates.ListExpiries(), DroppedLogCount: s.logWriter.GetDroppedCount(),
+		Timers: s.timerService.GetStatistics(),
 	}
 }

@@ -94,6 +94,12 @@ func (c *cluster) checkRecords(expected *expectation) {
 	checkEqual(t, "inventory", actual.Inventory, expected.Contents.Inventory)
 
 	for _, stored := range expected.Contents.Bookings {
+		if stored.Status.IsActive() {
+			stored.Booking.Metadata = map[string]string{"reference": "amended"}
+			result, err := client.Amend(c.ctx, stored.Booking.ID, stored.Booking)
+			requireNoError(t, err)
+			checkEqual(t, "amendment of booking "+stored.Booking.ID, []any{result.Status, result.Revision}, []any{stored.Status, stored.Revision + 1})
+		}
 		_, err := client.Cancel(c.ctx, stored.Booking.ID)
 		requireNoError(t, err)
 	}

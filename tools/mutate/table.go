@@ -16,6 +16,7 @@ var (
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listInputMutants(),
+		listTimerMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listLargeTransactionMutants(), listDirectCallMutants(), listFreshnessMutants(), listFeedMutants(),
 		listCleanupMutants(), listProcessMutants(),

@@ -19,6 +19,8 @@ const policies: Record<MethodName, RetryPolicy> = {
   getBooking: { effect: "none" },
   cancel: { effect: "idempotent" },
   amend: { effect: "idempotent" },
+  reserve: { effect: "idempotent" },
+  confirm: { effect: "idempotent" },
   quote: { effect: "none" },
   // A hold whose response is lost expires, because nobody has its ID.
   hold: { effect: "none" },
@@ -50,6 +52,8 @@ export function createFreightClient(client: Client): FreightClient {
     book: (request, options) => service.book(request, options).then(observeCommit),
     cancel: (request, options) => service.cancel(request, options).then(observeCommit),
     amend: (request, options) => service.amend(request, options).then(observeCommit),
+    reserve: (request, options) => service.reserve(request, options).then(observeCommit),
+    confirm: (request, options) => service.confirm(request, options).then(observeCommit),
     commitHold: (request, options) => service.commitHold(request, options).then(observeCommit),
     adjustInventory: (request, options) => service.adjustInventory(request, options).then(observeCommit),
     quote: async (request, options) => {

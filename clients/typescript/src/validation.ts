@@ -25,9 +25,7 @@ export function checkMessage(path: string, schema: DescMessage, value: unknown, 
   if (schema.typeName.startsWith("google.protobuf.")) {
     return;
   }
-  if (Object.prototype.toString.call(value) !== "[object Object]") {
-    throw newFieldError(path, "is not a plain object");
-  }
+  checkPlainObject(path, value);
   const fields = value as Record<string, unknown>;
   for (const [name, content] of Object.entries(fields)) {
     if (name === "$typeName" || name === "$unknown" || content === undefined || content === null) {
@@ -45,12 +43,21 @@ export function checkMessage(path: string, schema: DescMessage, value: unknown, 
   checkFurther?.(path, schema, fields);
 }
 
+function checkPlainObject(path: string, value: unknown): void {
+  if (Object.prototype.toString.call(value) !== "[object Object]") {
+    throw newFieldError(path, "is not a plain object");
+  }
+}
+
 function checkField(path: string, field: DescField | undefined, content: unknown, checkFurther?: MessageCheck): void {
   if (field === undefined) {
     throw newFieldError(path, "is an unknown field");
   }
   if ((field.fieldKind === "list") !== Array.isArray(content) && field.scalar !== ScalarType.BYTES) {
     throw newFieldError(path, Array.isArray(content) ? "is an array; expected one value" : "is not an array");
+  }
+  if (field.fieldKind === "map") {
+    checkPlainObject(path, content);
   }
   const isContainer = field.fieldKind === "list" || field.fieldKind === "map";
   for (const [key, element] of Object.entries(isContainer ? (content as object) : [content])) {

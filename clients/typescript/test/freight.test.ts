@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { BookingStatus, createFreightClient } from "../src/freight.js";
+import { BookingStatus, createFreightClient, RejectionCause } from "../src/freight.js";
 import { Client, type ClientOptions } from "../src/index.js";
 import { Cluster, runCommand, waitUntil } from "./cluster.js";
 
@@ -32,11 +32,27 @@ async function createVoyage(t: TestContext, voyage: string) {
 before(() => cluster.startDeployment("./cmd/fencetx", ["first", "second"]));
 after(() => cluster.stopCluster());
 
+test("a reservation is amended and confirmed, or expires", async (t) => {
+  const { freight, createRequest, getFreeSlotCount } = await createVoyage(t, "checkout");
+  assert.equal((await freight.reserve({ ...createRequest("checkout-1"), timeoutMs: 900_000 })).status, BookingStatus.RESERVED);
+  const booking = { ...createRequest("checkout-1", 3n).booking, metadata: { reference: "PO-7" } };
+  assert.equal((await freight.amend({ amendmentId: "checkout-a", booking })).revision, 1n);
+  const { rejection } = await freight.amend({ amendmentId: "checkout-b", ...createRequest("checkout-1", initialSlotCount + 1n) });
+  assert.equal(rejection?.cause, RejectionCause.SOLD_OUT);
+  assert.equal((await freight.confirm({ bookingId: booking.id })).status, BookingStatus.COMMITTED);
+  assert.deepEqual((await freight.getBooking({ bookingId: booking.id })).booking?.metadata, booking.metadata);
+
+  await freight.reserve({ ...createRequest("checkout-2"), timeoutMs: 1 });
+  await waitUntil(async () => (await getFreeSlotCount()) === initialSlotCount - 3n);
+  assert.equal((await freight.confirm({ bookingId: "checkout-2" })).status, BookingStatus.EXPIRED);
+});
+
 test("a request from plain JavaScript loses no field", async (t) => {
   const { freight, createRequest, getFreeSlotCount } = await createVoyage(t, "plain");
   const payment = { site: "site-01", account: "C1", amount: 1n };
   for (const [fields, message] of [
     [{ payments: payment }, /booking.payments is an unknown field/],
+    [{ metadata: new Map([["a", "b"]]) }, /metadata is not a plain object/],
     [{ payment: [payment] }, /payment is an array/],
     [{ payment: { ...payment, amount: undefined } }, /payment.amount is missing/],
     [{ payment: { ...payment, amount: "" } }, /payment.amount has/],

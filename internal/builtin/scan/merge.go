@@ -21,6 +21,8 @@ const (
 type Range struct {
 	Shards []ident.GroupID
 	Prefix protocol.Prefix
+	// After, if it has a name, excludes the keys up to it. Only Snapshot.Iterate supports it.
+	After protocol.Key
 	// PageBytes, if not 0, replaces the page size that the number of shards gives.
 	PageBytes int
 }

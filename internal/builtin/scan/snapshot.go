@@ -104,7 +104,11 @@ func runAtCursors(ctx context.Context, cursors []*cursor, run func(context.Conte
 // error is the last element.
 func (s *Snapshot) Iterate(ctx context.Context, keyRange Range) iter.Seq2[protocol.Record, error] {
 	return func(yield func(protocol.Record, error) bool) {
-		mergePages(newCursors(keyRange.Shards), func(drained []*cursor) error {
+		cursors := newCursors(keyRange.Shards)
+		for _, c := range cursors {
+			c.after = keyRange.After
+		}
+		mergePages(cursors, func(drained []*cursor) error {
 			return runAtCursors(ctx, drained, func(ctx context.Context, c *cursor) error {
 				return s.readPage(ctx, c, keyRange.Prefix, keyRange.getPageBytes())
 			})

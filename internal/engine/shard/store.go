@@ -31,6 +31,7 @@ type recordStore struct {
 	flushed      []writeSet
 	flushedBytes int
 	gate         restoreGate
+	timers       timerBound
 }
 
 func appendStoredKey(buffer []byte, key protocol.Key) []byte {
@@ -62,6 +63,9 @@ func (s *recordStore) stageWrite(key, value []byte) {
 	}
 	if len(key) > 0 && protocol.Space(key[0]) == protocol.SpaceMetadata {
 		s.gate.isOpen, s.gate.isLoaded = false, false
+	}
+	if len(key) > 0 && protocol.Space(key[0]) == protocol.SpaceTimer && value != nil {
+		s.timers.addTimer(key[1:])
 	}
 	s.staged = append(s.staged, write{})
 	w := &s.staged[len(s.staged)-1]

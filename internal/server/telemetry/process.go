@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
+	"github.com/galloway-freight/fencetx/internal/server/timerservice"
 )
 
 // ProcessStatus is the state of a node outside its engine.
@@ -19,6 +20,7 @@ type ProcessStatus struct {
 	ClusterVersion  version.Number
 	Certificates    []certs.Expiry
 	DroppedLogCount uint64
+	Timers          timerservice.Statistics
 }
 
 // processCollector is a prometheus.Collector that calls itself once for each scrape.
@@ -36,6 +38,9 @@ func (getStatus processCollector) Collect(metrics chan<- prometheus.Metric) {
 	s.addGauge("cluster_nodes", "Nodes of the topology, reachable or not.", float64(status.NodeCount))
 	s.addGauge("node_memory_limit_bytes", "Memory that the node sizes itself for.", float64(resource.GetMemoryLimit()))
 	s.addCounter("log_dropped_records_total", "Log records that stderr did not accept.", status.DroppedLogCount)
+	s.addCounter("timer_fired_total", "Durable timers whose procedure has committed.", status.Timers.FiredCount)
+	s.addCounter("timer_failures_total", "Failed attempts of durable timers.", status.Timers.FailureCount)
+	s.addGauge("timer_lag_seconds", "How long the oldest timer of the node's shards has been due.", status.Timers.Lag.Seconds())
 	for _, expiry := range status.Certificates {
 		s.addGauge("certificate_expiry_timestamp_seconds", "Unix time at which a certificate in use expires.",
 			float64(expiry.NotAfter.Unix()), "kind", expiry.Kind)

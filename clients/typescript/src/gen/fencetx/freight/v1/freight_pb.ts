@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file fencetx/freight/v1/freight.proto.
  */
 export const file_fencetx_freight_v1_freight: GenFile = /*@__PURE__*/
-  fileDesc("CiBmZW5jZXR4L2ZyZWlnaHQvdjEvZnJlaWdodC5wcm90bxISZmVuY2V0eC5mcmVpZ2h0LnYxIpgBCglSZWplY3Rpb24SMQoFY2F1c2UYASABKA4yIi5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uQ2F1c2USDAoEc2l0ZRgCIAEoCRIKCgJpZBgDIAEoCRIQCghxdWFudGl0eRgEIAEoAxIaCg1iZXJ0aF9yZXF1ZXN0GAUgASgFSACIAQFCEAoOX2JlcnRoX3JlcXVlc3QiqAIKB0Jvb2tpbmcSCgoCaWQYASABKAkSLgoFc2xvdHMYAiADKAsyHy5mZW5jZXR4LmZyZWlnaHQudjEuU2xvdFJlcXVlc3QSMAoGYmVydGhzGAMgAygLMiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoUmVxdWVzdBIsCgdwYXltZW50GAQgASgLMhsuZmVuY2V0eC5mcmVpZ2h0LnYxLlBheW1lbnQSEwoLc2tpcF9sb2NrZWQYBSABKAgSOwoIbWV0YWRhdGEYBiADKAsyKS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZy5NZXRhZGF0YUVudHJ5Gi8KDU1ldGFkYXRhRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASI6CgtTbG90UmVxdWVzdBIMCgRzaXRlGAEgASgJEg4KBnZveWFnZRgCIAEoCRINCgVjb3VudBgDIAEoAyJACgxCZXJ0aFJlcXVlc3QSMAoHY2hvaWNlcxgBIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFdpbmRvdyI6CgtCZXJ0aFdpbmRvdxIMCgRzaXRlGAEgASgJEg0KBWJlcnRoGAIgASgJEg4KBndpbmRvdxgDIAEoAyI4CgdQYXltZW50EgwKBHNpdGUYASABKAkSDwoHYWNjb3VudBgCIAEoCRIOCgZhbW91bnQYAyABKAMiOwoLQm9va1JlcXVlc3QSLAoHYm9va2luZxgBIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nIuEBCgxCb29rUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSLwoGYmVydGhzGAIgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoV2luZG93Eg4KBnJlYXNvbhgDIAEoCRIYChBjb21taXRfdGltZXN0YW1wGAQgASgDEjAKCXJlamVjdGlvbhgFIAEoCzIdLmZlbmNldHguZnJlaWdodC52MS5SZWplY3Rpb24SEQoJaXNfcmVwZWF0GAYgASgIIicKEUdldEJvb2tpbmdSZXF1ZXN0EhIKCmJvb2tpbmdfaWQYASABKAki6AEKEkdldEJvb2tpbmdSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIvCgZiZXJ0aHMYAiADKAsyHy5mZW5jZXR4LmZyZWlnaHQudjEuQmVydGhXaW5kb3cSLAoHYm9va2luZxgDIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nEhAKCHJldmlzaW9uGAQgASgDEi4KCmV4cGlyZXNfYXQYBSABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIlIKDEFtZW5kUmVxdWVzdBIUCgxhbWVuZG1lbnRfaWQYASABKAkSLAoHYm9va2luZxgCIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nIvQBCg1BbWVuZFJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEi8KBmJlcnRocxgCIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFdpbmRvdxIOCgZyZWFzb24YAyABKAkSGAoQY29tbWl0X3RpbWVzdGFtcBgEIAEoAxIwCglyZWplY3Rpb24YBSABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgGIAEoCBIQCghyZXZpc2lvbhgHIAEoAyIjCg1DYW5jZWxSZXF1ZXN0EhIKCmJvb2tpbmdfaWQYASABKAkicAoOQ2FuY2VsUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSGAoQY29tbWl0X3RpbWVzdGFtcBgCIAEoAxIRCglpc19yZXBlYXQYAyABKAgiTwoLVm95YWdlUXVvdGUSDAoEc2l0ZRgBIAEoCRIOCgZ2b3lhZ2UYAiABKAkSFQoIcXVhbnRpdHkYAyABKANIAIgBAUILCglfcXVhbnRpdHkiTQoKQmVydGhRdW90ZRIMCgRzaXRlGAEgASgJEg0KBWJlcnRoGAIgASgJEg4KBndpbmRvdxgDIAEoAxISCgpib29raW5nX2lkGAQgASgJIlEKDEFjY291bnRRdW90ZRIMCgRzaXRlGAEgASgJEg8KB2FjY291bnQYAiABKAkSFQoIcXVhbnRpdHkYAyABKANIAIgBAUILCglfcXVhbnRpdHki1QEKDFF1b3RlUmVxdWVzdBIwCgd2b3lhZ2VzGAEgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLlZveWFnZVF1b3RlEi4KBmJlcnRocxgCIAMoCzIeLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFF1b3RlEjIKCGFjY291bnRzGAMgAygLMiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkFjY291bnRRdW90ZRIYChBtYXhfc3RhbGVuZXNzX21zGAQgASgNEhUKDW1pbl90aW1lc3RhbXAYBSABKAMiuAEKDVF1b3RlUmVzcG9uc2USMAoHdm95YWdlcxgBIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5Wb3lhZ2VRdW90ZRIuCgZiZXJ0aHMYAiADKAsyHi5mZW5jZXR4LmZyZWlnaHQudjEuQmVydGhRdW90ZRIyCghhY2NvdW50cxgDIAMoCzIgLmZlbmNldHguZnJlaWdodC52MS5BY2NvdW50UXVvdGUSEQoJdGltZXN0YW1wGAQgASgDIjsKC0hvbGRSZXF1ZXN0EiwKB2Jvb2tpbmcYASABKAsyGy5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZyLYAQoMSG9sZFJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEg8KB2hvbGRfaWQYAiABKAkSLwoGYmVydGhzGAMgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoV2luZG93Eg4KBnJlYXNvbhgEIAEoCRIwCglyZWplY3Rpb24YBSABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgGIAEoCCIkChBLZWVwQWxpdmVSZXF1ZXN0EhAKCGhvbGRfaWRzGAEgAygJInUKEUtlZXBBbGl2ZVJlc3BvbnNlEiwKBWVuZGVkGAEgAygLMh0uZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRTdGF0ZRIyCgt1bnJlYWNoYWJsZRgCIAMoCzIdLmZlbmNldHguZnJlaWdodC52MS5Ib2xkU3RhdGUiXgoJSG9sZFN0YXRlEg8KB2hvbGRfaWQYASABKAkSMQoGc3RhdHVzGAIgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSDQoFY2F1c2UYAyABKAkiJAoRQ29tbWl0SG9sZFJlcXVlc3QSDwoHaG9sZF9pZBgBIAEoCSJhChJDb21taXRIb2xkUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSGAoQY29tbWl0X3RpbWVzdGFtcBgCIAEoAyIjChBBYm9ydEhvbGRSZXF1ZXN0Eg8KB2hvbGRfaWQYASABKAkiRgoRQWJvcnRIb2xkUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMiSwoPSW52ZW50b3J5Q2hhbmdlEgwKBGtpbmQYASABKAkSDAoEc2l0ZRgCIAEoCRIKCgJpZBgDIAEoCRIQCghxdWFudGl0eRgEIAEoAyJaChZBZGp1c3RJbnZlbnRvcnlSZXF1ZXN0EgoKAmlkGAEgASgJEjQKB2NoYW5nZXMYAiADKAsyIy5mZW5jZXR4LmZyZWlnaHQudjEuSW52ZW50b3J5Q2hhbmdlIrsBChdBZGp1c3RJbnZlbnRvcnlSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIOCgZyZWFzb24YAiABKAkSGAoQY29tbWl0X3RpbWVzdGFtcBgDIAEoAxIwCglyZWplY3Rpb24YBCABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgFIAEoCCr2AQoNQm9va2luZ1N0YXR1cxIeChpCT09LSU5HX1NUQVRVU19VTlNQRUNJRklFRBAAEhwKGEJPT0tJTkdfU1RBVFVTX0NPTU1JVFRFRBABEhsKF0JPT0tJTkdfU1RBVFVTX1JFSkVDVEVEEAISHAoYQk9PS0lOR19TVEFUVVNfQ0FOQ0VMTEVEEAMSFwoTQk9PS0lOR19TVEFUVVNfSEVMRBAEEhoKFkJPT0tJTkdfU1RBVFVTX0FCT1JURUQQBRIbChdCT09LSU5HX1NUQVRVU19SRVNFUlZFRBAGEhoKFkJPT0tJTkdfU1RBVFVTX0VYUElSRUQQByq8AQoOUmVqZWN0aW9uQ2F1c2USHwobUkVKRUNUSU9OX0NBVVNFX1VOU1BFQ0lGSUVEEAASHAoYUkVKRUNUSU9OX0NBVVNFX1NPTERfT1VUEAESJgoiUkVKRUNUSU9OX0NBVVNFX0lOU1VGRklDSUVOVF9GVU5EUxACEiAKHFJFSkVDVElPTl9DQVVTRV9CRVJUSFNfVEFLRU4QAxIhCh1SRUpFQ1RJT05fQ0FVU0VfQk9PS0lOR19FTkRFRBAEMu0GCg5GcmVpZ2h0U2VydmljZRJJCgRCb29rEh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tSZXF1ZXN0GiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tSZXNwb25zZRJbCgpHZXRCb29raW5nEiUuZmVuY2V0eC5mcmVpZ2h0LnYxLkdldEJvb2tpbmdSZXF1ZXN0GiYuZmVuY2V0eC5mcmVpZ2h0LnYxLkdldEJvb2tpbmdSZXNwb25zZRJPCgZDYW5jZWwSIS5mZW5jZXR4LmZyZWlnaHQudjEuQ2FuY2VsUmVxdWVzdBoiLmZlbmNldHguZnJlaWdodC52MS5DYW5jZWxSZXNwb25zZRJMCgVBbWVuZBIgLmZlbmNldHguZnJlaWdodC52MS5BbWVuZFJlcXVlc3QaIS5mZW5jZXR4LmZyZWlnaHQudjEuQW1lbmRSZXNwb25zZRJMCgVRdW90ZRIgLmZlbmNldHguZnJlaWdodC52MS5RdW90ZVJlcXVlc3QaIS5mZW5jZXR4LmZyZWlnaHQudjEuUXVvdGVSZXNwb25zZRJJCgRIb2xkEh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRSZXF1ZXN0GiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRSZXNwb25zZRJYCglLZWVwQWxpdmUSJC5mZW5jZXR4LmZyZWlnaHQudjEuS2VlcEFsaXZlUmVxdWVzdBolLmZlbmNldHguZnJlaWdodC52MS5LZWVwQWxpdmVSZXNwb25zZRJbCgpDb21taXRIb2xkEiUuZmVuY2V0eC5mcmVpZ2h0LnYxLkNvbW1pdEhvbGRSZXF1ZXN0GiYuZmVuY2V0eC5mcmVpZ2h0LnYxLkNvbW1pdEhvbGRSZXNwb25zZRJYCglBYm9ydEhvbGQSJC5mZW5jZXR4LmZyZWlnaHQudjEuQWJvcnRIb2xkUmVxdWVzdBolLmZlbmNldHguZnJlaWdodC52MS5BYm9ydEhvbGRSZXNwb25zZRJqCg9BZGp1c3RJbnZlbnRvcnkSKi5mZW5jZXR4LmZyZWlnaHQudjEuQWRqdXN0SW52ZW50b3J5UmVxdWVzdBorLmZlbmNldHguZnJlaWdodC52MS5BZGp1c3RJbnZlbnRvcnlSZXNwb25zZUI3WjVnaXRodWIuY29tL2dhbGxvd2F5LWZyZWlnaHQvZmVuY2V0eC9mcmVpZ2h0L2ZyZWlnaHR2MWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("CiBmZW5jZXR4L2ZyZWlnaHQvdjEvZnJlaWdodC5wcm90bxISZmVuY2V0eC5mcmVpZ2h0LnYxIpgBCglSZWplY3Rpb24SMQoFY2F1c2UYASABKA4yIi5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uQ2F1c2USDAoEc2l0ZRgCIAEoCRIKCgJpZBgDIAEoCRIQCghxdWFudGl0eRgEIAEoAxIaCg1iZXJ0aF9yZXF1ZXN0GAUgASgFSACIAQFCEAoOX2JlcnRoX3JlcXVlc3QiqAIKB0Jvb2tpbmcSCgoCaWQYASABKAkSLgoFc2xvdHMYAiADKAsyHy5mZW5jZXR4LmZyZWlnaHQudjEuU2xvdFJlcXVlc3QSMAoGYmVydGhzGAMgAygLMiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoUmVxdWVzdBIsCgdwYXltZW50GAQgASgLMhsuZmVuY2V0eC5mcmVpZ2h0LnYxLlBheW1lbnQSEwoLc2tpcF9sb2NrZWQYBSABKAgSOwoIbWV0YWRhdGEYBiADKAsyKS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZy5NZXRhZGF0YUVudHJ5Gi8KDU1ldGFkYXRhRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASI6CgtTbG90UmVxdWVzdBIMCgRzaXRlGAEgASgJEg4KBnZveWFnZRgCIAEoCRINCgVjb3VudBgDIAEoAyJACgxCZXJ0aFJlcXVlc3QSMAoHY2hvaWNlcxgBIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFdpbmRvdyI6CgtCZXJ0aFdpbmRvdxIMCgRzaXRlGAEgASgJEg0KBWJlcnRoGAIgASgJEg4KBndpbmRvdxgDIAEoAyI4CgdQYXltZW50EgwKBHNpdGUYASABKAkSDwoHYWNjb3VudBgCIAEoCRIOCgZhbW91bnQYAyABKAMiOwoLQm9va1JlcXVlc3QSLAoHYm9va2luZxgBIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nIuEBCgxCb29rUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSLwoGYmVydGhzGAIgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoV2luZG93Eg4KBnJlYXNvbhgDIAEoCRIYChBjb21taXRfdGltZXN0YW1wGAQgASgDEjAKCXJlamVjdGlvbhgFIAEoCzIdLmZlbmNldHguZnJlaWdodC52MS5SZWplY3Rpb24SEQoJaXNfcmVwZWF0GAYgASgIIicKEUdldEJvb2tpbmdSZXF1ZXN0EhIKCmJvb2tpbmdfaWQYASABKAki6AEKEkdldEJvb2tpbmdSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIvCgZiZXJ0aHMYAiADKAsyHy5mZW5jZXR4LmZyZWlnaHQudjEuQmVydGhXaW5kb3cSLAoHYm9va2luZxgDIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nEhAKCHJldmlzaW9uGAQgASgDEi4KCmV4cGlyZXNfYXQYBSABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIlIKDEFtZW5kUmVxdWVzdBIUCgxhbWVuZG1lbnRfaWQYASABKAkSLAoHYm9va2luZxgCIAEoCzIbLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nIvQBCg1BbWVuZFJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEi8KBmJlcnRocxgCIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFdpbmRvdxIOCgZyZWFzb24YAyABKAkSGAoQY29tbWl0X3RpbWVzdGFtcBgEIAEoAxIwCglyZWplY3Rpb24YBSABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgGIAEoCBIQCghyZXZpc2lvbhgHIAEoAyJSCg5SZXNlcnZlUmVxdWVzdBIsCgdib29raW5nGAEgASgLMhsuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmcSEgoKdGltZW91dF9tcxgCIAEoDSKUAgoPUmVzZXJ2ZVJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEi8KBmJlcnRocxgCIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFdpbmRvdxIOCgZyZWFzb24YAyABKAkSGAoQY29tbWl0X3RpbWVzdGFtcBgEIAEoAxIwCglyZWplY3Rpb24YBSABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgGIAEoCBIuCgpleHBpcmVzX2F0GAcgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCIkCg5Db25maXJtUmVxdWVzdBISCgpib29raW5nX2lkGAEgASgJInEKD0NvbmZpcm1SZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIYChBjb21taXRfdGltZXN0YW1wGAIgASgDEhEKCWlzX3JlcGVhdBgDIAEoCCIjCg1DYW5jZWxSZXF1ZXN0EhIKCmJvb2tpbmdfaWQYASABKAkicAoOQ2FuY2VsUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSGAoQY29tbWl0X3RpbWVzdGFtcBgCIAEoAxIRCglpc19yZXBlYXQYAyABKAgiTwoLVm95YWdlUXVvdGUSDAoEc2l0ZRgBIAEoCRIOCgZ2b3lhZ2UYAiABKAkSFQoIcXVhbnRpdHkYAyABKANIAIgBAUILCglfcXVhbnRpdHkiTQoKQmVydGhRdW90ZRIMCgRzaXRlGAEgASgJEg0KBWJlcnRoGAIgASgJEg4KBndpbmRvdxgDIAEoAxISCgpib29raW5nX2lkGAQgASgJIlEKDEFjY291bnRRdW90ZRIMCgRzaXRlGAEgASgJEg8KB2FjY291bnQYAiABKAkSFQoIcXVhbnRpdHkYAyABKANIAIgBAUILCglfcXVhbnRpdHki1QEKDFF1b3RlUmVxdWVzdBIwCgd2b3lhZ2VzGAEgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLlZveWFnZVF1b3RlEi4KBmJlcnRocxgCIAMoCzIeLmZlbmNldHguZnJlaWdodC52MS5CZXJ0aFF1b3RlEjIKCGFjY291bnRzGAMgAygLMiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkFjY291bnRRdW90ZRIYChBtYXhfc3RhbGVuZXNzX21zGAQgASgNEhUKDW1pbl90aW1lc3RhbXAYBSABKAMiuAEKDVF1b3RlUmVzcG9uc2USMAoHdm95YWdlcxgBIAMoCzIfLmZlbmNldHguZnJlaWdodC52MS5Wb3lhZ2VRdW90ZRIuCgZiZXJ0aHMYAiADKAsyHi5mZW5jZXR4LmZyZWlnaHQudjEuQmVydGhRdW90ZRIyCghhY2NvdW50cxgDIAMoCzIgLmZlbmNldHguZnJlaWdodC52MS5BY2NvdW50UXVvdGUSEQoJdGltZXN0YW1wGAQgASgDIjsKC0hvbGRSZXF1ZXN0EiwKB2Jvb2tpbmcYASABKAsyGy5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZyLYAQoMSG9sZFJlc3BvbnNlEjEKBnN0YXR1cxgBIAEoDjIhLmZlbmNldHguZnJlaWdodC52MS5Cb29raW5nU3RhdHVzEg8KB2hvbGRfaWQYAiABKAkSLwoGYmVydGhzGAMgAygLMh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJlcnRoV2luZG93Eg4KBnJlYXNvbhgEIAEoCRIwCglyZWplY3Rpb24YBSABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgGIAEoCCIkChBLZWVwQWxpdmVSZXF1ZXN0EhAKCGhvbGRfaWRzGAEgAygJInUKEUtlZXBBbGl2ZVJlc3BvbnNlEiwKBWVuZGVkGAEgAygLMh0uZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRTdGF0ZRIyCgt1bnJlYWNoYWJsZRgCIAMoCzIdLmZlbmNldHguZnJlaWdodC52MS5Ib2xkU3RhdGUiXgoJSG9sZFN0YXRlEg8KB2hvbGRfaWQYASABKAkSMQoGc3RhdHVzGAIgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSDQoFY2F1c2UYAyABKAkiJAoRQ29tbWl0SG9sZFJlcXVlc3QSDwoHaG9sZF9pZBgBIAEoCSJhChJDb21taXRIb2xkUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMSGAoQY29tbWl0X3RpbWVzdGFtcBgCIAEoAyIjChBBYm9ydEhvbGRSZXF1ZXN0Eg8KB2hvbGRfaWQYASABKAkiRgoRQWJvcnRIb2xkUmVzcG9uc2USMQoGc3RhdHVzGAEgASgOMiEuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tpbmdTdGF0dXMiSwoPSW52ZW50b3J5Q2hhbmdlEgwKBGtpbmQYASABKAkSDAoEc2l0ZRgCIAEoCRIKCgJpZBgDIAEoCRIQCghxdWFudGl0eRgEIAEoAyJaChZBZGp1c3RJbnZlbnRvcnlSZXF1ZXN0EgoKAmlkGAEgASgJEjQKB2NoYW5nZXMYAiADKAsyIy5mZW5jZXR4LmZyZWlnaHQudjEuSW52ZW50b3J5Q2hhbmdlIrsBChdBZGp1c3RJbnZlbnRvcnlSZXNwb25zZRIxCgZzdGF0dXMYASABKA4yIS5mZW5jZXR4LmZyZWlnaHQudjEuQm9va2luZ1N0YXR1cxIOCgZyZWFzb24YAiABKAkSGAoQY29tbWl0X3RpbWVzdGFtcBgDIAEoAxIwCglyZWplY3Rpb24YBCABKAsyHS5mZW5jZXR4LmZyZWlnaHQudjEuUmVqZWN0aW9uEhEKCWlzX3JlcGVhdBgFIAEoCCr2AQoNQm9va2luZ1N0YXR1cxIeChpCT09LSU5HX1NUQVRVU19VTlNQRUNJRklFRBAAEhwKGEJPT0tJTkdfU1RBVFVTX0NPTU1JVFRFRBABEhsKF0JPT0tJTkdfU1RBVFVTX1JFSkVDVEVEEAISHAoYQk9PS0lOR19TVEFUVVNfQ0FOQ0VMTEVEEAMSFwoTQk9PS0lOR19TVEFUVVNfSEVMRBAEEhoKFkJPT0tJTkdfU1RBVFVTX0FCT1JURUQQBRIbChdCT09LSU5HX1NUQVRVU19SRVNFUlZFRBAGEhoKFkJPT0tJTkdfU1RBVFVTX0VYUElSRUQQByq8AQoOUmVqZWN0aW9uQ2F1c2USHwobUkVKRUNUSU9OX0NBVVNFX1VOU1BFQ0lGSUVEEAASHAoYUkVKRUNUSU9OX0NBVVNFX1NPTERfT1VUEAESJgoiUkVKRUNUSU9OX0NBVVNFX0lOU1VGRklDSUVOVF9GVU5EUxACEiAKHFJFSkVDVElPTl9DQVVTRV9CRVJUSFNfVEFLRU4QAxIhCh1SRUpFQ1RJT05fQ0FVU0VfQk9PS0lOR19FTkRFRBAEMpUICg5GcmVpZ2h0U2VydmljZRJJCgRCb29rEh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tSZXF1ZXN0GiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkJvb2tSZXNwb25zZRJbCgpHZXRCb29raW5nEiUuZmVuY2V0eC5mcmVpZ2h0LnYxLkdldEJvb2tpbmdSZXF1ZXN0GiYuZmVuY2V0eC5mcmVpZ2h0LnYxLkdldEJvb2tpbmdSZXNwb25zZRJPCgZDYW5jZWwSIS5mZW5jZXR4LmZyZWlnaHQudjEuQ2FuY2VsUmVxdWVzdBoiLmZlbmNldHguZnJlaWdodC52MS5DYW5jZWxSZXNwb25zZRJMCgVBbWVuZBIgLmZlbmNldHguZnJlaWdodC52MS5BbWVuZFJlcXVlc3QaIS5mZW5jZXR4LmZyZWlnaHQudjEuQW1lbmRSZXNwb25zZRJSCgdSZXNlcnZlEiIuZmVuY2V0eC5mcmVpZ2h0LnYxLlJlc2VydmVSZXF1ZXN0GiMuZmVuY2V0eC5mcmVpZ2h0LnYxLlJlc2VydmVSZXNwb25zZRJSCgdDb25maXJtEiIuZmVuY2V0eC5mcmVpZ2h0LnYxLkNvbmZpcm1SZXF1ZXN0GiMuZmVuY2V0eC5mcmVpZ2h0LnYxLkNvbmZpcm1SZXNwb25zZRJMCgVRdW90ZRIgLmZlbmNldHguZnJlaWdodC52MS5RdW90ZVJlcXVlc3QaIS5mZW5jZXR4LmZyZWlnaHQudjEuUXVvdGVSZXNwb25zZRJJCgRIb2xkEh8uZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRSZXF1ZXN0GiAuZmVuY2V0eC5mcmVpZ2h0LnYxLkhvbGRSZXNwb25zZRJYCglLZWVwQWxpdmUSJC5mZW5jZXR4LmZyZWlnaHQudjEuS2VlcEFsaXZlUmVxdWVzdBolLmZlbmNldHguZnJlaWdodC52MS5LZWVwQWxpdmVSZXNwb25zZRJbCgpDb21taXRIb2xkEiUuZmVuY2V0eC5mcmVpZ2h0LnYxLkNvbW1pdEhvbGRSZXF1ZXN0GiYuZmVuY2V0eC5mcmVpZ2h0LnYxLkNvbW1pdEhvbGRSZXNwb25zZRJYCglBYm9ydEhvbGQSJC5mZW5jZXR4LmZyZWlnaHQudjEuQWJvcnRIb2xkUmVxdWVzdBolLmZlbmNldHguZnJlaWdodC52MS5BYm9ydEhvbGRSZXNwb25zZRJqCg9BZGp1c3RJbnZlbnRvcnkSKi5mZW5jZXR4LmZyZWlnaHQudjEuQWRqdXN0SW52ZW50b3J5UmVxdWVzdBorLmZlbmNldHguZnJlaWdodC52MS5BZGp1c3RJbnZlbnRvcnlSZXNwb25zZUI3WjVnaXRodWIuY29tL2dhbGxvd2F5LWZyZWlnaHQvZmVuY2V0eC9mcmVpZ2h0L2ZyZWlnaHR2MWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * Rejection has the fields of a rejection's reason.
@@ -431,6 +431,127 @@ export const AmendResponseSchema: GenMessage<AmendResponse> = /*@__PURE__*/
   messageDesc(file_fencetx_freight_v1_freight, 11);
 
 /**
+ * @generated from message fencetx.freight.v1.ReserveRequest
+ */
+export type ReserveRequest = Message<"fencetx.freight.v1.ReserveRequest"> & {
+  /**
+   * @generated from field: fencetx.freight.v1.Booking booking = 1;
+   */
+  booking?: Booking;
+
+  /**
+   * From 1 to 2,592,000,000, which is 30 days. A repeat keeps the first deadline.
+   *
+   * @generated from field: uint32 timeout_ms = 2;
+   */
+  timeoutMs: number;
+};
+
+/**
+ * Describes the message fencetx.freight.v1.ReserveRequest.
+ * Use `create(ReserveRequestSchema)` to create a new message.
+ */
+export const ReserveRequestSchema: GenMessage<ReserveRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_freight_v1_freight, 12);
+
+/**
+ * @generated from message fencetx.freight.v1.ReserveResponse
+ */
+export type ReserveResponse = Message<"fencetx.freight.v1.ReserveResponse"> & {
+  /**
+   * RESERVED, REJECTED or, for a repeat, the current status.
+   *
+   * @generated from field: fencetx.freight.v1.BookingStatus status = 1;
+   */
+  status: BookingStatus;
+
+  /**
+   * @generated from field: repeated fencetx.freight.v1.BerthWindow berths = 2;
+   */
+  berths: BerthWindow[];
+
+  /**
+   * @generated from field: string reason = 3;
+   */
+  reason: string;
+
+  /**
+   * @generated from field: int64 commit_timestamp = 4;
+   */
+  commitTimestamp: bigint;
+
+  /**
+   * @generated from field: fencetx.freight.v1.Rejection rejection = 5;
+   */
+  rejection?: Rejection;
+
+  /**
+   * @generated from field: bool is_repeat = 6;
+   */
+  isRepeat: boolean;
+
+  /**
+   * The deadline for Confirm.
+   *
+   * @generated from field: google.protobuf.Timestamp expires_at = 7;
+   */
+  expiresAt?: Timestamp;
+};
+
+/**
+ * Describes the message fencetx.freight.v1.ReserveResponse.
+ * Use `create(ReserveResponseSchema)` to create a new message.
+ */
+export const ReserveResponseSchema: GenMessage<ReserveResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_freight_v1_freight, 13);
+
+/**
+ * @generated from message fencetx.freight.v1.ConfirmRequest
+ */
+export type ConfirmRequest = Message<"fencetx.freight.v1.ConfirmRequest"> & {
+  /**
+   * @generated from field: string booking_id = 1;
+   */
+  bookingId: string;
+};
+
+/**
+ * Describes the message fencetx.freight.v1.ConfirmRequest.
+ * Use `create(ConfirmRequestSchema)` to create a new message.
+ */
+export const ConfirmRequestSchema: GenMessage<ConfirmRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_freight_v1_freight, 14);
+
+/**
+ * @generated from message fencetx.freight.v1.ConfirmResponse
+ */
+export type ConfirmResponse = Message<"fencetx.freight.v1.ConfirmResponse"> & {
+  /**
+   * COMMITTED, also for a repeat, EXPIRED or CANCELLED.
+   *
+   * @generated from field: fencetx.freight.v1.BookingStatus status = 1;
+   */
+  status: BookingStatus;
+
+  /**
+   * @generated from field: int64 commit_timestamp = 2;
+   */
+  commitTimestamp: bigint;
+
+  /**
+   * @generated from field: bool is_repeat = 3;
+   */
+  isRepeat: boolean;
+};
+
+/**
+ * Describes the message fencetx.freight.v1.ConfirmResponse.
+ * Use `create(ConfirmResponseSchema)` to create a new message.
+ */
+export const ConfirmResponseSchema: GenMessage<ConfirmResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_freight_v1_freight, 15);
+
+/**
  * @generated from message fencetx.freight.v1.CancelRequest
  */
 export type CancelRequest = Message<"fencetx.freight.v1.CancelRequest"> & {
@@ -445,14 +566,14 @@ export type CancelRequest = Message<"fencetx.freight.v1.CancelRequest"> & {
  * Use `create(CancelRequestSchema)` to create a new message.
  */
 export const CancelRequestSchema: GenMessage<CancelRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 12);
+  messageDesc(file_fencetx_freight_v1_freight, 16);
 
 /**
  * @generated from message fencetx.freight.v1.CancelResponse
  */
 export type CancelResponse = Message<"fencetx.freight.v1.CancelResponse"> & {
   /**
-   * CANCELLED, also for a repeat.
+   * CANCELLED, also for a repeat, or EXPIRED for a reservation that has expired.
    *
    * @generated from field: fencetx.freight.v1.BookingStatus status = 1;
    */
@@ -474,7 +595,7 @@ export type CancelResponse = Message<"fencetx.freight.v1.CancelResponse"> & {
  * Use `create(CancelResponseSchema)` to create a new message.
  */
 export const CancelResponseSchema: GenMessage<CancelResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 13);
+  messageDesc(file_fencetx_freight_v1_freight, 17);
 
 /**
  * VoyageQuote names a voyage. A response sets its quantity of free slots.
@@ -503,7 +624,7 @@ export type VoyageQuote = Message<"fencetx.freight.v1.VoyageQuote"> & {
  * Use `create(VoyageQuoteSchema)` to create a new message.
  */
 export const VoyageQuoteSchema: GenMessage<VoyageQuote> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 14);
+  messageDesc(file_fencetx_freight_v1_freight, 18);
 
 /**
  * BerthQuote names a window. A response sets booking_id if a committed booking holds it.
@@ -537,7 +658,7 @@ export type BerthQuote = Message<"fencetx.freight.v1.BerthQuote"> & {
  * Use `create(BerthQuoteSchema)` to create a new message.
  */
 export const BerthQuoteSchema: GenMessage<BerthQuote> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 15);
+  messageDesc(file_fencetx_freight_v1_freight, 19);
 
 /**
  * AccountQuote names an account. A response sets quantity to its balance.
@@ -566,7 +687,7 @@ export type AccountQuote = Message<"fencetx.freight.v1.AccountQuote"> & {
  * Use `create(AccountQuoteSchema)` to create a new message.
  */
 export const AccountQuoteSchema: GenMessage<AccountQuote> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 16);
+  messageDesc(file_fencetx_freight_v1_freight, 20);
 
 /**
  * @generated from message fencetx.freight.v1.QuoteRequest
@@ -608,7 +729,7 @@ export type QuoteRequest = Message<"fencetx.freight.v1.QuoteRequest"> & {
  * Use `create(QuoteRequestSchema)` to create a new message.
  */
 export const QuoteRequestSchema: GenMessage<QuoteRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 17);
+  messageDesc(file_fencetx_freight_v1_freight, 21);
 
 /**
  * QuoteResponse has the lists of the request, in the same order.
@@ -644,7 +765,7 @@ export type QuoteResponse = Message<"fencetx.freight.v1.QuoteResponse"> & {
  * Use `create(QuoteResponseSchema)` to create a new message.
  */
 export const QuoteResponseSchema: GenMessage<QuoteResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 18);
+  messageDesc(file_fencetx_freight_v1_freight, 22);
 
 /**
  * @generated from message fencetx.freight.v1.HoldRequest
@@ -661,7 +782,7 @@ export type HoldRequest = Message<"fencetx.freight.v1.HoldRequest"> & {
  * Use `create(HoldRequestSchema)` to create a new message.
  */
 export const HoldRequestSchema: GenMessage<HoldRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 19);
+  messageDesc(file_fencetx_freight_v1_freight, 23);
 
 /**
  * @generated from message fencetx.freight.v1.HoldResponse
@@ -707,7 +828,7 @@ export type HoldResponse = Message<"fencetx.freight.v1.HoldResponse"> & {
  * Use `create(HoldResponseSchema)` to create a new message.
  */
 export const HoldResponseSchema: GenMessage<HoldResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 20);
+  messageDesc(file_fencetx_freight_v1_freight, 24);
 
 /**
  * @generated from message fencetx.freight.v1.KeepAliveRequest
@@ -724,7 +845,7 @@ export type KeepAliveRequest = Message<"fencetx.freight.v1.KeepAliveRequest"> & 
  * Use `create(KeepAliveRequestSchema)` to create a new message.
  */
 export const KeepAliveRequestSchema: GenMessage<KeepAliveRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 21);
+  messageDesc(file_fencetx_freight_v1_freight, 25);
 
 /**
  * @generated from message fencetx.freight.v1.KeepAliveResponse
@@ -751,7 +872,7 @@ export type KeepAliveResponse = Message<"fencetx.freight.v1.KeepAliveResponse"> 
  * Use `create(KeepAliveResponseSchema)` to create a new message.
  */
 export const KeepAliveResponseSchema: GenMessage<KeepAliveResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 22);
+  messageDesc(file_fencetx_freight_v1_freight, 26);
 
 /**
  * HoldState describes a hold that was not renewed.
@@ -782,7 +903,7 @@ export type HoldState = Message<"fencetx.freight.v1.HoldState"> & {
  * Use `create(HoldStateSchema)` to create a new message.
  */
 export const HoldStateSchema: GenMessage<HoldState> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 23);
+  messageDesc(file_fencetx_freight_v1_freight, 27);
 
 /**
  * @generated from message fencetx.freight.v1.CommitHoldRequest
@@ -799,7 +920,7 @@ export type CommitHoldRequest = Message<"fencetx.freight.v1.CommitHoldRequest"> 
  * Use `create(CommitHoldRequestSchema)` to create a new message.
  */
 export const CommitHoldRequestSchema: GenMessage<CommitHoldRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 24);
+  messageDesc(file_fencetx_freight_v1_freight, 28);
 
 /**
  * @generated from message fencetx.freight.v1.CommitHoldResponse
@@ -823,7 +944,7 @@ export type CommitHoldResponse = Message<"fencetx.freight.v1.CommitHoldResponse"
  * Use `create(CommitHoldResponseSchema)` to create a new message.
  */
 export const CommitHoldResponseSchema: GenMessage<CommitHoldResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 25);
+  messageDesc(file_fencetx_freight_v1_freight, 29);
 
 /**
  * @generated from message fencetx.freight.v1.AbortHoldRequest
@@ -840,7 +961,7 @@ export type AbortHoldRequest = Message<"fencetx.freight.v1.AbortHoldRequest"> & 
  * Use `create(AbortHoldRequestSchema)` to create a new message.
  */
 export const AbortHoldRequestSchema: GenMessage<AbortHoldRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 26);
+  messageDesc(file_fencetx_freight_v1_freight, 30);
 
 /**
  * @generated from message fencetx.freight.v1.AbortHoldResponse
@@ -859,7 +980,7 @@ export type AbortHoldResponse = Message<"fencetx.freight.v1.AbortHoldResponse"> 
  * Use `create(AbortHoldResponseSchema)` to create a new message.
  */
 export const AbortHoldResponseSchema: GenMessage<AbortHoldResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 27);
+  messageDesc(file_fencetx_freight_v1_freight, 31);
 
 /**
  * InventoryChange has the fields of a row of an inventory file.
@@ -897,7 +1018,7 @@ export type InventoryChange = Message<"fencetx.freight.v1.InventoryChange"> & {
  * Use `create(InventoryChangeSchema)` to create a new message.
  */
 export const InventoryChangeSchema: GenMessage<InventoryChange> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 28);
+  messageDesc(file_fencetx_freight_v1_freight, 32);
 
 /**
  * @generated from message fencetx.freight.v1.AdjustInventoryRequest
@@ -921,7 +1042,7 @@ export type AdjustInventoryRequest = Message<"fencetx.freight.v1.AdjustInventory
  * Use `create(AdjustInventoryRequestSchema)` to create a new message.
  */
 export const AdjustInventoryRequestSchema: GenMessage<AdjustInventoryRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 29);
+  messageDesc(file_fencetx_freight_v1_freight, 33);
 
 /**
  * @generated from message fencetx.freight.v1.AdjustInventoryResponse
@@ -960,7 +1081,7 @@ export type AdjustInventoryResponse = Message<"fencetx.freight.v1.AdjustInventor
  * Use `create(AdjustInventoryResponseSchema)` to create a new message.
  */
 export const AdjustInventoryResponseSchema: GenMessage<AdjustInventoryResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_freight_v1_freight, 30);
+  messageDesc(file_fencetx_freight_v1_freight, 34);
 
 /**
  * BookingStatus is the state of a booking, a hold or an adjustment.
@@ -1119,6 +1240,26 @@ export const FreightService: GenService<{
     methodKind: "unary";
     input: typeof AmendRequestSchema;
     output: typeof AmendResponseSchema;
+  },
+  /**
+   * Reserve is Book for a booking that the cluster cancels unless it is confirmed in time. It needs no renewal.
+   *
+   * @generated from rpc fencetx.freight.v1.FreightService.Reserve
+   */
+  reserve: {
+    methodKind: "unary";
+    input: typeof ReserveRequestSchema;
+    output: typeof ReserveResponseSchema;
+  },
+  /**
+   * Confirm makes a reservation permanent, unless it has expired or was cancelled.
+   *
+   * @generated from rpc fencetx.freight.v1.FreightService.Confirm
+   */
+  confirm: {
+    methodKind: "unary";
+    input: typeof ConfirmRequestSchema;
+    output: typeof ConfirmResponseSchema;
   },
   /**
    * Quote reads records from one consistent, committed state.

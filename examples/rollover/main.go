@@ -1,0 +1,73 @@
+// Rollover moves all bookings of a cancelled voyage to another one, in one transaction that calls the freight
+// procedures as its children. It imports only public packages, so a copy of this directory builds in any module.
+//
+//	go run ./examples/rollover dev --sites 3
+//	go run ./examples/rollover book --slot site-02:V1:2
+//	go run ./examples/rollover roll-over site-02 V1 site-03 V2
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/cli"
+	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/freight/freightcli"
+)
+
+func main() {
+	root := cli.NewCommand("rollover", newApplication(), cli.Options{Short: "Move the bookings of a voyage to another", Seed: freightcli.SeedInventory})
+	root.AddCommand(append(freightcli.NewCommands(), newRollOverCommand())...)
+	os.Exit(cli.Execute(root))
+}
+
+func newRollOverCommand() *cobra.Command {
+	command := &cobra.Command{Use: "roll-over SITE VOYAGE TARGET_SITE TARGET_VOYAGE", Short: "Move a voyage's bookings", Args: cobra.ExactArgs(4)}
+	remote := cli.AddRemoteFlags(command, time.Minute)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		ctx, cancel := remote.NewContext(command)
+		defer cancel()
+		client, err := remote.Dial(ctx)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, client.Close()) }()
+		input := Rollover{Source: freight.Record{Site: arguments[0], ID: arguments[1]}, Target: freight.Record{Site: arguments[2], ID: arguments[3]}}
+		input.BookingIDs, err = listBookingIDs(ctx, freight.NewClient(client), input.Source)
+		if err != nil {
+			return err
+		}
+		start := time.Now()
+		report, err := rollOver.Run(ctx, client, input, fencetx.WithIdempotencyKey("rollover/"+rand.Text()))
+		if err != nil {
+			return err
+		}
+		return cli.PrintResult(command, report, fmt.Sprintf("moved %d bookings in %s; %d did not fit",
+			len(report.MovedIDs), time.Since(start).Round(time.Millisecond), len(report.RejectedIDs)))
+	}
+	return command
+}
+
+func listBookingIDs(ctx context.Context, client *freight.Client, voyage freight.Record) (bookingIDs []string, _ error) {
+	snapshot, err := client.OpenSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	for stored, err := range snapshot.IterateBookings(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if stored.Status.IsActive() && hasVoyage(&stored.Booking, voyage) {
+			bookingIDs = append(bookingIDs, stored.Booking.ID)
+		}
+	}
+	return bookingIDs, nil
+}

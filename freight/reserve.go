@@ -1,0 +1,100 @@
+package freight
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+)
+
+// Reserve commits a booking that the cluster cancels unless Confirm follows within timeout. It returns StatusReserved
+// with ExpiresAt, or a rejection. Repeats work as for Book, and keep the first deadline.
+func (c *Client) Reserve(ctx context.Context, booking Booking, timeout time.Duration) (Result, error) {
+	if err := validateTimeout(timeout.Milliseconds()); err != nil {
+		return Result{}, err
+	}
+	booking, err := c.prepareBooking(ctx, booking)
+	if err != nil {
+		return Result{}, err
+	}
+	return c.runBook(ctx, bookRequest{booking: booking, timeout: timeout}, Result{})
+}
+
+// Confirm makes a reservation permanent and returns StatusCommitted, also for a repeat. Otherwise it returns
+// StatusExpired or StatusCancelled, after which the booking holds nothing, or ErrBookingNotFound.
+func (c *Client) Confirm(ctx context.Context, bookingID string) (Result, error) {
+	return c.runTransition(ctx, confirmProcedure, bookingID)
+}
+
+func validateTimeout(milliseconds int64) error {
+	if maximum := MaxReservationTimeout.Milliseconds(); milliseconds < 1 || milliseconds > maximum {
+		return newInvalidError("timeoutMs %d is outside the range 1 to %d", milliseconds, maximum)
+	}
+	return nil
+}
+
+func getExpiryTimer(bookingID string, expiresAt time.Time) fencetx.Timer {
+	return fencetx.Timer{Name: "freight.expiry/" + bookingID, DueAt: expiresAt}
+}
+
+// startReservation makes stored a reservation, and creates its timer in parallel with the caller's round.
+func startReservation(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, timeout time.Duration) (*fencetx.Future[struct{}], error) {
+	if err := validateTimeout(timeout.Milliseconds()); err != nil {
+		return nil, err
+	}
+	now, err := tx.GetClusterTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stored.Status, stored.ExpiresAt = StatusReserved, now.Latest.Add(timeout+time.Millisecond-1).Truncate(time.Millisecond)
+	bookingID := stored.Booking.ID
+	timer := getExpiryTimer(bookingID, stored.ExpiresAt)
+	return tx.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+		return expireProcedure.Schedule(ctx, tx, timer, rawString(bookingID))
+	}), nil
+}
+
+// confirmAtShard runs at the booking's record, whose exclusive lock lets only one of it and the expiry win (rule N11).
+func confirmAtShard(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
+	stored, err := lockBooking(ctx, tx, string(bookingID))
+	if err != nil || stored.Status != StatusReserved {
+		return transition{status: stored.Status, isRepeat: true}, err
+	}
+	now, err := tx.GetClusterTime(ctx)
+	if err != nil {
+		return transition{}, err
+	}
+	if !now.Earliest.Before(stored.ExpiresAt) {
+		// The timer's transaction may be waiting for the booking, so cancelling the timer would deadlock.
+		return transition{status: StatusExpired}, endBooking(ctx, tx, &stored, StatusExpired)
+	}
+	timer := getExpiryTimer(stored.Booking.ID, stored.ExpiresAt)
+	stored.Status, stored.ExpiresAt = StatusCommitted, time.Time{}
+	if err := putBooking(ctx, tx, &stored); err != nil {
+		return transition{}, err
+	}
+	return transition{status: StatusCommitted}, tx.CancelTimer(ctx, timer)
+}
+
+// cancelReservation is endBooking that deletes the timer in the same round.
+func cancelReservation(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking) error {
+	timer := getExpiryTimer(stored.Booking.ID, stored.ExpiresAt)
+	deletion := tx.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error { return tx.CancelTimer(ctx, timer) })
+	err := endBooking(ctx, tx, stored, StatusCancelled)
+	_, deletionErr := deletion.Wait(ctx)
+	return cmp.Or(err, deletionErr)
+}
+
+// expireAtShard runs at the booking's record when its timer fires.
+func expireAtShard(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
+	stored, err := lockBooking(ctx, tx, string(bookingID))
+	if errors.Is(err, ErrBookingNotFound) {
+		return transition{}, nil
+	}
+	if err != nil || stored.Status != StatusReserved {
+		return transition{}, err
+	}
+	return transition{status: StatusExpired}, endBooking(ctx, tx, &stored, StatusExpired)
+}

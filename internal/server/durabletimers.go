@@ -1,0 +1,35 @@
+package server
+
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/builtin/timers"
+	"github.com/galloway-freight/fencetx/internal/dispatch"
+	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/server/timerservice"
+)
+
+func (s *Server) addTimerProcedures(procedures map[string]activity.Procedure) {
+	procedures[timers.FireProcedure] = func(a *activity.Activity, recordName []byte) ([]byte, error) {
+		return timers.FireTimer(activity.Builtin{Activity: a}, s.GetTopology(), recordName)
+	}
+	procedures[timers.ClusterTimeProcedure] = func(a *activity.Activity, _ []byte) ([]byte, error) {
+		return timers.ReadClusterTime(activity.Builtin{Activity: a}, s.GetTopology(), s.readWallClock())
+	}
+	procedures[timers.WallClockProcedure] = func(*activity.Activity, []byte) ([]byte, error) {
+		return s.readWallClock().EncodeResult(), nil
+	}
+}
+
+func (s *Server) readWallClock() timers.Reading {
+	return timers.Reading{Site: s.GetTopology().GetNode(s.config.ID).Site, Wall: s.clock.GetWall()}
+}
+
+func (s *Server) startTimerService() {
+	s.timerService = timerservice.New(timerservice.Config{
+		Dispatcher: dispatch.Local[engine.Ticket]{Submitter: s}, TakeBounds: s.engine.TakeTimerBounds, Logger: s.logger,
+		GetQueueingDelay: func() time.Duration { return s.engine.GetStatus().QueueingDelay },
+	})
+	s.startTask(s.timerService.Run)
+}

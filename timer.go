@@ -1,0 +1,96 @@
+package fencetx
+
+import (
+	"context"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/builtin/timers"
+	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// Limits of a timer.
+const (
+	// MaxTimerNameBytes is the maximum length of Timer.Name.
+	MaxTimerNameBytes = 1000
+	// MaxTimerInputBytes is the maximum length of the encoded input of Procedure.Schedule.
+	MaxTimerInputBytes = 64 << 10
+)
+
+// maxTimerYear keeps a due time within the range of RFC 3339.
+const maxTimerYear = 9999
+
+// ClusterTime is a wall-clock time that tolerates one site with wrong clocks. Earliest and Latest are the median of
+// three sites' clocks, or the lower and the upper median if an even number of sites has answered.
+type ClusterTime struct {
+	// Earliest is not after the true time at the end of the reading. A deadline up to Earliest has passed.
+	Earliest time.Time
+	// Latest is not before the true time at the start of the reading. Add a timeout to it for a deadline.
+	Latest time.Time
+}
+
+// GetClusterTime reads the wall clocks of its node and of two nearby sites, which takes one round trip to those.
+// It needs the Tx of a procedure, and fails with CodeUnavailable if no other site answers.
+func (tx *Tx) GetClusterTime(ctx context.Context) (ClusterTime, error) {
+	if err := tx.checkInProcedure("GetClusterTime"); err != nil {
+		return ClusterTime{}, err
+	}
+	result, err := tx.executor.RunCall(ctx, hosting.Call{Procedure: timers.ClusterTimeProcedure})
+	if err != nil {
+		return ClusterTime{}, err
+	}
+	earliest, latest := timers.DecodeClusterTime(result)
+	return ClusterTime{Earliest: earliest, Latest: latest}, nil
+}
+
+// Timer identifies a durable timer by both of its fields. Store DueAt in a record in order to cancel the timer later.
+type Timer struct {
+	// Name has one namespace for all procedures of a cluster.
+	Name string
+	// DueAt is a cluster time. It is rounded up to a millisecond.
+	DueAt time.Time
+}
+
+// Schedule creates or replaces timer, as a write of tx, which must belong to a procedure. Once cluster time has reached
+// timer.DueAt, the cluster runs the procedure with input, in a transaction that also deletes the timer. So it commits
+// exactly once. After any error it runs again, until it succeeds or the timer is cancelled.
+func (p *Procedure[In, Out]) Schedule(ctx context.Context, tx *Tx, timer Timer, input In) error {
+	header := timers.AppendRecordHeader(nil, p.name)
+	record, err := p.input.encode(header, &input)
+	if err != nil {
+		return p.checkPayload("input", 0, err)
+	}
+	if length := len(record) - len(header); length > MaxTimerInputBytes {
+		return txerror.New(CodeInvalidArgument, "input of timer %.64q has %d bytes, above the limit %d", timer.Name, length, MaxTimerInputBytes)
+	}
+	return tx.putTimer(ctx, timer, protocol.Value{Kind: protocol.ValueBytes, Bytes: record})
+}
+
+// CancelTimer deletes timer, if it exists, as a write of tx, which must belong to a procedure.
+func (tx *Tx) CancelTimer(ctx context.Context, timer Timer) error {
+	return tx.putTimer(ctx, timer, protocol.Value{})
+}
+
+func (tx *Tx) putTimer(ctx context.Context, timer Timer, value protocol.Value) error {
+	switch {
+	case timer.Name == "" || len(timer.Name) > MaxTimerNameBytes:
+		return txerror.New(CodeInvalidArgument, "timer name %.64q has %d bytes; the length must be 1 to %d", timer.Name, len(timer.Name), MaxTimerNameBytes)
+	case timer.DueAt.Unix() <= 0 || timer.DueAt.Year() > maxTimerYear:
+		return txerror.New(CodeInvalidArgument, "timer %.64q is due at %s, outside the years 1970 to %d", timer.Name, timer.DueAt, maxTimerYear)
+	}
+	if err := tx.checkInProcedure("a timer"); err != nil {
+		return err
+	}
+	key := protocol.NewTimerKey(protocol.DueTime(timer.DueAt.Add(time.Millisecond-1).UnixMilli()), timer.Name)
+	operation := protocol.Operation{Kind: protocol.OperationPut, Key: key, Value: value}
+	_, err := tx.executor.AccessRecord(ctx, tx.layout.LocateKey("", key.Name), operation)
+	return err
+}
+
+func (tx *Tx) checkInProcedure(subject string) error {
+	if _, isInProcedure := tx.executor.(hosting.ProcedureExecutor); !isInProcedure {
+		return txerror.New(CodeInvalidArgument, "%s needs the Tx of a procedure; call one from this transaction", subject)
+	}
+	return nil
+}
