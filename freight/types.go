@@ -1,6 +1,7 @@
 package freight
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -89,13 +90,22 @@ func (s Status) String() string {
 // MarshalText returns the result of String.
 func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// UnmarshalText is the inverse of MarshalText.
-func (s *Status) UnmarshalText(text []byte) error {
-	index := slices.Index(statusNames[:], string(text))
-	if index < 0 {
-		return newInvalidError("status %.64q is unknown", text)
+// UnmarshalJSON is the inverse of MarshalText.
+func (s *Status) UnmarshalJSON(data []byte) error {
+	return unmarshalName(data, "status", statusNames[:], (*uint8)(s))
+}
+
+// unmarshalName stores the index of an element of names. It also reads that index, which is the JSON of release 0.1.0.
+func unmarshalName(data []byte, field string, names []string, value *uint8) error {
+	var name string
+	if err := json.Unmarshal(data, &name); err != nil {
+		return json.Unmarshal(data, value)
 	}
-	*s = Status(index)
+	index := slices.Index(names, name)
+	if index < 0 {
+		return newInvalidError("%s %.64q is unknown", field, name)
+	}
+	*value = uint8(index)
 	return nil
 }
 
@@ -215,10 +225,9 @@ func ParseKind(name string) (Kind, error) {
 // MarshalText returns the result of String.
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
-// UnmarshalText is ParseKind.
-func (k *Kind) UnmarshalText(text []byte) (err error) {
-	*k, err = ParseKind(string(text))
-	return err
+// UnmarshalJSON is the inverse of MarshalText.
+func (k *Kind) UnmarshalJSON(data []byte) error {
+	return unmarshalName(data, "kind", kindNames[:], (*uint8)(k))
 }
 
 // Item is an inventory record with its initial quantity (Load) or a signed amount (AdjustInventory).
