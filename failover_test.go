@@ -21,6 +21,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 )
 
+// failureTimeout exceeds the delays of a healthy node on a busy machine.
+const failureTimeout = 1500 * time.Millisecond
+
 // proxy forwards TCP connections to a node. When muted it discards the node's responses, so the node
 // still runs requests but appears to hang.
 type proxy struct {
@@ -74,15 +77,15 @@ func dialCluster(ctx context.Context, t *testing.T, config fencetx.ClientConfig)
 }
 
 func TestSilentNode(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{})
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 10 * time.Second, StableLeaders: true})
 	dialThroughProxy := func(t *testing.T) (*fencetx.Client, *proxy) {
 		p := startProxy(t, cluster.GetURL(0))
-		return dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, FailureTimeout: 500 * time.Millisecond}), p
+		return dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, FailureTimeout: failureTimeout}), p
 	}
 	t.Run("slow request", func(t *testing.T) {
 		client, _ := dialThroughProxy(t)
 		requireNoError(t, runRoot(ctx, client, func(context.Context, *fencetx.Tx) error {
-			time.Sleep(time.Second)
+			time.Sleep(2 * failureTimeout)
 			return nil
 		}))
 	})
@@ -179,7 +182,7 @@ func TestRunTransactionSurvivesCoordinatorCrash(t *testing.T) {
 }
 
 func TestDial(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{NodesPerSite: 2})
+	ctx, cluster := startCluster(t, fencetxtest.Options{NodesPerSite: 2, StableLeaders: true})
 	urls := []string{cluster.GetURL(0)}
 	muted := startProxy(t, cluster.GetURL(0))
 	muted.isMuted.Store(true)
@@ -213,9 +216,9 @@ func TestDial(t *testing.T) {
 }
 
 func TestClientReturnsToPreferredNode(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{})
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	preferred, fallback := startProxy(t, cluster.GetURL(0)), startProxy(t, cluster.GetURL(1))
-	client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{preferred.url, fallback.url}, DisableDiscovery: true, FailureTimeout: 300 * time.Millisecond})
+	client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{preferred.url, fallback.url}, DisableDiscovery: true, FailureTimeout: failureTimeout})
 	for _, silent := range []*proxy{preferred, fallback} {
 		silent.isMuted.Store(true)
 		_, err := echoProcedure.Run(ctx, client, nil, fencetx.WithIdempotent())

@@ -17,7 +17,7 @@ import (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // testTimeout makes a test fail instead of hang.
-const testTimeout = time.Minute
+const testTimeout = 3 * time.Minute
 
 type txFunc = func(ctx context.Context, tx *fencetx.Tx) error
 

@@ -121,8 +121,12 @@ func testCancellation(ctx context.Context, t *testing.T, cluster *fencetxtest.Cl
 func testTransactionTimeout(ctx context.Context, t *testing.T, cluster *fencetxtest.Cluster) {
 	_, key, _ := newKeys(t)
 	client := cluster.GetClient(0)
-	body, _, causes := newBlockedBody(key)
-	checkError(t, runRoot(ctx, client, body, fencetx.WithTransactionTimeout(200*time.Millisecond), fencetx.WithMaxAttempts(1)), fencetx.ErrExpired)
+	body, started, causes := newBlockedBody(key)
+	// The timeout may pass before the body starts.
+	for len(started) == 0 && !t.Failed() {
+		err := runRoot(ctx, client, body, fencetx.WithTransactionTimeout(200*time.Millisecond), fencetx.WithMaxAttempts(1))
+		checkError(t, err, fencetx.ErrExpired)
+	}
 	checkError(t, receiveValue(ctx, t, causes), fencetx.ErrExpired)
 	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: absent})
 }
@@ -171,7 +175,7 @@ func testIdempotencyKey(ctx context.Context, t *testing.T, cluster *fencetxtest.
 
 func TestPruneDeletesOnlyKeysBeforeCutoff(t *testing.T) {
 	const oldKeyCount = 3300 // more than one transaction for each shard
-	ctx, cluster := startCluster(t, fencetxtest.Options{})
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	runWithKey := func(key string, counterName string) error {
 		_, err := incrementProcedure.Run(ctx, client, increment{fencetx.Key{Name: counterName}, 1}, fencetx.WithIdempotencyKey(key))

@@ -104,7 +104,7 @@ func TestScanYieldsPrefixInOrder(t *testing.T) {
 }
 
 func TestEmptyScanFailsWithACancelledContext(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{})
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	checkError(t, runRoot(ctx, cluster.Dial(), func(ctx context.Context, tx *fencetx.Tx) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		cancel(fencetx.ErrNotFound)
@@ -114,7 +114,7 @@ func TestEmptyScanFailsWithACancelledContext(t *testing.T) {
 }
 
 func TestScanRefusesInvalidUse(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{})
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	scanAll := func(ctx context.Context, tx *fencetx.Tx) error {
 		_, err := collectRecords(tx.Scan(ctx, fencetx.Key{}))

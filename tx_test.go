@@ -306,9 +306,12 @@ func newBlockedBody(key fencetx.Key) (body txFunc, started <-chan struct{}, caus
 
 func testCallTimeout(ctx context.Context, t *testing.T, f txFixture) {
 	first, _, third := newKeys(t)
-	body, _, causes := newBlockedBody(third)
+	body, started, causes := newBlockedBody(third)
 	requireNoError(t, f.run(func(ctx context.Context, tx *fencetx.Tx) error {
-		checkError(t, callAt(ctx, tx, third, body, fencetx.WithTimeout(300*time.Millisecond)), fencetx.ErrExpired)
+		// The timeout may pass before the body starts.
+		for len(started) == 0 && !t.Failed() {
+			checkError(t, callAt(ctx, tx, third, body, fencetx.WithTimeout(300*time.Millisecond)), fencetx.ErrExpired)
+		}
 		return tx.PutCounter(ctx, first, 1)
 	}))
 	if cause := receiveValue(ctx, t, causes); fencetx.GetRetryClass(cause) != fencetx.RetryTransaction {

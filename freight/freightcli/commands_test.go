@@ -17,7 +17,7 @@ import (
 
 func TestCommands(t *testing.T) {
 	application := freightservice.NewApplication()
-	cluster := fencetxtest.Start(t, application, fencetxtest.Options{})
+	cluster := fencetxtest.Start(t, application, fencetxtest.Options{StableLeaders: true})
 	const inventory = "Kind;Site;ID;Quantity\r\nvoyage;site-02;V:1;5\r\nberth;site-02;B1;\r\nberth;site-03;B7;\r\naccount;site-01;C9;100\r\n"
 	inventoryPath := filepath.Join(t.TempDir(), "inventory.csv")
 	if err := os.WriteFile(inventoryPath, []byte(inventory), 0o600); err != nil {
@@ -90,7 +90,7 @@ func TestCommands(t *testing.T) {
 }
 
 func TestDemoBooksOnceAcrossRestarts(t *testing.T) {
-	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{})
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{StableLeaders: true})
 	devCluster := cli.DevCluster{URLs: []string{cluster.GetURL(0)}, Sites: cluster.GetSites(), Client: cluster.Dial()}
 	const expected = `booking demo-1: committed
   berth B1 window 100 at site-02

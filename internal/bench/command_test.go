@@ -109,7 +109,7 @@ func TestMixWritesEveryOperationToTheHistory(t *testing.T) {
 }
 
 func TestSameSeedVerifiesTwiceOnOneCluster(t *testing.T) {
-	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{})
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{StableLeaders: true})
 	for range 2 {
 		result := runVerified(t, "--url", cluster.GetURL(0), "--scenario", "plain", "--seed", "1", "--rate", "100", "--duration", "1s", "--records-per-site", "100")
 		if getSuccessCount(result, "book") == 0 || len(result.Operations) != 1 {
@@ -119,7 +119,7 @@ func TestSameSeedVerifiesTwiceOnOneCluster(t *testing.T) {
 }
 
 func TestReplayVerifiesOnAClusterWithOtherData(t *testing.T) {
-	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{})
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{StableLeaders: true})
 	client := freight.NewClient(cluster.GetClient(0))
 	items := []freight.Item{
 		{Kind: freight.KindVoyage, Site: "site-01", ID: "V1", Quantity: 50}, {Kind: freight.KindVoyage, Site: "site-03", ID: "V3", Quantity: 5},
@@ -210,7 +210,7 @@ func TestInvalidFlagsAreUsageErrors(t *testing.T) {
 }
 
 func TestDiscrepancyGivesAFailureExitCode(t *testing.T) {
-	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{})
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{StableLeaders: true})
 	client := freight.NewClient(cluster.GetClient(0))
 	if _, err := client.Load(t.Context(), []freight.Item{{Kind: freight.KindVoyage, Site: "site-01", ID: "V1", Quantity: 50}}, nil); err != nil {
 		t.Fatal(err)

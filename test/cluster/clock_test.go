@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 )
 
@@ -39,7 +40,9 @@ func TestFaultyClockAbortsNoHealthyHoldAndRecovers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, devcluster.Options{SiteCount: clockSiteCount, EnableFaults: true})
+			// An unplanned election would abort the hold too. The partition still outlasts this timeout.
+			tuning := config.Tuning{ElectionTimeout: config.Duration{Duration: time.Second}}
+			c := startCluster(t, devcluster.Options{SiteCount: clockSiteCount, EnableFaults: true, Tuning: tuning})
 			held := booking{id: "held", voyage: "ample", sites: []string{healthySite}}
 			commitHold := c.keepHoldOpen(held)
 

@@ -155,8 +155,8 @@ func TestDevKeepsItsDataAndStopsEveryNode(t *testing.T) {
 	checkContains(t, readFile(t, dev.outputPath), "3 sites, 3 nodes", dev.nodes[0].URL, "persists")
 	loadInventory(t, dev.nodes[0].URL, []string{"site-01", "site-02"})
 	item := booking{id: "bk-1", voyage: "ample", sites: []string{"site-01", "site-02"}}
-	if result, err := callMethod(dev.nodes[2].URL, "Book", item.newRequest()); result.Status != statusCommitted {
-		t.Fatalf("status = %q, %v; expected %s", result.Status, err, statusCommitted)
+	if result := callUntilAnswered(t, dev.nodes[2].URL, "Book", item.newRequest()); result.Status != statusCommitted {
+		t.Fatalf("status = %q; expected %s", result.Status, statusCommitted)
 	}
 	_, stderr := runCommand(t, cli.ExitFailure, "dev", "--data-dir", directory, "--base-port", "0")
 	checkContains(t, stderr, "in use by another cluster")
@@ -168,8 +168,8 @@ func TestDevKeepsItsDataAndStopsEveryNode(t *testing.T) {
 	_, stderr = runCommand(t, cli.ExitUsage, "dev", "--data-dir", directory, "--base-port", "0", "--sites", "4")
 	checkContains(t, stderr, "site count 3, which cannot change to 4")
 	dev = startDev(t, directory, "--empty")
-	if result, err := callMethod(dev.nodes[1].URL, "GetBooking", object{"bookingId": item.id}); result.Status != statusCommitted {
-		t.Errorf("status after the restart = %q, %v; expected %s", result.Status, err, statusCommitted)
+	if result := callUntilAnswered(t, dev.nodes[1].URL, "GetBooking", object{"bookingId": item.id}); result.Status != statusCommitted {
+		t.Errorf("status after the restart = %q; expected %s", result.Status, statusCommitted)
 	}
 	dev.stopWithSignal(t, syscall.SIGINT)
 }

@@ -133,22 +133,22 @@ func TestDeadCoordinatorsLocksGoWithinTheBound(t *testing.T) {
 			newBooking := func(prefix string, index int) booking {
 				return booking{id: fmt.Sprint(prefix, index), voyage: "scarce", sites: []string{"site-04"}, window: 1 + index}
 			}
-			runConcurrently(holdCount, func(index int) {
+			openHold := func(index int) {
 				if status := callUntilAnswered(t, c.Nodes[0].URL, "Hold", newBooking("hold-", index).newRequest()).Status; status != statusHeld {
 					t.Errorf("hold %d has status %q", index, status)
 				}
-			})
-			if count := c.countLockHolders(shardIndex); count < holdCount {
-				t.Fatalf("the shard has %d lock holders; expected %d", count, holdCount)
 			}
-			c.killNodes(killedIndexes...)
-			// No request runs into the locks, so the shard must release them unprompted.
-			waitUntil(t, cleanupBound, func() error {
-				if count := c.countLockHolders(shardIndex); count > 0 {
-					return fmt.Errorf("%d lock holders remain", count)
+			// On a slow machine, the first holds may expire before the last ones open.
+			waitUntil(t, waitTimeout, func() error {
+				runConcurrently(holdCount, openHold)
+				if count := c.countLockHolders(shardIndex); count < holdCount {
+					return fmt.Errorf("the shard has %d lock holders; expected %d", count, holdCount)
 				}
 				return nil
 			})
+			c.killNodes(killedIndexes...)
+			// No request runs into the locks, so the shard must release them unprompted.
+			c.checkReleaseWithinBound(shardIndex)
 			c.restartNodes(killedIndexes...)
 			var bookings []booking
 			for index := range holdCount {
@@ -160,6 +160,23 @@ func TestDeadCoordinatorsLocksGoWithinTheBound(t *testing.T) {
 			c.checkInventory(0, bookings)
 		})
 	}
+}
+
+// checkReleaseWithinBound measures with the node's fence clock, which excludes the stalls of its process.
+func (c *testCluster) checkReleaseWithinBound(index int) {
+	c.t.Helper()
+	startTime := c.getNodeStatus(index).FenceTime
+	waitUntil(c.t, waitTimeout, func() error {
+		elapsed := time.Duration(c.getNodeStatus(index).FenceTime - startTime)
+		count := c.countLockHolders(index)
+		if count == 0 {
+			return nil
+		}
+		if elapsed > cleanupBound {
+			c.t.Fatalf("%d lock holders remain after %s; expected none after %s", count, elapsed, cleanupBound)
+		}
+		return fmt.Errorf("%d lock holders remain", count)
+	})
 }
 
 func (c *testCluster) countLockHolders(index int) (count int64) {

@@ -107,7 +107,7 @@ func TestOperatorFindsAndAbortsTheHolderOfABerth(t *testing.T) {
 func TestOrphanOfAnUnreachableCoordinatorIsShownWithoutItsRoot(t *testing.T) {
 	t.Parallel()
 	// The coordinator of site-05 loses its majority, and the shards of site-01 and site-02 keep theirs.
-	c := startCluster(t, devcluster.Options{SiteCount: 5, Deadline: longDeadline})
+	c := startCluster(t, devcluster.Options{SiteCount: 5, Deadline: longDeadline, Tuning: devcluster.StableLeaderTuning})
 	id := c.holdBerth(4)
 	c.killNodes(3, 4)
 	checkContains(t, c.runOperatorCommand(0, "transactions", "--orphans"), id, "orphaned", "no answer from site-04-node-1, site-05-node-1")

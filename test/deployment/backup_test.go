@@ -8,7 +8,8 @@ import (
 )
 
 func TestBackupAndRestoreNeedOperatorRight(t *testing.T) {
-	d := startDeployment(t, "", 0)
+	t.Parallel()
+	d := startDeployment(t, stableLeaderTuning, 0)
 	application, operator, ctx := d.dialNode(0, "application"), d.dialNode(0, "operator"), newWaitContext(t)
 	var backup bytes.Buffer
 	_, err := application.WriteBackup(ctx, &backup, nil)

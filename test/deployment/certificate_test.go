@@ -31,6 +31,7 @@ func (d *deployment) setExpiry(index int, name string, notAfter time.Time) {
 }
 
 func TestCertificateExpiryIsReported(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, "", 0)
 	validateNode := func(expectedCode int) string {
 		return runCommand(t, expectedCode, "node", "--validate", "--config", d.nodes[1].getConfigPath())
@@ -56,6 +57,7 @@ func TestCertificateExpiryIsReported(t *testing.T) {
 }
 
 func TestCAIsReplacedWithoutARestart(t *testing.T) {
+	t.Parallel()
 	d, renewed := startDeployment(t, "", 0), t.TempDir()
 	for _, name := range []string{"cluster.toml", "clients.toml"} {
 		writeFile(t, filepath.Join(renewed, name), readFile(t, filepath.Join(d.directory, name)))

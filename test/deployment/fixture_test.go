@@ -264,3 +264,7 @@ func (d *deployment) issueToken(name, rights string) {
 
 // slowElectionTuning keeps the leaders of a test whose large requests stall a node under the race detector.
 const slowElectionTuning = "election-timeout = '3s'\nlease = '6s'"
+
+// stableLeaderTuning is for a test whose holds or single attempts an unplanned election would abort. It keeps the
+// default lease, for which the successor of a planned transfer may wait.
+const stableLeaderTuning = "[tuning]\nelection-timeout = '3s'\n"

@@ -41,6 +41,7 @@ func formatSleepRequest(input []byte) string {
 }
 
 func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
+	t.Parallel()
 	const maxConnections = 4
 	d := newDeployment(t, fmt.Sprint("[tuning]\nmax-client-connections = ", maxConnections), 0)
 	d.startNode(0, "1")
@@ -60,10 +61,11 @@ func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 		checkNoError(t, connection.Close())
 	}
 	d.waitForStatus(0, "/livez", http.StatusOK)
-	checkContains(t, readFile(t, d.nodes[0].getLogPath()), "max_client_connections=4")
+	d.waitForLog(0, "max_client_connections=4", 1)
 }
 
 func TestStreamsPastTheLimitAreRefused(t *testing.T) {
+	t.Parallel()
 	d := newDeployment(t, "[tuning]\nmax-client-streams = 1", 0)
 	d.startNode(0, "1")
 	first := d.dialNode(0, "application")
@@ -80,6 +82,7 @@ func TestStreamsPastTheLimitAreRefused(t *testing.T) {
 }
 
 func TestOversizedRequestsAreRefused(t *testing.T) {
+	t.Parallel()
 	d := newDeployment(t, "", 0)
 	d.startNode(0, "1")
 	url, header := d.getURL(0), []string{"Authorization", "Bearer " + d.getToken("application")}
@@ -96,7 +99,8 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 }
 
 func TestIOTimeoutEndsStalledRequestsButNotSlowProcedures(t *testing.T) {
-	d := startDeployment(t, "[tuning]\nclient-io-timeout = '1s'", 0)
+	t.Parallel()
+	d := startDeployment(t, stableLeaderTuning+"client-io-timeout = '3s'", 0)
 	idleClient := d.dialNode(0, "application")
 	stalled := map[string]net.Conn{
 		"header": d.sendText("GET /livez HTTP/1.1\r\n"),
@@ -104,7 +108,7 @@ func TestIOTimeoutEndsStalledRequestsButNotSlowProcedures(t *testing.T) {
 		"frame":  d.sendText(d.formatHeader("GET "+exchange.Path, "Connection: Upgrade", "Upgrade: "+exchange.Protocol) + "\x10\x00\x00\x00\x00\x00\x00\x00\x01"),
 	}
 	for _, client := range []*http.Client{d.newHTTPClient(""), d.newHTTP2Client()} {
-		checkResponse(t, http.StatusOK, client, d.getURL(0)+transactionPath+"Run", formatSleepRequest([]byte{2}), "Authorization", "Bearer "+d.getToken("application"))
+		checkResponse(t, http.StatusOK, client, d.getURL(0)+transactionPath+"Run", formatSleepRequest([]byte{6}), "Authorization", "Bearer "+d.getToken("application"))
 	}
 	for name, connection := range stalled {
 		if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
@@ -116,8 +120,9 @@ func TestIOTimeoutEndsStalledRequestsButNotSlowProcedures(t *testing.T) {
 }
 
 func TestPendingBytesPastTheLimitAreRefusedAndReleased(t *testing.T) {
+	t.Parallel()
 	const requestBytes, requestCount = 2 << 20, 10
-	d := startDeployment(t, "[tuning]\nmax-pending-bytes = 16777216\n"+slowElectionTuning, 0)
+	d := startDeployment(t, "deadline = '30m'\n[tuning]\nmax-pending-bytes = 16777216\n"+slowElectionTuning, 0)
 	client, httpClient := d.dialNode(0, "application"), d.newHTTP2Client()
 	authorization := "Bearer " + d.getToken("application")
 	for name, send := range map[string]func(context.Context, []byte) error{
@@ -146,7 +151,7 @@ func TestPendingBytesPastTheLimitAreRefusedAndReleased(t *testing.T) {
 		ctx, cancel := context.WithCancel(newWaitContext(t))
 		results := make(chan error)
 		for range requestCount {
-			go func() { results <- send(ctx, bytes.Repeat([]byte{25}, requestBytes)) }()
+			go func() { results <- send(ctx, bytes.Repeat([]byte{250}, requestBytes)) }()
 		}
 		if err := <-results; !errors.Is(err, fencetx.ErrOverloaded) {
 			t.Errorf("first result of %s = %v; expected a refusal", name, err)

@@ -37,6 +37,7 @@ func newFullPipe(t *testing.T) (reader, writer *os.File) {
 }
 
 func TestNodesOutliveTheirLogReaderAndTerminal(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, "", 0)
 	_, fullPipe := newFullPipe(t)
 	reader, brokenPipe := newFullPipe(t)
@@ -52,6 +53,7 @@ func TestNodesOutliveTheirLogReaderAndTerminal(t *testing.T) {
 }
 
 func TestConnectionsCannotExhaustTheDescriptors(t *testing.T) {
+	t.Parallel()
 	const connectionCount = 300
 	d := startDeployment(t, "[tuning]\ncheckpoint-interval = '50ms'", 0)
 	d.stopNode(0)
@@ -77,6 +79,7 @@ func TestConnectionsCannotExhaustTheDescriptors(t *testing.T) {
 }
 
 func TestSlowerHeartbeatsOfOneNodeCauseNoElection(t *testing.T) {
+	t.Parallel()
 	d := newDeployment(t, "[tuning]\nelection-timeout = '300ms'", 0)
 	path := d.nodes[0].getConfigPath()
 	writeFile(t, path, strings.Replace(readFile(t, path), "'300ms'", "'3s'\nheartbeat-interval = '1s'\nlease = '3s'", 1))
@@ -101,6 +104,7 @@ func TestSlowerHeartbeatsOfOneNodeCauseNoElection(t *testing.T) {
 }
 
 func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
+	t.Parallel()
 	const maxTransactionCount = 400
 	// No transaction expires, so the heap fills at any request rate, and only the aborts free it.
 	d := startDeployment(t, "deadline = '30m'\n[tuning]\n"+slowElectionTuning, 0)
@@ -139,6 +143,7 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 
 // The Go runtime exits with code 2 after a panic.
 func TestServiceUnitRestartsAfterEveryExitCode(t *testing.T) {
+	t.Parallel()
 	unit := readFile(t, "../../deploy/fencetx.service")
 	if !strings.Contains(unit, "\nRestart=always\n") || strings.Contains(unit, "RestartPreventExitStatus") {
 		t.Errorf("the unit does not restart a node after every exit code:\n%s", unit)

@@ -3,7 +3,8 @@ package deployment_test
 import "testing"
 
 func TestPruneKeysNeedsOperatorRightAndMinimumAge(t *testing.T) {
-	d := startDeployment(t, "", 0)
+	t.Parallel()
+	d := startDeployment(t, stableLeaderTuning, 0)
 	runPrune := func(expectedCode int, right, age string) string {
 		t.Helper()
 		return runCommand(t, expectedCode, "prune-keys", "--older-than", age, "--url", d.getURL(0), "--ca-file", d.getCAFile(), "--token-file", d.getTokenFile(right))

@@ -23,6 +23,7 @@ func (d *deployment) wipeNodes(indexes ...int) {
 }
 
 func TestInstanceCreatedBesideAddedNode(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, "", 0)
 	added := d.addNode("add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilHealthy(0, 4)
@@ -39,6 +40,7 @@ func TestInstanceCreatedBesideAddedNode(t *testing.T) {
 }
 
 func TestLeaderServesBesideUnknownNode(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, "", 0)
 	var copies []string
 	for index := range sites {
@@ -59,6 +61,7 @@ func TestLeaderServesBesideUnknownNode(t *testing.T) {
 }
 
 func TestRebuiltClusterNeedsNoRemovedNode(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, "", 1)
 	checkContains(t, d.runTopology(0, 0, "remove-node", "node-3"), "repeat the command with --deployment-dir")
 	d.runTopology(0, 0, "remove-node", "node-3", "--deployment-dir", d.directory)

@@ -28,6 +28,7 @@ func (d *deployment) waitForStatusText(expected string) {
 }
 
 func TestLostSiteIsReplacedUnaidedAndThenRemoved(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, "[tuning]\nreplacement-delay = '1s'", 0)
 	l := &load{t: t, visitCounts: map[string]int64{}, versionCounts: map[string]int{}}
 	client := d.dialNode(0, "application")

@@ -34,7 +34,8 @@ func (d *deployment) newHTTP2Client() *http.Client {
 }
 
 func TestAuthenticatedCluster(t *testing.T) {
-	d := startDeployment(t, "enable-fault-injection = true", 0)
+	t.Parallel()
+	d := startDeployment(t, "enable-fault-injection = true\n"+stableLeaderTuning, 0)
 	for name, check := range map[string]func(*deployment){
 		"EndpointsNeedTheirRight":            checkEndpointRights,
 		"BrowsersAuthenticate":               checkBrowsers,

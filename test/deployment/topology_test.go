@@ -59,7 +59,8 @@ func (d *deployment) waitUntilHealthy(index, expectedNodeCount int) {
 }
 
 func TestReplacementOfEveryNodeLosesNoBookingAndNoHold(t *testing.T) {
-	d := startDeployment(t, "round-trips = '10ms'\nemulate-round-trips = true", 0)
+	t.Parallel()
+	d := startDeployment(t, "round-trips = '10ms'\nemulate-round-trips = true\n"+stableLeaderTuning, 0)
 	l, client := startLoad(d), d.dialNode(0, "application")
 	l.waitForVersions("v1/v1")
 	for _, site := range sites {
@@ -94,6 +95,7 @@ func TestReplacementOfEveryNodeLosesNoBookingAndNoHold(t *testing.T) {
 }
 
 func TestFailedMachineIsReplaced(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, "", 0)
 	l := &load{t: t, visitCounts: map[string]int64{}, versionCounts: map[string]int{}}
 	client := d.dialNode(1, "application")
@@ -135,8 +137,9 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 }
 
 func TestAddedSiteTakesBookingsFromAConnectedClientAndIsInItsSnapshots(t *testing.T) {
+	t.Parallel()
 	const site = "bremen"
-	d := startDeployment(t, "", 0)
+	d := startDeployment(t, stableLeaderTuning, 0)
 	l, client, operator, ctx := startLoad(d), d.dialNode(0, "application"), d.dialNode(0, "operator"), newWaitContext(t)
 	index := d.addNode("add-site", "--site", site, "--shards", "2", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilSettled()

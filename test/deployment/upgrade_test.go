@@ -143,7 +143,8 @@ func (d *deployment) openHold(index int, name, bookingID string) (holdID string)
 }
 
 func TestRollingUpgradeLosesNoBookingAndNoHold(t *testing.T) {
-	d := startDeployment(t, "round-trips = '10ms'\nemulate-round-trips = true\n[tuning]\ndrain-timeout = '50s'", 0)
+	t.Parallel()
+	d := startDeployment(t, "round-trips = '10ms'\nemulate-round-trips = true\n"+stableLeaderTuning+"drain-timeout = '50s'", 0)
 	l, ctx := startLoad(d), t.Context()
 	l.waitForVersions("v1/v1")
 	for index := range d.nodes {
@@ -177,7 +178,8 @@ func TestRollingUpgradeLosesNoBookingAndNoHold(t *testing.T) {
 }
 
 func TestDrainTimeoutAbortsAHoldThatStaysOpen(t *testing.T) {
-	d := startDeployment(t, "[tuning]\ndrain-timeout = '1s'", 0)
+	t.Parallel()
+	d := startDeployment(t, stableLeaderTuning+"drain-timeout = '1s'", 0)
 	holdID, startTime := d.openHold(0, "application", "open"), time.Now()
 	d.signalNode(0, syscall.SIGTERM)
 	checkNoError(t, d.waitForExit(0))
@@ -190,6 +192,7 @@ func TestDrainTimeoutAbortsAHoldThatStaysOpen(t *testing.T) {
 }
 
 func TestLeadershipReturnsHomeOnlyAfterTheOpenHolds(t *testing.T) {
+	t.Parallel()
 	// Node 3 is the second node of node 0's site and has no coordinator of its own.
 	d := startDeployment(t, "[tuning]\ndrain-timeout = '200ms'\nelection-timeout = '450ms'", 1)
 	getCoordinator := func(holdID string) string {

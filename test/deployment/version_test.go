@@ -18,8 +18,9 @@ func (d *deployment) restartNode(index int, release string) {
 }
 
 func TestClusterVersionRisesOnlyAfterEveryNodeIsUpgraded(t *testing.T) {
+	t.Parallel()
 	oldVersion, newVersion := version.Supported.Max, version.Supported.Max+1
-	d := startDeployment(t, "[tuning]\ndrain-timeout = '50s'", 0)
+	d := startDeployment(t, stableLeaderTuning+"drain-timeout = '50s'", 0)
 	l := startLoad(d)
 	d.restartNode(2, "2")
 	checkContains(t, d.runAsOperator(2, "finalize-upgrade"), "upgrade it first")

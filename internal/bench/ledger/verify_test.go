@@ -79,7 +79,7 @@ func getChoices(booking freight.Booking, choice int) []freight.BerthWindow {
 }
 
 func TestVerifyFindsPlantedDiscrepancies(t *testing.T) {
-	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{}).GetClient(0)
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{StableLeaders: true}).GetClient(0)
 	for number, test := range []struct {
 		name, expected string
 		plant          func(f *fixture)
