@@ -18,6 +18,9 @@ import (
 	"sync"
 )
 
+// quickDirectoryPattern matches the test directories that import no server.
+var quickDirectoryPattern = regexp.MustCompile(`^(test/hazards|internal/(consensus|engine|simulation))`)
+
 type options struct {
 	pattern                                  string
 	workerCount, seedCount, programSeedCount int
@@ -55,7 +58,14 @@ func runMutants(ctx context.Context, o options) error {
 	reports, queue := make([]chan report, len(selected)), make(chan int, len(selected))
 	for index := range selected {
 		reports[index] = make(chan report, 1)
-		queue <- index
+	}
+	// The mutants that rebuild a whole node start first, so that they do not run alone at the end.
+	for _, isQuick := range []bool{false, true} {
+		for index, m := range selected {
+			if quickDirectoryPattern.MatchString(m.testDirectory) == isQuick {
+				queue <- index
+			}
+		}
 	}
 	close(queue)
 	var workers sync.WaitGroup

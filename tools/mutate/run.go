@@ -23,6 +23,9 @@ var (
 	simulatorFailurePattern = regexp.MustCompile(`(?m)^(?:FAIL|panic:) (.{1,160})`)
 )
 
+// fastBuildFlags halve the CPU time of a mutant, nearly all of which is compilation.
+var fastBuildFlags = []string{"-gcflags=./...=-N -l -dwarf=false", "-toolexec=env GOGC=400"}
+
 // report is the result of one mutant.
 type report struct {
 	// err is nil if the test failed on its own assertion, whose message is testFailure.
@@ -46,7 +49,8 @@ func getTestArguments(mutants ...mutant) []string {
 		names, packages = append(names, m.getTestName()), append(packages, "./"+m.testDirectory)
 	}
 	slices.Sort(packages)
-	return append([]string{"-count=1", "-vet=off", "-timeout=2m", "-run=^(" + strings.Join(names, "|") + ")$"}, slices.Compact(packages)...)
+	testFlags := []string{"-count=1", "-vet=off", "-timeout=5m", "-run=^(" + strings.Join(names, "|") + ")$"}
+	return slices.Concat(fastBuildFlags, testFlags, slices.Compact(packages))
 }
 
 func getSimulatorArguments(seedCount int) []string {
