@@ -377,7 +377,7 @@ func TestDivergedReplicaStays(t *testing.T) {
 }
 
 func TestRandomDamage(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := range getSeedCount() {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			config := smallLimits

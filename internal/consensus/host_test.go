@@ -220,7 +220,7 @@ func TestTruncatedPayloadsAreIgnored(t *testing.T) {
 
 // A changed payload may be a well-formed false statement, so only the absence of panics and errors is required.
 func TestCorruptedPayloadsDoNotStopTheHost(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := range getSeedCount() {
 		c := newCluster(t, seed, 3, 1, smallLimits)
 		c.installUncheckedMachines()
 		c.filter = func(p *packet) bool {

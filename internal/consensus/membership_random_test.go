@@ -92,7 +92,7 @@ func runRandomMembership(t *testing.T, seed uint64) {
 }
 
 func TestRandomMembershipChanges(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := range getSeedCount() {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomMembership(t, seed)

@@ -13,6 +13,14 @@ import (
 
 var seedCount = flag.Uint64("consensus.seeds", 100, "number of seeds of TestRandomFaults")
 
+// getSeedCount returns a tenth of seedCount with -short, because the race detector finds nothing on one thread.
+func getSeedCount() uint64 {
+	if testing.Short() {
+		return (*seedCount + 9) / 10
+	}
+	return *seedCount
+}
+
 // faultInjector applies random faults, and keeps lost disks to maxDamagedCount.
 type faultInjector struct {
 	*testCluster
@@ -152,7 +160,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 
 // Replay one seed with: go test -run 'TestRandomFaults/seed=N$' -consensus.seeds N+1
 func TestRandomFaults(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := range getSeedCount() {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			traceHash := runRandomFaults(t, seed)

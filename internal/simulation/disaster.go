@@ -88,7 +88,7 @@ func (s *simulation) runDisaster() {
 // replaceDisks sometimes restarts the other nodes too, which then have only their stored evidence.
 func (s *simulation) replaceDisks(failedNodes []ident.NodeID, disks []*memdisk.Disk) {
 	isPowerLoss := s.workload.drawBool(0.3)
-	// The failedNodes' cluster files may list no other node. Only the transport, which is not simulated, could tell them of one.
+	// The failed nodes' cluster files may list no other node. Only the transport, which is not simulated, could tell them of one.
 	needsClusterFile := len(failedNodes) == topology.ReplicaCount && slices.Max(failedNodes) == topology.ReplicaCount
 	for _, node := range s.cluster.GetNodes() {
 		index := slices.Index(failedNodes, node.GetID())
