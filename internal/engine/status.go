@@ -134,6 +134,10 @@ func (e *Executor) addUsage(byTerm map[ident.TransactionID]*protocol.Usage) {
 			}
 		})
 		if leader := replica.GetLeader(); leader != nil {
+			leader.VisitSlots(func(coordinator ident.GroupID, term uint32, holderCount int, age clock.Timestamp) {
+				usage := find(coordinator, term)
+				usage.LockHolders, usage.OldestAge = usage.LockHolders+holderCount, max(usage.OldestAge, now.Sub(age))
+			})
 			leader.VisitHolders(func(coordinator ident.GroupID, term uint32, counts lock.HolderCounts, holders iter.Seq[*lock.Transaction]) {
 				usage := find(coordinator, term)
 				usage.LockHolders, usage.InDoubt = usage.LockHolders+counts.Holders, usage.InDoubt+counts.InDoubt

@@ -8,7 +8,7 @@ func listDirectCallMutants() []mutant {
 	mutants := []mutant{
 		newMutant("direct-reply-before-replication", replaceText(callFile, " && l.batcher.IsApplied(d.replies.Get(0).batch)", "")),
 		newMutant("direct-call-skips-fence", replaceText(callFile, "l.env.Clock.GetNow() >= call.Quiesce || ", "")),
-		newMutant("direct-reply-outlives-locks", replaceText("engine/shard/transaction.go", "t.lastReply = pending.previous", "")),
+		newMutant("direct-reply-outlives-locks", replaceText(callFile, "number = pending.previous", "")),
 		newMutant("direct-read-skips-read-index", removeDirectReadIndex),
 		newMutant("direct-read-omits-writers", replaceText(readFile, "reply.Writers = read.writerSet", "")),
 		newMutant("direct-read-skips-fence-after-wait", replaceText(readFile, "case !l.IsServing():", "case false:")),

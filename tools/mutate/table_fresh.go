@@ -8,7 +8,7 @@ func listFreshnessMutants() []mutant {
 		newMutant("nested-read-omits-writers",
 			insertBefore("engine/activity/reply.go", "t.getWriters().AddAll(reply.Writers)", "if t.root == nil { reply.Writers = nil }; ")),
 		newMutant("stale-snapshot-error", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if response.Err != nil {")),
-		newMutant("scan-omits-writers", replaceText("engine/shard/pin.go", "record.AddPreparedCoordinators(p.writers)", ""),
+		newMutant("scan-omits-writers", replaceText("engine/shard/pin.go", "l.addPreparedCoordinators(record, p.writers)", ""),
 			replaceText("engine/shard/pin.go", "timestamp, p.writers)", "timestamp, nil)")),
 		newMutant("repeat-skips-validation", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if isRefusal(response.Err) || s.runCount > 1 {")),
 		newMutant("deposed-shard-serves-snapshot", replaceText(shardFile, "r.RequireReadIndex()", ""), removeDirectReadIndex),

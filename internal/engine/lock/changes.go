@@ -49,8 +49,15 @@ func (table *Table) getChangeWriter(t *Transaction) *wire.Writer {
 }
 
 func (table *Table) logGrant(t *Transaction, key protocol.Key, granted *entry) {
-	w, header := table.getChangeWriter(t), byte(granted.mode)
+	w := table.getChangeWriter(t)
 	start := len(w.Data)
+	putGrant(w, key, granted)
+	t.hasNewGrants = true
+	table.countChangedBytes(t, len(w.Data)-start)
+}
+
+func putGrant(w *wire.Writer, key protocol.Key, granted *entry) {
+	header := byte(granted.mode)
 	if granted.low != math.MinInt64 {
 		header |= changeHasLow
 	}
@@ -70,8 +77,6 @@ func (table *Table) logGrant(t *Transaction, key protocol.Key, granted *entry) {
 	if header&changeHasHigh != 0 {
 		w.PutInt(math.MaxInt64 - granted.high)
 	}
-	t.hasNewGrants = true
-	table.countChangedBytes(t, len(w.Data)-start)
 }
 
 func (table *Table) logFact(t *Transaction, fact nesting.Fact) {

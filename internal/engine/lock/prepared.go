@@ -16,8 +16,8 @@ const maxFullGroupSlots = 8
 type writerGroup struct {
 	coordinator ident.GroupID
 	term        uint32
-	// preparedAt is that of the first member.
-	preparedAt clock.Timestamp
+	// preparedAt is that of the first member, and highestVote at least that of each.
+	preparedAt, highestVote clock.Timestamp
 	holderList
 }
 
@@ -75,6 +75,14 @@ func (g *writerGroups) findIndex(coordinator ident.GroupID, term uint32) int {
 	return -1
 }
 
+// findGroup returns the group for a transaction, or nil if that has no member.
+func (g *writerGroups) findGroup(id ident.TransactionID) *writerGroup {
+	if index := g.findIndex(id.Coordinator, id.Term); index >= 0 && g.slots[index].first != nil {
+		return &g.slots[index]
+	}
+	return nil
+}
+
 func (g *writerGroups) addHolder(h *holder, pool *groupPool) {
 	id := h.transaction.ID
 	index := g.findIndex(id.Coordinator, id.Term)
@@ -87,6 +95,7 @@ func (g *writerGroups) addHolder(h *holder, pool *groupPool) {
 		group.coordinator, group.term, group.preparedAt = id.Coordinator, id.Term, h.transaction.preparedAt
 		g.count++
 	}
+	group.highestVote = max(group.highestVote, h.transaction.preparedAt)
 	group.pushBack(h)
 }
 

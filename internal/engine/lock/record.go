@@ -22,12 +22,15 @@ type Record struct {
 	Key   protocol.Key
 	Value protocol.Value
 	locks *recordLocks
-	// The next five fields belong to the cache that owns the record.
+	slots slotTotals
+	// The next seven fields belong to the shard that owns the record.
+	SlotOrigins                         uint64
 	LastVersion, LastBatch              uint64
-	LastWriteOffset                     uint32
+	LastWriteOffset, Reference          uint32
 	VersionRunLength, SpareVersionCount uint8
 	// isClaimed reports that Table.claims has the record.
-	isClaimed bool
+	isClaimed    bool
+	hasWriteSlot bool
 	// IsUnloaded reports that Value has no meaning: the record has only restored locks so far, or was evicted.
 	IsUnloaded bool
 }
@@ -37,8 +40,8 @@ func (r *Record) CheckLoaded() {
 	invariant.Check(!r.IsUnloaded, "a record's value is used only between its load and its eviction")
 }
 
-// IsLocked reports whether the record has a holder, a waiter or a claim.
-func (r *Record) IsLocked() bool { return r.locks != nil || r.isClaimed }
+// IsLocked reports whether the record has a holder, a slot, a waiter or a claim.
+func (r *Record) IsLocked() bool { return r.locks != nil || r.isClaimed || r.HasSlots() }
 
 // recordLocks exists while a record has holders or waiters. Its totals are the sum of their summaries.
 type recordLocks struct {

@@ -114,6 +114,9 @@ func (b *Batcher) BeginRecords() *wire.Writer {
 	return &b.records
 }
 
+// ContinueRecords returns the writer for further records in the entry of the last BeginRecords.
+func (b *Batcher) ContinueRecords() *wire.Writer { return &b.records }
+
 // PrefetchSpace prefetches the memory of the next byteCount bytes of records.
 func (b *Batcher) PrefetchSpace(byteCount int) {
 	data := b.records.Data

@@ -44,6 +44,7 @@ func (r *Residency) executeAccess(access *lock.Access, timestamp clock.Timestamp
 		return l.readSnapshot(r.GetWriters(), access, timestamp)
 	}
 	access.Transaction = &r.transaction.Transaction
+	l.promoteForAccess(access)
 	isFinished = l.table.Try(access)
 	if len(r.transaction.GetChanges()) > maxUnloggedBytes {
 		l.logTransaction(r.transaction)
@@ -63,6 +64,7 @@ func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 		l.queueSnapshotRead(wait, timestamp)
 		return
 	}
+	l.promoteRecord(wait.Record)
 	now := l.env.Clock.GetNow()
 	l.table.Wait(&wait.Request, now, now.Add(l.env.Settings.Deadline/2), (*inquirer)(l))
 }

@@ -16,7 +16,7 @@ import (
 
 const (
 	// recordOverheadBytes is the memory of a cached record and its index slots, apart from its value.
-	recordOverheadBytes = 160
+	recordOverheadBytes = 224
 	// maxEvictionSteps bounds the records that one call of evictRecords or endProbations examines.
 	maxEvictionSteps = 2048
 	// maxHitCount bounds how long a record outlasts its popularity.
@@ -27,7 +27,7 @@ const (
 // poisonedValue has a kind that no decoder accepts.
 var poisonedValue = protocol.Value{Kind: math.MaxUint8, Counter: math.MinInt64 / 3, Bytes: []byte("<memory of evicted record>")}
 
-// cachedRecord fills two cache lines. A short name is stored in it, so that a lookup touches no others.
+// cachedRecord fills three cache lines. A short name is stored in it, so that a lookup touches no others.
 // Record.Key.Name is therefore valid only until the record is evicted.
 type cachedRecord struct {
 	lock.Record
@@ -35,7 +35,7 @@ type cachedRecord struct {
 	isUsed bool
 	// hitCount is the number of times that the eviction skips the record.
 	hitCount  uint8
-	nameBytes [26]byte
+	nameBytes [34]byte
 }
 
 func (r *cachedRecord) getBytes() int {
@@ -101,6 +101,7 @@ func (c *cache) addRecord(key protocol.Key, hash uint32) (reference uint32) {
 		key.Name = strings.Clone(key.Name)
 	}
 	record.Key, record.Value, record.IsUnloaded, record.hash, record.isUsed = key, protocol.Value{}, true, hash, true
+	record.Reference = reference
 	c.index.Insert(hash, reference)
 	if c.order != nil {
 		c.order.records.ReplaceOrInsert(record.Key, &record.Record)

@@ -6,7 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -38,24 +38,21 @@ func (l *Leader) commitTransaction(t *transaction, commit *protocol.Commit) {
 		l.queueCommit(t, commit)
 		return
 	}
-	w := l.logCommit(recordCommit, t.ID, commit.Timestamp)
+	w := l.batcher.BeginRecord(recordEnd)
+	protocol.PutTransactionID(w, t.ID)
 	l.table.Commit(&t.Transaction, lock.NewDecision(commit), func(record *lock.Record, previous protocol.Value, isDelta bool) {
-		l.installWrite(w, t, commit.Timestamp, record, previous, isDelta)
+		l.recordChange(record, previous, isDelta, t.ID.Coordinator, commit.Timestamp)
+		l.logWrite(w, record)
 	})
 	l.freeTransaction(t)
 }
 
-// installWrite follows a change of record by the commit of t. w is the result of logCommit.
-func (l *Leader) installWrite(w *wire.Writer, t *transaction, timestamp clock.Timestamp, record *lock.Record, previous protocol.Value, isDelta bool) {
+// recordChange follows a change of record by a commit.
+func (l *Leader) recordChange(record *lock.Record, previous protocol.Value, isDelta bool, coordinator ident.GroupID, timestamp clock.Timestamp) {
 	now := l.env.Clock.GetNow()
 	invariant.Check(timestamp <= now, "the clock has merged a commit's timestamp before the commit is installed")
-	l.versions.addVersion(record, previous, isDelta, t.ID.Coordinator, timestamp, now)
+	l.versions.addVersion(record, previous, isDelta, coordinator, timestamp, now)
 	l.cache.handleWrite(record, previous, now)
-	if isDelta {
-		l.logDelta(w, record, record.Value.Counter-previous.Counter)
-	} else {
-		l.logWrite(w, record)
-	}
 }
 
 func (l *Leader) queueCommit(t *transaction, commit *protocol.Commit) {
@@ -103,7 +100,7 @@ func (l *Leader) advanceCommits() {
 // installRecords logs the writes and the removal of their locks in one entry, so that no successor repeats a delta.
 func (l *Leader) installRecords(c *pendingCommit) {
 	t := c.transaction
-	w := l.logCommit(recordPartialCommit, t.ID, c.timestamp)
+	w := l.beginTimedRecords()
 	l.table.Budget.Spend(1)
 	for hasBudget := true; hasBudget && t.HasLocks(); hasBudget = l.table.Budget.CanAfford(1) {
 		if record := t.GetLastRecord(); record.IsUnloaded {
@@ -111,7 +108,8 @@ func (l *Leader) installRecords(c *pendingCommit) {
 			l.table.Budget.Spend(storeReadUnits + len(record.Value.Bytes)/lock.BytesPerUnit)
 		}
 		l.table.CommitLastRecord(&t.Transaction, c.decision, func(record *lock.Record, previous protocol.Value, isDelta bool) {
-			l.installWrite(w, t, c.timestamp, record, previous, isDelta)
+			l.recordChange(record, previous, isDelta, t.ID.Coordinator, c.timestamp)
+			l.logWrite(w, record)
 		})
 	}
 	if t.HasLocks() {

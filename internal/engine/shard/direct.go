@@ -14,12 +14,12 @@ import (
 )
 
 // directFlags are the flags that a direct call may have.
-const directFlags = protocol.CallOperation | protocol.CallPrepare | protocol.CallSnapshot | protocol.CallFresh
+const directFlags = protocol.CallOperation | protocol.CallSequence | protocol.CallPrepare | protocol.CallSnapshot | protocol.CallFresh
 
 // directReply is the reply to a direct call that has taken a lock. It waits for the entry batch (rule F4).
 type directReply struct {
 	activity protocol.ActivityID
-	value    protocol.Value
+	result   []byte
 	batch    uint64
 	caller   ident.NodeID
 	// previous is the transaction's lastReply before this one.
@@ -34,15 +34,18 @@ type directCalls struct {
 	replies    container.Queue[directReply]
 	firstReply uint32
 	reads      directReads
+	// retainer has the results of replies.
+	retainer wire.Retainer
 
 	// These are reused by each call.
-	access       lock.Access
-	reply        protocol.Reply
-	participants [1]protocol.Participant
-	result       []byte
+	access                 lock.Access
+	reply                  protocol.Reply
+	participants           [1]protocol.Participant
+	result, sequenceResult []byte
+	plan                   [maxTransactionSlots]plannedSlot
 }
 
-// TryDirectCall executes a call of one operation without an activity, and sends its reply when that is due. It accepts
+// TryDirectCall executes an operation or a sequence without an activity, and sends its reply when that is due. It accepts
 // only the common case, in which nothing fences, delays or fails the operation. If it returns false, the caller must
 // pass the call to Admit in the same step. The call has then left no write, and at most a lock that its repeat takes too.
 func (l *Leader) TryDirectCall(from ident.NodeID, call *protocol.Call) (isAccepted bool) {
@@ -52,20 +55,32 @@ func (l *Leader) TryDirectCall(from ident.NodeID, call *protocol.Call) (isAccept
 	if l.env.Clock.GetNow() >= call.Quiesce || l.env.Revocations.Covers(call.Activity.Transaction) {
 		return false
 	}
+	if call.Flags&protocol.CallSnapshot == 0 {
+		isAccepted = l.trySlotCall(from, call)
+	}
+	if isAccepted || call.Flags&protocol.CallSequence != 0 {
+		return isAccepted
+	}
 	access := &l.direct.access
 	*access = lock.Access{Path: call.Activity.Path, Operation: protocol.GetOperation(&wire.Reader{Data: call.Arguments})}
-	if access.Operation.Validate() != nil {
-		return false
-	}
-	access.Record = l.requestRecord(access.Operation.Key, readInBackground)
+	isLoaded := l.loadDirectRecord(access)
 	switch {
-	case l.isFailed || access.Record.IsUnloaded:
+	case !isLoaded:
 		return false
 	case call.Flags&protocol.CallSnapshot != 0:
 		return l.tryDirectRead(from, call, access)
 	default:
 		return l.tryDirectLock(from, call, access)
 	}
+}
+
+// loadDirectRecord sets access.Record, and reports whether the operation is valid and its record is in memory.
+func (l *Leader) loadDirectRecord(access *lock.Access) (isLoaded bool) {
+	if access.Operation.Validate() != nil {
+		return false
+	}
+	access.Record = l.requestRecord(access.Operation.Key, readInBackground)
+	return !l.isFailed && !access.Record.IsUnloaded
 }
 
 func (l *Leader) tryDirectLock(from ident.NodeID, call *protocol.Call, access *lock.Access) (isAccepted bool) {
@@ -81,6 +96,7 @@ func (l *Leader) tryDirectLock(from ident.NodeID, call *protocol.Call, access *l
 	access.Transaction = &t.Transaction
 	// The record would otherwise keep the whole frame in memory.
 	access.Operation.Value.Bytes = bytes.Clone(access.Operation.Value.Bytes)
+	l.promoteForAccess(access)
 	isFinished := l.table.Try(access)
 	if !isFinished || access.Err != nil || access.HasFailedRequirement() || len(access.Value.Bytes) > link.MaxUnlimitedBytes {
 		invariant.Check(!access.HasWritten, "an operation that is repeated by an activity has left no write")
@@ -98,9 +114,9 @@ func (l *Leader) tryDirectLock(from ident.NodeID, call *protocol.Call, access *l
 	}
 	l.logTransaction(t)
 	d := &l.direct
-	d.replies.Push(directReply{activity: call.Activity, value: access.Value, batch: t.batch, caller: from, previous: t.lastReply,
+	d.replies.Push(directReply{activity: call.Activity, result: l.retainResult(access.Value), batch: t.batch, caller: from, previous: t.lastReply,
 		flags: flags, hasWrites: access.HasWritten || access.Operation.Kind == protocol.OperationGetForUpdate})
-	t.lastReply = d.firstReply + uint32(d.replies.GetLength()-1)
+	t.lastReply = d.getNextReply() - 1
 	return true
 }
 
@@ -113,7 +129,7 @@ func (l *Leader) sendDirectReplies() {
 		if !pending.isAborted {
 			d.participants[0] = protocol.Participant{Shard: l.replica.group, Flags: pending.flags}
 			d.reply = protocol.Reply{Activity: pending.activity, HasWrites: pending.hasWrites, Participants: d.participants[:],
-				Result: l.encodeResult(pending.value)}
+				Result: pending.result}
 			l.env.Links.Send(pending.caller, &d.reply)
 		}
 	}
@@ -130,17 +146,26 @@ func (l *Leader) encodeResult(value protocol.Value) []byte {
 	return result
 }
 
-// findDirectReply returns the latest reply that t still waits to send, or nil.
-func (t *transaction) findDirectReply() *directReply {
-	d := &t.origin.leader.direct
-	index := t.lastReply - d.firstReply
-	if index >= uint32(d.replies.GetLength()) {
+// retainResult is encodeResult for a later message.
+func (l *Leader) retainResult(value protocol.Value) []byte {
+	if value.Kind == protocol.ValueAbsent {
 		return nil
 	}
-	if pending := d.replies.Get(int(index)); pending.activity.Transaction == t.ID && !pending.isAborted {
-		return pending
+	return l.direct.retainer.Retain(l.encodeResult(value))
+}
+
+func (d *directCalls) getNextReply() uint32 { return d.firstReply + uint32(d.replies.GetLength()) }
+
+// abortDirectReplies evicts the direct calls of a transaction whose last reply, if it has had any, has the given number.
+func (l *Leader) abortDirectReplies(id ident.TransactionID, number uint32, code txerror.Code) {
+	for d := &l.direct; number-d.firstReply < uint32(d.replies.GetLength()); {
+		pending := d.replies.Get(int(number - d.firstReply))
+		if pending.activity.Transaction != id || pending.isAborted {
+			return
+		}
+		number = pending.previous
+		l.abortDirectReply(pending, l.newEndedError(id, code))
 	}
-	return nil
 }
 
 // abortDirectReply is the eviction of a direct call.

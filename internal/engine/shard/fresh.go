@@ -47,7 +47,7 @@ func (r *Residency) GetWriters() *ident.GroupSet {
 // of each commit that the value may omit. Such a commit is either a version or still a prepared writer.
 func (l *Leader) readCommitted(writers *ident.GroupSet, record *lock.Record, timestamp clock.Timestamp) protocol.Value {
 	if writers != nil {
-		record.AddPreparedCoordinators(writers)
+		l.addPreparedCoordinators(record, writers)
 	}
 	return l.versions.readVersion(record, timestamp, writers)
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -94,5 +95,5 @@ func (l *Leader) hasCommittableTransaction() (exists bool) {
 	l.transactions.Visit(func(_ ident.TransactionID, t **transaction) {
 		exists = exists || (*t).IsPrepared() || !(*t).IsInteractive
 	})
-	return exists
+	return exists || slices.ContainsFunc(l.originList, func(o *origin) bool { return o.slots.transactionCount > 0 })
 }

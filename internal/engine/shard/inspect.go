@@ -6,6 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -46,6 +47,16 @@ func (l *Leader) VisitHolders(visit func(coordinator ident.GroupID, term uint32,
 	}
 }
 
+// VisitSlots calls visit for each coordinator and term with holders that VisitHolders omits, because they have only slots.
+// age is that of the first to arrive.
+func (l *Leader) VisitSlots(visit func(coordinator ident.GroupID, term uint32, holderCount int, age clock.Timestamp)) {
+	for _, o := range l.originList {
+		if q := &o.slots; q.transactionCount > 0 {
+			visit(o.coordinator, q.term, q.transactionCount, l.slotWriter.readCall(&q.slots.GetElements()[0]).age)
+		}
+	}
+}
+
 func (s *termTransactions) yieldHolders(yield func(*lock.Transaction) bool) {
 	for t := range iterateTerms(s) {
 		if t.HasLocks() && !yield(&t.Transaction) {
@@ -75,6 +86,9 @@ func (l *Leader) describeHolder(id ident.TransactionID) inspection.Holder {
 // terms that isOrphaned selects.
 func (l *Leader) AppendOrphans(holders *[]inspection.Holder, isOrphaned func(coordinator ident.GroupID, term uint32) bool, limit int) {
 	for _, o := range l.originList {
+		for count := 0; count <= limit && o.slots.transactionCount > 0 && isOrphaned(o.coordinator, o.slots.term); count++ {
+			o.promoteOldest()
+		}
 		for t := range o.inDoubt.Iterate() {
 			if !inspection.AppendBounded(holders, l.describeHolder(t.ID), limit) {
 				return
@@ -96,7 +110,7 @@ func (l *Leader) AppendOrphans(holders *[]inspection.Holder, isOrphaned func(coo
 // DescribeTransaction adds the state of id at this shard to result, with at most limit locks in all.
 // It returns the transaction's activities that the leader hosts.
 func (l *Leader) DescribeTransaction(id ident.TransactionID, result *inspection.Transaction, limit int) iter.Seq[Resident] {
-	t := l.transactions.Get(id)
+	t := l.findTransaction(id)
 	if t == nil {
 		return func(func(Resident) bool) {}
 	}
@@ -148,6 +162,7 @@ func (l *Leader) DescribeRecord(record *lock.Record, limit int) inspection.Recor
 	if record.IsUnloaded {
 		l.loadValue(record, readBlocking)
 	}
+	l.promoteRecord(record)
 	holderCount, waiterCount, waiters := record.GetQueue(limit)
 	result := inspection.Record{Shard: l.replica.group, Key: record.CopyKey(), Value: record.Value, HolderCount: holderCount, WaiterCount: waiterCount}
 	for t, held := range record.IterateLocks() {

@@ -79,6 +79,12 @@ type Leader struct {
 	origins, originList []*origin
 	// progress is indexed by coordinator. It repeats part of each origin densely, because a snapshot read uses many.
 	progress []lock.Progress
+	// coordinators and installed do the same for originList, whose indexes they have.
+	coordinators []ident.GroupID
+	installed    []clock.Timestamp
+	slotWriter   slotWriter
+	// hasOldSlots reports that the next Advance must look for slots above their maximum age.
+	hasOldSlots bool
 	// stepBytes is the size of the values accessed and of the deferred calls started since the last Advance.
 	stepBytes int
 	// restoration is nil once the table has the locks of the log.
@@ -262,6 +268,8 @@ func (l *Leader) Advance() (hasMore bool) {
 		}
 		l.table.Inspect(now, (*inquirer)(l))
 		l.expireDirectReads(now)
+		l.trimSlotLog()
+		l.hasOldSlots = true
 		for _, o := range l.originList {
 			o.sendDueMessages()
 		}
@@ -269,11 +277,16 @@ func (l *Leader) Advance() (hasMore bool) {
 		l.versions.trimVersions(horizon, l.env.Settings.VersionBytes)
 		l.endProbations(horizon.Add(-probationMargin))
 	}
+	if l.hasOldSlots {
+		l.table.Budget.Renew()
+		l.hasOldSlots = l.promoteOldSlots()
+		l.table.Budget.Renew()
+	}
 	l.table.SetTime(l.env.Clock.GetNow())
 	l.table.Advance()
 	l.evictRecords()
 	l.renewLease()
-	hasMore = l.advanceKeyOrder() || l.loads.hasFinishedRead() || l.rounds.GetLength() > 0
+	hasMore = l.advanceKeyOrder() || l.loads.hasFinishedRead() || l.rounds.GetLength() > 0 || l.hasOldSlots
 	return hasMore || l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.deferred.GetLength() > 0 && l.stepBytes >= maxStepBytes
 }
 

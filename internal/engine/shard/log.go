@@ -14,7 +14,7 @@ const (
 	recordLease byte = iota + 1
 	// recordLocks is a transaction's ID, its new header, and changes to append to its locks.
 	recordLocks
-	// recordWrite is a key and the value that the preceding commit gives it.
+	// recordWrite is a key and its committed value. The same entry ends or removes the lock under which it was written.
 	recordWrite
 	// recordEnd is the ID of a transaction that has no locks any more.
 	recordEnd
@@ -24,16 +24,18 @@ const (
 	recordCohort
 	// recordBase is the coarse time to which the later timestamps of its entry or checkpoint are relative.
 	recordBase
-	// recordCommit is a recordEnd and a commit timestamp. The transaction's writes follow it.
-	recordCommit
-	// recordPartialCommit is a recordCommit that does not end the transaction. Some of its writes follow it, and
-	// then in the same entry a recordLocks that removes their locks, or a recordEnd.
-	recordPartialCommit
-	// recordDelta is a counter's key, the delta of the preceding commit, and the value after that delta and
-	// after each recordRepeatedDelta that refers to it.
-	recordDelta
-	// recordRepeatedDelta is the distance in bytes to a recordDelta of the same entry, and a further delta.
-	recordRepeatedDelta
+	// recordSlotGrants is a run of calls of one coordinator's term, with the grants of their slots.
+	recordSlotGrants
+	// recordSlotEnds is a run of transactions of one coordinator's term that have no slots any more.
+	recordSlotEnds
+	// recordSlotWrite is a recordWrite of the key and the value in a grant. It has the grant's distance from the end of the slot log.
+	recordSlotWrite
+	// recordSlotTrim is the number of bytes at the end of the slot log that remain.
+	recordSlotTrim
+	// recordSlotConversion turns the slots of earlier leaders into transactions with a recordLocks. It is a leader's first record.
+	recordSlotConversion
+	// recordSlotLog is the slot log, in a checkpoint.
+	recordSlotLog
 )
 
 // maxUnloggedBytes is the size at which a transaction's changes are logged unasked, and at which a recordLocks ends.
@@ -82,14 +84,19 @@ func putHeader(w *wire.Writer, t *transaction, base coarseTime) {
 	if len(t.getCallees()) > 0 {
 		flags |= headerHasCallees
 	}
-	w.PutByte(flags)
-	w.PutInt(int64(roundUp(t.release) - base))
-	w.PutInt(int64(base.getTimestamp() - t.Age))
-	if flags&headerPrepared != 0 {
-		w.PutInt(int64(base - roundDown(t.GetVoteTimestamp())))
+	h := header{flags: flags, release: t.release, vote: t.GetVoteTimestamp(), age: t.Age, callees: t.getCallees()}
+	h.encode(w, base)
+}
+
+func (h *header) encode(w *wire.Writer, base coarseTime) {
+	w.PutByte(h.flags)
+	w.PutInt(int64(roundUp(h.release) - base))
+	w.PutInt(int64(base.getTimestamp() - h.age))
+	if h.flags&headerPrepared != 0 {
+		w.PutInt(int64(base - roundDown(h.vote)))
 	}
-	if flags&headerHasCallees != 0 {
-		wire.PutList(w, t.getCallees(), protocol.PutGroup)
+	if h.flags&headerHasCallees != 0 {
+		wire.PutList(w, h.callees, protocol.PutGroup)
 	}
 }
 
@@ -150,60 +157,28 @@ func (l *Leader) logLocks(w *wire.Writer, t *transaction, changes []byte) {
 	t.batch, t.isLogged, t.isHeaderDirty = l.batcher.GetOpenBatch(), true, false
 }
 
-// logCommit begins a recordCommit or a recordPartialCommit, and returns the writer for its writes.
-func (l *Leader) logCommit(kind byte, id ident.TransactionID, timestamp clock.Timestamp) *wire.Writer {
-	w := l.beginTimedRecords()
-	w.PutByte(kind)
-	protocol.PutTransactionID(w, id)
-	w.PutInt(int64(l.base.getTimestamp() - timestamp))
-	return w
-}
-
-// beginWrite adds the kind and the key of a write of record to w, the records of the open entry.
+// beginWrite adds the kind of a write of record to w, the records of the open entry.
 func (l *Leader) beginWrite(w *wire.Writer, kind byte, record *lock.Record) {
 	record.LastBatch, record.LastWriteOffset = l.batcher.GetOpenBatch(), uint32(len(w.Data))
 	w.PutByte(kind)
-	w.PutCount(1 + len(record.Key.Name))
-	w.Data = appendStoredKey(w.Data, record.Key)
 }
 
-func (l *Leader) encodeValue(value protocol.Value) []byte {
-	l.scratch.Reset()
-	protocol.PutValue(&l.scratch, value)
-	return l.scratch.Data
-}
-
+// logWrite logs the value of record. An entry is applied as a whole, so a value of the same length
+// overwrites the record's last one in it, and a replica stores a hot counter once for each entry.
 func (l *Leader) logWrite(w *wire.Writer, record *lock.Record) {
-	l.beginWrite(w, recordWrite, record)
-	w.PutBytes(l.encodeValue(record.Value))
-}
-
-// logDelta logs the addition of delta to record. An entry is applied as a whole, so a value of the same length
-// overwrites the counter's last one in it, and a replica stores a hot counter once for each entry.
-func (l *Leader) logDelta(w *wire.Writer, record *lock.Record, delta int64) {
-	value := l.encodeValue(record.Value)
-	if offset := int(record.LastWriteOffset); record.LastBatch == l.batcher.GetOpenBatch() && w.Data[offset] == recordDelta {
-		if _, _, logged := readDelta(&wire.Reader{Data: w.Data[offset+1:]}); len(logged) == len(value) {
-			copy(logged, value)
-			distance := len(w.Data) - offset
-			w.PutByte(recordRepeatedDelta)
-			w.PutUint(uint64(distance))
-			w.PutInt(delta)
+	l.scratch.Reset()
+	protocol.PutValue(&l.scratch, record.Value)
+	if offset := record.LastWriteOffset; record.LastBatch == l.batcher.GetOpenBatch() && w.Data[offset] == recordWrite {
+		r := wire.Reader{Data: w.Data[offset+1:]}
+		r.GetBytes()
+		logged := r.GetBytes()
+		if len(logged) == len(l.scratch.Data) {
+			copy(logged, l.scratch.Data)
 			return
 		}
 	}
-	l.beginWrite(w, recordDelta, record)
-	w.PutInt(delta)
-	w.Data = append(w.Data, value...)
-}
-
-// readDelta reads the fields of a recordDelta. key and value are in their stored form, and alias the input.
-func readDelta(r *wire.Reader) (key []byte, delta int64, value []byte) {
-	key, delta = r.GetBytes(), r.GetInt()
-	value = r.Data
-	if protocol.ValueKind(r.GetByte()) != protocol.ValueCounter {
-		r.Fail()
-	}
-	r.GetInt()
-	return key, delta, value[:len(value)-len(r.Data)]
+	l.beginWrite(w, recordWrite, record)
+	w.PutCount(1 + len(record.Key.Name))
+	w.Data = appendStoredKey(w.Data, record.Key)
+	w.PutBytes(l.scratch.Data)
 }

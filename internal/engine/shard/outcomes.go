@@ -30,6 +30,10 @@ const (
 type origin struct {
 	leader      *Leader
 	coordinator ident.GroupID
+	// index is that in Leader.originList, and slotBit the origin's bit in lock.Record.SlotOrigins.
+	index   int
+	slotBit uint64
+	slots   slotQueue
 	// The leader has received every commit up to closed, and every commit of the terms below completeTerm.
 	closed       clock.Timestamp
 	completeTerm uint32
@@ -61,6 +65,8 @@ func (l *Leader) getOrigin(coordinator ident.GroupID) *origin {
 	if l.origins[coordinator] == nil {
 		o := &origin{leader: l, coordinator: coordinator, closed: l.replica.closed[coordinator]}
 		o.cohort.release = l.replica.cohortReleases[coordinator]
+		o.index, o.slotBit = len(l.originList), 1<<(len(l.originList)%slotBitCount)
+		l.coordinators, l.installed = append(l.coordinators, coordinator), append(l.installed, 0)
 		l.origins[coordinator], l.originList = o, append(l.originList, o)
 		l.progress = container.Extend(l.progress, int(coordinator)+1)
 		o.updateProgress()
@@ -89,7 +95,9 @@ func (o *origin) computeProgress() lock.Progress {
 }
 
 // updateProgress follows each change of o.closed, o.completeTerm or o.commits.
-func (o *origin) updateProgress() { o.leader.progress[o.coordinator] = o.computeProgress() }
+func (o *origin) updateProgress() {
+	o.leader.progress[o.coordinator], o.leader.installed[o.index] = o.computeProgress(), o.getInstalled()
+}
 
 // getClosed is getInstalled for the commits of one term.
 func (o *origin) getClosed(term uint32) clock.Timestamp {
@@ -136,14 +144,7 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 	if len(message.Commits) > 0 || message.From != 0 {
 		o.ackTarget = from
 	}
-	for _, sequence := range message.Releases {
-		if t := l.findUndecided(ident.TransactionID{Coordinator: o.coordinator, Term: message.Term, Sequence: sequence}); t != nil {
-			if t.IsInDoubt() {
-				l.observeCleanup(t)
-			}
-			l.endTransaction(t, txerror.Aborted)
-		}
-	}
+	o.applyReleases(message.Term, message.Releases)
 	if message.Term > o.completeTerm {
 		o.completeTerm = message.Term
 		o.updateProgress()
@@ -179,10 +180,37 @@ func (o *origin) applyCommits(commits []protocol.Commit) {
 		if index%maxPrefetchCount == 0 {
 			o.prefetchCommits(commits[index:min(index+maxPrefetchCount, len(commits))])
 		}
-		if t := o.leader.transactions.Get(o.getCommitID(&commits[index])); t != nil {
-			o.leader.commitTransaction(t, &commits[index])
+		commit := &commits[index]
+		indexes := o.slots.findSlots(commit.Term, commit.Sequence, &slotIndexes{})
+		if len(indexes) > 0 && len(commit.Failures) == 0 && commit.Replacement == nil {
+			o.endSlots(indexes, commit)
+			continue
+		}
+		o.logSlotEnds()
+		t := o.leader.findTransaction(o.getCommitID(commit))
+		if t != nil {
+			o.leader.commitTransaction(t, commit)
 		}
 	}
+	o.logSlotEnds()
+}
+
+func (o *origin) applyReleases(term uint32, sequences []uint64) {
+	l := o.leader
+	for _, sequence := range sequences {
+		if indexes := o.slots.findSlots(term, sequence, &slotIndexes{}); len(indexes) > 0 {
+			o.endSlots(indexes, nil)
+			continue
+		}
+		o.logSlotEnds()
+		if t := l.findUndecided(ident.TransactionID{Coordinator: o.coordinator, Term: term, Sequence: sequence}); t != nil {
+			if t.IsInDoubt() {
+				l.observeCleanup(t)
+			}
+			l.endTransaction(t, txerror.Aborted)
+		}
+	}
+	o.logSlotEnds()
 }
 
 // HandleRevocation schedules the release of the transactions that revoked covers (rule F6).
@@ -195,6 +223,11 @@ func (l *Leader) HandleRevocation(revoked revocation.Revocation) {
 }
 
 func (o *origin) queueRevoked(term uint32) {
+	for index, reference := range o.slots.records.GetElements() {
+		if reference != 0 && o.slots.term < term {
+			o.leader.revoked.Push(o.getSlotID(o.slots.slots.GetElements()[index].sequence))
+		}
+	}
 	for t := range o.iterateTransactions() {
 		if t.ID.Term < term {
 			o.leader.revoked.Push(t.ID)

@@ -219,11 +219,12 @@ func (p *Pin) sweepCache(budget int) (undecided *protocol.Key, isComplete bool) 
 		if (!isChanged && !record.IsLocked()) || !p.view.prefix.Matches(record.Key) {
 			continue
 		}
-		if l.findUndecidedWriter(record, timestamp) != nil {
+		_, hasSlotWriter := l.findSlotWriter(record, timestamp)
+		if hasSlotWriter || l.findUndecidedWriter(record, timestamp) != nil {
 			return new(record.CopyKey()), false
 		}
 		if p.writers != nil {
-			record.AddPreparedCoordinators(p.writers)
+			l.addPreparedCoordinators(record, p.writers)
 		}
 		if isChanged {
 			value := l.versions.readVersion(record, timestamp, p.writers)

@@ -26,7 +26,7 @@ func (l *Leader) PrefetchCalls(hints []CallHint) {
 	hints = hints[:min(len(hints), maxPrefetchCount)]
 	var hashes [maxPrefetchCount]uint32
 	for index, hint := range hints {
-		if l.transactions.Prefetch(hint.Transaction); hint.Key.Name != "" {
+		if hint.Key.Name != "" {
 			hashes[index] = hashKey(hint.Key)
 			l.cache.index.Prefetch(hashes[index])
 		}
@@ -61,10 +61,16 @@ func (l *Leader) PrefetchCalls(hints []CallHint) {
 // and have left the cache.
 func (o *origin) prefetchCommits(commits []protocol.Commit) {
 	l, transactions := o.leader, make([]*transaction, 0, maxPrefetchCount)
+	slots, records := o.slots.slots.GetElements(), o.slots.records.GetElements()
+	prefetch.Slice(slots[:min(len(slots), 2*len(commits))])
 	for index := range commits {
-		l.transactions.Prefetch(o.getCommitID(&commits[index]))
-	}
-	for index := range commits {
+		for _, slotIndex := range o.slots.findSlots(commits[index].Term, commits[index].Sequence, &slotIndexes{}) {
+			prefetch.Value(l.cache.getRecord(records[slotIndex]))
+			if s := &slots[slotIndex]; s.kind == lock.SlotWrite {
+				grant := l.slotWriter.getSuffix(s.runPosition, s.grantOffset)
+				prefetch.Slice(grant[:min(len(grant), 2*typicalRecordBytes)])
+			}
+		}
 		if t := l.transactions.Get(o.getCommitID(&commits[index])); t != nil {
 			prefetch.Value(t)
 			transactions = append(transactions, t)

@@ -17,7 +17,8 @@ func (a *releaseAck) HandleDurable() { a.leader.env.Links.Send(a.to, &a.message)
 // HandleReleaseQuery acknowledges the release of an aborted transaction once no later leader can restore its
 // locks (rule N2). If the release has not arrived, it asks for it, and the coordinator repeats the query.
 func (l *Leader) HandleReleaseQuery(from ident.NodeID, query *protocol.ReleaseQuery) {
-	if t := l.transactions.Get(query.Transaction); t != nil && t.HasLocks() {
+	t := l.findTransaction(query.Transaction)
+	if t != nil && t.HasLocks() {
 		t.origin.queueQuestion(t.ID, protocol.UrgencyIdle)
 		return
 	}

@@ -36,6 +36,7 @@ type Replica struct {
 	store          recordStore
 	lease          clock.Timestamp
 	transactions   loggedTransactions
+	slotLog        container.Window[byte]
 	closed         map[ident.GroupID]clock.Timestamp
 	cohortReleases map[ident.GroupID]clock.Timestamp
 
@@ -136,20 +137,21 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 		}
 	case recordWrite:
 		s.store.stageWrite(r.GetBytes(), r.GetBytes())
-	case recordDelta:
-		key, _, value := readDelta(r)
-		s.store.stageWrite(key, value)
-	case recordRepeatedDelta:
-		r.GetUint()
-		r.GetInt()
+	case recordSlotGrants, recordSlotEnds:
+		s.applyRun(kind, r)
+	case recordSlotLog:
+		s.slotLog.Append(r.GetBytes())
+	case recordSlotWrite:
+		s.applySlotWrite(r)
+	case recordSlotTrim:
+		s.slotLog.Drop(s.slotLog.GetLength() - len(s.readSlotLogSuffix(r)))
+	case recordSlotConversion:
+		err := s.convertSlotLog()
+		if err != nil {
+			r.Fail()
+		}
 	case recordBase:
 		s.transactions.base = coarseTime(r.GetInt())
-	case recordCommit:
-		s.transactions.applyEnd(protocol.GetTransactionID(r))
-		r.GetInt()
-	case recordPartialCommit:
-		protocol.GetTransactionID(r)
-		r.GetInt()
 	case recordEnd:
 		s.transactions.applyEnd(protocol.GetTransactionID(r))
 	case recordClosed:
@@ -178,6 +180,8 @@ func (s *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	w.PutByte(recordLease)
 	protocol.PutTimestamp(w, s.lease)
 	state = s.transactions.putCheckpoint(w)
+	w.PutByte(recordSlotLog)
+	w.PutBytes(s.slotLog.GetElements())
 	putTimes := func(kind byte, times map[ident.GroupID]clock.Timestamp) {
 		for _, coordinator := range slices.Sorted(maps.Keys(times)) {
 			w.PutByte(kind)

@@ -48,7 +48,7 @@ func (l *Leader) Admit(r *Residency, resident Resident, call *protocol.Call) {
 		t := l.joinTransaction(call)
 		if t.isCommitting {
 			// The call is a delayed one, which its parent has abandoned.
-			resident.Evict(t.newEndedError(txerror.Aborted))
+			resident.Evict(l.newEndedError(t.ID, txerror.Aborted))
 			return
 		}
 		r.transaction = t

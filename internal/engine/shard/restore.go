@@ -32,6 +32,11 @@ type restoration struct {
 
 func (l *Leader) beginRestoration() {
 	l.restoration = &restoration{}
+	// The record has no effect where the conversion has preceded it, so it may be lost with the term.
+	l.batcher.BeginRecord(recordSlotConversion)
+	if err := l.replica.convertSlotLog(); err != nil {
+		l.reportFailure(fmt.Errorf("restore the locks of the slot log: %w", err))
+	}
 	l.replica.transactions.getAll().Visit(func(id ident.TransactionID, _ *loggedTransaction) { l.restoration.unstarted.Push(id) })
 	l.advanceRestoration()
 }

@@ -90,6 +90,11 @@ func (l *Leader) readSnapshot(writers *ident.GroupSet, access *lock.Access, time
 	record := access.Record
 	switch writer := l.findUndecidedWriter(record, timestamp); {
 	case writer == nil:
+		id, hasSlotWriter := l.findSlotWriter(record, timestamp)
+		if hasSlotWriter {
+			l.undecided = id
+			return false
+		}
 		access.Value = l.readCommitted(writers, record, timestamp)
 	case writer.IsInDoubt():
 		access.Err = txerror.New(txerror.Conflict, "record %q has an in-doubt intent, whose coordinator is unreachable", access.Operation.Key.Name)
@@ -112,6 +117,9 @@ func (o *origin) isDecided(read *snapshotRead) bool {
 		return true
 	}
 	if word, mask := o.reads.getDecidedBit(read.writer); *word&mask == 0 {
+		return false
+	}
+	if o.slots.hasTransaction(read.writer.Term, read.writer.Sequence) {
 		return false
 	}
 	t := o.leader.transactions.Get(read.writer)

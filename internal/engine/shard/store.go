@@ -26,6 +26,8 @@ type recordStore struct {
 	checkpointed    consensus.Records
 	dirty, flushing writeSet
 	staged          []write
+	// stagedKeys has the results of stageKey.
+	stagedKeys []byte
 	// flushed has the write sets of the last checkpoints, newest first and without a gap. They are a
 	// leader's cache of recently written records that the collector need not scan.
 	flushed      []writeSet
@@ -56,6 +58,13 @@ func (s *recordStore) prefetchKey(hash uint32) {
 	}
 }
 
+// stageKey returns the stored form of key, for one stageWrite.
+func (s *recordStore) stageKey(key protocol.Key) []byte {
+	start := len(s.stagedKeys)
+	s.stagedKeys = appendStoredKey(s.stagedKeys, key)
+	return s.stagedKeys[start:]
+}
+
 // stageWrite adds a write, which takes effect by the next applyStaged.
 func (s *recordStore) stageWrite(key, value []byte) {
 	if len(value) > 0 && protocol.ValueKind(value[0]) == protocol.ValueAbsent {
@@ -77,7 +86,7 @@ func (s *recordStore) stageWrite(key, value []byte) {
 
 func (s *recordStore) applyStaged() {
 	s.dirty.putAll(s.staged)
-	s.staged = s.staged[:0]
+	s.staged, s.stagedKeys = s.staged[:0], s.stagedKeys[:0]
 }
 
 // readValue returns the value of key, or with readInBackground possibly a read for decodeStoredValue.

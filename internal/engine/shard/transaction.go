@@ -79,7 +79,8 @@ func (t *transaction) isEmpty() bool {
 
 // findUndecided returns the transaction with the given ID, or nil if the shard has none or has received its commit.
 func (l *Leader) findUndecided(id ident.TransactionID) *transaction {
-	if t := l.transactions.Get(id); t != nil && !t.isCommitting {
+	t := l.findTransaction(id)
+	if t != nil && !t.isCommitting {
 		return t
 	}
 	return nil
@@ -88,12 +89,18 @@ func (l *Leader) findUndecided(id ident.TransactionID) *transaction {
 // getTransaction returns the transaction with the given ID, which it creates if necessary, with a
 // release time of at least release.
 func (l *Leader) getTransaction(id ident.TransactionID, release clock.Timestamp) *transaction {
-	slot := l.transactions.Insert(id)
-	t := *slot
+	l.getOrigin(id.Coordinator).promoteTransaction(id)
+	return l.insertTransaction(id, release)
+}
+
+// insertTransaction is getTransaction without a promotion.
+func (l *Leader) insertTransaction(id ident.TransactionID, release clock.Timestamp) *transaction {
+	element := l.transactions.Insert(id)
+	t := *element
 	if t == nil {
 		t = l.pool.Get()
 		t.ID, t.origin, t.release = id, l.getOrigin(id.Coordinator), release
-		*slot = t
+		*element = t
 		t.origin.getTerm(id.Term).addTransaction(t)
 	}
 	if release > t.release && !t.isCommitting {
@@ -109,18 +116,15 @@ func (l *Leader) getTransaction(id ident.TransactionID, release clock.Timestamp)
 	return t
 }
 
-func (t *transaction) newEndedError(code txerror.Code) *txerror.Error {
-	return txerror.New(code, "transaction %s has ended at shard %s", t.ID, t.origin.leader.getName())
+func (l *Leader) newEndedError(id ident.TransactionID, code txerror.Code) *txerror.Error {
+	return txerror.New(code, "transaction %s has ended at shard %s", id, l.getName())
 }
 
 func (t *transaction) evictResidents(code txerror.Code) {
 	for t.residents.GetLength() > 0 {
-		t.residents.GetFront().evictResident(t.newEndedError(code))
+		t.residents.GetFront().evictResident(t.origin.leader.newEndedError(t.ID, code))
 	}
-	for pending := t.findDirectReply(); pending != nil; pending = t.findDirectReply() {
-		t.lastReply = pending.previous
-		t.origin.leader.abortDirectReply(pending, t.newEndedError(code))
-	}
+	t.origin.leader.abortDirectReplies(t.ID, t.lastReply, code)
 }
 
 // applyFacts applies facts. Lost locks are logged before any other transaction can log that it took them.
