@@ -18,5 +18,5 @@ func listDirectCallMutants() []mutant {
 	for index, m := range mutants {
 		mutants[index] = m.withTestDirectory(directory)
 	}
-	return mutants
+	return append(mutants, listSlotMutants()...)
 }

@@ -23,6 +23,7 @@ import (
 // calleeFixture is a shard's leader and its runtime, with the replies that they have sent.
 type calleeFixture struct {
 	node    *environmenttest.Node
+	disk    *memdisk.Disk
 	replica *shard.Replica
 	runtime *activity.Runtime
 	// extraFlags are added to each call.
@@ -30,12 +31,12 @@ type calleeFixture struct {
 	replies    map[protocol.ActivityID]protocol.Reply
 }
 
-func newCalleeFixture(t *testing.T, extraFlags protocol.CallFlags) *calleeFixture {
-	node := environmenttest.NewNode(t, 1, 1)
-	f := &calleeFixture{node: node, replica: shard.NewReplica(&node.Environment, environmenttest.Shard), extraFlags: extraFlags,
+func newCalleeFixture(t *testing.T, siteCount int, extraFlags protocol.CallFlags) *calleeFixture {
+	node := environmenttest.NewClusterNode(environmenttest.NewNumberedTopology(t, siteCount), 1, 1)
+	f := &calleeFixture{node: node, disk: memdisk.New(), replica: shard.NewReplica(&node.Environment, environmenttest.Shard), extraFlags: extraFlags,
 		runtime: activity.NewRuntime(activity.Config{Environment: &node.Environment, Mutex: &sync.Mutex{}}),
 		replies: map[protocol.ActivityID]protocol.Reply{}}
-	if err := f.replica.Restore(nil, memdisk.New().GetStore()); err != nil {
+	if err := f.replica.Restore(nil, f.disk.GetStore()); err != nil {
 		t.Fatal(err)
 	}
 	f.replica.BecomeLeader(1)
@@ -46,7 +47,8 @@ func newCalleeFixture(t *testing.T, extraFlags protocol.CallFlags) *calleeFixtur
 // finishStep lets a millisecond pass, commits every entry and collects the replies.
 func (f *calleeFixture) finishStep(t *testing.T) {
 	f.node.AdvanceClock(time.Millisecond)
-	for range 4 {
+	for range 8 {
+		f.disk.CompleteReads()
 		f.replica.GetLeader().Advance()
 		f.runtime.FinishStep()
 		f.replica.GetLeader().GetBatcher().Flush()
@@ -78,7 +80,7 @@ func drawOperation(random *rand.Rand) (arguments []byte) {
 func TestDirectCallsReplyLikeActivities(t *testing.T) {
 	const openCount = 3
 	random := rand.New(rand.NewPCG(1, 1))
-	direct, hosted := newCalleeFixture(t, 0), newCalleeFixture(t, protocol.CallSampled)
+	direct, hosted := newCalleeFixture(t, 3, 0), newCalleeFixture(t, 3, protocol.CallSampled)
 	callCounts, oldest := map[uint64]uint32{}, uint64(1)
 	for step := range 2000 {
 		now := clock.Timestamp(direct.node.Source.Elapsed)

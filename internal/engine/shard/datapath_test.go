@@ -250,14 +250,7 @@ func (s *trafficShard) replicateEntries() {
 // between two uses, as it does on a loaded node.
 func BenchmarkDataPath(b *testing.B) {
 	heap.Tune(b.Context())
-	sites := make([]topology.SiteSpec, trafficCoordinatorCount)
-	for index := range sites {
-		sites[index] = topology.SiteSpec{Name: fmt.Sprint("site-", index), Nodes: []string{fmt.Sprint("node-", index)}}
-	}
-	cluster, err := topology.Build(sites, func(int, int) time.Duration { return 0 })
-	if err != nil {
-		b.Fatal(err)
-	}
+	cluster := environmenttest.NewNumberedTopology(b, trafficCoordinatorCount)
 	frame, shards := &trafficFrame{}, make([]*trafficShard, trafficShardCount)
 	for index := range shards {
 		shards[index] = newTrafficShard(b, cluster, index)

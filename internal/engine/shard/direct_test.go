@@ -101,7 +101,7 @@ func TestDirectReplyOutlivesLocks(t *testing.T) {
 	for _, call := range []*protocol.Call{r.newCall(newIncrement(0, 1)), other, r.newCall(newIncrement(1, 1))} {
 		r.callDirectly(call)
 	}
-	r.leader.endTransaction(r.leader.transactions.Get(testID), txerror.Expired)
+	r.leader.endTransaction(r.leader.findTransaction(testID), txerror.Expired)
 	r.runFor(time.Millisecond)
 	r.requireReplies(protocol.ReplyAborted, protocol.ReplyAborted, protocol.ReplySucceeded)
 }

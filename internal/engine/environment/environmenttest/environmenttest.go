@@ -4,6 +4,7 @@ package environmenttest
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -28,7 +29,19 @@ const (
 
 // NewTopology returns three sites with one node, one shard and one coordinator each.
 func NewTopology(t testing.TB) *topology.Topology {
-	sites := []topology.SiteSpec{{Name: "a", Nodes: []string{"a1"}}, {Name: "b", Nodes: []string{"b1"}}, {Name: "c", Nodes: []string{"c1"}}}
+	return buildTopology(t, []topology.SiteSpec{{Name: "a", Nodes: []string{"a1"}}, {Name: "b", Nodes: []string{"b1"}}, {Name: "c", Nodes: []string{"c1"}}})
+}
+
+// NewNumberedTopology returns siteCount sites of one node.
+func NewNumberedTopology(t testing.TB, siteCount int) *topology.Topology {
+	sites := make([]topology.SiteSpec, siteCount)
+	for index := range sites {
+		sites[index] = topology.SiteSpec{Name: fmt.Sprint("site-", index), Nodes: []string{fmt.Sprint("node-", index)}}
+	}
+	return buildTopology(t, sites)
+}
+
+func buildTopology(t testing.TB, sites []topology.SiteSpec) *topology.Topology {
 	cluster, err := topology.Build(sites, func(int, int) time.Duration { return 0 })
 	if err != nil {
 		t.Fatal(err)
