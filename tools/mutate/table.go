@@ -239,7 +239,8 @@ func listSnapshotMutants() []mutant {
 		newMutant("snapshot-without-clock-merge", removeClockMerge, disableCondition("engine/shard/snapshot.go", "timestamp > now"),
 			replaceText("engine/shard/fresh.go", "timestamp <= l.env.Clock.GetNow()", "true"),
 			replaceText("engine/shard/directread.go", "Push(confirmed.timestamp,", "Push(0,")),
-		newMutant("snapshot-skips-prepared", replaceText("engine/shard/snapshot.go", "record.FindUndecidedWriter(timestamp,", "record.FindUndecidedWriter(-1,")),
+		newMutant("snapshot-skips-prepared", replaceText("engine/shard/snapshot.go", "record.FindUndecidedWriter(timestamp,", "record.FindUndecidedWriter(-1,"),
+			replaceText("engine/shard/snapshot.go", "l.findSlotWriter(record, timestamp)", "l.findSlotWriter(record, -1)")),
 		// A snapshot holds no lock to mix with, so each call takes a second snapshot.
 		newMutant("snapshot-mixed-with-locks",
 			insertBefore("engine/activity/call.go", "t.runtime.env.Counters.Calls++", "if t.isSnapshot() { message.Age = t.runtime.env.Clock.GetNow() }; ")),
