@@ -80,6 +80,7 @@ func (c *slotComparison) putOperation(w *wire.Writer) {
 		operation.Kind, operation.Value = protocol.OperationKind(1+random.IntN(5)), values[random.IntN(2)]
 		operation.Key.Name = fmt.Sprint(3 + random.IntN(4))
 	}
+	operation.IsRequired = random.IntN(8) == 0
 	protocol.PutOperation(w, &operation)
 }
 
