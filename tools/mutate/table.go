@@ -165,7 +165,7 @@ func listExtensionMutants() []mutant {
 		newMutant("extension-skips-nested-shards", insertAfter("engine/activity/callee.go", "Flags: p.Flags & mask", " &^ protocol.ParticipantInView")),
 		newMutant("extension-names-running-only",
 			insertBefore("engine/shard/residency.go", "r.leader.endIfUnused(t)", "if t.residents.GetLength() == 0 { t.getLongState().callees = nil }; ")),
-		newMutant("extension-callees-lost-in-failover", replaceText("engine/shard/log.go", "PutList(w, t.getCallees(),", "PutList(w, t.getCallees()[:0],")),
+		newMutant("extension-callees-lost-in-failover", replaceText("engine/shard/log.go", "PutList(w, h.callees,", "PutList(w, h.callees[:0],")),
 		newMutant("extension-overtakes-call",
 			insertBefore("engine/shard/cohort.go", "t := l.getTransaction(id, release)", "if l.transactions.Get(id) == nil { return }; ")),
 		newMutant("extension-raises-call-timeout", insertBefore("engine/activity/raise.go", "quiesce := min(t.quiesce, c.timeoutAt)",

@@ -4,7 +4,7 @@ func listFreshnessMutants() []mutant {
 	const shardFile, gatewayFile = "engine/shard/fresh.go", "engine/gateway/fresh.go"
 	return []mutant{
 		newMutant("snapshot-ignores-later-version", replaceText(shardFile, "readVersion(record, timestamp, writers)", "readVersion(record, timestamp, nil)")),
-		newMutant("snapshot-ignores-later-vote", replaceText(shardFile, "record.AddPreparedCoordinators(writers)", "")),
+		newMutant("snapshot-ignores-later-vote", replaceText(shardFile, "l.addPreparedCoordinators(record, writers)", "")),
 		newMutant("nested-read-omits-writers",
 			insertBefore("engine/activity/reply.go", "t.getWriters().AddAll(reply.Writers)", "if t.root == nil { reply.Writers = nil }; ")),
 		newMutant("stale-snapshot-error", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if response.Err != nil {")),
