@@ -40,3 +40,11 @@ func (h *Heap[K, V]) Pop() V {
 	entries[last], h.entries = heapEntry[K, V]{}, entries[:last]
 	return value
 }
+
+// GetMinKey returns the key of the element that Pop would return.
+func (h *Heap[K, V]) GetMinKey() (key K, exists bool) {
+	if len(h.entries) == 0 {
+		return key, false
+	}
+	return h.entries[0].key, true
+}

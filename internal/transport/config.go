@@ -74,7 +74,7 @@ type Peer struct {
 	// Name appears in log messages.
 	Name    string
 	Address string
-	// Delay is the emulated one-way delay of frames to this peer.
+	// Delay is the emulated one-way delay of frames from this peer.
 	Delay time.Duration
 }
 
@@ -82,7 +82,7 @@ type Peer struct {
 type Fault struct {
 	DropOutbound bool
 	DropInbound  bool
-	// ExtraDelay is added to Peer.Delay.
+	// ExtraDelay holds each frame to the peer before it is written.
 	ExtraDelay time.Duration
 }
 

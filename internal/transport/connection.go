@@ -36,6 +36,8 @@ type connection struct {
 	headerOffset int
 	frame        []byte
 	frameOffset  int
+	// arrivalTime is when the kernel received the last bytes that were read. Only an emulated delay needs it.
+	arrivalTime time.Duration
 }
 
 // socket is the net.Conn below crypto/tls. During the handshake it forwards to Conn. After

@@ -22,6 +22,8 @@ type link struct {
 	// Only the loop uses these fields.
 	connection *connection
 	queue      frameQueue
+	// heldFrames has the frames from connection whose emulated delay has not passed.
+	heldFrames frameQueue
 	// dueTime is that of the first frame in queue, while heapIndex is not notScheduled.
 	dueTime   time.Duration
 	heapIndex int
@@ -102,7 +104,12 @@ func (t *Transport) applyUpdate(l *link, handler Handler) {
 	l.isDownPending = false
 	if update.connection != nil {
 		l.attachConnection(update.connection)
-		if err := t.poller.addSocket(l.connection.socket.descriptor, l); err != nil {
+		l.connection.arrivalTime = t.getElapsed()
+		err := t.poller.addSocket(l.connection.socket.descriptor, l)
+		if err == nil && l.peer.Delay > 0 {
+			err = enableArrivalTimes(l.connection.socket.descriptor)
+		}
+		if err != nil {
 			t.failLink(l, err)
 		}
 		t.scheduleLink(l)
@@ -149,6 +156,7 @@ func (t *Transport) closeConnection(l *link) {
 		l.connection = nil
 	}
 	l.queue.discardFrames()
+	l.heldFrames.discardFrames()
 	t.scheduleLink(l)
 }
 

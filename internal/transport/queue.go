@@ -39,7 +39,7 @@ func allocateFrame(byteCount int) *queuedFrame {
 	return &queuedFrame{data: make([]byte, 0, 1<<sizeClass)}
 }
 
-// frameQueue is the FIFO queue of one peer's unwritten frames.
+// frameQueue is the FIFO queue of one peer's unwritten or held frames.
 type frameQueue struct {
 	head, tail *queuedFrame
 	// headOffset counts the bytes of head that are already encrypted.
@@ -72,11 +72,12 @@ func (q *frameQueue) peekChunk() []byte {
 
 func (q *frameQueue) consumeBytes(byteCount int) {
 	if q.headOffset += byteCount; q.headOffset == len(q.head.data) {
-		q.popFrame()
+		recycleFrame(q.takeFrame())
 	}
 }
 
-func (q *frameQueue) popFrame() {
+// takeFrame removes the first frame.
+func (q *frameQueue) takeFrame() *queuedFrame {
 	frame := q.head
 	q.head, frame.next, q.headOffset = frame.next, nil, 0
 	if q.head == nil {
@@ -84,6 +85,10 @@ func (q *frameQueue) popFrame() {
 	}
 	q.allocatedBytes -= cap(frame.data)
 	q.byteCount -= len(frame.data)
+	return frame
+}
+
+func recycleFrame(frame *queuedFrame) {
 	if sizeClass := getSizeClass(cap(frame.data)); sizeClass <= maxSizeClass {
 		framePools[sizeClass].Put(frame)
 	}
@@ -91,7 +96,7 @@ func (q *frameQueue) popFrame() {
 
 func (q *frameQueue) discardFrames() {
 	for q.head != nil {
-		q.popFrame()
+		recycleFrame(q.takeFrame())
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 func (t *Transport) receiveFrames(l *link, handler Handler) {
 	c := l.connection
 	for range maxReadsPerPoll {
-		readCount, err := readSocket(c.socket.descriptor, t.readBuffer)
+		readCount, err := t.readInput(l)
 		if err == unix.EAGAIN || err == unix.EINTR {
 			return
 		}
@@ -72,16 +72,30 @@ func (t *Transport) deliverFrames(l *link, c *connection, handler Handler) {
 		}
 		frame := c.frame
 		c.frame, c.frameOffset, c.headerOffset = nil, 0, 0
-		if l.fault.DropInbound {
-			l.hasDroppedFrames = true
+		isBorrowed := len(frame) <= wire.MaxBorrowedBytes
+		if l.peer.Delay > 0 {
+			t.holdFrame(l, frame)
 		} else {
-			handler.HandleFrame(l.id, frame)
+			isBorrowed = deliverFrame(l, frame, handler)
 		}
-		if len(frame) <= wire.MaxBorrowedBytes && cap(frame) > cap(t.frameBuffer) {
-			container.PoisonBytes(frame)
+		if isBorrowed && cap(frame) > cap(t.frameBuffer) {
 			t.frameBuffer = frame
 		}
 	}
+}
+
+// deliverFrame reports whether the caller may reuse the memory of frame.
+func deliverFrame(l *link, frame []byte, handler Handler) (isBorrowed bool) {
+	if l.fault.DropInbound {
+		l.hasDroppedFrames = true
+	} else {
+		handler.HandleFrame(l.id, frame)
+	}
+	if len(frame) > wire.MaxBorrowedBytes {
+		return false
+	}
+	container.PoisonBytes(frame)
+	return true
 }
 
 // takeFrameBuffer returns a slice of byteCount bytes, which is never nil.

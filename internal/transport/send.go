@@ -43,7 +43,7 @@ func (t *Transport) Send(peer ident.NodeID, frame []byte) {
 		return
 	}
 	wasEmpty := l.queue.head == nil
-	l.queue.pushFrame(frame, t.getElapsed()+l.peer.Delay+l.fault.ExtraDelay)
+	l.queue.pushFrame(frame, t.getElapsed()+l.fault.ExtraDelay)
 	switch {
 	case l.queue.allocatedBytes > t.maxQueueBytes:
 		err := fmt.Errorf("unwritten frames occupy %d bytes, limit is %d", l.queue.allocatedBytes, t.maxQueueBytes)
@@ -65,9 +65,14 @@ func (t *Transport) GetQueuedBytes(peer ident.NodeID) int {
 }
 
 // Flush writes every frame that is due, each with its own write call, and returns the time until the
-// next frame is due, or IdleInterval. Frames that wait for a connection or for socket space do not
+// next frame is due for Flush or Poll, or IdleInterval. Frames that wait for a connection or for socket space do not
 // count: Wait returns when they can proceed.
 func (t *Transport) Flush() (next time.Duration) {
+	next = t.writeDueFrames()
+	return min(next, t.getHeldFrameDelay())
+}
+
+func (t *Transport) writeDueFrames() (next time.Duration) {
 	if len(t.schedule) == 0 {
 		return IdleInterval
 	}

@@ -1,6 +1,10 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 func setRetransmitTimeout(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(retransmitTimeout.Seconds()))
@@ -13,4 +17,12 @@ func readSocket(descriptor int, buffer []byte) (int, error) {
 // writeSocket relies on the Go runtime to ignore SIGPIPE for descriptors other than 1 and 2.
 func writeSocket(descriptor int, data []byte) (int, error) {
 	return unix.Write(descriptor, data)
+}
+
+// enableArrivalTimes does nothing, because macOS records no arrival times for TCP.
+func enableArrivalTimes(int) error { return nil }
+
+func readSocketWithAge(descriptor int, buffer []byte) (readCount int, age time.Duration, err error) {
+	readCount, err = readSocket(descriptor, buffer)
+	return readCount, 0, err
 }

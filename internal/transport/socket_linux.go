@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -26,4 +27,29 @@ func transferBytes(systemCall uintptr, descriptor int, buffer []byte, flags uint
 		return 0, errno
 	}
 	return int(byteCount), nil
+}
+
+// enableArrivalTimes makes the kernel record when it receives each packet, for readSocketWithAge.
+func enableArrivalTimes(descriptor int) error {
+	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+}
+
+// readSocketWithAge also returns the time since the kernel received the last of the bytes, or 0 if that is unknown.
+func readSocketWithAge(descriptor int, buffer []byte) (readCount int, age time.Duration, err error) {
+	var control struct {
+		header  unix.Cmsghdr
+		arrival unix.Timespec
+	}
+	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+	vector.SetLen(len(buffer))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	byteCount, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT)
+	if errno != 0 {
+		return 0, 0, errno
+	}
+	if control.header.Type == unix.SCM_TIMESTAMPNS {
+		age = time.Since(time.Unix(control.arrival.Unix()))
+	}
+	return int(byteCount), age, nil
 }

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -54,8 +55,10 @@ type Transport struct {
 	links      map[ident.NodeID]*link
 
 	// Only the loop uses these fields, except for poller.interruptWait.
-	poller     *poller
-	schedule   linkHeap
+	poller   *poller
+	schedule linkHeap
+	// heldLinks has an element for each held frame, by its due time.
+	heldLinks  container.Heap[time.Duration, *link]
 	readBuffer []byte
 	// frameBuffer is the memory of the next received frame. It is nil while an incomplete frame uses it.
 	frameBuffer []byte
@@ -156,7 +159,9 @@ func (t *Transport) Poll(handler Handler) {
 			t.scheduleLink(l)
 		}
 	}
-	isCheckDue := t.checkTicker.Fire(t.getElapsed(), checkInterval)
+	now := t.getElapsed()
+	t.releaseHeldFrames(handler, now)
+	isCheckDue := t.checkTicker.Fire(now, checkInterval)
 	if isCheckDue {
 		t.checkConnections()
 	}

@@ -128,11 +128,14 @@ func TestSendToUnknownPeerIsLogged(t *testing.T) {
 
 func TestDelayHoldsEachFrameSeparately(t *testing.T) {
 	const delay = 30 * time.Millisecond
-	cluster, sender, receiver := startPair(t, setDelay(delay))
+	cluster := newTestCluster(t, 2)
+	sender, receiver := cluster.startNode(1), cluster.startNode(2, setDelay(delay))
+	cluster.deliverFrame(sender, receiver, "first")
 	var sendTimes []time.Time
 	for range 3 {
 		sendTimes = append(sendTimes, time.Now())
 		sender.Send(2, []byte("delayed"))
+		sender.Flush()
 		time.Sleep(delay / 3)
 	}
 	for index, sendTime := range sendTimes {
