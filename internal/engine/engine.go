@@ -256,7 +256,9 @@ func (e *Engine) getFrameInterval(peer ident.NodeID) time.Duration {
 	for other := range cluster.Sites {
 		farthest = max(farthest, cluster.GetRoundTrip(site, other))
 	}
-	return interval + min((farthest-cluster.GetRoundTrip(site, cluster.GetNode(peer).Site))/2, 2*interval)
+	slack := (farthest - cluster.GetRoundTrip(site, cluster.GetNode(peer).Site)) / 2
+	// Frames leave at commits, so a part of an interval would often become a whole one.
+	return interval + min(slack.Truncate(interval), 2*interval)
 }
 
 func (e *Engine) newIncarnation() link.Incarnation {
@@ -273,16 +275,17 @@ func (e *Engine) sendRaft(to ident.NodeID, payload []byte, isUrgent bool) {
 }
 
 // Distribute runs Raft's timers, and passes the frames, the committed entries and the requests so far to the executors.
-func (e *Engine) Distribute() {
+// With isUrgent, a proposal round or the frames that follow a commit wait for their next step.
+func (e *Engine) Distribute() (isUrgent bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isClosed || e.err != nil {
-		return
+		return false
 	}
 	e.clock.Update()
 	elapsed := e.clock.GetElapsed()
 	if e.advanceHost(elapsed - e.advancedAt); e.err != nil {
-		return
+		return false
 	}
 	if e.advancedAt = elapsed; e.maintenanceTicker.Fire(elapsed, maintenanceInterval) {
 		e.runMaintenance()
@@ -295,9 +298,10 @@ func (e *Engine) Distribute() {
 		m.postLeader()
 	}
 	e.takeClientEvents()
-	e.startDueRound()
+	isUrgent = e.startDueRound()
 	var longestBacklog time.Duration
 	for _, p := range e.ports {
+		isUrgent = isUrgent || len(p.commits) > 0
 		backlog := e.postInput(p)
 		if backlog > maxBacklog {
 			e.lockExecutor(p).mutex.Unlock()
@@ -305,6 +309,7 @@ func (e *Engine) Distribute() {
 		longestBacklog = max(longestBacklog, backlog)
 	}
 	e.monitorHealth(longestBacklog)
+	return isUrgent
 }
 
 // Flush proposes the executors' entries and sends frames. It returns the interval after which the
