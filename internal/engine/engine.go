@@ -275,17 +275,16 @@ func (e *Engine) sendRaft(to ident.NodeID, payload []byte, isUrgent bool) {
 }
 
 // Distribute runs Raft's timers, and passes the frames, the committed entries and the requests so far to the executors.
-// With isUrgent, a proposal round or the frames that follow a commit wait for their next step.
-func (e *Engine) Distribute() (isUrgent bool) {
+func (e *Engine) Distribute() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isClosed || e.err != nil {
-		return false
+		return
 	}
 	e.clock.Update()
 	elapsed := e.clock.GetElapsed()
 	if e.advanceHost(elapsed - e.advancedAt); e.err != nil {
-		return false
+		return
 	}
 	if e.advancedAt = elapsed; e.maintenanceTicker.Fire(elapsed, maintenanceInterval) {
 		e.runMaintenance()
@@ -298,10 +297,9 @@ func (e *Engine) Distribute() (isUrgent bool) {
 		m.postLeader()
 	}
 	e.takeClientEvents()
-	isUrgent = e.startDueRound()
+	e.startDueRound()
 	var longestBacklog time.Duration
 	for _, p := range e.ports {
-		isUrgent = isUrgent || len(p.commits) > 0
 		backlog := e.postInput(p)
 		if backlog > maxBacklog {
 			e.lockExecutor(p).mutex.Unlock()
@@ -309,7 +307,6 @@ func (e *Engine) Distribute() (isUrgent bool) {
 		longestBacklog = max(longestBacklog, backlog)
 	}
 	e.monitorHealth(longestBacklog)
-	return isUrgent
 }
 
 // Flush proposes the executors' entries and sends frames. It returns the interval after which the

@@ -131,9 +131,6 @@ func (e *Executor) handleInput(budget int) {
 		for index := range e.commits {
 			e.handleEvent(&e.commits[index])
 		}
-		if len(e.commits) > 0 {
-			e.gateway.HandleCommit()
-		}
 		clearElements(&e.commits)
 		for ; e.handledCount < len(e.events) && e.budget > 0; e.handledCount++ {
 			e.handleEvent(&e.events[e.handledCount])

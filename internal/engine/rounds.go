@@ -33,14 +33,11 @@ func (e *Engine) getRoundDelay(limit time.Duration) time.Duration {
 	}
 }
 
-func (e *Engine) startDueRound() (isStarted bool) {
-	if e.getRoundDelay(maxAdvanceInterval) > 0 {
-		return false
+func (e *Engine) startDueRound() {
+	if r := &e.rounds; e.getRoundDelay(maxAdvanceInterval) == 0 {
+		r.number, r.startedAt, r.isUsed = r.number+1, e.clock.GetElapsed(), false
+		r.pacer.Record(r.startedAt, e.settings.ProposalInterval)
 	}
-	r := &e.rounds
-	r.number, r.startedAt, r.isUsed = r.number+1, e.clock.GetElapsed(), false
-	r.pacer.Record(r.startedAt, e.settings.ProposalInterval)
-	return true
 }
 
 // proposeEntries waits for a part of the interval if an executor has not yet run in this round. It returns the time

@@ -21,9 +21,6 @@ const (
 	parallelStepBudget = 64
 	// serialStepBudget bounds the input of a step on the loop's goroutine, which sends no heartbeat meanwhile.
 	serialStepBudget = 4096
-	// parallelStepInterval separates the steps that no proposal round or commit waits for. Each wakes two threads,
-	// and most of its output waits for one of those events anyway.
-	parallelStepInterval = 2500 * time.Microsecond
 	// utilizationInterval is the period over which the executors' utilization is measured.
 	utilizationInterval  = 50 * time.Millisecond
 	saturatedUtilization = 0.9
@@ -39,8 +36,6 @@ type executorPool struct {
 	isMultiprocessor bool
 	isParallel       bool
 	measuredAt       time.Duration
-	// stepDueAt is the time of the next parallel step of idle executors.
-	stepDueAt time.Duration
 	// loop has the loop's iterations without the steps of executors.
 	loop utilization
 	join *stepJoin
@@ -106,10 +101,6 @@ func (p *executorPool) runExecutors(now time.Duration) (timeout time.Duration) {
 	timeout = math.MaxInt64
 	// An executor that is behind publishes output all the time, and its node has no processor to spare.
 	if p.isParallel && !slices.ContainsFunc(p.runners[:], func(r *executorRunner) bool { return r.scheduler.IsStepping() }) {
-		if now < p.stepDueAt {
-			return p.stepDueAt - now
-		}
-		p.stepDueAt = now + parallelStepInterval
 		p.join.expectSteps()
 	}
 	for _, r := range p.runners {

@@ -61,10 +61,7 @@ func (l *loop) runIteration(runExecutors func(now time.Duration) (timeout time.D
 	start := time.Since(l.origin)
 	l.loopStall.startStep(l.origin.Add(start))
 	l.transport.Poll(l.handler)
-	isUrgent := l.engine.Distribute()
-	if isUrgent {
-		l.executors.stepDueAt = 0
-	}
+	l.engine.Distribute()
 	pollEnd := time.Since(l.origin)
 	executorTimeout := runExecutors(pollEnd)
 	executorsEnd := time.Since(l.origin)

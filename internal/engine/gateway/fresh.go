@@ -31,12 +31,12 @@ type freshSnapshot struct {
 	// done is nil after the response.
 	done  func(protocol.Response)
 	round *queryRound
-	// arrivedAt plus roundDelay and margin is the timestamp of the first run, unless margin is 0.
-	arrivedAt                   clock.Timestamp
-	roundDelay, margin, timeout time.Duration
-	runCount                    int
-	ticket                      activity.Ticket
-	isCanceled                  bool
+	// arrivedAt plus margin is the timestamp of the first run.
+	arrivedAt       clock.Timestamp
+	margin, timeout time.Duration
+	runCount        int
+	ticket          activity.Ticket
+	isCanceled      bool
 
 	// The other fields are used between two runs.
 	response    protocol.Response
@@ -56,11 +56,7 @@ func (g *Gateway) executeSnapshot(request *protocol.Request, done func(protocol.
 	if predicted := g.margins[request.Procedure]; predicted != nil {
 		s.margin = min(predicted.duration, g.env.Settings.Deadline/marginsPerDeadline)
 	}
-	s.roundDelay = g.queries.schedule.predictDelay(g.env.Clock.GetElapsed())
-	s.request.Reads, s.request.MinTimestamp = &s.reads, s.arrivedAt
-	if s.margin > 0 {
-		s.request.MinTimestamp = s.arrivedAt.Add(s.roundDelay + s.margin)
-	}
+	s.request.Reads, s.request.MinTimestamp = &s.reads, s.arrivedAt.Add(s.margin)
 	s.startRun()
 	return s
 }
@@ -116,9 +112,6 @@ func (s *freshSnapshot) validateResponse() {
 
 func (s *freshSnapshot) updateMargin(floor clock.Timestamp) {
 	margins, required := s.gateway.margins, floor.Sub(s.arrivedAt)
-	if s.margin > 0 {
-		required -= s.roundDelay
-	}
 	predicted := margins[s.request.Procedure]
 	if predicted == nil && required <= 0 {
 		return
@@ -201,9 +194,6 @@ func (g *Gateway) HandleLastCommit(answer *protocol.LastCommit) {
 		}
 	}
 }
-
-// HandleCommit reports that an entry of a group that the node leads has committed.
-func (g *Gateway) HandleCommit() { g.queries.schedule.recordCommit(g.env.Clock.GetElapsed()) }
 
 // Advance repeats the snapshots that were stale, and sends the queries that are due.
 func (g *Gateway) Advance() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -55,7 +56,8 @@ type commitQueries struct {
 	// rounds has consecutive numbers, from the oldest round with a snapshot. Only the last can be above sentRound.
 	rounds    container.Queue[*queryRound]
 	sentRound uint64
-	schedule  roundSchedule
+	pacer     timer.Pacer
+	interval  time.Duration
 	// targets is indexed by group and is nil for a shard. targetList has its other elements.
 	targets, targetList []*queryTarget
 	required            container.List[*queryTarget]
@@ -64,8 +66,7 @@ type commitQueries struct {
 
 // newCommitQueries starts at a random number, so that an answer to an earlier process matches no round.
 func newCommitQueries(env *environment.Environment) *commitQueries {
-	return &commitQueries{env: env, sentRound: env.Random.Uint64() >> 1,
-		schedule: roundSchedule{commitInterval: env.Settings.ProposalInterval}}
+	return &commitQueries{env: env, sentRound: env.Random.Uint64() >> 1}
 }
 
 // joinRound returns the next round that will be sent. The caller passes it to leaveRound.
@@ -162,7 +163,7 @@ func (q *commitQueries) repeatQueryToFollowers() {
 // sendDueQueries sends nothing while the node has no fresh snapshot.
 func (q *commitQueries) sendDueQueries() {
 	now := q.env.Clock.GetElapsed()
-	if q.hasUnsentRound() && q.schedule.isDue(now) {
+	if q.hasUnsentRound() && q.pacer.GetDelay(now, q.interval) == 0 {
 		q.sendRound(now)
 	}
 	for target := range q.required.Iterate() {
@@ -183,14 +184,15 @@ func (q *commitQueries) sendDueQueries() {
 func (q *commitQueries) sendRound(now time.Duration) {
 	q.addTargets()
 	q.sentRound++
-	var interval time.Duration
+	q.interval = 0
 	for _, target := range q.targetList {
 		if len(q.targetList) <= maxBroadcastCount || now < target.namedUntil {
 			q.sendQuery(target, false)
-			interval += querySpacing
+			q.interval += querySpacing
 		}
 	}
-	q.schedule.recordRound(now, max(interval, q.env.Settings.FrameInterval/2))
+	q.interval = max(q.interval, q.env.Settings.FrameInterval/2)
+	q.pacer.Record(now, q.interval)
 }
 
 // recordAnswer returns the coordinator's target if answer is the first to one of the rounds, and otherwise nil.
