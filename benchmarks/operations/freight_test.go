@@ -68,8 +68,8 @@ func (f *fixture) commitBooking(booking freight.Booking) error {
 	return cmp.Or(err, checkEqual("status", result.Status, freight.StatusCommitted))
 }
 
-// prepareServiceBook uses gRPC over HTTP/2, or JSON over HTTP/1.
-func prepareServiceBook(f *fixture, slotCount int, isGRPC bool) func() error {
+// connectService uses gRPC over HTTP/2, or JSON over HTTP/1.
+func (f *fixture) connectService(isGRPC bool) freightv1.FreightServiceClient {
 	transport, option := &http.Transport{Protocols: new(http.Protocols)}, connect.WithProtoJSON()
 	if isGRPC {
 		option = connect.WithGRPC()
@@ -81,6 +81,11 @@ func prepareServiceBook(f *fixture, slotCount int, isGRPC bool) func() error {
 	_, err := service.Quote(f.ctx, connect.NewRequest(&freightv1.QuoteRequest{}))
 	f.requireSuccess(err)
 	f.Cleanup(transport.CloseIdleConnections)
+	return service
+}
+
+func prepareServiceBook(f *fixture, slotCount int, isGRPC bool) func() error {
+	service := f.connectService(isGRPC)
 	request := connect.NewRequest(&freightv1.BookRequest{Booking: f.createBookingRequest(slotCount)})
 	return func() error {
 		response, err := service.Book(f.ctx, request)

@@ -62,7 +62,9 @@ func (f *fixture) getProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func listOperations() []operation { return slices.Concat(freightOperations, transactionOperations) }
+func listOperations() []operation {
+	return slices.Concat(freightOperations, listLifecycleOperations(), transactionOperations)
+}
 
 // BenchmarkOperations reports, beside the latency, the CPU time of the client and all nodes for each item.
 func BenchmarkOperations(b *testing.B) {

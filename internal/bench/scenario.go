@@ -51,6 +51,7 @@ var scenarios = addWorkloadScenarios(map[string]scenario{
 	"slow-node":         {adjustPlan: planSlowNode, needsFaults: true, faults: []string{faultSlowProcessor, faultLinkDelay, faultSlowDisk, faultCutLink}},
 	"congestion":        {adjustPlan: planCongestion, needsFaults: true, faults: []string{faultStall, faultCutOffSite, faultSpike}},
 	"long-bookings":     {adjustPlan: planLongBookings},
+	"mass-expiry":       {adjustPlan: planMassExpiry},
 	scenarioFaults:      {adjustPlan: planFaults, needsFaults: true},
 	"node-rebuild":      {adjustPlan: planNodeRebuild},
 	"overload":          {adjustPlan: planOverload, isSaturating: true},

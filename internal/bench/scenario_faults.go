@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/driver"
 	"github.com/galloway-freight/fencetx/internal/bench/faults"
 	"github.com/galloway-freight/fencetx/internal/bench/history"
+	"github.com/galloway-freight/fencetx/internal/bench/lifecycle"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
 	"github.com/galloway-freight/fencetx/internal/bench/probe"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
@@ -30,6 +31,7 @@ const (
 	viewProbeRate   = 15
 	holdRate        = 10
 	lateRequestRate = 10
+	lifecycleRate   = 3
 	holdSiteCount   = 20
 
 	finalReadTimeout      = time.Minute
@@ -63,7 +65,7 @@ func (o *options) shortenReplacementDelay() {
 	}
 }
 
-// planFaults adds random faults, holds, late requests and probes to the mix.
+// planFaults adds random faults, holds, reservations, amendments, late requests and probes to the mix.
 func planFaults(r *run) error {
 	details := r.addDetails()
 	details.FaultCounts = map[string]int{}
@@ -86,9 +88,16 @@ func planFaults(r *run) error {
 		streams.Go(func() { probes.RunProbes(ctx, r.getScaledInterval(viewProbeRate), stop) })
 		streams.Go(func() { lateRequests.RunRounds(ctx, r.getScaledInterval(lateRequestRate), stop) })
 		streams.Go(func() { r.driver.RunEvents(ctx, r.newHoldStream()) })
+		var lifecycleErr error
+		streams.Go(func() {
+			lifecycleErr = lifecycle.RunGroups(ctx, lifecycle.Config{
+				Clients: r.clients, Sites: r.bed.Sites, History: r.history, Seed: r.seed, Interval: r.getScaledInterval(lifecycleRate),
+			}, stop)
+		})
 		err = r.injectFaults(ctx, kinds)
 		close(stop)
 		streams.Wait()
+		err = cmp.Or(err, lifecycleErr)
 		if err == nil {
 			err = r.collectFinalState(ctx, probes, lateRequests)
 		}
@@ -122,7 +131,8 @@ func (r *run) injectFaults(ctx context.Context, kinds []string) error {
 	var mutex sync.Mutex
 	record := func(fault faults.Fault) {
 		description := strings.TrimSpace(fault.Kind + " " + fault.Description)
-		r.history.WriteEntry(history.Entry{Operation: history.OperationFault, Fault: description, IsClockFault: fault.IsClockFault}, fault.Start, fault.End)
+		r.history.WriteEntry(history.Entry{Operation: history.OperationFault, Fault: description, IsClockFault: fault.IsClockFault,
+			WallClockErrors: fault.WallClockErrors}, fault.Start, fault.End)
 		step := event{Time: fault.Start.Sub(r.driver.GetStart()).Round(time.Millisecond).Seconds(),
 			Description: fmt.Sprintf("%s, for %.1f s", description, fault.End.Sub(fault.Start).Seconds())}
 		r.progress.Printf("%5.1f s: %s", step.Time, step.Description)

@@ -88,12 +88,17 @@ func (c *checker) addEntry(line int, entry *history.Entry) error {
 		return fmt.Errorf("op is %q, but a history of `fencetx bench --history` starts with a header", entry.Operation)
 	case entry.End < entry.Start:
 		return fmt.Errorf("end_ns %d is before start_ns %d", entry.End, entry.Start)
+	case entry.Group != 0:
+		return c.addLifecycleEntry(line, *entry)
 	}
 	op := &operation{interval: interval{entry.Start, entry.End}, line: line, kind: entry.Operation, client: client{entry.Home, entry.Client}, err: entry.Error}
 	switch entry.Operation {
 	case history.OperationHeader:
 		return c.addHeader(entry.Header)
 	case history.OperationFault:
+		if len(entry.WallClockErrors) > 0 {
+			c.wallClockFaults = append(c.wallClockFaults, *entry)
+		}
 		if c.report.FaultCount++; entry.IsClockFault {
 			c.clockFaults = append(c.clockFaults, op.interval)
 		}

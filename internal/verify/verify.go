@@ -41,6 +41,8 @@ const (
 	KindFinality Kind = "finality"
 	// KindCleanup is an activity or a lock that outlived the cleanup bound.
 	KindCleanup Kind = "cleanup"
+	// KindExpiry is a reservation that expired early or never, or that was confirmed after its deadline.
+	KindExpiry Kind = "expiry"
 )
 
 // Violation is a counterexample. Line is the line of the history that contradicts the others.
@@ -70,6 +72,10 @@ type Report struct {
 	UncheckedWindowCount int `json:"unchecked_windows"`
 	QuoteCount           int `json:"quotes"`
 	RejectionCount       int `json:"rejections"`
+	// GroupCount counts the groups of bookings with a reservation, which have all amendments and expiries.
+	GroupCount     int `json:"groups"`
+	AmendmentCount int `json:"amendments"`
+	ExpiryCount    int `json:"expiries"`
 
 	ProbeTransactionCount int `json:"probe_transactions"`
 	ViewCount             int `json:"views"`
@@ -95,9 +101,11 @@ type checker struct {
 	violationCounts map[Kind]int
 	header          *history.Header
 	model
-	operations  []*operation
-	probes      map[int]*probe
-	clockFaults []interval
+	operations      []*operation
+	probes          map[int]*probe
+	clockFaults     []interval
+	groups          map[int]*lifecycleGroup
+	wallClockFaults []history.Entry
 	// holdsByWindow is nil until indexHolds.
 	holdsByWindow map[recordID][]*operation
 }
@@ -129,7 +137,7 @@ func CheckFile(ctx context.Context, path string) (*Report, error) {
 // Check verifies a history. An error means that it is malformed or incomplete, not that a promise is broken.
 func Check(ctx context.Context, reader io.Reader) (*Report, error) {
 	start := time.Now()
-	c := &checker{model: newModel(), probes: map[int]*probe{}, violationCounts: map[Kind]int{}}
+	c := &checker{model: newModel(), probes: map[int]*probe{}, groups: map[int]*lifecycleGroup{}, violationCounts: map[Kind]int{}}
 	if err := readEntries(ctx, reader, c.addEntry); err != nil {
 		return nil, err
 	}
@@ -146,6 +154,9 @@ func Check(ctx context.Context, reader io.Reader) (*Report, error) {
 	c.checkClientOrder()
 	c.checkFreshness()
 	c.checkProbes()
+	if err := c.checkLifecycles(); err != nil {
+		return nil, err
+	}
 	// A violation stands in a history that was cut short, but its absence does not.
 	if err := c.checkCompleteness(); err != nil && c.report.ViolationCount == 0 {
 		return nil, fmt.Errorf("the history is incomplete, as after an interrupted run: %w", err)
@@ -162,6 +173,11 @@ func (c *checker) checkCompleteness() error {
 	for index := range c.records {
 		if next := &c.records[index]; !next.hasFinalRead && len(next.versions)+len(next.untimed) > 0 {
 			return fmt.Errorf("it has no final state of %s", next.name)
+		}
+	}
+	for number, group := range c.groups {
+		if !group.hasFinalState() {
+			return fmt.Errorf("it has no final state of group %d", number)
 		}
 	}
 	for number, next := range c.probes {
@@ -185,6 +201,9 @@ func (r *Report) FormatText() string {
 			fmt.Sprintf("probes: %d transactions, %d views (%d in failed transactions, %d of orphans), %d operations refused",
 				r.ProbeTransactionCount, r.ViewCount, r.AbortedViewCount, r.OrphanViewCount, r.RefusalCount),
 			fmt.Sprintf("cleanup: longest orphan %.2f s, %d lock tests (%d in doubt)", r.MaxOrphanLifetime, r.LockTestCount, r.InDoubtCount))
+	}
+	if r.GroupCount > 0 {
+		lines = append(lines, fmt.Sprintf("reservations: %d groups, %d amendments, %d expiries", r.GroupCount, r.AmendmentCount, r.ExpiryCount))
 	}
 	for _, violation := range r.Violations {
 		lines = append(lines, violation.String())

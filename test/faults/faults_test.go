@@ -131,6 +131,9 @@ func checkHistory(t *testing.T, path string) {
 	if t.Log(report.FormatText()); !report.IsVerified || min(report.CommitCount, report.QuoteCount, report.RejectionCount, report.AbortedViewCount, report.RefusalCount) == 0 {
 		t.Error("expected a verified history with commits, quotes, rejections, views of aborted activities and refused operations")
 	}
+	if min(report.AmendmentCount, report.ExpiryCount) == 0 {
+		t.Error("expected amendments and expired reservations")
+	}
 	content, err := os.ReadFile(path)
 	checkNoError(t, err)
 	finalStart := bytes.Index(content, []byte(`"stored":`))

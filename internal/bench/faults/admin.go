@@ -102,6 +102,14 @@ func (s *sequence) stallDisk(ctx context.Context) error {
 func (s *sequence) injectClockFault(ctx context.Context, fault testbed.ClockFault) error {
 	indexes := s.drawNodes(2)
 	s.addDescription("%+v", fault)
+	// The error may outlast the fault: nothing undoes the drift so far, and a node that has restarted gets only the inverse step.
+	defer func() {
+		drift := time.Since(s.current.Start) / 1e6 * time.Duration(fault.DriftPPM)
+		s.current.WallClockErrors = map[string]time.Duration{}
+		for _, name := range s.getNames(indexes) {
+			s.current.WallClockErrors[name] = fault.WallStep.Abs() + drift.Abs()
+		}
+	}()
 	return s.injectAndUndo(ctx, indexes,
 		func(ctx context.Context, index int) error { return s.Testbed.InjectClockFault(ctx, index, fault) },
 		func(ctx context.Context, index int) error {

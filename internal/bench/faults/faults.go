@@ -70,6 +70,8 @@ type Fault struct {
 	Start, End        time.Time
 	// IsClockFault reports that a node's clock was stopped or beyond the skew bound.
 	IsClockFault bool
+	// WallClockErrors is that of history.Entry.
+	WallClockErrors map[string]time.Duration
 }
 
 // Config is the input of InjectFaults.

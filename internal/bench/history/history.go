@@ -38,6 +38,11 @@ const (
 	OperationCancel  = "cancel"
 	OperationQuote   = "quote"
 	OperationHold    = "hold"
+	// These four occur only in a Group. OperationReserve has Timeout, and OperationAmend has AmendmentID.
+	OperationReserve    = "reserve"
+	OperationConfirm    = "confirm"
+	OperationAmend      = "amend"
+	OperationGetBooking = "get_booking"
 	// OperationKeepAlive has HoldIDs, and Response.Ended.
 	OperationKeepAlive  = "keep_alive"
 	OperationCommitHold = "commit_hold"
@@ -62,6 +67,8 @@ const (
 	StatusRejected  = "rejected"
 	StatusHeld      = "held"
 	StatusAborted   = "aborted"
+	StatusReserved  = "reserved"
+	StatusExpired   = "expired"
 )
 
 // Entry is one line. An operation includes the client's retries, and has Response or Error.
@@ -85,6 +92,13 @@ type Entry struct {
 	IsClockFault bool            `json:"is_clock_fault,omitempty"`
 	Stored       []StoredBooking `json:"stored,omitempty"`
 	Probe        *Probe          `json:"probe,omitempty"`
+
+	// Group, if not 0, numbers a few bookings that have records of their own. Its OperationFinal is like OperationGetBooking.
+	Group       int           `json:"group,omitempty"`
+	AmendmentID string        `json:"amendment_id,omitempty"`
+	Timeout     time.Duration `json:"timeout_ns,omitempty"`
+	// WallClockErrors bounds, by node, the error that a fault adds to a wall clock from Start on.
+	WallClockErrors map[string]time.Duration `json:"wall_clock_errors_ns,omitempty"`
 
 	Response *Response `json:"response,omitempty"`
 	Error    *Error    `json:"error,omitempty"`
@@ -111,11 +125,12 @@ type Item struct {
 
 // Booking has the shape of the freight API's JSON.
 type Booking struct {
-	ID         string  `json:"id"`
-	Slots      []Slot  `json:"slots,omitempty"`
-	Berths     []Berth `json:"berths,omitempty"`
-	Payment    Payment `json:"payment,omitzero"`
-	SkipLocked bool    `json:"skipLocked,omitempty"`
+	ID         string            `json:"id"`
+	Slots      []Slot            `json:"slots,omitempty"`
+	Berths     []Berth           `json:"berths,omitempty"`
+	Payment    Payment           `json:"payment,omitzero"`
+	SkipLocked bool              `json:"skipLocked,omitempty"`
+	Metadata   map[string]string `json:"metadata,omitempty"`
 }
 
 // StoredBooking is the state of a booking ID.
@@ -182,6 +197,9 @@ type Response struct {
 	// Holders has the booking ID of each window, or "" if it is free.
 	Holders  []string `json:"holders,omitempty"`
 	Balances []int64  `json:"balances,omitempty"`
+	// Revision counts the amendments of a booking, and Booking is its content.
+	Revision int64    `json:"revision,omitempty"`
+	Booking  *Booking `json:"booking,omitempty"`
 	// Ended has the status of each hold that was not renewed, by hold ID.
 	Ended map[string]string `json:"ended,omitempty"`
 }

@@ -25,6 +25,7 @@ func DescribeBooking(booking freight.Booking) *history.Booking {
 		}),
 		Payment:    history.Payment(booking.Payment),
 		SkipLocked: booking.SkipLocked,
+		Metadata:   booking.Metadata,
 	}
 }
 
@@ -38,10 +39,14 @@ func DescribeQuery(query freight.Query) *history.Query {
 
 // DescribeResult returns the history's form of result.
 func DescribeResult(result freight.Result) *history.Response {
-	return &history.Response{
+	response := &history.Response{
 		Status: result.Status.String(), Berths: describeWindows(result.Berths), Reason: result.Reason, HoldID: result.HoldID,
-		IsRepeat: result.IsRepeat, AttemptCount: result.AttemptCount, Timestamp: int64(result.Timestamp),
+		IsRepeat: result.IsRepeat, AttemptCount: result.AttemptCount, Timestamp: int64(result.Timestamp), Revision: result.Revision,
 	}
+	if result.Booking != nil {
+		response.Booking = DescribeBooking(*result.Booking)
+	}
+	return response
 }
 
 // DescribeStoredBookings returns the history's form of bookings.

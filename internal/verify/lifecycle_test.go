@@ -1,0 +1,73 @@
+package verify
+
+import (
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/bench/history"
+)
+
+// newLifecycleHistory reserves 2 of 5 slots at 1 s for 20 s, amends that to 5, fails to amend it to 6, and confirms too late.
+func newLifecycleHistory() *fixture {
+	f := newFixture()
+	addEntry := func(name string, start time.Duration, entry history.Entry) {
+		entry.Group = 1
+		f.addEntry(name, start, start+1, entry)
+	}
+	amendBooking := func(id string, count int64, response history.Response) history.Entry {
+		return history.Entry{Operation: history.OperationAmend, AmendmentID: id, Booking: newBooking("r", count, 2, 1), Response: &response}
+	}
+	addEntry("initial", 0, history.Entry{Operation: history.OperationInitial, Items: []history.Item{
+		{Kind: kindVoyage, Site: testSite, ID: "V1", Quantity: 5}, {Kind: kindAccount, Site: testSite, ID: "C1", Quantity: 50}}})
+	addEntry("reserve", 1, history.Entry{Operation: history.OperationReserve, Booking: newBooking("r", 2, 1), Timeout: 20 * time.Second,
+		Response: &history.Response{Status: history.StatusReserved, Berths: listWindows(1)}})
+	addEntry("amend", 3, amendBooking("a", 5, history.Response{Status: history.StatusReserved, Berths: listWindows(2), Revision: 1}))
+	addEntry("repeat", 5, amendBooking("a", 5, history.Response{Status: history.StatusReserved, Berths: listWindows(2), Revision: 1, IsRepeat: true}))
+	addEntry("rejection", 7, amendBooking("b", 6, history.Response{Status: history.StatusRejected}))
+	addEntry("quote", 9, newQuote(history.OperationQuote, 1, 0, "", "r"))
+	addEntry("confirm", 25, history.Entry{Operation: history.OperationConfirm, BookingID: "r", Response: &history.Response{Status: history.StatusExpired}})
+	addEntry("last quote", 27, newQuote(history.OperationQuote, 2, 5, "", ""))
+	addEntry("final", 30, history.Entry{Operation: history.OperationFinal, BookingID: "r",
+		Response: &history.Response{Status: history.StatusExpired, Revision: 1, Booking: newBooking("r", 5, 2, 1)}})
+	return f
+}
+
+func TestLifecycleAnomalies(t *testing.T) {
+	expireEarly := func(f *fixture) { f.named["quote"].Response = f.named["last quote"].Response }
+	expireEarlyWithWrongClocks := func(nodes ...string) func(*fixture) {
+		return func(f *fixture) {
+			expireEarly(f)
+			for _, node := range nodes {
+				f.addEntry(node, 2, 3, history.Entry{Operation: history.OperationFault, WallClockErrors: map[string]time.Duration{node: time.Minute}})
+			}
+		}
+	}
+	confirmAt := func(f *fixture, start time.Duration) {
+		confirm, final := f.named["confirm"], f.named["final"].Response
+		confirm.Start, confirm.Response.Status = start*time.Second, history.StatusCommitted
+		final.Status, final.Berths = history.StatusCommitted, listWindows(2)
+	}
+	confirmAndKeep := func(start time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			confirmAt(f, start)
+			f.named["last quote"].Response = f.named["quote"].Response
+		}
+	}
+	checkAnomalies(t, newLifecycleHistory, []anomaly{
+		{"correct", func(*fixture) {}, "", ""},
+		{"lost acknowledgement", func(f *fixture) { f.named["amend"].Response.IsRepeat = true }, "", ""},
+		{"confirmation in time", confirmAndKeep(21), "", ""},
+		{"early expiry with two wrong clocks", expireEarlyWithWrongClocks("a", "b"), "", ""},
+		{"early expiry with one wrong clock", expireEarlyWithWrongClocks("a", "a"), KindExpiry, "before its deadline"},
+		{"early expiry", expireEarly, KindExpiry, "before its deadline"},
+		{"late confirmation", confirmAndKeep(25), KindExpiry, "the confirm has"},
+		{"no expiry", func(f *fixture) { f.named["final"].Response.Status = history.StatusReserved }, KindExpiry, "still reserved"},
+		{"expiry and confirmation both win", func(f *fixture) { confirmAt(f, 21) }, KindSerializability, "the quote has"},
+		{"amendment applied twice", func(f *fixture) { f.named["repeat"].Response.Revision = 2 }, KindSerializability, "the amend has"},
+		{"amendment acknowledged twice", func(f *fixture) { f.named["repeat"].Response.IsRepeat = false }, KindSerializability, "the amend has"},
+		{"old window kept", func(f *fixture) { f.named["quote"].Response.Holders[0] = "r" }, KindSerializability, "the quote has"},
+		{"old slots not reused", func(f *fixture) { f.named["rejection"].Booking = newBooking("r", 4, 1) }, KindSerializability, "the amend has"},
+		{"refund of the old content", func(f *fixture) { f.named["last quote"].Response.Slots[0] = 2 }, KindSerializability, "the quote has"},
+		{"lost content", func(f *fixture) { f.named["final"].Response.Booking = newBooking("r", 2, 1) }, KindSerializability, "the final has"},
+	})
+}
