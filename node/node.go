@@ -40,7 +40,7 @@ func Start(ctx context.Context, configPath string, application fencetx.Applicati
 	client, stopRenewals := host.NewClient(dispatch.Local[engine.Ticket]{Submitter: runtime}, runtime.GetTopology)
 	n := &Node{
 		server:  runtime,
-		service: service.New(runtime, nodeConfig, host.CopyPolicy(application.Registry), runtime.GetBudget()),
+		service: service.New(runtime, nodeConfig, host.CopyPolicy(application.Registry), runtime.GetBudget(), runtime.GetBatchSchedule()),
 		client:  client,
 		stopped: make(chan struct{}),
 	}

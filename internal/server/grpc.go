@@ -26,7 +26,7 @@ func (s *Server) openGRPCPort() error {
 		return fmt.Errorf("bind grpc-listen-address: %w", err)
 	}
 	s.grpcServer = grpcport.NewServer(grpcport.Config{
-		Listener: s.limitConnections(listener.(*net.TCPListener)), TLS: s.clientTLS, Logger: s.logger,
+		Listener: s.limitConnections(listener.(*net.TCPListener)), TLS: s.clientTLS, Logger: s.logger, Batches: &s.batches,
 		HandshakeTimeout: s.httpServer.ReadHeaderTimeout, IOTimeout: s.httpServer.ReadTimeout, IdleTimeout: idleTimeout,
 		MaxConcurrentStreams: maxConcurrentStreams, MaxHeaderBytes: maxHeaderBytes, MaxMessageBytes: exchange.MaxMessageBytes,
 	})

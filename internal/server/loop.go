@@ -20,6 +20,8 @@ const (
 func (s *Server) runLoop() error {
 	l := &loop{Server: s, origin: time.Now(), handler: s.newPeerHandler()}
 	limiter := newRateLimiter(s.config.Tuning.TickInterval.Duration, burstIterationCount)
+	s.batches.Start(s.transport.Wake)
+	defer s.batches.Stop()
 	for !s.isStopping.Load() {
 		timeout, err := l.runIteration(s.executors.runExecutors)
 		if join := s.executors.join; join.isExpecting && err == nil {
@@ -82,7 +84,7 @@ func (l *loop) runIteration(runExecutors func(now time.Duration) (timeout time.D
 	}
 	l.previousEnd = end
 	l.executors.loop.busyTime.Add(int64(pollEnd - start + end - executorsEnd))
-	return timeout, nil
+	return min(timeout, l.batches.SignalDue(end)), nil
 }
 
 // roundUpSleep returns a duration just above the next whole millisecond. The Go runtime truncates its

@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/server/batching"
+
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/builtin/upgrade"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
@@ -72,6 +74,7 @@ type Server struct {
 	// grpcServer is nil if the node has no gRPC port.
 	grpcServer *grpcport.Server
 	budget     *limit.Budget
+	batches    batching.Schedule
 	// clientTLS and authenticator are nil unless the cluster authenticates clients.
 	clientTLS     *tls.Config
 	authenticator *auth.Authenticator
@@ -257,6 +260,9 @@ func (s *Server) GetClientURL(id ident.NodeID) string {
 
 // GetBudget returns the memory limit that the pending requests of all clients share.
 func (s *Server) GetBudget() *limit.Budget { return s.budget }
+
+// GetBatchSchedule returns the schedule of the batches to and from clients.
+func (s *Server) GetBatchSchedule() *batching.Schedule { return &s.batches }
 
 // Wait blocks until the node has stopped. It returns nil after Shutdown, or the error that stopped the node.
 func (s *Server) Wait() error {

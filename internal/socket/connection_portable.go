@@ -9,3 +9,6 @@ type Connection struct{ *net.TCPConn }
 
 // NewConnection takes over an open connection.
 func NewConnection(connection *net.TCPConn) *Connection { return &Connection{connection} }
+
+// SuppressWakeups has no effect in this build.
+func (c *Connection) SuppressWakeups() {}

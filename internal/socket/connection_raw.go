@@ -24,6 +24,8 @@ type transfer struct {
 	mutex     sync.Mutex
 	remaining []byte
 	errno     syscall.Errno
+	// isSuppressing reports that SO_RCVLOWAT may be above 1.
+	isSuppressing bool
 	// attempt reports false if the descriptor is not ready.
 	attempt func(descriptor uintptr) (isFinished bool)
 }
@@ -48,6 +50,11 @@ func (t *transfer) transferBytes(systemCall, descriptor, flags uintptr) {
 func (t *transfer) receiveOnce(descriptor uintptr) (isFinished bool) {
 	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
 		t.transferBytes(syscall.SYS_RECVFROM, descriptor, 0)
+	}
+	if t.errno == syscall.EAGAIN && t.isSuppressing {
+		t.isSuppressing = false
+		setWakeupThreshold(descriptor, 1)
+		return t.receiveOnce(descriptor)
 	}
 	return t.errno != syscall.EAGAIN
 }
@@ -90,4 +97,24 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 
 func (c *Connection) Write(data []byte) (int, error) {
 	return c.runTransfer(&c.writer, "write", c.descriptor.Write, data)
+}
+
+// maxSuppressedBytes is far below a socket's receive buffer, which Linux would otherwise resize.
+const maxSuppressedBytes = 16 << 10
+
+// SuppressWakeups keeps arriving bytes from waking a thread in the Go netpoller, until a Read has to wait. A reader
+// that polls calls it before it sleeps.
+func (c *Connection) SuppressWakeups() {
+	c.reader.mutex.Lock()
+	defer c.reader.mutex.Unlock()
+	if !c.reader.isSuppressing {
+		c.reader.isSuppressing = true
+		// Control fails only after Close, which the next Read reports.
+		_ = c.descriptor.Control(func(descriptor uintptr) { setWakeupThreshold(descriptor, maxSuppressedBytes) })
+	}
+}
+
+func setWakeupThreshold(descriptor uintptr, byteCount int) {
+	// A kernel that refuses the option keeps its default of 1.
+	_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, byteCount)
 }

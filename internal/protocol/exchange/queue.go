@@ -13,10 +13,12 @@ import (
 const fullBatchBytes = 256 << 10
 
 // Queue collects entries from any goroutine and sends them in batches from one. An entry leaves at
-// once if the previous batch is older than the interval.
+// once if the previous batch left in an earlier interval.
 type Queue struct {
 	wakeups  chan struct{}
 	interval atomic.Int64
+	// setAlarm is nil unless UseAlarm has been called.
+	setAlarm func(interval time.Duration)
 	// byteCount is the size of the entries that have been added and not sent.
 	byteCount atomic.Int64
 
@@ -28,12 +30,16 @@ type Queue struct {
 // NewQueue returns an empty Queue with an interval of 0.
 func NewQueue() *Queue { return &Queue{wakeups: make(chan struct{}, 1)} }
 
-// SetInterval sets the minimum time between batches, up to MaxBatchInterval.
+// UseAlarm replaces the timer of SendBatches, before any other use of q. Each call of setAlarm must lead to a call of
+// RequestBatch, at about interval after the previous one.
+func (q *Queue) UseAlarm(setAlarm func(interval time.Duration)) { q.setAlarm = setAlarm }
+
+// SetInterval sets the mean time between batches, up to MaxBatchInterval.
 func (q *Queue) SetInterval(interval time.Duration) {
 	q.interval.Store(int64(min(interval, MaxBatchInterval)))
 }
 
-// GetInterval returns the minimum time between batches.
+// GetInterval returns the mean time between batches.
 func (q *Queue) GetInterval() time.Duration { return time.Duration(q.interval.Load()) }
 
 // GetByteCount returns the size of the entries that have not been sent.
@@ -57,7 +63,11 @@ func (q *Queue) addEntry(encode func(*wire.Writer)) {
 	if len(q.current.Data) >= fullBatchBytes {
 		q.full, q.current.Data = append(q.full, q.current.Data), nil
 	}
-	if length == 0 {
+	switch {
+	case length > 0:
+	case q.setAlarm != nil:
+		q.setAlarm(q.GetInterval())
+	default:
 		q.RequestBatch()
 	}
 }
@@ -65,14 +75,16 @@ func (q *Queue) addEntry(encode func(*wire.Writer)) {
 // SendBatches passes batches to send until ctx ends or send fails. send must not retain its argument.
 func (q *Queue) SendBatches(ctx context.Context, send func(batch []byte) error) error {
 	var spare []byte
+	var batches [][]byte
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-q.wakeups:
 		}
+		startTime := time.Now()
 		q.mutex.Lock()
-		batches := append(q.full, q.current.Data)
+		batches = append(append(batches[:0], q.full...), q.current.Data)
 		q.full, q.current.Data, spare = nil, spare[:0], q.current.Data
 		q.mutex.Unlock()
 		for _, batch := range batches {
@@ -81,6 +93,10 @@ func (q *Queue) SendBatches(ctx context.Context, send func(batch []byte) error) 
 				return err
 			}
 		}
-		time.Sleep(q.GetInterval())
+		clear(batches)
+		if interval := q.GetInterval(); q.setAlarm == nil && interval > 0 {
+			// The queues of a process share these instants, and so their wake-ups. A late one does not delay the next.
+			time.Sleep(interval - time.Duration(startTime.UnixNano())%interval - time.Since(startTime))
+		}
 	}
 }

@@ -72,9 +72,9 @@ func (s *Server) serveCall(_ any, stream grpc.ServerStream) (err error) {
 	c := stream.Context().Value(callKey{}).(*call)
 	c.stream, c.body.call, c.response.call = stream, c, c
 	c.response.header = http.Header{}
-	s.pacer.pendingCallCount.Add(1)
+	s.pendingCallCount.Add(1)
 	defer func() {
-		s.pacer.pendingCallCount.Add(-1)
+		s.pendingCallCount.Add(-1)
 		c.releaseBufferedBytes(true)
 		c.response.discardMessage()
 		// As in net/http, a handler's panic ends only its request.

@@ -34,7 +34,7 @@ type handshaker struct {
 
 func (h handshaker) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	c := &connection{Conn: socket, server: h.server, account: socket.(*pacedSocket).Conn.(*limit.Connection),
-		remoteAddress: socket.RemoteAddr().String(), calls: map[uint32]*call{},
+		remoteAddress: socket.RemoteAddr().String(), calls: map[uint32]*call{}, writePacer: h.server.newPacer(),
 		headerByteCount: frameHeaderBytes, remainingPayloadBytes: prefaceBytes}
 	if config := h.server.config.TLS; config != nil {
 		session := tls.Server(socket, config)
@@ -51,6 +51,7 @@ func (h handshaker) ServerHandshake(socket net.Conn) (net.Conn, credentials.Auth
 type connection struct {
 	net.Conn
 	server        *Server
+	writePacer    *pacer
 	account       *limit.Connection
 	tlsState      *tls.ConnectionState
 	remoteAddress string
@@ -145,8 +146,8 @@ func (c *connection) Write(data []byte) (int, error) {
 	count, err := c.Conn.Write(data)
 	if err != nil {
 		_ = c.account.Close() // grpc-go ends a connection only when a read fails.
-	} else if count < fullBatchBytes {
-		c.server.pacer.awaitBatch()
+	} else if count < fullBatchBytes && c.writePacer.isLoaded() {
+		c.writePacer.awaitBatch()
 	}
 	return count, err
 }

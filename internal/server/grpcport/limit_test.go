@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/server/batching"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
@@ -46,7 +48,7 @@ func startPort(t testing.TB, ioTimeout time.Duration) *port {
 	p.Server = grpcport.NewServer(grpcport.Config{
 		Listener: &limit.Listener{TCPListener: listener, Budget: p.budget, MaxConnections: 1,
 			OnRefusal: func() {}, OnEviction: func(net.Addr, int64) {}},
-		Logger: slog.Default(), HandshakeTimeout: time.Hour, IOTimeout: ioTimeout,
+		Logger: slog.Default(), Batches: &batching.Schedule{}, HandshakeTimeout: time.Hour, IOTimeout: ioTimeout,
 		MaxConcurrentStreams: 1000, MaxHeaderBytes: 8 << 10, MaxMessageBytes: maxMessageBytes,
 	})
 	mux := http.NewServeMux()

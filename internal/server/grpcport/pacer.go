@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"context"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/server/batching"
+	"github.com/galloway-freight/fencetx/internal/server/limit"
 )
 
 const (
@@ -19,43 +21,26 @@ const (
 	fullBatchBytes = 16 << 10
 )
 
-// pacer makes all connections of a loaded port read and write at the same instants, so that one wake-up and one
-// system call serve many calls. It queues nothing: unread bytes stay in the socket, and unwritten ones in grpc-go.
+// pacer makes one direction of a loaded port's connection wait for iterations of the node's loop, so that one wake-up
+// and one system call serve many calls. It queues nothing: unread bytes stay in the socket, and unwritten ones in grpc-go.
 type pacer struct {
-	pendingCallCount atomic.Int64
-
-	mutex sync.Mutex
-	// nextBatch is closed at the next instant. It is nil while nothing waits.
-	nextBatch chan struct{}
+	pendingCallCount *atomic.Int64
+	alarm            *batching.Alarm
+	signals          chan struct{}
 }
 
-func getBatchInterval(pendingCallCount int64) time.Duration {
-	if pendingCallCount < minPacedCalls {
-		return 0
-	}
-	return min(time.Duration(pendingCallCount)*intervalPerCall, maxBatchInterval)
+func (s *Server) newPacer() *pacer {
+	p := &pacer{pendingCallCount: &s.pendingCallCount, signals: make(chan struct{}, 1)}
+	p.alarm = s.config.Batches.NewAlarm(func() { p.signals <- struct{}{} })
+	return p
 }
 
+func (p *pacer) isLoaded() bool { return p.pendingCallCount.Load() >= minPacedCalls }
+
+// awaitBatch serves one goroutine at a time.
 func (p *pacer) awaitBatch() {
-	interval := getBatchInterval(p.pendingCallCount.Load())
-	if interval == 0 {
-		return
-	}
-	p.mutex.Lock()
-	if p.nextBatch == nil {
-		p.nextBatch = make(chan struct{})
-		time.AfterFunc(interval, p.startBatch)
-	}
-	nextBatch := p.nextBatch
-	p.mutex.Unlock()
-	<-nextBatch
-}
-
-func (p *pacer) startBatch() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	close(p.nextBatch)
-	p.nextBatch = nil
+	p.alarm.Set(min(time.Duration(p.pendingCallCount.Load())*intervalPerCall, maxBatchInterval))
+	<-p.signals
 }
 
 type pacedListener struct {
@@ -71,7 +56,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	}
 	return &pacedSocket{
 		Conn:        socket,
-		reader:      bufio.NewReaderSize(&pacedReader{socket: socket, pacer: &l.server.pacer}, fullBatchBytes),
+		reader:      bufio.NewReaderSize(&pacedReader{socket: socket.(*limit.Connection), pacer: l.server.newPacer()}, fullBatchBytes),
 		cancelClose: context.AfterFunc(l.server.closeContext, func() { _ = socket.Close() }),
 	}, nil
 }
@@ -92,13 +77,14 @@ func (s *pacedSocket) Close() error {
 
 // pacedReader waits for the next batch after a read that has emptied the socket.
 type pacedReader struct {
-	socket    net.Conn
+	socket    *limit.Connection
 	pacer     *pacer
 	isDrained bool
 }
 
 func (r *pacedReader) Read(buffer []byte) (int, error) {
-	if r.isDrained {
+	if r.isDrained && r.pacer.isLoaded() {
+		r.socket.SuppressWakeups()
 		r.pacer.awaitBatch()
 	}
 	count, err := r.socket.Read(buffer)

@@ -13,7 +13,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/server/batching"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -23,8 +26,9 @@ import (
 )
 
 const (
-	// workerCount goroutines keep their stacks between calls. A call occupies one until its transaction ends.
-	workerCount = 512
+	// workerCount goroutines keep their stacks between calls. A call occupies one until its transaction ends,
+	// so 3,000 calls a second need up to 900.
+	workerCount = 1024
 	// Static windows spare the pings that estimate the bandwidth. grpc-go extends a stream's window to fit a message.
 	streamWindowBytes     = 64 << 10
 	connectionWindowBytes = 4 << 20
@@ -35,6 +39,7 @@ type Config struct {
 	Listener *limit.Listener
 	TLS      *tls.Config
 	Logger   *slog.Logger
+	Batches  *batching.Schedule
 	// IOTimeout is how long a client may take to send one request, or to accept one response.
 	HandshakeTimeout, IOTimeout, IdleTimeout time.Duration
 	MaxConcurrentStreams, MaxHeaderBytes     uint32
@@ -43,10 +48,10 @@ type Config struct {
 
 // Server is one gRPC port.
 type Server struct {
-	config    Config
-	handler   http.Handler
-	transport *grpc.Server
-	pacer     pacer
+	config           Config
+	handler          http.Handler
+	transport        *grpc.Server
+	pendingCallCount atomic.Int64
 	// closeSockets cancels closeContext, which closes every socket, including those that grpc-go has not yet registered.
 	closeContext context.Context
 	closeSockets context.CancelFunc

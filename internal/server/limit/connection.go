@@ -104,6 +104,9 @@ func (c *Connection) Write(data []byte) (writtenCount int, err error) {
 // CloseWrite lets net/http deliver a response to a client that is still sending.
 func (c *Connection) CloseWrite() error { return c.Conn.(*socket.Connection).CloseWrite() }
 
+// SuppressWakeups is socket.Connection.SuppressWakeups.
+func (c *Connection) SuppressWakeups() { c.Conn.(*socket.Connection).SuppressWakeups() }
+
 // Close implements net.Conn.
 func (c *Connection) Close() error {
 	c.releaseBudget()

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/server/batching"
+
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
@@ -51,7 +53,7 @@ func startDelayedService(b *testing.B) string {
 		b.Fatal(err)
 	}
 	mux, policy := http.NewServeMux(), hosting.Policy{IsPublic: map[string]bool{"benchmark": true}}
-	service.New(delayedSubmitter{}, node, policy, limit.NewBudget(node.Tuning.MaxPendingBytes)).Mount(mux)
+	service.New(delayedSubmitter{}, node, policy, limit.NewBudget(node.Tuning.MaxPendingBytes), &batching.Schedule{}).Mount(mux)
 	server := httptest.NewServer(mux)
 	b.Cleanup(server.Close)
 	return server.URL

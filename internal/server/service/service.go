@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/server/batching"
+
 	"connectrpc.com/connect"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
@@ -48,6 +50,7 @@ type Service struct {
 	isDevelopment bool
 	tuning        config.Tuning
 	budget        *limit.Budget
+	batches       *batching.Schedule
 	// Drain cancels drainContext, and Close cancels closeContext.
 	drainContext, closeContext context.Context
 	startDrain, closeStreams   context.CancelFunc
@@ -55,9 +58,10 @@ type Service struct {
 }
 
 // New returns the service of the node that node configures.
-func New(submitter dispatch.Submitter[engine.Ticket], node *config.Node, policy hosting.Policy, budget *limit.Budget) *Service {
+func New(submitter dispatch.Submitter[engine.Ticket], node *config.Node, policy hosting.Policy, budget *limit.Budget,
+	batches *batching.Schedule) *Service {
 	s := &Service{submitter: submitter, node: node,
-		policy: policy, isDevelopment: node.IsDevelopment(), tuning: node.Tuning, budget: budget}
+		policy: policy, isDevelopment: node.IsDevelopment(), tuning: node.Tuning, budget: budget, batches: batches}
 	s.drainContext, s.startDrain = context.WithCancel(context.Background())
 	s.closeContext, s.closeStreams = context.WithCancel(context.Background())
 	return s

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/server/batching"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -41,6 +43,7 @@ const (
 type clientStream struct {
 	service *Service
 	queue   *exchange.Queue
+	alarm   *batching.Alarm
 	// caller is authenticated once, by the request that opened the stream.
 	caller     *auth.Caller
 	connection net.Conn
@@ -103,6 +106,8 @@ func (s *Service) serveStream(writer http.ResponseWriter, request *http.Request)
 	c := &clientStream{service: s, queue: exchange.NewQueue(), caller: auth.GetCaller(request.Context()),
 		connection: connection, account: limit.GetConnection(request.Context()),
 		closeStream: cancel, tickets: map[uint64]engine.Ticket{}}
+	c.alarm = s.batches.NewAlarm(c.queue.RequestBatch)
+	c.queue.UseAlarm(c.alarm.Set)
 	defer c.caller.CallOnRevocation(cancel)()
 	defer context.AfterFunc(s.drainContext, c.queue.RequestBatch)()
 	go s.announceVersions(ctx, versionReplaced, c.queue)
@@ -231,6 +236,7 @@ func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge 
 	}
 	// A stored value must not keep its whole batch in memory.
 	request.Operation.Value.Bytes = bytes.Clone(request.Operation.Value.Bytes)
+	isReadWrite := request.Kind == protocol.RequestRun
 	ticket := c.service.submitter.Submit(request, func(response protocol.Response) {
 		c.mutex.Lock()
 		delete(c.tickets, id)
@@ -240,6 +246,10 @@ func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge 
 			c.service.budget.ReleaseBytes(expansion)
 		}
 		c.sendResponse(id, &response)
+		if isReadWrite && response.Err == nil {
+			// The coordinator's log has already batched the commits.
+			c.alarm.Set(0)
+		}
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
