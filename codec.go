@@ -39,7 +39,7 @@ func newCodec[T any]() codec[T] {
 				if len(data) == 0 {
 					return nil
 				}
-				return lossless.UnmarshalJSON(data, value)
+				return lossless.NewJSONCodec[T]().UnmarshalValue(data, value)
 			},
 			canonicalize: func(data []byte, listsZeroMembers bool) ([]byte, []string) {
 				if len(data) == 0 {
@@ -63,7 +63,8 @@ func newCodec[T any]() codec[T] {
 		result.canonicalize = result.reencodeValue
 		return result.addEmbeddingCheck()
 	}
-	return codec[T]{encode: appendJSON[T], decode: lossless.UnmarshalJSON[T], canonicalize: lossless.CanonicalizeJSON[T]}
+	compiled := lossless.NewJSONCodec[T]()
+	return codec[T]{encode: compiled.AppendValue, decode: compiled.UnmarshalValue, canonicalize: lossless.CanonicalizeJSON[T]}
 }
 
 // emptyObject is shared, because nothing modifies an encoded value.
@@ -154,7 +155,3 @@ func appendBinary(buffer []byte, value binaryValue) ([]byte, error) {
 }
 
 func unmarshalBinary(data []byte, value binaryValue) error { return value.UnmarshalBinary(data) }
-
-func appendJSON[T any](buffer []byte, value *T) ([]byte, error) {
-	return lossless.AppendJSON(buffer, value)
-}

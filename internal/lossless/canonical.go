@@ -39,8 +39,9 @@ func checkUnicode(data []byte) error {
 // and removes the members of structs that are zero. A map's entry and a pointer to a zero stay. It returns malformed
 // data unchanged.
 func CanonicalizeJSON[T any](data []byte, listsZeroMembers bool) (canonical []byte, zeroMembers []string) {
-	if value := reflect.ValueOf(new(T)).Elem(); !listsZeroMembers && decodeCompiled(data, value) {
-		if canonical, isEncoded := appendCompiled(nil, value, true); isEncoded {
+	p := getPlan(reflect.TypeFor[T]())
+	if value := reflect.ValueOf(new(T)).Elem(); !listsZeroMembers && p.decodeCompiled(data, value) {
+		if canonical, isEncoded := p.appendCompiled(nil, value, true); isEncoded {
 			return canonical, nil
 		}
 	}

@@ -11,15 +11,16 @@ import (
 // escapePattern matches one escape sequence of a JSON string. Its group is a surrogate that is not part of a pair.
 var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
 
-// UnmarshalJSON is json.Unmarshal, but refuses what that would drop or change. An unknown member may be zero.
-func UnmarshalJSON[T any](data []byte, value *T) error {
-	if decodeCompiled(data, reflect.ValueOf(value).Elem()) {
+// UnmarshalValue is json.Unmarshal, but refuses what that would drop or change. An unknown member may be zero.
+func (c JSONCodec[T]) UnmarshalValue(data []byte, value *T) error {
+	isDecoded := c.plan.decodeCompiled(data, reflect.ValueOf(value).Elem())
+	if isDecoded {
 		return nil
 	}
 	return unmarshalGeneral(data, value)
 }
 
-// unmarshalGeneral is UnmarshalJSON for every type and text. value is a pointer.
+// unmarshalGeneral is UnmarshalValue for every type and text. value is a pointer.
 func unmarshalGeneral(data []byte, value any) error {
 	if err := checkUnicode(data); err != nil {
 		return err

@@ -194,15 +194,15 @@ func checkJSONStruct(value reflect.Value, info *typeInfo, isUntyped bool) error 
 	return nil
 }
 
-// AppendJSON appends the JSON encoding of *pointer to buffer. Its error names a field that would not arrive unchanged.
-func AppendJSON(buffer []byte, pointer any) ([]byte, error) {
-	if data, isEncoded := appendCompiled(buffer, reflect.ValueOf(pointer).Elem(), false); isEncoded {
+// AppendValue appends the JSON encoding of *pointer to buffer. Its error names a field that would not arrive unchanged.
+func (c JSONCodec[T]) AppendValue(buffer []byte, pointer *T) ([]byte, error) {
+	if data, isEncoded := c.plan.appendCompiled(buffer, reflect.ValueOf(pointer).Elem(), false); isEncoded {
 		return data, nil
 	}
 	return appendGeneral(buffer, pointer)
 }
 
-// appendGeneral is AppendJSON for every type and value.
+// appendGeneral is AppendValue for every type and value.
 func appendGeneral(buffer []byte, pointer any) ([]byte, error) {
 	data, err := json.Marshal(pointer)
 	if err != nil {

@@ -17,6 +17,12 @@ import (
 // maxCompiledDepth bounds the recursion over a cyclic value or a deeply nested text.
 const maxCompiledDepth = 64
 
+// JSONCodec encodes and decodes values of T.
+type JSONCodec[T any] struct{ plan *plan }
+
+// NewJSONCodec compiles T.
+func NewJSONCodec[T any]() JSONCodec[T] { return JSONCodec[T]{getPlan(reflect.TypeFor[T]())} }
+
 // plan is the compiled description of a type.
 type plan struct {
 	// kind is Bool, Int, Uint, String, Pointer, Slice or Struct, or Invalid for a type of the general codec.

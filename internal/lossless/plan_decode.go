@@ -9,6 +9,9 @@ import (
 // maxSharedBytes is the length of the longest input whose decoded strings share one copy of it.
 const maxSharedBytes = 4 << 10
 
+// maxEstimatedLength bounds the memory that a wrong estimateLength wastes.
+const maxEstimatedLength = 64
+
 // planDecoder consumes text. After a failure text is empty, and every further read fails.
 type planDecoder struct {
 	text                    string
@@ -16,8 +19,7 @@ type planDecoder struct {
 }
 
 // decodeCompiled decodes data into value, which is addressable. If that needs the general codec, value is unchanged.
-func decodeCompiled(data []byte, value reflect.Value) (isDecoded bool) {
-	p := getPlan(value.Type())
+func (p *plan) decodeCompiled(data []byte, value reflect.Value) (isDecoded bool) {
 	if p.kind == reflect.Invalid || !value.IsZero() {
 		return false
 	}
@@ -42,7 +44,7 @@ func (d *planDecoder) requireCondition(condition bool) {
 
 func (d *planDecoder) skipSpace() {
 	const spaceSet uint64 = 1<<' ' | 1<<'\t' | 1<<'\r' | 1<<'\n'
-	for d.text != "" && spaceSet>>d.text[0]&1 != 0 {
+	for d.text != "" && d.text[0] <= ' ' && spaceSet>>d.text[0]&1 != 0 {
 		d.text = d.text[1:]
 	}
 }
@@ -53,14 +55,23 @@ func (d *planDecoder) readToken(token string) (isRead bool) {
 	return isRead
 }
 
+// readCharacter is readToken for one byte.
+func (d *planDecoder) readCharacter(character byte) (isRead bool) {
+	isRead = d.text != "" && d.text[0] == character
+	if isRead {
+		d.text = d.text[1:]
+	}
+	return isRead
+}
+
 // readSeparator consumes what precedes the element at index of a container, or else the container's end.
 func (d *planDecoder) readSeparator(index int, end byte) (hasElement bool) {
 	d.skipSpace()
-	if d.text != "" && d.text[0] == end {
-		d.text = d.text[1:]
+	isEnd := d.readCharacter(end)
+	if isEnd {
 		return false
 	}
-	d.requireCondition(index == 0 || d.readToken(","))
+	d.requireCondition(index == 0 || d.readCharacter(','))
 	d.skipSpace()
 	return !d.isFailed
 }
@@ -131,11 +142,10 @@ func (d *planDecoder) decodeReference(p *plan, value reflect.Value, depth int) {
 		d.decodeValue(p.element, value.Elem(), depth)
 		return
 	}
-	d.requireCondition(d.readToken("["))
+	d.requireCondition(d.readCharacter('['))
 	for index := 0; d.readSeparator(index, ']'); index++ {
 		if index == value.Cap() {
-			// A short list grows to 1, 4 and 16 elements, and a longer one as append does.
-			value.Grow(min(max(3*index, 1), 16))
+			value.Grow(estimateLength(d.text, p.element))
 		}
 		value.SetLen(index + 1)
 		d.decodeValue(p.element, value.Index(index), depth)
@@ -145,8 +155,18 @@ func (d *planDecoder) decodeReference(p *plan, value reflect.Value, depth int) {
 	}
 }
 
+// estimateLength guesses the number of elements from the start of text to the end of their list. It is exact for
+// a short list without brackets or separators inside its elements.
+func estimateLength(text string, element *plan) int {
+	text, _, _ = strings.Cut(text[:min(len(text), maxSharedBytes)], "]")
+	if element.kind == reflect.Struct || element.kind == reflect.Pointer {
+		return min(max(strings.Count(text, "{"), 1), maxEstimatedLength)
+	}
+	return min(strings.Count(text, ",")+1, maxEstimatedLength)
+}
+
 func (d *planDecoder) decodeStruct(p *plan, value reflect.Value, depth int) {
-	d.requireCondition(d.readToken("{"))
+	d.requireCondition(d.readCharacter('{'))
 	var decodedFields uint64
 	fieldIndex := -1
 	for index := 0; d.readSeparator(index, '}'); index++ {

@@ -18,8 +18,7 @@ type planEncoder struct {
 var encoderPool = sync.Pool{New: func() any { return &planEncoder{} }}
 
 // appendCompiled appends the encoding of value, which is addressable, unless that needs the general codec.
-func appendCompiled(buffer []byte, value reflect.Value, isCanonical bool) (data []byte, isEncoded bool) {
-	p := getPlan(value.Type())
+func (p *plan) appendCompiled(buffer []byte, value reflect.Value, isCanonical bool) (data []byte, isEncoded bool) {
 	if p.kind == reflect.Invalid {
 		return nil, false
 	}

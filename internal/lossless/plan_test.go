@@ -48,11 +48,11 @@ const regularOrder = `{"ID":"bk-1","total":7,"lines":[{"site":"a","count":-3},{"
 func checkAgainstGeneralCodec[T any](t *testing.T, data []byte) (isCompiled bool) {
 	t.Helper()
 	var actual, expected T
-	actualErr, expectedErr := UnmarshalJSON(data, &actual), unmarshalGeneral(data, &expected)
+	actualErr, expectedErr := NewJSONCodec[T]().UnmarshalValue(data, &actual), unmarshalGeneral(data, &expected)
 	if fmt.Sprint(actualErr) != fmt.Sprint(expectedErr) || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("decoding %q gave %+v, %v; expected %+v, %v", data, actual, actualErr, expected, expectedErr)
 	}
-	actualData, actualErr := AppendJSON(nil, &actual)
+	actualData, actualErr := NewJSONCodec[T]().AppendValue(nil, &actual)
 	expectedData, expectedErr := appendGeneral(nil, &actual)
 	if fmt.Sprint(actualErr) != fmt.Sprint(expectedErr) || !bytes.Equal(actualData, expectedData) {
 		t.Fatalf("encoding gave %q, %v; expected %q, %v", actualData, actualErr, expectedData, expectedErr)
@@ -62,7 +62,7 @@ func checkAgainstGeneralCodec[T any](t *testing.T, data []byte) (isCompiled bool
 	if !bytes.Equal(actualData, expectedData) {
 		t.Fatalf("the canonical form of %q is %q; expected %q", data, actualData, expectedData)
 	}
-	return decodeCompiled(data, reflect.ValueOf(new(T)).Elem())
+	return getPlan(reflect.TypeFor[T]()).decodeCompiled(data, reflect.ValueOf(new(T)).Elem())
 }
 
 // generateObject returns an object whose members mostly have the types of plainOrder or mixedOrder.
@@ -114,7 +114,7 @@ func TestCompiledCodecMatchesGeneralCodec(t *testing.T) {
 func TestCyclicValueIsAnError(t *testing.T) {
 	var order plainOrder
 	order.Next = &order
-	if _, err := AppendJSON(nil, &order); err == nil {
+	if _, err := NewJSONCodec[plainOrder]().AppendValue(nil, &order); err == nil {
 		t.Error("AppendJSON encoded a cyclic value")
 	}
 }
@@ -133,9 +133,9 @@ func BenchmarkOrder(b *testing.B) {
 	order := plainOrder{ID: "bk-1", Lines: slices.Repeat([]plainLine{{Site: "site-01", Count: 3}}, 30)}
 	data, _ := json.Marshal(&order)
 	for name, run := range map[string]func(){
-		"decode/compiled":       func() { _ = UnmarshalJSON(data, new(plainOrder)) },
+		"decode/compiled":       func() { _ = NewJSONCodec[plainOrder]().UnmarshalValue(data, new(plainOrder)) },
 		"decode/general":        func() { _ = unmarshalGeneral(data, new(plainOrder)) },
-		"encode/compiled":       func() { _, _ = AppendJSON(nil, &order) },
+		"encode/compiled":       func() { _, _ = NewJSONCodec[plainOrder]().AppendValue(nil, &order) },
 		"encode/general":        func() { _, _ = appendGeneral(nil, &order) },
 		"canonicalize/compiled": func() { CanonicalizeJSON[plainOrder](data, false) },
 		"canonicalize/general":  func() { CanonicalizeJSON[plainOrder](data, true) },

@@ -29,10 +29,13 @@ func (i *Invocation) ComputeHash() [sha256.Size]byte {
 }
 
 func (i *Invocation) computeDigest(arguments []byte) [sha256.Size]byte {
-	w := wire.Writer{Data: make([]byte, 0, 256)}
+	w := wire.Writer{Data: make([]byte, 0, 64)}
 	w.PutString(i.Procedure)
-	w.PutBytes(arguments)
-	return sha256.Sum256(w.Data)
+	w.PutCount(len(arguments))
+	hash := sha256.New()
+	hash.Write(w.Data)
+	hash.Write(arguments)
+	return [sha256.Size]byte(hash.Sum(w.Data[:0]))
 }
 
 // MatchesHash reports whether recorded is the hash of an invocation with the same procedure and input.

@@ -37,6 +37,8 @@ func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments 
 	lookup := root.StartCall(activity.Call{Shard: shard, IsOperation: true, Arguments: insert.Data})
 	// The procedure has a goroutine of its own, so that its runtime.Goexit does not end the root.
 	body := root.StartCall(activity.Call{Procedure: invocation.Procedure, Arguments: invocation.Arguments})
+	// The arguments leave the cache during the round trip.
+	record := idempotency.Record{Hash: invocation.ComputeHash()}
 
 	encoded, err := lookup.Wait(root.GetContext())
 	if err != nil {
@@ -45,7 +47,6 @@ func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments 
 	if existing := protocol.DecodeOperationResult(encoded); existing.Kind != protocol.ValueAbsent {
 		return answerRepeat(root, &invocation, existing.Bytes)
 	}
-	record := idempotency.Record{Hash: invocation.ComputeHash()}
 	record.Result, err = body.Wait(root.GetContext())
 	record.CreatedAt, record.Err = time.Now(), txerror.Convert(err)
 	if len(record.Result) > maxOutputBytes {

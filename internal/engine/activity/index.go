@@ -32,6 +32,9 @@ func (x *activityIndex) registerCaller(a *Activity) {
 	if a.indexLink.IsLinked() {
 		a.indexLink.Remove()
 		x.indexed[a.getID()], a.isIndexed = a, true
+		if a.self != nil {
+			a.tree.localCaller = a
+		}
 	}
 }
 
@@ -43,18 +46,22 @@ func (x *activityIndex) removeActivity(a *Activity) {
 		a.indexLink.Remove()
 	case a.isIndexed:
 		delete(x.indexed, a.getID())
+		if a.tree.localCaller == a {
+			a.tree.localCaller = nil
+		}
 	}
 }
 
 // findCaller returns an activity that has made a remote call, or nil.
 func (x *activityIndex) findCaller(id protocol.ActivityID) *Activity {
-	if id.Path != "" {
+	switch t := x.roots.Get(id.Transaction); {
+	case t != nil && id.Path == "":
+		return &t.top
+	case t != nil && t.localCaller != nil && t.localCaller.path == id.Path:
+		return t.localCaller
+	default:
 		return x.indexed[id]
 	}
-	if t := x.roots.Get(id.Transaction); t != nil {
-		return &t.top
-	}
-	return nil
 }
 
 func (x *activityIndex) promoteAll() {

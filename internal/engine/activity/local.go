@@ -74,7 +74,7 @@ func (a *Activity) RunChildContext(ctx context.Context, body Body) ([]byte, erro
 func (c *Child) finishLocal() {
 	local := c.local
 	local.endSpan(local.err)
-	c.parent.tree.knowledge.ForgetSubtree(local.path)
+	c.parent.tree.forgetSubtree(local.path)
 	if t := c.parent.tree.root; t != nil && t.session != nil {
 		t.session.cancelable.removeParent(local)
 	}

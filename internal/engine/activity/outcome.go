@@ -217,6 +217,7 @@ func (c *Child) receiveResult(caller *callerContext, decoder Decoder) ([]byte, e
 	c.waiterCount++
 	if c.isRunning() {
 		a.parkForChildren(caller, c.getRange())
+		a.prefetchFutures()
 	}
 	var decodeErr *txerror.Error
 	if decoder != nil && c.err == nil && a.checkFence() == nil {

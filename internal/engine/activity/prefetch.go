@@ -5,34 +5,51 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
-// PrefetchReplies prefetches what HandleReply needs for the replies to roots, one level of pointers at a time.
+// PrefetchReplies prefetches what HandleReply needs, one level of pointers at a time.
 func (r *Runtime) PrefetchReplies(replies []protocol.Reply) {
 	type target struct {
-		root       *root
+		caller     *Activity
 		childIndex int
 	}
 	for index := range replies {
 		r.activities.roots.Prefetch(replies[index].Activity.Transaction)
 	}
-	targets := make([]target, 0, 16)
+	targets, nestedIDs := make([]target, 0, 16), make([]*protocol.ActivityID, 0, 16)
 	for index := range replies {
 		id := &replies[index].Activity
-		if t := r.activities.roots.Get(id.Transaction); t != nil && len(id.Path) == 1 {
+		t := r.activities.roots.Get(id.Transaction)
+		if t != nil {
 			prefetch.Value(&t.replyState)
+		}
+		if t != nil && len(id.Path) == 1 {
 			prefetch.Value(&t.top.parentState)
-			targets = append(targets, target{root: t, childIndex: int(id.Path[0])})
+			targets = append(targets, target{caller: &t.top, childIndex: int(id.Path[0])})
+		} else {
+			nestedIDs = append(nestedIDs, id)
+		}
+	}
+	for _, id := range nestedIDs {
+		if t := r.activities.roots.Get(id.Transaction); t != nil && t.localCaller != nil {
+			prefetch.Value(t.localCaller)
+		}
+	}
+	for _, id := range nestedIDs {
+		path, childIndex := id.Path.GetParent()
+		if caller := r.activities.findCaller(protocol.ActivityID{Transaction: id.Transaction, Path: path}); caller != nil {
+			prefetch.Value(caller)
+			targets = append(targets, target{caller: caller, childIndex: int(childIndex)})
 		}
 	}
 	for _, t := range targets {
-		if children := t.root.top.children; t.childIndex < len(children) {
+		if children := t.caller.children; t.childIndex < len(children) {
 			prefetch.Value(&children[t.childIndex])
 		}
-		if participants := t.root.participants; len(participants) < cap(participants) {
+		if participants := t.caller.tree.participants; len(participants) < cap(participants) {
 			prefetch.Slice(participants[len(participants) : len(participants)+1])
 		}
 	}
 	for _, t := range targets {
-		if children := t.root.top.children; t.childIndex < len(children) {
+		if children := t.caller.children; t.childIndex < len(children) {
 			prefetch.Value(children[t.childIndex])
 		}
 	}
@@ -55,5 +72,16 @@ func (a *Activity) prefetchResume(results []Result) {
 	prefetch.Value(a.tree.root)
 	for index := range results {
 		prefetch.Slice(results[index].Output)
+	}
+}
+
+// prefetchFutures prefetches the children of a, whose task has waited for one and will probably wait for the others.
+func (a *Activity) prefetchFutures() {
+	prefetch.Slice(a.tree.participants)
+	if len(a.children) > pooledFanOut {
+		return
+	}
+	for _, c := range a.children {
+		prefetch.Value(c)
 	}
 }

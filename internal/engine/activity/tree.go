@@ -82,8 +82,11 @@ type replyState struct {
 	participants []participant
 	// participantFilter has a bit for each participant's shard, modulo its size. It saves most searches.
 	participantFilter [2]uint64
-	// settledMask has a bit for each of the first 64 children of top that has settled.
-	settledMask uint64
+	// settledMask has a bit for each of the first 64 children of the activity at settledParent that has settled.
+	settledMask   uint64
+	settledParent ident.Path
+	// localCaller is nil or a local descendant in activityIndex.indexed. It spares that one's replies the map.
+	localCaller *Activity
 	// serial is nil until a serial transaction accesses a record.
 	serial *serialLock
 	// flags are those of the call. A root has the ones that its calls inherit.
@@ -177,7 +180,11 @@ func (t *tree) addFacts(facts ...nesting.Fact) {
 		return
 	}
 	for _, fact := range facts {
-		if fact.Status == nesting.Settled && fact.First == fact.Last && fact.First < 64 && fact.Parent == t.top.path {
+		if fact.Status == nesting.Settled && fact.First == fact.Last && fact.First < 64 {
+			if fact.Parent != t.settledParent {
+				t.flushSettled()
+				t.settledParent = fact.Parent
+			}
 			t.settledMask |= 1 << fact.First
 			continue
 		}
@@ -195,8 +202,16 @@ func (t *tree) addFacts(facts ...nesting.Fact) {
 func (t *tree) flushSettled() {
 	for ; t.settledMask != 0; t.settledMask &= t.settledMask - 1 {
 		index := uint32(bits.TrailingZeros64(t.settledMask))
-		t.knowledge.Add(nesting.Fact{Status: nesting.Settled, Parent: t.top.path, First: index, Last: index})
+		t.knowledge.Add(nesting.Fact{Status: nesting.Settled, Parent: t.settledParent, First: index, Last: index})
 	}
+}
+
+// forgetSubtree is nesting.Knowledge.ForgetSubtree.
+func (t *tree) forgetSubtree(path ident.Path) {
+	if path.Contains(t.settledParent) {
+		t.settledMask = 0
+	}
+	t.knowledge.ForgetSubtree(path)
 }
 
 // announceFacts returns the tree's knowledge for a message.
