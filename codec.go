@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/lossless"
@@ -20,8 +21,6 @@ type codec[T any] struct {
 	decode func(data []byte, value *T) error
 	// canonicalize is nil if a value has only one encoding.
 	canonicalize hosting.Canonicalizer
-	// initialBytes sizes a new buffer. It is 0 if encode appends only once.
-	initialBytes int
 }
 
 type binaryValue interface {
@@ -56,7 +55,6 @@ func newCodec[T any]() codec[T] {
 	}
 	if result, ok := newMethodCodec[T](appendBinary, unmarshalBinary); ok {
 		checkBinaryReceiver(reflect.TypeFor[T]())
-		result.initialBytes = initialPayloadBytes
 		return result.addEmbeddingCheck()
 	}
 	if result, ok := newMethodCodec[T](lossless.AppendProto, lossless.UnmarshalProto); ok {
@@ -150,8 +148,19 @@ func newMethodCodec[T, Methods any](encode func([]byte, Methods) ([]byte, error)
 	}, true
 }
 
+// scratchBuffer receives the appends of AppendBinary, each of which could otherwise reallocate a short buffer.
+type scratchBuffer [4 << 10]byte
+
+var scratchPool = sync.Pool{New: func() any { return new(scratchBuffer) }}
+
 func appendBinary(buffer []byte, value binaryValue) ([]byte, error) {
-	return value.AppendBinary(buffer)
+	scratch := scratchPool.Get().(*scratchBuffer)
+	defer scratchPool.Put(scratch)
+	encoded, err := value.AppendBinary(scratch[:0])
+	if len(buffer) == 0 && len(encoded) > len(scratch) {
+		return encoded, err
+	}
+	return append(buffer, encoded...), err
 }
 
 func unmarshalBinary(data []byte, value binaryValue) error { return value.UnmarshalBinary(data) }

@@ -107,7 +107,7 @@ func (p *Procedure[In, Out]) Start(ctx context.Context, tx *Tx, at Key, input In
 		future Future[Out]
 		input  In
 	}{input: input}
-	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), make([]byte, 0, p.input.initialBytes))
+	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), nil)
 	if err != nil {
 		return &Future[Out]{child: tx.executor.AddFailedChild(err)}
 	}
