@@ -83,7 +83,10 @@ func (c codec) Unmarshal(data []byte, value any) error {
 	if len(data) == 0 {
 		return errors.New("the request body is empty; expected a JSON object")
 	}
-	err = protojson.Unmarshal(data, message)
+	isDecoded := unmarshalRegular(data, message)
+	if !isDecoded {
+		err = protojson.Unmarshal(data, message)
+	}
 	for index := 0; index < len(c.checks) && err == nil; index++ {
 		err = c.checks[index](data, message)
 	}
