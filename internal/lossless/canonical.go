@@ -39,19 +39,23 @@ func checkUnicode(data []byte) error {
 // and removes the members of structs that are zero. A map's entry and a pointer to a zero stay. It returns malformed
 // data unchanged.
 func CanonicalizeJSON[T any](data []byte, listsZeroMembers bool) (canonical []byte, zeroMembers []string) {
-	p := getPlan(reflect.TypeFor[T]())
-	if value := reflect.ValueOf(new(T)).Elem(); !listsZeroMembers && p.decodeCompiled(data, value) {
-		if canonical, isEncoded := p.appendCompiled(nil, value, true); isEncoded {
+	if !listsZeroMembers {
+		if canonical := getPlan(reflect.TypeFor[T]()).canonicalizeCompiled(data); canonical != nil {
 			return canonical, nil
 		}
 	}
-	var tree any
-	if !json.Valid(data) || checkUnicode(data) != nil || newDecoder(data).Decode(&tree) != nil {
+	tree, isValid := parseTree(data)
+	if !isValid {
 		return data, nil
 	}
 	removed := memberSet{}
 	removed.removeZeroMembers(tree, reflect.TypeFor[T]())
 	return encodeTree(tree), slices.Sorted(maps.Keys(removed))
+}
+
+func parseTree(data []byte) (tree any, isValid bool) {
+	isValid = json.Valid(data) && checkUnicode(data) == nil && newDecoder(data).Decode(&tree) == nil
+	return tree, isValid
 }
 
 func encodeTree(tree any) []byte {
@@ -83,11 +87,12 @@ func (s memberSet) removeZeroMembers(tree any, valueType reflect.Type) {
 		}
 	case reflect.Struct:
 		for name, member := range object {
-			field := info.findField(name)
-			if field != nil {
-				s.removeZeroMembers(member, field.Type)
+			var memberType reflect.Type
+			if field := info.findField(name); field != nil {
+				memberType = field.Type
+				s.removeZeroMembers(member, memberType)
 			}
-			if text := getZeroText(member, field); text != nil {
+			if text := getZeroText(member, memberType); text != nil {
 				s[string(encodeTree(name))+":"+string(text)] = true
 				delete(object, name)
 			}
@@ -95,9 +100,9 @@ func (s memberSet) removeZeroMembers(tree any, valueType reflect.Type) {
 	}
 }
 
-// getZeroText returns the text that Go encodes for member if it is zero, and otherwise nil. field is nil if it is unknown.
-func getZeroText(member any, field *jsonField) []byte {
-	if field == nil {
+// getZeroText returns the text that Go encodes for member if it is zero, and otherwise nil. memberType is nil if it is unknown.
+func getZeroText(member any, memberType reflect.Type) []byte {
+	if memberType == nil {
 		if isZeroTree(member) {
 			return encodeTree(member)
 		}
@@ -105,10 +110,10 @@ func getZeroText(member any, field *jsonField) []byte {
 	}
 	// Decoding a container at each level of a recursive type would take quadratic time.
 	object, _ := member.(map[string]any)
-	if _, isList := member.([]any); len(object) > 0 || isList && field.Type.Kind() != reflect.Array {
+	if _, isList := member.([]any); len(object) > 0 || isList && memberType.Kind() != reflect.Array {
 		return nil
 	}
-	decoded := reflect.New(field.Type)
+	decoded := reflect.New(memberType)
 	if json.Unmarshal(encodeTree(member), decoded.Interface()) != nil || !decoded.Elem().IsZero() {
 		return nil
 	}

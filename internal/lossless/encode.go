@@ -196,7 +196,7 @@ func checkJSONStruct(value reflect.Value, info *typeInfo, isUntyped bool) error 
 
 // AppendValue appends the JSON encoding of *pointer to buffer. Its error names a field that would not arrive unchanged.
 func (c JSONCodec[T]) AppendValue(buffer []byte, pointer *T) ([]byte, error) {
-	if data, isEncoded := c.plan.appendCompiled(buffer, reflect.ValueOf(pointer).Elem(), false); isEncoded {
+	if data, isEncoded := c.plan.appendCompiled(buffer, reflect.ValueOf(pointer).Elem()); isEncoded {
 		return data, nil
 	}
 	return appendGeneral(buffer, pointer)

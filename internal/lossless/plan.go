@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // The compiled codec handles structs, slices, pointers, strings, integers and booleans in one pass. It passes each
@@ -26,19 +27,21 @@ func NewJSONCodec[T any]() JSONCodec[T] { return JSONCodec[T]{getPlan(reflect.Ty
 // plan is the compiled description of a type.
 type plan struct {
 	// kind is Bool, Int, Uint, String, Pointer, Slice or Struct, or Invalid for a type of the general codec.
-	kind    reflect.Kind
-	element *plan
+	kind      reflect.Kind
+	valueType reflect.Type
+	element   *plan
 	// fields is in the order of declaration, and sortedFields in the order of names.
 	fields, sortedFields []planField
 }
 
 type planField struct {
 	*plan
-	index int
-	name  string
+	// index is that in the struct, and position that in plan.fields.
+	index, position int
+	name            string
 	// label is the quoted name and a colon.
-	label      string
-	omitsEmpty bool
+	label                 string
+	omitsEmpty, omitsZero bool
 }
 
 // maxPlanFields is the size of the bit set in which the decoder finds a repeated member.
@@ -66,7 +69,7 @@ func (s planSet) compileType(valueType reflect.Type) *plan {
 	if s[valueType] != nil {
 		return s[valueType]
 	}
-	p, info, zero := &plan{}, getTypeInfo(valueType), reflect.Zero(valueType)
+	p, info, zero := &plan{valueType: valueType}, getTypeInfo(valueType), reflect.Zero(valueType)
 	s[valueType] = p
 	switch kind := valueType.Kind(); {
 	case info.hasPointerMarshaler, info.hasUnmarshaler, valueType == reflect.TypeFor[json.Number](),
@@ -82,9 +85,11 @@ func (s planSet) compileType(valueType reflect.Type) *plan {
 		p.element = s.compileType(valueType.Elem())
 	case kind == reflect.Struct && len(info.fields) <= maxPlanFields && !slices.ContainsFunc(info.fields, isIrregularField):
 		p.kind = kind
-		for _, field := range info.fields {
-			p.fields = append(p.fields, planField{plan: s.compileType(field.Type), index: field.Index[0],
-				name: field.memberName, label: `"` + field.memberName + `":`, omitsEmpty: getTagOptions(field) != ""})
+		for position, field := range info.fields {
+			options := getTagOptions(field)
+			p.fields = append(p.fields, planField{plan: s.compileType(field.Type), index: field.Index[0], position: position,
+				name: field.memberName, label: `"` + field.memberName + `":`,
+				omitsEmpty: slices.Contains(options, "omitempty"), omitsZero: slices.Contains(options, "omitzero")})
 		}
 		p.sortedFields = slices.Clone(p.fields)
 		slices.SortFunc(p.sortedFields, func(left, right planField) int { return strings.Compare(left.name, right.name) })
@@ -92,15 +97,20 @@ func (s planSet) compileType(valueType reflect.Type) *plan {
 	return p
 }
 
-func getTagOptions(field *jsonField) string {
-	_, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-	return options
-}
+func getTagOptions(field *jsonField) []string { return strings.Split(field.Tag.Get("json"), ",")[1:] }
 
 func isIrregularField(field *jsonField) bool {
-	options := getTagOptions(field)
+	isIrregularOption := func(option string) bool {
+		return option != "omitempty" && (option != "omitzero" || hasCustomZero(field.Type))
+	}
 	return field.omission != "" || field.Anonymous || len(field.Index) > 1 ||
-		!plainNamePattern.MatchString(field.memberName) || options != "" && options != "omitempty"
+		!plainNamePattern.MatchString(field.memberName) || slices.ContainsFunc(getTagOptions(field), isIrregularOption)
+}
+
+// hasCustomZero reports whether omitzero calls a method of valueType other than that of time.Time.
+func hasCustomZero(valueType reflect.Type) bool {
+	methods := reflect.TypeFor[interface{ IsZero() bool }]()
+	return valueType != reflect.TypeFor[time.Time]() && (valueType.Implements(methods) || reflect.PointerTo(valueType).Implements(methods))
 }
 
 // isPlainCharacter has the bytes that stand for themselves in a string that encoding/json writes.

@@ -80,8 +80,7 @@ func (d *planDecoder) decodeValue(p *plan, value reflect.Value, depth int) {
 	d.skipSpace()
 	switch p.kind {
 	case reflect.Bool:
-		value.SetBool(d.readToken("true"))
-		d.requireCondition(value.Bool() || d.readToken("false"))
+		value.SetBool(d.readBool())
 	case reflect.Int:
 		number, err := strconv.ParseInt(d.readInteger(), 10, 64)
 		d.requireCondition(err == nil && !value.OverflowInt(number))
@@ -93,13 +92,19 @@ func (d *planDecoder) decodeValue(p *plan, value reflect.Value, depth int) {
 	case reflect.String:
 		d.decodeString(value)
 	case reflect.Struct:
-		d.decodeStruct(p, value, depth)
+		d.readMembers(p, func(field *planField) { d.decodeValue(field.plan, value.Field(field.index), depth) })
 	case reflect.Pointer, reflect.Slice:
 		d.requireCondition(depth < maxCompiledDepth)
 		d.decodeReference(p, value, depth+1)
 	default:
 		d.decodeGeneral(value)
 	}
+}
+
+func (d *planDecoder) readBool() bool {
+	isTrue := d.readToken("true")
+	d.requireCondition(isTrue || d.readToken("false"))
+	return isTrue
 }
 
 // readInteger consumes a sign and digits. A fraction or an exponent remains, and fails the next read.
@@ -115,20 +120,27 @@ func (d *planDecoder) readInteger() string {
 	return integer
 }
 
-func (d *planDecoder) decodeString(value reflect.Value) {
+// readPlainString consumes a string, unless that needs the general codec.
+func (d *planDecoder) readPlainString() (content string, isPlain bool) {
 	content, isString := strings.CutPrefix(d.text, `"`)
 	d.requireCondition(isString)
 	length := countPlainBytes(content)
+	if d.isFailed || !strings.HasPrefix(content[length:], `"`) {
+		return "", d.isFailed
+	}
+	d.text = content[length+1:]
+	return content[:length], true
+}
+
+func (d *planDecoder) decodeString(value reflect.Value) {
+	content, isPlain := d.readPlainString()
 	switch {
-	case d.isFailed:
-	case !strings.HasPrefix(content[length:], `"`):
+	case !isPlain:
 		d.decodeGeneral(value)
 	case d.sharesStrings:
-		value.SetString(content[:length])
-		d.text = content[length+1:]
+		value.SetString(content)
 	default:
-		value.SetString(strings.Clone(content[:length]))
-		d.text = content[length+1:]
+		value.SetString(strings.Clone(content))
 	}
 }
 
@@ -165,7 +177,8 @@ func estimateLength(text string, element *plan) int {
 	return min(strings.Count(text, ",")+1, maxEstimatedLength)
 }
 
-func (d *planDecoder) decodeStruct(p *plan, value reflect.Value, depth int) {
+// readMembers consumes an object of the struct that p describes. readValue consumes the value of one member.
+func (d *planDecoder) readMembers(p *plan, readValue func(*planField)) {
 	d.requireCondition(d.readCharacter('{'))
 	var decodedFields uint64
 	fieldIndex := -1
@@ -176,8 +189,7 @@ func (d *planDecoder) decodeStruct(p *plan, value reflect.Value, depth int) {
 			return
 		}
 		decodedFields |= 1 << fieldIndex
-		field := &p.fields[fieldIndex]
-		d.decodeValue(field.plan, value.Field(field.index), depth)
+		readValue(&p.fields[fieldIndex])
 	}
 }
 
@@ -198,10 +210,15 @@ func (d *planDecoder) readLabel(fields []planField, index int) int {
 
 // decodeGeneral passes the next value to the general codec, which also validates its syntax.
 func (d *planDecoder) decodeGeneral(value reflect.Value) {
-	length := measureValue(d.text)
-	err := unmarshalGeneral([]byte(d.text[:length]), value.Addr().Interface())
-	d.text = d.text[length:]
+	err := unmarshalGeneral(d.readValue(), value.Addr().Interface())
 	d.requireCondition(err == nil)
+}
+
+// readValue consumes the next value without validating it.
+func (d *planDecoder) readValue() []byte {
+	value := []byte(d.text[:measureValue(d.text)])
+	d.text = d.text[len(value):]
+	return value
 }
 
 // measureValue returns the length of the JSON value at the start of text, if that is well formed.

@@ -4,34 +4,35 @@ import (
 	"reflect"
 	"strconv"
 	"sync"
+	"time"
 )
 
 // maxPooledBytes bounds the buffer of an idle planEncoder.
 const maxPooledBytes = 64 << 10
 
-type planEncoder struct {
-	data []byte
-	// isCanonical selects the form of CanonicalizeJSON in place of that of json.Marshal.
-	isCanonical bool
-}
+type planEncoder struct{ data []byte }
 
 var encoderPool = sync.Pool{New: func() any { return &planEncoder{} }}
 
 // appendCompiled appends the encoding of value, which is addressable, unless that needs the general codec.
-func (p *plan) appendCompiled(buffer []byte, value reflect.Value, isCanonical bool) (data []byte, isEncoded bool) {
+func (p *plan) appendCompiled(buffer []byte, value reflect.Value) (data []byte, isEncoded bool) {
 	if p.kind == reflect.Invalid {
 		return nil, false
 	}
 	e := encoderPool.Get().(*planEncoder)
-	e.data, e.isCanonical = e.data[:0], isCanonical
+	defer e.releaseEncoder()
+	e.data = e.data[:0]
 	isEncoded = e.encodeValue(p, value, 0)
 	if isEncoded {
 		buffer = append(buffer, e.data...)
 	}
+	return buffer, isEncoded
+}
+
+func (e *planEncoder) releaseEncoder() {
 	if cap(e.data) <= maxPooledBytes {
 		encoderPool.Put(e)
 	}
-	return buffer, isEncoded
 }
 
 func (e *planEncoder) encodeValue(p *plan, value reflect.Value, depth int) (isEncoded bool) {
@@ -53,8 +54,7 @@ func (e *planEncoder) encodeValue(p *plan, value reflect.Value, depth int) (isEn
 	case reflect.Pointer, reflect.Slice:
 		return depth < maxCompiledDepth && e.encodeReference(p, value, depth+1)
 	default:
-		// The canonical form keeps the text of a number or of a custom encoding, which value no longer has.
-		return !e.isCanonical && e.encodeGeneral(value)
+		return e.encodeGeneral(value)
 	}
 	return true
 }
@@ -86,15 +86,12 @@ func (e *planEncoder) encodeReference(p *plan, value reflect.Value, depth int) (
 
 func (e *planEncoder) encodeStruct(p *plan, value reflect.Value, depth int) (isEncoded bool) {
 	fields := p.fields
-	if e.isCanonical {
-		fields = p.sortedFields
-	}
 	e.data, isEncoded = append(e.data, '{'), true
 	start := len(e.data)
 	for index := 0; index < len(fields) && isEncoded; index++ {
 		field := &fields[index]
 		member := value.Field(field.index)
-		if e.isOmitted(field, member) {
+		if field.isOmitted(member) {
 			continue
 		}
 		if len(e.data) > start {
@@ -107,10 +104,12 @@ func (e *planEncoder) encodeStruct(p *plan, value reflect.Value, depth int) (isE
 	return isEncoded
 }
 
-func (e *planEncoder) isOmitted(field *planField, member reflect.Value) bool {
+func (field *planField) isOmitted(member reflect.Value) bool {
 	switch kind := member.Kind(); {
-	case e.isCanonical:
-		return field.isZeroWithoutGeneralPart(member)
+	case field.omitsZero && field.valueType == reflect.TypeFor[time.Time]():
+		return member.Addr().Interface().(*time.Time).IsZero()
+	case field.omitsZero && member.IsZero():
+		return true
 	case !field.omitsEmpty || kind == reflect.Struct:
 		return false
 	case kind == reflect.Slice || kind == reflect.Map || kind == reflect.Array:
@@ -119,17 +118,4 @@ func (e *planEncoder) isOmitted(field *planField, member reflect.Value) bool {
 		// encoding/json refuses a function, a channel or a complex number, even if it is zero.
 		return (kind < reflect.Complex64 || kind == reflect.String || kind == reflect.Pointer || kind == reflect.Interface) && member.IsZero()
 	}
-}
-
-// isZeroWithoutGeneralPart is false for a value with a part of the general codec, whose text may be anything.
-func (p *plan) isZeroWithoutGeneralPart(value reflect.Value) bool {
-	if p.kind != reflect.Struct {
-		return p.kind != reflect.Invalid && value.IsZero()
-	}
-	for _, field := range p.fields {
-		if !field.isZeroWithoutGeneralPart(value.Field(field.index)) {
-			return false
-		}
-	}
-	return true
 }

@@ -42,9 +42,21 @@ type mixedOrder struct {
 	Count   json.RawMessage `json:"count,omitempty"`
 }
 
+type sparseOrder struct {
+	ID      string         `json:",omitzero"`
+	Total   float64        `json:"total,omitzero"`
+	IsPaid  any            `json:"paid,omitzero"`
+	Lines   []plainLine    `json:"lines,omitzero"`
+	First   plainLine      `json:"first,omitzero"`
+	Numbers []int          `json:"numbers,omitempty,omitzero"`
+	Next    *sparseOrder   `json:"next,omitzero"`
+	Site    time.Time      `json:"site,omitzero"`
+	Count   map[string]any `json:"count,omitzero"`
+}
+
 const regularOrder = `{"ID":"bk-1","total":7,"lines":[{"site":"a","count":-3},{"site":"Øst <\"1\">"}],"first":{"site":""},"numbers":[0,null]}`
 
-// checkAgainstGeneralCodec reports whether the compiled codec has decoded data.
+// checkAgainstGeneralCodec reports whether the compiled codec has decoded and canonicalized data.
 func checkAgainstGeneralCodec[T any](t *testing.T, data []byte) (isCompiled bool) {
 	t.Helper()
 	var actual, expected T
@@ -62,7 +74,8 @@ func checkAgainstGeneralCodec[T any](t *testing.T, data []byte) (isCompiled bool
 	if !bytes.Equal(actualData, expectedData) {
 		t.Fatalf("the canonical form of %q is %q; expected %q", data, actualData, expectedData)
 	}
-	return getPlan(reflect.TypeFor[T]()).decodeCompiled(data, reflect.ValueOf(new(T)).Elem())
+	p := getPlan(reflect.TypeFor[T]())
+	return p.decodeCompiled(data, reflect.ValueOf(new(T)).Elem()) && p.canonicalizeCompiled(data) != nil
 }
 
 // generateObject returns an object whose members mostly have the types of plainOrder or mixedOrder.
@@ -92,7 +105,7 @@ func generateObject(random *rand.Rand, depth int) string {
 
 func TestCompiledCodecMatchesGeneralCodec(t *testing.T) {
 	const textCount = 30_000
-	random, plainCount, mixedCount := rand.New(rand.NewPCG(1, 2)), 0, 0
+	random, plainCount, mixedCount, sparseCount := rand.New(rand.NewPCG(1, 2)), 0, 0, 0
 	for range textCount {
 		data := []byte(generateObject(random, 2))
 		if index := random.IntN(4 * len(data)); index < len(data) {
@@ -105,9 +118,12 @@ func TestCompiledCodecMatchesGeneralCodec(t *testing.T) {
 		if checkAgainstGeneralCodec[mixedOrder](t, data) {
 			mixedCount++
 		}
+		if checkAgainstGeneralCodec[sparseOrder](t, data) {
+			sparseCount++
+		}
 	}
-	if min(plainCount, mixedCount) < textCount/10 {
-		t.Errorf("the compiled codec decoded %d and %d of %d texts; expected a tenth", plainCount, mixedCount, textCount)
+	if min(plainCount, mixedCount, sparseCount) < textCount/10 {
+		t.Errorf("the compiled codec decoded %d, %d and %d of %d texts; expected a tenth", plainCount, mixedCount, sparseCount, textCount)
 	}
 }
 
@@ -115,7 +131,7 @@ func TestCyclicValueIsAnError(t *testing.T) {
 	var order plainOrder
 	order.Next = &order
 	if _, err := NewJSONCodec[plainOrder]().AppendValue(nil, &order); err == nil {
-		t.Error("AppendJSON encoded a cyclic value")
+		t.Error("AppendValue encoded a cyclic value")
 	}
 }
 
