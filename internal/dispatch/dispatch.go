@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -37,6 +39,7 @@ func newWaiter() *waiter { return waiterPool.Get().(*waiter) }
 func (w *waiter) awaitResponse(ctx context.Context, kind protocol.RequestKind, cancel func()) protocol.Response {
 	select {
 	case response := <-w.responses:
+		prefetch.CallerFrames()
 		waiterPool.Put(w)
 		return response
 	case <-ctx.Done():
