@@ -30,6 +30,8 @@ type Config struct {
 	OpenMachine func(group ident.GroupID) (machine Machine, waitForApply func() error)
 	// CloseMachine discards the state machine of a replica that the Host deletes.
 	CloseMachine func(group ident.GroupID)
+	// IsSlow, unless nil, reports a node to which no leadership should return.
+	IsSlow func(node ident.NodeID) bool
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again
 	// after damage. It may be nil.
 	ListNodeWrites func() []storage.Write

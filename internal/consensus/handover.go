@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 // yieldTimeouts is the number of election timeouts for which YieldLeadership lasts.
 const yieldTimeouts = 10
 
+// requestTimeouts is the number of election timeouts for which RequestHandover lasts, and by which its target may lag.
+// A slow leader sees every follower lag.
+const requestTimeouts = 5
+
 // handover moves the leadership to target. The machine prepares and steps down first, so no proposal
 // can be dropped. The leader then resigns in any case: if the target does not take over, an ordinary
 // election starts a new term.
@@ -32,6 +37,9 @@ type handover struct {
 	dampingShift   int
 	// stalledAt is the time since which a follower's disk is ahead of the leader's slow disk, or 0.
 	stalledAt time.Duration
+	// requested is the target of a RequestHandover, which lapses at requestedUntil.
+	requested      ident.NodeID
+	requestedUntil time.Duration
 }
 
 // YieldLeadership makes the local replica of a group hand over its leadership, and not campaign, for
@@ -41,6 +49,35 @@ func (h *Host) YieldLeadership(id ident.GroupID) {
 		g.yieldUntil = h.now + yieldTimeouts*h.config.ElectionTimeout
 	}
 }
+
+// RequestHandover makes the local leader of a group hand over to target, if that is current. A repeated request keeps
+// its first target.
+func (h *Host) RequestHandover(id ident.GroupID, target ident.NodeID) {
+	g := h.groupsByID[id]
+	if g == nil || !g.isServing {
+		return
+	}
+	if g.findRequestedSuccessor() == nil {
+		g.handover.requested = target
+	}
+	g.handover.requestedUntil = h.now + requestTimeouts*h.config.ElectionTimeout
+}
+
+// GetHandoverTarget returns the successor of a group's local leader. The machine may call it from PrepareHandover.
+func (h *Host) GetHandoverTarget(id ident.GroupID) ident.NodeID {
+	return h.groupsByID[id].handover.target.peer.id
+}
+
+func (g *group) findRequestedSuccessor() *member {
+	h, m := g.host, g.findMember(uint64(g.handover.requested))
+	if m == nil || h.now >= g.handover.requestedUntil || !m.isVoter || !m.isEligible || !g.isReachable(m) ||
+		h.now-m.replicatedAsOf > requestTimeouts*h.config.ElectionTimeout {
+		return nil
+	}
+	return m
+}
+
+func (h *Host) isSlow(m *member) bool { return h.config.IsSlow != nil && h.config.IsSlow(m.peer.id) }
 
 func (g *group) isYielding() bool { return g.host.isDraining || g.host.now < g.yieldUntil }
 
@@ -58,14 +95,18 @@ func (g *group) trackEligibility(m *member) {
 	}
 }
 
-// findSuccessor returns the most preferred member that is eligible in this tick, or nil.
-func (g *group) findSuccessor() *member {
+// findSuccessor returns the most preferred member that is eligible in this tick, if possible not a slow one, or nil.
+func (g *group) findSuccessor() (fallback *member) {
 	for _, m := range g.members {
-		if m.ineligibleAt < g.host.now {
+		switch {
+		case m.ineligibleAt >= g.host.now:
+		case !g.host.isSlow(m):
 			return m
+		case fallback == nil:
+			fallback = m
 		}
 	}
-	return nil
+	return fallback
 }
 
 func (g *group) planHandover() {
@@ -73,7 +114,8 @@ func (g *group) planHandover() {
 	if state.isTransferring {
 		return
 	}
-	successor := g.findSuccessor()
+	requested := g.findRequestedSuccessor()
+	successor, isLeaving := cmp.Or(requested, g.findSuccessor()), requested != nil || g.isYielding()
 	if g.detectStall() {
 		g.logger.Warn("leader's disk is stalled", "term", g.term, "sync_age", h.wal.getSyncAge(h.now))
 		if successor == nil {
@@ -84,7 +126,7 @@ func (g *group) planHandover() {
 		}
 		return
 	}
-	if state.target != nil && (successor == nil || !g.isYielding() && (successor != state.target || successor.rank != 0)) {
+	if state.target != nil && (successor == nil || !isLeaving && (successor != state.target || successor.rank != 0)) {
 		g.cancelHandover()
 	}
 	if successor == nil || !g.isServing {
@@ -93,7 +135,8 @@ func (g *group) planHandover() {
 	if h.now-state.startedAt > dampingResetTimeouts*h.config.ElectionTimeout {
 		state.dampingShift = 0
 	}
-	if g.isYielding() || successor.rank == 0 && h.now-successor.ineligibleAt >= minEligibleTimeouts*h.config.ElectionTimeout<<state.dampingShift {
+	isHome := successor.rank == 0 && !h.isSlow(successor)
+	if isLeaving || isHome && h.now-successor.ineligibleAt >= minEligibleTimeouts*h.config.ElectionTimeout<<state.dampingShift {
 		state.target = successor
 	}
 }

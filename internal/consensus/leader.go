@@ -61,6 +61,7 @@ func (g *group) stopTransfers() {
 func (g *group) endLeadership() {
 	g.stopTransfers()
 	g.handover.target, g.handover.isTransferring, g.handover.stalledAt = nil, false, 0
+	g.handover.requested = 0
 	g.resetElectionTimer()
 	g.stopServing()
 }

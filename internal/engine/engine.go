@@ -79,6 +79,8 @@ type Config struct {
 	Send func(peer ident.NodeID, frame []byte)
 	// GetQueuedBytes returns the size of the frames for peer that Send has not written yet. It may be nil.
 	GetQueuedBytes func(peer ident.NodeID) int
+	// GetBusyTime returns the total duration of the steps of the executor with the given index. It may be nil.
+	GetBusyTime func(index int) time.Duration
 	// Wake asks for an iteration. It is called from any goroutine, under a mutex.
 	Wake func()
 	// Schedulers has the scheduler of each element of GetExecutors.
@@ -127,9 +129,10 @@ type Engine struct {
 	knowsAllPeers func() bool
 	progress      *progress.Tracker
 
-	health  *health.Monitor
-	offload health.Offload
-	isSlow  atomic.Bool
+	health      *health.Monitor
+	offload     health.Offload
+	getBusyTime func(index int) time.Duration
+	isSlow      atomic.Bool
 
 	// denylistTimes has the local time from which each removed node is denylisted.
 	denylistTimes map[ident.NodeID]time.Duration
@@ -167,13 +170,14 @@ func New(config Config) (*Engine, error) {
 		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure}
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
-		IsDenylisted: e.isDenylisted})
+		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
 	e.knowsAllPeers = config.KnowsAllPeers
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers})
 	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval})
 	e.health.SetTopology(config.Topology)
+	e.getBusyTime = config.GetBusyTime
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
 		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval,
@@ -193,7 +197,7 @@ func New(config Config) (*Engine, error) {
 		groups = append(groups, consensus.GroupConfig{ID: group.ID, Descriptor: group.Initial})
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
-		OpenMachine: e.openMachine, CloseMachine: e.closeMachine,
+		OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeAvoided,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
 		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,

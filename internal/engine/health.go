@@ -27,11 +27,39 @@ func (e *Engine) monitorHealth(backlog time.Duration) {
 	if !isWindowFull {
 		return
 	}
-	e.health.EndWindow(health.Load{SyncDuration: e.host.GetSyncDuration()})
+	load := health.Load{SyncDuration: e.host.GetSyncDuration(), ShardMessageCount: e.ports[shardIndex].handledTotal}
+	if e.getBusyTime != nil {
+		load.ShardBusyTime = e.getBusyTime(shardIndex)
+	}
+	e.health.EndWindow(load)
 	if !e.settings.IsPlacementFixed {
 		e.offload = e.health.PlanOffload()
 		e.isSlow.Store(e.health.IsSlow(e.self))
+		e.requestHandovers()
 	}
+}
+
+// requestHandovers moves the shards of a slow node. Its coordinators stay, and get no new transactions.
+func (e *Engine) requestHandovers() {
+	shardCount := 0
+	for _, m := range e.machines {
+		if m.isLeading && m.shard != nil {
+			shardCount++
+		}
+	}
+	for _, m := range e.machines {
+		if !m.isLeading || m.shard == nil {
+			continue
+		}
+		successor := e.health.PlanHandover(e.topology.GetGroup(m.group).Replicas, shardCount)
+		if successor != 0 {
+			e.host.RequestHandover(m.group, successor)
+		}
+	}
+}
+
+func (e *Engine) isNodeAvoided(node ident.NodeID) bool {
+	return !e.settings.IsPlacementFixed && e.health.IsSlow(node)
 }
 
 // IsSlow reports that clients should prefer another node. It takes no mutex.

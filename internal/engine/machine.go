@@ -97,7 +97,14 @@ func (m *machine) StepDown() {
 
 func (m *machine) PrepareHandover() bool {
 	defer m.lockExecutor().Unlock()
-	return m.replica.PrepareHandover()
+	if m.shard == nil {
+		return m.replica.PrepareHandover()
+	}
+	if leader := m.shard.GetLeader(); leader != nil && leader.IsAccepting() {
+		m.shard.SetSuccessor(m.engine.host.GetHandoverTarget(m.group))
+		defer m.port.executor.publishOutput()
+	}
+	return m.shard.PrepareHandover()
 }
 
 func (m *machine) CancelHandover() {

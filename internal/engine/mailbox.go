@@ -113,7 +113,9 @@ type mailbox struct {
 	proposals   []proposal
 	// advancedRound is the round of the last Advance.
 	advancedRound uint64
-	err           error
+	// handledTotal is that of the executor.
+	handledTotal uint64
+	err          error
 }
 
 // moveElements appends the elements of *source to *destination and empties *source.
@@ -144,6 +146,7 @@ type port struct {
 	input
 	revocationVersion uint64
 	advancedRound     uint64
+	handledTotal      uint64
 }
 
 // postInput passes the events of p to its executor. It returns how long the oldest unhandled event has waited.
@@ -171,6 +174,7 @@ func (e *Engine) collectOutput() {
 		e.messages.MoveFrom(&m.messages)
 		moveElements(&e.rounds.proposals, &m.proposals)
 		p.advancedRound, e.err = m.advancedRound, cmp.Or(e.err, m.err)
+		p.handledTotal = m.handledTotal
 		m.mutex.Unlock()
 		e.links.SendOutput(&e.messages)
 	}
@@ -211,6 +215,6 @@ func (e *Executor) publishOutput() (hasOutput bool) {
 	e.writeFence(&m.outputFence, &e.revocationVersion)
 	m.messages.MoveFrom(&e.env.Links.Output)
 	moveElements(&m.proposals, &e.proposals)
-	m.advancedRound = e.round
+	m.advancedRound, m.handledTotal = e.round, e.handledTotal
 	return hasOutput
 }

@@ -70,8 +70,11 @@ func (e *Engine) HandleLinkUp(peer ident.NodeID) {
 func (e *Engine) HandleLinkDown(peer ident.NodeID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isPeer(peer) {
-		e.router.HandleLinkDown(peer)
+	if !e.isPeer(peer) {
+		return
+	}
+	e.router.HandleLinkDown(peer)
+	if e.router.GetDetour(peer) == 0 {
 		e.links.HandleLinkDown(peer)
 		e.host.ReportUnreachable(peer)
 	}

@@ -35,7 +35,9 @@ type Status struct {
 	ClockSkew time.Duration
 	// Health is what the node reports to its peers.
 	Health health.Report
-	Groups []consensus.GroupStatus
+	// DetouredPeers has the nodes that this one reaches only through a third.
+	DetouredPeers []ident.NodeID
+	Groups        []consensus.GroupStatus
 	DataStatus
 	// Coordinators has one element for each coordinator and term that has state on this node.
 	Coordinators []protocol.Usage
@@ -44,6 +46,8 @@ type Status struct {
 	// PendingDecisions counts the (commit, shard) pairs that the node's coordinators still have to deliver.
 	PendingDecisions int
 	Revocations      int
+	// RemoteActivities counts the called activities that run on after their shard has handed over.
+	RemoteActivities int
 	ConnectionCount  int
 	// AdmissionLimit is the current limit on active transactions, and QueueingDelay the mean delay of calls that set it.
 	AdmissionLimit int
@@ -65,6 +69,7 @@ func (e *Engine) GetStatus() Status {
 			status.Steps[m.group] = m.reconciliation.step
 		}
 	}
+	status.DetouredPeers = e.router.ListDetouredPeers()
 	e.addDataStatus(&status)
 	e.ports[shardIndex].executor.addRestoreStatus(&status)
 	e.mutex.Unlock()
@@ -87,6 +92,7 @@ func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*pro
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	status.Counters.Add(&e.env.Counters)
+	status.RemoteActivities += e.runtime.GetRemoteCount()
 	if e.role == topology.RoleCoordinator {
 		status.AdmissionLimit, status.QueueingDelay = e.env.Gate.GetState()
 	}

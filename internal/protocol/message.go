@@ -78,6 +78,8 @@ type RouteInfo struct {
 	Term   uint64
 	// IsAccepting reports that the sender is the leader and accepts new work.
 	IsAccepting bool
+	// Predecessor, unless 0, is the leader of Term. It hands over to Leader, and still answers the calls that it has (rule N7).
+	Predecessor ident.NodeID
 }
 
 // GetKind implements Message.
@@ -89,11 +91,12 @@ func (m *RouteInfo) Encode(w *wire.Writer) {
 	putNode(w, m.Leader)
 	w.PutUint(m.Term)
 	w.PutBool(m.IsAccepting)
+	putNode(w, m.Predecessor)
 }
 
 // Decode implements Message.
 func (m *RouteInfo) Decode(r *wire.Reader) {
-	*m = RouteInfo{Group: GetGroup(r), Leader: getNode(r), Term: r.GetUint(), IsAccepting: r.GetBool()}
+	*m = RouteInfo{Group: GetGroup(r), Leader: getNode(r), Term: r.GetUint(), IsAccepting: r.GetBool(), Predecessor: getNode(r)}
 }
 
 // Forward carries a client's request to a coordinator's leader. A nil Request cancels the request ID.

@@ -179,6 +179,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		return err
 	}
 	s.executors, engineConfig.Schedulers = newExecutorPool(s.config.Tuning.ParallelUtilization)
+	engineConfig.GetBusyTime = func(index int) time.Duration { return time.Duration(s.executors.runners[index].busyTime.Load()) }
 	_, _ = rand.Read(engineConfig.Seed[:]) // It never returns an error.
 	if s.engine, err = engine.New(engineConfig); err != nil {
 		return fmt.Errorf("recover from %s: %w", s.config.DataDirectory, err)
@@ -305,5 +306,5 @@ func (s *Server) drainEngine(ctx context.Context) {
 
 func isDrained(status engine.Status) bool {
 	return !slices.ContainsFunc(status.Groups, func(group consensus.GroupStatus) bool { return group.Role == consensus.RoleLeader }) &&
-		!slices.ContainsFunc(status.Coordinators, func(usage protocol.Usage) bool { return usage.Roots > 0 })
+		!slices.ContainsFunc(status.Coordinators, func(usage protocol.Usage) bool { return usage.Roots > 0 }) && status.RemoteActivities == 0
 }

@@ -63,6 +63,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	if cause := status.Health.SlowCause; cause != health.CauseNone {
 		result.SlowCause, result.SlowDelay = cause.String(), durationpb.New(status.Health.Delays[cause])
 	}
+	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
 	addDataStatus(result, &status)
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
 	s.addVersions(result)

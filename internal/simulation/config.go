@@ -138,6 +138,7 @@ func drawSettings(g generator) protocol.Settings {
 		settings.FeedRetention = g.drawDuration(200*time.Millisecond, 10*time.Second)
 		settings.FeedRetentionBytes = drawElement(g, 200, settings.FeedRetentionBytes)
 	}
+	settings.IsPlacementFixed = g.drawBool(0.3)
 	return settings
 }
 

@@ -44,6 +44,8 @@ var faultKinds = []faultKind{
 	{"disk_stall", 10, false, (*injector).stallDisk},
 	{"disk_error", 5, false, (*injector).failDisk},
 	{"drain", 8, false, (*injector).drainNode},
+	{"handover", 40, false, (*injector).yieldShards},
+	{"slow_processor", 8, false, (*injector).slowProcessor},
 	{"pause", 10, false, (*injector).pauseNode},
 	{"executor_stall", 15, false, (*injector).stallExecutor},
 	{"partition", 20, false, (*injector).partitionBothWays},

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -102,6 +103,24 @@ func (i *injector) drainNode(target faultTarget) func() {
 	}
 	target.GetEngine().Drain()
 	return i.newRestart(target)
+}
+
+// yieldShards makes a node hand over each shard that it leads. They return a few seconds later.
+func (i *injector) yieldShards(target faultTarget) func() {
+	if !target.IsRunning() {
+		return nil
+	}
+	for _, group := range i.topology.ListHostedGroups(target.GetID()) {
+		if group.Role == topology.RoleShard {
+			target.GetEngine().YieldLeadership(group.ID)
+		}
+	}
+	return func() {}
+}
+
+// slowProcessor runs a node for 10 ms after each stall.
+func (i *injector) slowProcessor(target faultTarget) func() {
+	return i.recordPause(target.CycleProcessor(10*time.Millisecond, i.drawDuration(20*time.Millisecond, 200*time.Millisecond)))
 }
 
 func (i *injector) newRestart(target faultTarget) func() {

@@ -53,6 +53,7 @@ func startScenario(t *testing.T, settings protocol.Settings) *scenario {
 		t.Fatal(err)
 	}
 	s := &scenario{t: t, topology: layout}
+	settings.IsPlacementFixed = true
 	s.Cluster = harness.New(harness.Config{Topology: layout, Settings: settings, Procedures: map[string]activity.Procedure{procedureName: s.runBody, membership.ProcedureName: membership.RunProcedure,
 		scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure)},
 		GetRoundTrip: getRoundTrip, DiskLatency: time.Millisecond, TaskLatency: 50 * time.Microsecond, Trace: t.Output()})

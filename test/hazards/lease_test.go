@@ -9,12 +9,9 @@ import (
 
 // Rule F4: leases and replicated locks.
 
-// readAtDeposedLeader commits the writer through X's successor, and lets an activity at the old
-// leader read y and then x.
-func (s *scenario) readAtDeposedLeader() {
+// deposeShardX commits the writer through a successor of which X does not learn.
+func (s *scenario) deposeShardX() {
 	s.t.Helper()
-	reader := s.beginRoot(nodeA).callShard(shardX)
-	child := reader.callShard(shardY)
 	// A slow clock keeps X from resigning for lack of a quorum.
 	s.setClockRate(nodeX, 0.25)
 	s.partitionNode(nodeX, nodeB, nodeP, nodeQ)
@@ -25,6 +22,15 @@ func (s *scenario) readAtDeposedLeader() {
 	// The root aborts when it learns of the failover, and that must not reach the reader.
 	s.holdLinks(nodeX, nodeA)
 	s.commitWriter(x, y)
+}
+
+// readAtDeposedLeader commits the writer through X's successor, and lets an activity at the old
+// leader read y and then x.
+func (s *scenario) readAtDeposedLeader() {
+	s.t.Helper()
+	reader := s.beginRoot(nodeA).callShard(shardX)
+	child := reader.callShard(shardY)
+	s.deposeShardX()
 	first := child.readRecord(y)
 	child.returnFromBody(nil)
 	first.err = child.receiveReply()

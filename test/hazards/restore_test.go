@@ -53,13 +53,16 @@ func TestTransactionOutlastsRestoreStart(t *testing.T) {
 	s.commitMarker(protocol.RestoreStarted)
 }
 
-func TestSnapshotPrecedesRestoreEnd(t *testing.T) {
-	s := newScenario(t)
+func TestSnapshotPrecedesRestoreEnd(t *testing.T) { newScenario(t).readAcrossRestoreEnd(func() {}) }
+
+func (s *scenario) readAcrossRestoreEnd(beforeRead func()) {
+	s.t.Helper()
 	s.commitMarker(protocol.RestoreStarted)
 	reader := s.beginSnapshot(nodeZ)
 	s.runFor(10 * deliveryDelay)
 	s.commitMarker(protocol.RestoreFinished)
+	beforeRead()
 	if read := reader.tryRead(x); read.err == nil {
-		t.Fatal("a snapshot reads at a timestamp at which the restore was unfinished")
+		s.t.Fatal("a snapshot reads at a timestamp at which the restore was unfinished")
 	}
 }

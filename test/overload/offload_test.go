@@ -108,3 +108,19 @@ func TestBusySiteOffloadsToSeveralNeighbours(t *testing.T) {
 		}
 	}
 }
+
+// The delay is far too short to make the node slow, but every hot quote would wait for its coordinator.
+func TestSlightlyDelayedNodeOffloadsAllTransactions(t *testing.T) {
+	f := startFixture(t, 6, false)
+	loads := f.startMix(300, f.drawFastSite)
+	f.RunFor(2 * time.Second)
+	initialTerms := f.sumTerms()
+	f.delayLinks(f.getHomeNode(0), 20*time.Millisecond)
+	f.RunFor(2 * time.Second)
+	initialCommits := f.getStatus(0).Counters.Commits
+	f.requireMixServiceLevel("delayed", 2*time.Second, loads)
+	if count := f.getStatus(0).Counters.Commits - initialCommits; count > 0 {
+		t.Errorf("the delayed node hosted %d transactions, expected none", count)
+	}
+	f.requireElectionCount(initialTerms, 0)
+}

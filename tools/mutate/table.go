@@ -18,7 +18,7 @@ func listMutants() []mutant {
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listInputMutants(),
 		listTimerMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
-		listLargeTransactionMutants(), listDirectCallMutants(), listFreshnessMutants(), listFeedMutants(),
+		listLargeTransactionMutants(), listDirectCallMutants(), listHandoverMutants(), listFreshnessMutants(), listFeedMutants(),
 		listCleanupMutants(), listProcessMutants(),
 		listLossMutants(), listSimulationMutants())
 }

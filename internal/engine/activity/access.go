@@ -27,19 +27,13 @@ func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation pr
 	r, caller := t.runtime, a.inspectContext(ctx)
 	r.mutex.Lock()
 	defer r.unlockEngine()
-	isInPlace := group == t.shard && t.root == nil && caller.err == nil
+	isInPlace := group == t.shard && t.root == nil && caller.err == nil && !t.residency.IsRemote()
 	if isInPlace && t.isSerial() && a.phase == phaseRunning {
 		// Only a call can wait for the serial lock.
 		isInPlace = a.tryLockSerial(a.path)
 	}
 	if !isInPlace {
-		child := &Child{}
-		a.startAccess(child, &Call{Shard: group}, &operation, &caller)
-		a.blockedCount++
-		a.parkForChildren(&caller, child.getRange())
-		a.blockedCount--
-		value, err := child.reportValue()
-		return value, toError(err)
+		return a.runAccessCall(group, &operation, &caller)
 	}
 	access := &r.access
 	*access = lock.Access{Operation: operation}
@@ -54,8 +48,22 @@ func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation pr
 		if err := a.checkFence(); err != nil {
 			return protocol.Value{}, err
 		}
+		if wait.isRemote {
+			return a.runAccessCall(group, &operation, &caller)
+		}
 	}
 	return access.Value, toError(access.Err)
+}
+
+// runAccessCall is Access as a call.
+func (a *Activity) runAccessCall(group ident.GroupID, operation *protocol.Operation, caller *callerContext) (protocol.Value, error) {
+	child := &Child{}
+	a.startAccess(child, &Call{Shard: group}, operation, caller)
+	a.blockedCount++
+	a.parkForChildren(caller, child.getRange())
+	a.blockedCount--
+	value, err := child.reportValue()
+	return value, toError(err)
 }
 
 // tryAccess executes an operation at the hosting shard and reports whether it has a result.
@@ -99,6 +107,8 @@ type accessWait struct {
 	// parker is nil in the call of an operation, which has no task. Its activity's waits are then ownWaits.
 	parker   Parker
 	ownWaits waits
+	// isRemote reports that a handover has withdrawn the operation, which must be repeated as a call.
+	isRemote bool
 }
 
 // waitAccess continues a copy of access, for which tryAccess returned false.

@@ -23,7 +23,9 @@ const (
 )
 
 func startCluster(t *testing.T, procedures map[string]activity.Procedure) *harness.Cluster {
-	cluster := harness.New(harness.Config{Seed: 1, Topology: environmenttest.NewTopology(t), Settings: protocol.NewSettings(), Procedures: procedures,
+	settings := protocol.NewSettings()
+	settings.IsPlacementFixed = true
+	cluster := harness.New(harness.Config{Seed: 1, Topology: environmenttest.NewTopology(t), Settings: settings, Procedures: procedures,
 		GetRoundTrip: func(int, int) time.Duration { return 4 * time.Millisecond }})
 	for _, node := range cluster.GetNodes() {
 		node.Start()

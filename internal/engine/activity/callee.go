@@ -145,6 +145,13 @@ func (t *tree) sendReply() {
 	t.timer.Stop()
 	r.activities.removeActivity(a)
 	a.endSpan(a.err)
+	if t.residency.IsRemote() {
+		r.remoteCount--
+	}
+	if a.err == errNotStarted {
+		r.env.Links.Send(t.caller, &protocol.Reply{Activity: a.getID(), Status: protocol.ReplyRefused})
+		return
+	}
 
 	reply := &r.reply
 	reply.Activity, reply.Status, reply.HasWrites, reply.BusyTime = a.getID(), protocol.ReplySucceeded, a.hasWrites, t.busyTime

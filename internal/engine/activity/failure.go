@@ -35,6 +35,9 @@ func (t *tree) reportFailures() {
 }
 
 func (t *tree) sendFacts(facts []nesting.Fact) {
+	if t.residency.IsRemote() && !t.isSnapshot() {
+		t.runtime.env.SendToLeader(t.shard, &protocol.Facts{Transaction: t.id, Shard: t.shard, Facts: facts})
+	}
 	for _, p := range t.participants {
 		t.runtime.env.SendToLeader(p.Shard, &protocol.Facts{Transaction: t.id, Shard: p.Shard, Facts: facts})
 	}

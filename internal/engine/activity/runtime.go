@@ -75,6 +75,7 @@ type Runtime struct {
 	rootMemoryPool container.Pool[rootMemory]
 
 	scarceCounters []scarceCounter
+	remoteCount    int
 }
 
 // NewRuntime returns a runtime with no activity.

@@ -18,6 +18,10 @@ func (t *tree) runSequence() {
 		t.top.payload = r.Data
 		// The record would otherwise keep the whole frame in memory.
 		access.Operation.Value.Bytes = bytes.Clone(access.Operation.Value.Bytes)
+		if t.residency.IsRemote() {
+			t.callOperation(access.Operation)
+			return
+		}
 		isFinished := t.top.tryAccess(access)
 		if !isFinished {
 			t.top.waitAccess(access, nil)

@@ -127,7 +127,7 @@ func (t *tree) checkFence() bool {
 		t.fenceTree(t.describeExpiry(now))
 	case env.Revocations.Covers(t.id):
 		t.fenceTree(txerror.New(txerror.Aborted, "transaction %s is revoked", t.id))
-	case t.root == nil && !t.residency.GetLeader().IsServing():
+	case t.root == nil && !t.residency.HasLease():
 		t.fenceTree(txerror.New(txerror.Unavailable, "the lease of shard %s has ended", env.Topology.GetGroup(t.shard).Name))
 	default:
 		return true

@@ -24,6 +24,9 @@ func (a *Activity) runAtLeader(step func(leader *shard.Leader) *txerror.Error) *
 	t := a.tree
 	t.runtime.mutex.Lock()
 	defer t.runtime.unlockEngine()
+	if t.residency.IsRemote() {
+		t.fenceTree(t.newHandoverError())
+	}
 	if err := a.checkFence(); err != nil {
 		return err
 	}

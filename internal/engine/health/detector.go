@@ -10,7 +10,7 @@ const (
 	slowThreshold, recoveryDivisor = 700 * time.Millisecond, 2
 	// A node stays slow for minHoldTime after its last such window. Its delay may have gone only because its work
 	// has, so a relapse within relapsePeriod multiplies that time by holdFactor, up to maxHoldTime.
-	minHoldTime, maxHoldTime = 2 * time.Second, 128 * time.Second
+	minHoldTime, maxHoldTime = 2 * time.Second, 64 * time.Second
 	relapsePeriod            = 15 * time.Second
 	holdFactor               = 4
 )
@@ -26,6 +26,7 @@ type detector struct {
 	outlierTime, lastOutlierAt time.Duration
 	// holdTime is 0 until the node has been slow.
 	holdTime, recoveredAt time.Duration
+	nextHandoverAt        time.Duration
 	// causeTimes divides the windows since outlierTime was last 0 by their causes.
 	causeTimes Delays
 }

@@ -19,8 +19,10 @@ const (
 	maxGap = 250 * time.Millisecond
 	// peakDecay is the fraction of a reported delay that remains after a window without it.
 	peakDecay = 0.8
-	// loadSmoothing is the weight of one window in the reported utilization and rate.
+	// loadSmoothing is the weight of one window in the reported step delay, utilization and rate.
 	loadSmoothing = 0.1
+	// maxStepDelay bounds the step delay of one window, so that the smoothed value shows only lasting delays.
+	maxStepDelay = 50 * time.Millisecond
 )
 
 // Config configures a Monitor.
@@ -69,12 +71,16 @@ func NewMonitor(config Config) *Monitor {
 	return &Monitor{config: config, monotonic: config.Clock.GetMonotonic()}
 }
 
+// measureGap returns the time since the last RecordIteration.
+func (m *Monitor) measureGap() time.Duration {
+	return min(max(m.config.Clock.GetMonotonic()-m.monotonic, 0), maxGap)
+}
+
 // RecordIteration accounts for an iteration of the loop, at which the oldest input of an executor had waited for
 // backlog. It reports whether EndWindow is due.
 func (m *Monitor) RecordIteration(backlog time.Duration) (isWindowFull bool) {
-	monotonic, w := m.config.Clock.GetMonotonic(), &m.window
-	gap := min(max(monotonic-m.monotonic, 0), maxGap)
-	m.now, m.monotonic = m.now+gap, monotonic
+	gap, w := m.measureGap(), &m.window
+	m.now, m.monotonic = m.now+gap, m.config.Clock.GetMonotonic()
 	lateness := float64(max(gap-m.config.IterationInterval, 0))
 	w.length += gap
 	w.loopWait += lateness * lateness / 2
@@ -86,19 +92,26 @@ func (m *Monitor) RecordIteration(backlog time.Duration) (isWindowFull bool) {
 // EndWindow updates the node's report.
 func (m *Monitor) EndWindow(load Load) {
 	length, report := float64(m.window.length), &m.report
+	for _, n := range m.neighbours {
+		m.peers[n.id].endWindow()
+	}
+	lowestDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.roundTrip })
+	meanDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.meanRoundTrip })
 	measured := Delays{CauseProcessor: time.Duration(m.window.loopWait / length), CauseDisk: load.SyncDuration,
-		CauseNetwork: m.measureNetworkDelay(), CauseOverload: time.Duration(m.window.executorWait / length)}
+		CauseNetwork: lowestDelay, CauseOverload: time.Duration(m.window.executorWait / length)}
 	for cause, delay := range measured {
 		report.Delays[cause] = max(delay, time.Duration(peakDecay*float64(report.Delays[cause])))
 	}
+	stepDelay := min(meanDelay+measured[CauseDisk]+measured[CauseOverload], maxStepDelay)
+	report.StepDelay += time.Duration(loadSmoothing * float64(stepDelay-report.StepDelay))
 	utilization := min(float64(load.ShardBusyTime-m.load.ShardBusyTime)/length, 1)
 	messageRate := float64(load.ShardMessageCount-m.load.ShardMessageCount) / m.window.length.Seconds()
 	report.ShardUtilization += loadSmoothing * (utilization - report.ShardUtilization)
 	report.ShardMessageRate += loadSmoothing * (messageRate - report.ShardMessageRate)
 
-	typical, hasNeighbour := m.computeTypicalDelays()
-	if !hasNeighbour {
-		typical = measured
+	var typical Delays
+	for cause := CauseProcessor; cause < CauseCount; cause++ {
+		typical[cause] = m.computeTypicalDelay(func(r *Report) time.Duration { return r.Delays[cause] })
 	}
 	m.updateOffloadRatio(&measured, &typical)
 	m.updateSlowCause(&measured, &typical)

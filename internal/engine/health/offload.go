@@ -9,6 +9,8 @@ import (
 const (
 	// A node offloads more while its input waits for over busyDelay, and for busyFactor times as long as its neighbours'.
 	busyDelay, busyFactor = 15 * time.Millisecond, 2
+	// So does one whose step delay is busyFactor times its neighbours', and minStepExcess above it.
+	minStepExcess = 10 * time.Millisecond
 	// Each such window raises the ratio by minRatioStep, and by 1 for each fullStepDelay of the excess.
 	minRatioStep, fullStepDelay = 0.05, 200 * time.Millisecond
 	// offloadDecayTime is how long the ratio takes from 1 to 0.
@@ -38,7 +40,9 @@ type Offload struct {
 
 func (m *Monitor) updateOffloadRatio(measured, typical *Delays) {
 	report := &m.report
-	excess := measured.getQueueing() - max(busyDelay, busyFactor*typical.getQueueing())
+	typicalStep := m.computeTypicalDelay(func(r *Report) time.Duration { return r.StepDelay })
+	excess := max(measured.getQueueing()-max(busyDelay, busyFactor*typical.getQueueing()),
+		report.StepDelay-max(typicalStep+minStepExcess, busyFactor*typicalStep))
 	switch {
 	case report.SlowCause != CauseNone:
 		report.OffloadRatio = 1

@@ -27,9 +27,11 @@ type peer struct {
 	heardAt   time.Duration
 	// sentWindow is the Monitor.windowCount of the last report that was sent to the peer.
 	sentWindow uint64
-	// roundTrip is the lowest of the current window, if isHeard.
-	roundTrip time.Duration
-	isHeard   bool
+	// roundTrip is the lowest of the last window with a frame. roundTripSum is over the frameCount frames of the current one.
+	roundTrip, roundTripSum time.Duration
+	frameCount              int
+	// meanRoundTrip is that of the last window with a frame.
+	meanRoundTrip time.Duration
 	// roundTrips is a ring of the last windows' values, and baseRoundTrip the lowest median that it has had.
 	roundTrips     [roundTripSampleCount]time.Duration
 	roundTripCount int
@@ -86,10 +88,9 @@ func (m *Monitor) EncodeSection(w *wire.Writer, to ident.NodeID) {
 // MergeSection implements link.Section.
 func (m *Monitor) MergeSection(r *wire.Reader, from ident.NodeID) {
 	p := &m.peers[from]
-	p.heardAt = m.now
-	roundTrip, isMeasured := m.config.Clock.GetRoundTrip(from)
-	if isMeasured && (!p.isHeard || roundTrip < p.roundTrip) {
-		p.roundTrip, p.isHeard = roundTrip, true
+	p.heardAt = m.now + m.measureGap()
+	if roundTrip, isMeasured := m.config.Clock.GetRoundTrip(from); isMeasured {
+		p.recordFrame(roundTrip)
 	}
 	if !r.GetBool() {
 		return
@@ -116,23 +117,34 @@ func computeMedian(values []time.Duration) time.Duration {
 	return values[(len(values)-1)/2]
 }
 
-// computeTypicalDelays returns the medians of the neighbours' delays.
-func (m *Monitor) computeTypicalDelays() (typical Delays, hasNeighbour bool) {
-	for cause := CauseProcessor; cause < CauseCount; cause++ {
-		m.samples = m.samples[:0]
-		for _, n := range m.neighbours {
-			if report := m.findReport(n.id, reportLifetime); report != nil {
-				m.samples = append(m.samples, report.Delays[cause])
-			}
+// computeTypicalDelay returns the median of one delay of the neighbours' reports or, if there is none, the node's own.
+func (m *Monitor) computeTypicalDelay(getDelay func(*Report) time.Duration) time.Duration {
+	m.samples = m.samples[:0]
+	for _, n := range m.neighbours {
+		if report := m.findReport(n.id, reportLifetime); report != nil {
+			m.samples = append(m.samples, getDelay(report))
 		}
-		typical[cause] = computeMedian(m.samples)
 	}
-	return typical, len(m.samples) > 0
+	if len(m.samples) == 0 {
+		return getDelay(&m.report)
+	}
+	return computeMedian(m.samples)
 }
 
-// recordRoundTrip ends a window in which the peer was heard.
-func (p *peer) recordRoundTrip() {
-	p.roundTrips[p.roundTripCount%roundTripSampleCount], p.isHeard = p.roundTrip, false
+func (p *peer) recordFrame(roundTrip time.Duration) {
+	if p.frameCount == 0 || roundTrip < p.roundTrip {
+		p.roundTrip = roundTrip
+	}
+	p.roundTripSum += roundTrip
+	p.frameCount++
+}
+
+func (p *peer) endWindow() {
+	if p.frameCount == 0 {
+		return
+	}
+	p.meanRoundTrip, p.roundTripSum, p.frameCount = p.roundTripSum/time.Duration(p.frameCount), 0, 0
+	p.roundTrips[p.roundTripCount%roundTripSampleCount] = p.roundTrip
 	p.roundTripCount++
 	sorted := p.roundTrips
 	median := computeMedian(sorted[:min(p.roundTripCount, roundTripSampleCount)])
@@ -141,17 +153,14 @@ func (p *peer) recordRoundTrip() {
 	}
 }
 
-// measureNetworkDelay returns the delay that most of the neighbours' round trips have in common. With one
+// computeCommonDelay returns the excess over their bases that most of the neighbours' round trips have. With one
 // neighbour, the delay could be that one's.
-func (m *Monitor) measureNetworkDelay() time.Duration {
+func (m *Monitor) computeCommonDelay(getRoundTrip func(*peer) time.Duration) time.Duration {
 	m.samples = m.samples[:0]
 	for _, n := range m.neighbours {
 		p := &m.peers[n.id]
-		if p.isHeard {
-			p.recordRoundTrip()
-		}
 		if p.roundTripCount > 0 && m.now-p.heardAt <= reportLifetime {
-			m.samples = append(m.samples, max(p.roundTrip-p.baseRoundTrip, 0))
+			m.samples = append(m.samples, max(getRoundTrip(p)-p.baseRoundTrip, 0))
 		}
 	}
 	if len(m.samples) < 2 {

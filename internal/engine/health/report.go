@@ -37,6 +37,8 @@ type Report struct {
 	// SlowCause is CauseNone unless the node is slow.
 	SlowCause Cause
 	Delays    Delays
+	// StepDelay is the smoothed time that the node adds to one replicated step: a round trip, a sync and an executor's queue.
+	StepDelay time.Duration
 	// OffloadRatio is the fraction of its new one-shot and snapshot transactions that the node sends to neighbours.
 	OffloadRatio float64
 	// ShardUtilization is the busy fraction of the shards' executor, which handles ShardMessageRate messages a second.
@@ -51,6 +53,7 @@ func (r *Report) encodeFields(w *wire.Writer) {
 	for _, delay := range r.Delays[CauseProcessor:] {
 		w.PutUint32(uint32(delay.Milliseconds()))
 	}
+	w.PutUint32(uint32(r.StepDelay.Milliseconds()))
 	w.PutByte(byte(r.OffloadRatio * ratioUnits))
 	w.PutByte(byte(r.ShardUtilization * ratioUnits))
 	w.PutUint32(uint32(r.ShardMessageRate))
@@ -64,6 +67,7 @@ func decodeReport(r *wire.Reader) (report Report) {
 	for cause := CauseProcessor; cause < CauseCount; cause++ {
 		report.Delays[cause] = time.Duration(r.GetUint32()) * time.Millisecond
 	}
+	report.StepDelay = time.Duration(r.GetUint32()) * time.Millisecond
 	report.OffloadRatio = float64(r.GetByte()) / ratioUnits
 	report.ShardUtilization = float64(r.GetByte()) / ratioUnits
 	report.ShardMessageRate = float64(r.GetUint32())

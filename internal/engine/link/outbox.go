@@ -117,6 +117,15 @@ func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
 	}
 }
 
+// SendToRecentPeers sends message to this node, and to each connected one that was heard within maxSilence.
+func (o *Outbox) SendToRecentPeers(maxSilence time.Duration, message protocol.Message) {
+	for index, state := range o.peers {
+		if peer := ident.NodeID(index); state.Incarnation != 0 && o.clock.GetElapsed()-o.GetLastHeard(peer) <= maxSilence {
+			o.Send(peer, message)
+		}
+	}
+}
+
 // CanSend reports whether the backlog of the link to peer admits a call's arguments or a reply's result.
 func (o *Outbox) CanSend(peer ident.NodeID, payload []byte, maxBacklogBytes int) bool {
 	return len(payload) <= MaxUnlimitedBytes || o.getPeerState(peer).BacklogBytes <= maxBacklogBytes

@@ -59,6 +59,7 @@ func (r *Router) queueEnvelope(next ident.NodeID, e envelope) {
 func (r *Router) Flush(limit time.Duration) time.Duration {
 	now, interval := r.config.GetElapsed(), r.config.BundleInterval
 	r.checkLocalRelay(now)
+	r.checkPaths(now)
 	for n := range r.pending.Iterate() {
 		if delay := n.pacer.GetDelay(now, interval); delay > 0 && len(n.fullBundles) == 0 {
 			limit = min(limit, delay)
@@ -90,6 +91,7 @@ func (r *Router) transmitBundle(n *neighbour, envelopes []byte) (bundle []byte) 
 func (r *Router) Receive(peer ident.NodeID, data []byte) {
 	end := len(data) - markerBytes
 	if end < 0 || binary.LittleEndian.Uint32(data[end:]) < minMarker {
+		r.getNeighbour(peer).detour.recordDirectFrame()
 		r.config.Deliver(peer, data)
 		return
 	}
@@ -108,7 +110,7 @@ func (r *Router) Receive(peer ident.NodeID, data []byte) {
 			isDenylisted && e.source != peer:
 			r.config.Counters.DroppedFrames++
 		case e.destination == r.config.Self:
-			r.config.Deliver(e.source, e.frame)
+			r.deliverEnvelope(peer, e)
 		default:
 			e.hopCount++
 			r.config.Counters.RelayedFrames++

@@ -34,6 +34,7 @@ type neighbour struct {
 	// trustedAt is failbackDelay after the last observed failure.
 	trustedAt   time.Duration
 	probeTicker timer.Ticker
+	detour      detour
 
 	fullBundles [][]byte
 	bundle      wire.Writer

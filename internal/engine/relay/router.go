@@ -3,7 +3,7 @@
 //
 // Invariant: a frame reaches its destination unchanged or not at all. A relay neither reads it nor
 // repeats it. A change of path can lose or reorder frames, which package link detects from end to end.
-// Frames between two replicas of a group, or between sites without relays, take the direct connection.
+// Frames between two replicas of a group, or between sites without relays, take the direct connection unless it is cut.
 package relay
 
 import (
@@ -24,6 +24,8 @@ type Config struct {
 	Topology *topology.Topology
 	// BundleInterval is the mean interval between bundles to one neighbour under load.
 	BundleInterval time.Duration
+	// AllowsDetours lets frames bypass a cut direct link through a third node.
+	AllowsDetours bool
 	// GetElapsed returns the local time.
 	GetElapsed func() time.Duration
 	Counters   *protocol.Counters
@@ -42,10 +44,10 @@ type Router struct {
 	config Config
 	site   int
 	// isReplicaPeer and neighbours are indexed by node ID.
-	isReplicaPeer      []bool
-	neighbours         []*neighbour
-	pending            container.List[*neighbour]
-	announcementTicker timer.Ticker
+	isReplicaPeer                  []bool
+	neighbours                     []*neighbour
+	pending                        container.List[*neighbour]
+	announcementTicker, pathTicker timer.Ticker
 	// checkedAt is the local time of the last selectLocalRelay.
 	checkedAt time.Duration
 	// bypassAt, unless 0, is when this node stops waiting for the failed relays of its site.
@@ -78,7 +80,7 @@ func (r *Router) IsDirect(destination ident.NodeID) bool {
 // Send transmits frame, or copies it for Flush.
 func (r *Router) Send(destination ident.NodeID, frame []byte) {
 	if r.IsDirect(destination) {
-		r.transmitData(destination, frame)
+		r.sendDirect(destination, frame)
 		return
 	}
 	r.queueEnvelope(r.selectFirstHop(destination), envelope{source: r.config.Self, destination: destination, frame: frame})
@@ -98,7 +100,7 @@ func (r *Router) GetQueuedBytes(destination ident.NodeID) int {
 		return 0
 	}
 	if r.IsDirect(destination) {
-		return r.config.GetQueuedBytes(destination)
+		return r.config.GetQueuedBytes(cmp.Or(r.GetDetour(destination), destination))
 	}
 	return r.config.GetQueuedBytes(r.selectFirstHop(destination))
 }

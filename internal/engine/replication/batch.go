@@ -77,14 +77,14 @@ func Read(env *environment.Environment, data []byte, apply func(kind byte, r *wi
 
 // Batcher collects the records of one leader's term into numbered entries, from 1.
 type Batcher struct {
-	env               *environment.Environment
-	group             ident.GroupID
-	records           wire.Writer
-	sealed            container.Queue[[]byte]
-	sealedCount       uint64
-	appliedCount      uint64
-	revocationVersion uint64
-	isClosed          bool
+	env                   *environment.Environment
+	group                 ident.GroupID
+	records               wire.Writer
+	sealed                container.Queue[[]byte]
+	sealedCount           uint64
+	appliedCount          uint64
+	revocationVersion     uint64
+	isClosed, isSuspended bool
 	// recordedAt is the clock reading at the last record.
 	recordedAt clock.Timestamp
 	// unappliedSizes has the size of each entry that is sealed and not applied, and unappliedBytes their sum.
@@ -170,10 +170,19 @@ func (b *Batcher) Flush() {
 	if b.HasRecords() {
 		b.sealBatch(b.env.Clock.GetNow())
 	}
-	for b.sealed.GetLength() > 0 && !b.isClosed {
+	for b.sealed.GetLength() > 0 && !b.isClosed && !b.isSuspended {
 		b.env.Propose(b.group, b.sealed.Pop())
 	}
 }
+
+// Suspend proposes the records so far. Later ones wait for Resume.
+func (b *Batcher) Suspend() {
+	b.Flush()
+	b.isSuspended = true
+}
+
+// Resume lets the next Flush propose the records since Suspend.
+func (b *Batcher) Resume() { b.isSuspended = false }
 
 // Close ends the term. Nothing more is proposed.
 func (b *Batcher) Close() { b.isClosed = true }

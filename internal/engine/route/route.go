@@ -3,6 +3,7 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -21,6 +22,8 @@ const (
 	silenceTimeout = 250 * time.Millisecond
 	// supersededTimeout is how long a former leader that is not silent has to answer.
 	supersededTimeout = 500 * time.Millisecond
+	// predecessorTimeout is how long a leader that has handed over, and may be slow, can be silent.
+	predecessorTimeout = time.Second
 	// unsentTimeout is how long a message waits for a leader. It covers an election.
 	unsentTimeout = 1500 * time.Millisecond
 	// isolationTimeout is how long a node hears nobody before it fails all its messages, so that its clients go elsewhere.
@@ -54,14 +57,16 @@ type route struct {
 	group  *topology.Group
 	leader ident.NodeID
 	term   uint64
+	// predecessor, unless 0, is the last leader that handed over. It answers every message.
+	predecessor ident.NodeID
 	// isRefusing reports that leader refused a message, and that no accepting leader is known since.
 	isRefusing               bool
 	unsent, sent, superseded container.List[*Delivery]
 	busySince, changedAt     time.Duration
 	// unreachableAt, unless 0, is when the leader had been silent for unsentTimeout without a successor.
-	unreachableAt time.Duration
-	probeTicker   timer.Ticker
-	active        container.Link[*route]
+	unreachableAt                  time.Duration
+	probeTicker, predecessorTicker timer.Ticker
+	active                         container.Link[*route]
 }
 
 // Table has a route for every group.
@@ -160,8 +165,12 @@ func (t *Table) transmitDelivery(r *route, delivery *Delivery, incarnation link.
 // Update applies what a replica says about its group.
 func (t *Table) Update(info *protocol.RouteInfo) {
 	r := t.getRoute(info.Group)
-	if info.Leader == 0 || info.Term < r.term || (info.Term == r.term && !info.IsAccepting) {
+	r.predecessor = cmp.Or(info.Predecessor, r.predecessor)
+	if info.Leader == 0 || info.Term < r.term || (info.Term == r.term && !info.IsAccepting && info.Predecessor == 0) {
 		return
+	}
+	if info.Leader == r.predecessor {
+		r.predecessor = 0
 	}
 	if info.Leader != r.leader {
 		r.changedAt, r.unreachableAt = t.clock.GetElapsed(), 0
@@ -231,6 +240,22 @@ func reportLosses(lost *container.List[*Delivery]) {
 	}
 }
 
+// expireSuperseded moves to lost the messages to former leaders for which no answer can be expected.
+func (t *Table) expireSuperseded(r *route, lost *container.List[*Delivery]) {
+	now, needsProbe := t.clock.GetElapsed(), false
+	moveDeliveries(&r.superseded, lost, func(delivery *Delivery) bool {
+		lastHeard := t.links.GetLastHeard(delivery.Node)
+		if delivery.Node != r.predecessor {
+			return now-r.changedAt > supersededTimeout || now-max(lastHeard, min(r.busySince, r.changedAt)) > silenceTimeout
+		}
+		needsProbe = now-lastHeard > silenceTimeout
+		return now-lastHeard > predecessorTimeout
+	})
+	if needsProbe && t.probeThrottle.Fire(&r.predecessorTicker, now, probeInterval) {
+		t.links.Send(r.predecessor, &protocol.RouteQuery{Group: r.group.ID})
+	}
+}
+
 // Advance probes the groups that owe an answer, and fails the messages for which none can be expected.
 func (t *Table) Advance() {
 	now := t.clock.GetElapsed()
@@ -247,9 +272,7 @@ func (t *Table) Advance() {
 		if isIsolated {
 			moveDeliveries(&r.sent, &lost, func(*Delivery) bool { return true })
 		}
-		moveDeliveries(&r.superseded, &lost, func(delivery *Delivery) bool {
-			return now-r.changedAt > supersededTimeout || now-max(t.links.GetLastHeard(delivery.Node), min(r.busySince, r.changedAt)) > silenceTimeout
-		})
+		t.expireSuperseded(r, &lost)
 		switch {
 		case r.unsent.GetLength() > 0:
 			t.transmitUnsent(r)

@@ -127,11 +127,15 @@ func (l *Leader) finishDirectRead(read *directRead) {
 	}
 }
 
-// abortDirectRead does not recycle read, because a queue may still refer to it.
 func (l *Leader) abortDirectRead(read *directRead, cause *txerror.Error) {
+	l.endDirectRead(read, protocol.ReplyAborted, cause)
+}
+
+// endDirectRead does not recycle read, because a queue may still refer to it.
+func (l *Leader) endDirectRead(read *directRead, status protocol.ReplyStatus, cause *txerror.Error) {
 	read.link.Remove()
 	read.cancelSnapshotRead()
-	l.env.Links.Send(read.caller, &protocol.Reply{Activity: read.activity, Status: protocol.ReplyAborted, Err: cause})
+	l.env.Links.Send(read.caller, &protocol.Reply{Activity: read.activity, Status: status, Err: cause})
 }
 
 func (l *Leader) expireDirectRead(read *directRead) {

@@ -41,6 +41,8 @@ type testResident struct {
 }
 
 func (*testResident) Start()                       {}
+func (*testResident) Refuse()                      {}
+func (r *testResident) HandleHandover()            { r.MakeRemote() }
 func (r *testResident) HandleDurable()             { r.isDurable = true }
 func (r *testResident) Evict(cause *txerror.Error) { r.cause = cause }
 

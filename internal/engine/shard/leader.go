@@ -21,8 +21,6 @@ import (
 const (
 	// inspectionInterval separates the scans of waiters and coordinators.
 	inspectionInterval = 25 * time.Millisecond
-	// handoverTimeout is how long running activities may delay a handover.
-	handoverTimeout = 200 * time.Millisecond
 	// maxStepBytes is the value of Leader.stepBytes from which calls wait for the next step.
 	maxStepBytes = 1 << 20
 	// probationMargin lets an insertion commit, so that its version is dropped before its probation ends.
@@ -44,11 +42,6 @@ type durableWait struct {
 	transaction *transaction
 }
 
-type handover struct {
-	isStarted, isLeaseEnded bool
-	deadline                time.Duration
-}
-
 // Leader is the state of a shard's leader in one term.
 type Leader struct {
 	replica *Replica
@@ -59,14 +52,16 @@ type Leader struct {
 	base      coarseTime
 	baseBatch uint64
 
-	// inheritedLease is the last lease of an earlier term, and proposedLease this leader's last proposal.
+	// inheritedLease is the end of the service of all earlier terms, and proposedLease this leader's last proposal.
 	inheritedLease, proposedLease clock.Timestamp
-	// leaseEndBatch is the last entry that shortened the lease. Until it is applied, the replica's lease is too long.
-	leaseEndBatch uint64
-	handover      handover
+	// cancellationBatch is the last entry that cancelled a handover. Until it is applied, a successor may continue the lease.
+	cancellationBatch uint64
+	handover          handover
 	// earliestHandover is the local time until which the leader extends the cohort members that it restored.
 	earliestHandover time.Duration
-	isFailed         bool
+	// isSuccessor reports that the previous term ended in a handover.
+	isSuccessor bool
+	isFailed    bool
 
 	table        lock.Table
 	cache        cache
@@ -124,6 +119,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l.table.Budget.Limit, l.roundBudget.Limit = env.Settings.StepBudget, env.Settings.StepBudget
 	l.table.Limits = env.Settings.ShardLimits
 	l.table.EpochPeriod = env.Settings.GetEpochPeriod()
+	l.continuePredecessor()
 	l.beginRestoration()
 	return l
 }
@@ -144,12 +140,12 @@ func (l *Leader) getName() string { return l.env.Topology.GetGroup(l.replica.gro
 func (l *Leader) GetShard() ident.GroupID { return l.replica.group }
 
 // IsAccepting reports whether the leader takes new calls.
-func (l *Leader) IsAccepting() bool { return !l.handover.isStarted }
+func (l *Leader) IsAccepting() bool { return l.handover.batch == 0 }
 
 // IsServing reports whether the lease lets the leader hand data to an activity (rule F4).
 func (l *Leader) IsServing() bool {
 	now := l.env.Clock.GetNow()
-	return now > l.inheritedLease && now < l.replica.lease && !l.handover.isLeaseEnded && l.batcher.IsApplied(l.leaseEndBatch) && !l.isFailed
+	return now > l.inheritedLease && now < l.replica.lease && l.IsAccepting() && l.batcher.IsApplied(l.cancellationBatch) && !l.isFailed
 }
 
 // canStartCalls is false while the writes that wait for the end of a checkpoint would fill two more.
@@ -181,27 +177,9 @@ func (l *Leader) proposeLease(lease clock.Timestamp) {
 func (l *Leader) renewLease() {
 	lease := l.env.Settings.Lease
 	target := l.env.Clock.GetNow().Add(lease)
-	if gain := target.Sub(l.proposedLease); !l.handover.isLeaseEnded && (gain > lease*2/5 || (gain > lease/10 && l.batcher.HasRecords())) {
+	if gain := target.Sub(l.proposedLease); l.IsAccepting() && (gain > lease*2/5 || (gain > lease/10 && l.batcher.HasRecords())) {
 		l.proposeLease(target)
 	}
-}
-
-// prepareHandover lets the running activities finish, and then ends the lease, so that the successor need not wait.
-func (l *Leader) prepareHandover() (isReady bool) {
-	now := l.env.Clock.GetElapsed()
-	if l.restoration != nil || now < l.earliestHandover {
-		return false
-	}
-	if !l.handover.isStarted {
-		l.handover = handover{isStarted: true, deadline: now + handoverTimeout}
-	}
-	if !l.handover.isLeaseEnded && (l.getCallCount() == 0 || now >= l.handover.deadline) {
-		l.handover.isLeaseEnded = true
-		l.evictAll()
-		l.proposeLease(l.env.Clock.GetNow())
-		l.leaseEndBatch = l.batcher.GetOpenBatch()
-	}
-	return l.handover.isLeaseEnded && l.batcher.IsApplied(l.leaseEndBatch)
 }
 
 func (l *Leader) getCallCount() int {

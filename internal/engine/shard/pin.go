@@ -226,6 +226,11 @@ func (p *Pin) sweepCache(budget int) (undecided *protocol.Key, isComplete bool) 
 		if p.writers != nil {
 			l.addPreparedCoordinators(record, p.writers)
 		}
+		if isChanged && record.IsUnloaded {
+			// Its versions are from a handover.
+			l.loadValue(record, readBlocking)
+			budget -= storeReadUnits * captureUnits
+		}
 		if isChanged {
 			value := l.versions.readVersion(record, timestamp, p.writers)
 			p.captured = append(p.captured, protocol.Record{Key: record.CopyKey(), Value: value})

@@ -5,7 +5,7 @@
 // those, and a new leader rebuilds the table from them.
 //
 // Invariants (rules F2, F4 and F9): a leader serves only within a committed lease and after every
-// earlier lease; nothing derived from a lock leaves the shard before that lock is committed; and an
+// earlier leader has stopped; nothing derived from a lock leaves the shard before that lock is committed; and an
 // unprepared lock goes at its release time, a prepared one only on its coordinator's word.
 package shard
 
@@ -40,7 +40,12 @@ type Replica struct {
 	closed         map[ident.GroupID]clock.Timestamp
 	cohortReleases map[ident.GroupID]clock.Timestamp
 
-	leader *Leader
+	// appliedTerm is that of the last entry, and succession is zero unless that entry has a recordHandover.
+	appliedTerm uint64
+	succession  succession
+
+	leader    *Leader
+	successor ident.NodeID
 }
 
 // NewReplica returns a replica of group, which Restore initializes.
@@ -103,7 +108,8 @@ func (s *Replica) Restore(state []byte, records consensus.Records) error {
 }
 
 // Apply implements consensus.Machine.
-func (s *Replica) Apply(_ uint64, data []byte) error {
+func (s *Replica) Apply(term uint64, data []byte) error {
+	s.appliedTerm, s.succession = term, succession{}
 	if err := s.applyRecords(data); err != nil {
 		return err
 	}
@@ -160,6 +166,8 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 	case recordCohort:
 		coordinator := protocol.GetGroup(r)
 		s.cohortReleases[coordinator] = protocol.GetTimestamp(r)
+	case recordHandover:
+		s.applyHandover(r)
 	default:
 		r.Fail()
 	}
@@ -215,9 +223,3 @@ func (s *Replica) StepDown() {
 		leader.replica = nil
 	}
 }
-
-// PrepareHandover implements consensus.Machine.
-func (s *Replica) PrepareHandover() bool { return s.leader.prepareHandover() }
-
-// CancelHandover implements consensus.Machine.
-func (s *Replica) CancelHandover() { s.leader.handover = handover{} }

@@ -17,6 +17,10 @@ type Resident interface {
 	Start()
 	// Evict reports that the activity has lost its locks or its leader. It must cancel its waits.
 	Evict(cause *txerror.Error)
+	// Refuse is Evict for an activity that has had no effect, and whose caller may therefore send it again.
+	Refuse()
+	// HandleHandover reports that the leader of a started activity stops serving.
+	HandleHandover()
 	// GetAncestorNode returns the node of the ancestor or local child at path, or 0 for any other activity.
 	GetAncestorNode(path ident.Path) ident.NodeID
 }
@@ -30,7 +34,7 @@ type Residency struct {
 	transaction                 *transaction
 	leaderLink, transactionLink container.Link[*Residency]
 	arguments                   []byte
-	isOperation                 bool
+	isOperation, isRemote       bool
 	awaitedLoadCount            int32
 	// readIndexBatch is the entry of the last RequireReadIndex, or 0.
 	readIndexBatch uint64
@@ -39,6 +43,8 @@ type Residency struct {
 	writers ident.GroupSet
 	// early is nil unless the call has had to wait for the clock.
 	early *earlyCall
+	// remoteWaiters wait until a remote resident has no leader.
+	remoteWaiters []DurableWaiter
 }
 
 // Admit hosts the activity that call starts, and calls resident.Start now or once the lease holds.
@@ -110,7 +116,7 @@ func (r *Residency) Leave() {
 
 // Learn applies facts about the transaction's activities.
 func (r *Residency) Learn(facts ...nesting.Fact) {
-	if r.transaction != nil {
+	if r.transaction != nil && !r.isRemote {
 		r.leader.applyFacts(r.transaction, facts)
 	}
 }
@@ -131,8 +137,13 @@ func (r *Residency) AddCallee(shard ident.GroupID) {
 	}
 }
 
-// Prepare votes for the transaction. The vote is valid once WaitDurable has called back.
-func (r *Residency) Prepare() { r.leader.prepareTransaction(r.transaction) }
+// Prepare votes for the transaction. The vote is valid once WaitDurable has called back. A remote resident has
+// voted for its earlier writes, and its calls vote for the later ones.
+func (r *Residency) Prepare() {
+	if !r.isRemote {
+		r.leader.prepareTransaction(r.transaction)
+	}
+}
 
 func (l *Leader) prepareTransaction(t *transaction) {
 	if !t.IsPrepared() {
@@ -141,8 +152,8 @@ func (l *Leader) prepareTransaction(t *transaction) {
 	}
 }
 
-// WaitDurable calls waiter, possibly at once, when all the transaction's locks so far and the read index are committed.
-func (r *Residency) WaitDurable(waiter DurableWaiter) {
+// waitForLog is WaitDurable at a leader that still proposes entries.
+func (r *Residency) waitForLog(waiter DurableWaiter) {
 	batch := r.readIndexBatch
 	if t := r.transaction; t != nil {
 		if t.isHeaderDirty || t.HasUnloggedGrants() || !t.isLogged {

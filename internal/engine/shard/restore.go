@@ -75,6 +75,9 @@ func (l *Leader) advanceRestoration() {
 		// The next restoration is as long, unless the transactions have ended by then.
 		l.earliestHandover = l.env.Clock.GetElapsed() + 2*l.env.Settings.Deadline
 	}
+	if l.isSuccessor {
+		l.announceSuccession()
+	}
 	l.restoration = nil
 	budget.Renew()
 }
@@ -102,7 +105,7 @@ func (l *Leader) restoreHeader() error {
 		r.hasMembers = true
 	}
 	if h.flags&headerPrepared != 0 {
-		// The leader serves no timestamp below h.vote, and equal votes let it restore a record's writers in any order.
+		// A lower vote only makes a read wait, and equal votes let the leader restore a record's writers in any order.
 		l.table.Prepare(&t.Transaction, 0)
 	}
 	if l.env.Revocations.Covers(t.ID) {

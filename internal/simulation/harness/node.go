@@ -107,7 +107,8 @@ func (n *Node) Start() {
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: p.listSchedulers(),
 		Instance: n.disk.GetInstance(), SaveInstance: n.disk.SaveInstance, GetQueuedBytes: p.getUnwrittenBytes,
-		Procedures: c.config.Procedures, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
+		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
+		Procedures:  c.config.Procedures, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 	}
 	for index := range config.Seed {
 		config.Seed[index] = byte(c.random.Uint32())
