@@ -33,6 +33,8 @@ type lockstepCluster struct {
 
 func (c *lockstepCluster) Spawn(task activity.Task) { c.tasks = append(c.tasks, task) }
 
+func (*lockstepCluster) HasRunnableTasks() bool { return false }
+
 func startLockstepCluster(t *testing.T, settings protocol.Settings) *lockstepCluster {
 	c := &lockstepCluster{test: t, settings: settings, disks: []*memdisk.Disk{memdisk.New(), memdisk.New(), memdisk.New()}}
 	c.startEngines()

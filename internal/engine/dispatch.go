@@ -17,7 +17,7 @@ type messages [protocol.MessageLastCommit + 1]protocol.Message
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
-		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.Scarcity{},
+		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.Scarcity{}, &protocol.CreditProbe{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
 		&protocol.LastCommitQuery{}, &protocol.LastCommit{}} {
 		all[message.GetKind()] = message
@@ -36,6 +36,7 @@ func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
 			continue
 		}
 		e.budget--
+		e.messageCount++
 		*r = wire.Reader{Data: fields}
 		message := e.run.reserveMessage(kind)
 		isInRun := message != nil
@@ -96,6 +97,7 @@ func (e *Executor) isValid(message protocol.Message) bool {
 func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 	switch m := message.(type) {
 	case *protocol.Call:
+		e.callCount++
 		e.handleCall(from, m)
 	case *protocol.Reply:
 		e.runtime.HandleReply(from, m)
@@ -137,6 +139,8 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		}
 	case *protocol.ReleaseAck:
 		e.runtime.HandleReleaseAck(m)
+	case *protocol.CreditProbe:
+		e.runtime.HandleCreditProbe(from, m)
 	case *protocol.Inquiry:
 		e.handleInquiry(from, m)
 	case *protocol.RouteQuery:

@@ -46,9 +46,6 @@ const (
 	maxEagerPeers = 128
 	// overlayInterval separates the frames to each overlay peer. A clock comparison uses those of the last second.
 	overlayInterval = 500 * time.Millisecond
-	// maxBacklog is how long input may wait for an executor before the engine waits too. That bounds the queued
-	// input, and makes a node whose executor is blocked lose its leaderships.
-	maxBacklog = 200 * time.Millisecond
 )
 
 // The indexes of a node's executors.
@@ -305,7 +302,7 @@ func (e *Engine) Distribute() {
 	var longestBacklog time.Duration
 	for _, p := range e.ports {
 		backlog := e.postInput(p)
-		if backlog > maxBacklog {
+		if p.isBlocked(backlog) {
 			e.lockExecutor(p).mutex.Unlock()
 		}
 		longestBacklog = max(longestBacklog, backlog)

@@ -10,7 +10,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/gateway"
@@ -56,10 +55,12 @@ type Executor struct {
 	handledCount, budget int
 	// handledTotal is the sum of the budgets that handleInput has used.
 	handledTotal uint64
-	messages     messages
-	run          messageRun
-	reader       wire.Reader
-	retainer     wire.Retainer
+	// messageCount counts the messages so far, and callCount the calls among them.
+	messageCount, callCount uint64
+	messages                messages
+	run                     messageRun
+	reader                  wire.Reader
+	retainer                wire.Retainer
 
 	batchers             []*replication.Batcher
 	proposals            []proposal
@@ -81,11 +82,12 @@ func (e *Engine) newExecutor(config *Config, role topology.Role, receiver link.R
 	var seed [32]byte
 	_, _ = e.random.Read(seed[:]) // It never returns an error.
 	*env = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: config.Settings, Policy: config.Settings.GetPolicy(),
-		Logger: e.logger, Random: rand.NewChaCha8(seed), Clock: &clock.Clock{}, Gate: admission.NewGate(groupCount),
+		Logger: e.logger, Random: rand.NewChaCha8(seed), Clock: &clock.Clock{},
 		Propose: executor.addProposal, Fail: executor.reportFailure, GetMemoryPressure: config.GetMemoryPressure}
 	env.Revocations = revocation.NewSet(env.Clock, groupCount, executor.handleRevocation)
 	env.Links = link.NewOutbox(config.Self, e.incarnation, env.Clock)
 	env.Routes = route.NewTable(config.Topology, env.Links, env.Clock)
+	env.Gate = executor.newGate()
 	executor.fenceState = fenceState{clock: env.Clock, revocations: env.Revocations}
 	executor.runtime = activity.NewRuntime(activity.Config{Environment: env, Mutex: &executor.mutex, Wake: executor.wakeLoop, Scheduler: scheduler,
 		Procedures: config.Procedures, Tracer: config.Tracer})
@@ -143,11 +145,11 @@ func (e *Executor) handleInput(budget int) {
 	e.handledTotal += uint64(budget - e.budget)
 }
 
-// GetHandledCount returns the number of messages and requests so far, in the units of the budget of Receive.
-func (e *Executor) GetHandledCount() uint64 {
+// GetMessageCounts returns the number of messages that the executor has handled, and of the calls among them.
+func (e *Executor) GetMessageCounts() (messageCount, callCount uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.handledTotal
+	return e.messageCount, e.callCount
 }
 
 func (e *Executor) handleEvent(input *event) {
@@ -201,7 +203,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 		}
 		env.Routes.Advance()
 		e.gateway.Advance()
-		env.Gate.Advance(env.Clock.GetElapsed(), env.Clock.GetNow())
+		hasMore = e.runtime.AdvanceAdmission(e.budget <= 0) || hasMore
 		e.runtime.FinishStep()
 		hasMore = e.advanceLeaders() || hasMore || e.budget <= 0 || e.gateway.HasWork()
 		e.proposeBatches()

@@ -115,7 +115,9 @@ type mailbox struct {
 	advancedRound uint64
 	// handledTotal is that of the executor.
 	handledTotal uint64
-	err          error
+	// hasStepped reports a call of takeInput. The loop clears it.
+	hasStepped bool
+	err        error
 }
 
 // moveElements appends the elements of *source to *destination and empties *source.
@@ -147,6 +149,16 @@ type port struct {
 	revocationVersion uint64
 	advancedRound     uint64
 	handledTotal      uint64
+	// steppedAt is the local time of the last postInput that followed a step of the executor, and stall the time since.
+	steppedAt, stall time.Duration
+}
+
+// isBlocked reports that the engine must wait for the executor, given the result of postInput. That bounds the queued
+// input, and makes a node whose executor has stopped lose its leaderships. It also stops the node's heartbeats and
+// followers, so an executor that makes progress gets time for its callers' windows to shrink.
+func (p *port) isBlocked(backlog time.Duration) bool {
+	const maxStall, maxBacklog = 200 * time.Millisecond, 1500 * time.Millisecond
+	return min(backlog, p.stall) > maxStall || backlog > maxBacklog
 }
 
 // postInput passes the events of p to its executor. It returns how long the oldest unhandled event has waited.
@@ -157,6 +169,10 @@ func (e *Engine) postInput(p *port) (backlog time.Duration) {
 	if m.isEmpty() {
 		m.postedAt = now
 	}
+	if m.hasStepped {
+		p.steppedAt = now
+	}
+	m.hasStepped, p.stall = false, now-p.steppedAt
 	e.writeFence(&m.inputFence, &p.revocationVersion)
 	moveElements(&m.events, &p.events)
 	moveElements(&m.commits, &p.commits)
@@ -192,6 +208,7 @@ func (e *Engine) lockExecutor(p *port) *Executor {
 func (e *Executor) takeInput() {
 	m := &e.mailbox
 	m.mutex.Lock()
+	m.hasStepped = true
 	taken := m.inputFence
 	m.inputFence, e.round = fence{}, m.round
 	if moveElements(&e.commits, &m.commits); len(e.events) == 0 {

@@ -49,7 +49,7 @@ type Status struct {
 	// RemoteActivities counts the called activities that run on after their shard has handed over.
 	RemoteActivities int
 	ConnectionCount  int
-	// AdmissionLimit is the current limit on active transactions, and QueueingDelay the mean delay of calls that set it.
+	// AdmissionLimit is the lowest credit window of any destination, and QueueingDelay the highest delay.
 	AdmissionLimit int
 	QueueingDelay  time.Duration
 	Counters       protocol.Counters

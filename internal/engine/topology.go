@@ -117,7 +117,7 @@ func (e *Executor) setTopology(next *topology.Topology) {
 	groupCount := len(next.Groups)
 	e.env.Topology = next
 	e.env.Revocations.SetGroupCount(groupCount)
-	e.env.Gate.SetGroupCount(groupCount)
+	e.env.Gate.SetNodeCount(len(e.env.Topology.Nodes))
 	e.runtime.SetGroupCount(groupCount)
 	for _, replica := range e.shards {
 		replica.SetGroupCount(groupCount)

@@ -24,6 +24,7 @@ const (
 	MessageExtendAck
 	MessageReleaseQuery
 	MessageReleaseAck
+	MessageCreditProbe
 	MessageRouteQuery
 	MessageRouteInfo
 	MessageForward

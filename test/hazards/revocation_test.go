@@ -58,10 +58,12 @@ func TestRevocationDeltaLost(t *testing.T) {
 func TestRevocationEvictedAtCap(t *testing.T) {
 	const revocationCap, stalledCount = 1024, 1100
 	s := newScenario(t)
-	requireCallFenced := s.stallAbort(s.beginRoot(nodeA))
-	s.commitWaitingWriter(x, y)
-
-	waiter := s.beginRoot(nodeB)
+	root, isAborting := s.beginRoot(nodeA), false
+	// The calls to Y start before the partition, because a silent node grants no credit.
+	longCall := activity.Call{Shard: shardY, Procedure: scriptProcedure, Arguments: s.registerBody(func(*activity.Activity) error {
+		s.cluster.Sleep(deadline)
+		return nil
+	})}
 	var records []record
 	for index := range stalledCount {
 		r := record{shardZ, strconv.Itoa(index)}
@@ -70,10 +72,19 @@ func TestRevocationEvictedAtCap(t *testing.T) {
 			if err := putRecords(a, true, 1, []record{r}); err != nil {
 				return err
 			}
-			a.StartCall(activity.Call{Shard: shardY})
+			a.StartCall(longCall)
+			for !isAborting && a.GetContext().Err() == nil {
+				s.cluster.Sleep(deliveryDelay)
+			}
 			return errApplication
 		})
 	}
+	s.runFor(4 * deliveryDelay)
+	requireCallFenced := s.stallAbort(root)
+	s.commitWaitingWriter(x, y)
+
+	waiter := s.beginRoot(nodeB)
+	isAborting = true
 	s.runFor(4 * deliveryDelay)
 	for _, r := range records {
 		waiter.startAccess(r, r.newGet())

@@ -37,6 +37,9 @@ type fixture struct {
 // startFixture gives each site a shard and a coordinator, on one node or, with hasRelays, on three nodes behind a relay.
 func startFixture(t *testing.T, siteCount int, hasRelays bool) *fixture {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("simulates tens of thousands of transactions")
+	}
 	t.Parallel()
 	sites := make([]topology.SiteSpec, siteCount)
 	for index := range sites {
@@ -182,9 +185,11 @@ func (f *fixture) startBookings(rate float64) *harness.Load {
 }
 
 // limitProcessors gives the shards' executors headroom times the speed that the current load needs.
-func (f *fixture) limitProcessors() harness.Processor {
-	processor := harness.Processor{MessageCost: time.Microsecond}
-	f.setProcessors(processor)
+func (f *fixture) limitProcessors() {
+	setMessageCost := func(cost time.Duration) {
+		f.setProcessors(harness.Processor{MessageCost: cost, CallCost: 3 * cost, TaskCost: 3 * cost})
+	}
+	setMessageCost(time.Microsecond)
 	f.RunFor(time.Second)
 	getBusyTime := func() (sum time.Duration) {
 		for _, node := range f.GetNodes() {
@@ -195,9 +200,7 @@ func (f *fixture) limitProcessors() harness.Processor {
 	}
 	before := getBusyTime()
 	f.RunFor(time.Second)
-	processor.MessageCost = time.Duration(float64(processor.MessageCost) / (getBusyTime() - before).Seconds() / headroom)
-	f.setProcessors(processor)
-	return processor
+	setMessageCost(time.Duration(float64(time.Microsecond) / (getBusyTime() - before).Seconds() / headroom))
 }
 
 func (f *fixture) setProcessors(processor harness.Processor) {

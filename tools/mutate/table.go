@@ -90,7 +90,7 @@ func listRevokeMutants() []mutant {
 				func (r *Runtime) ReadDirectly(request *protocol.Request, done func(protocol.Response)) Ticket {
 					t := r.newRoot(r.env.Clock.GetNow(), 0, protocol.CallInteractive)
 					r.snapshotSequence++
-					t.id, t.hasSlot, t.top.children = request.Handle.Transaction, false, make([]*Child, 1000+r.snapshotSequence%1000)
+					t.id, t.top.children = request.Handle.Transaction, make([]*Child, 1000+r.snapshotSequence%1000)
 					t.top.registerInTree(&t.tree, "")
 					t.session = &session{}
 					c := &Child{}

@@ -23,7 +23,7 @@ const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protoco
 type call struct {
 	shard ident.GroupID
 	flags protocol.CallFlags
-	// isSent is false while the call waits for its caller's locks to be committed, or for a leader.
+	// isSent is false while the call waits for its caller's locks to be committed, for credit or for a leader.
 	isSent bool
 	// mayFail reports that the caller outlives the loss of the call.
 	mayFail bool
@@ -33,10 +33,14 @@ type call struct {
 	isExtended bool
 	// shardFlags is what the reply of a tentative call said about the called shard.
 	shardFlags protocol.ParticipantFlags
-	procedure  string
+	// creditSequence is the result of admission.Gate.ChargeCall.
+	creditSequence uint32
+	procedure      string
 	// quiesce is the highest quiesce time that the callee may have. It rises at most to timeoutAt.
 	quiesce, timeoutAt, release clock.Timestamp
 	delivery                    route.Delivery
+	// creditWait is nil unless the call waits for credit.
+	creditWait *creditWait
 }
 
 func (c *call) isLongRunning() bool { return c.flags&protocol.CallLongRunning != 0 }
@@ -183,12 +187,6 @@ func addTimeout(now clock.Timestamp, timeout time.Duration) clock.Timestamp {
 	return now.Add(min(timeout, clock.Never.Sub(now)))
 }
 
-func (c *Child) routeCall() {
-	if c.isRunning() {
-		c.parent.tree.runtime.env.Routes.Dispatch(&c.delivery, c.shard, (*callEvents)(c))
-	}
-}
-
 // callEvents receives the events of a call without exporting methods from Child.
 type callEvents Child
 
@@ -201,6 +199,7 @@ func (e *callEvents) Transmit(node ident.NodeID) {
 	c, t := (*Child)(e), e.parent.tree
 	invariant.Check(c.quiesce <= t.quiesce, "a child's quiesce time is at most its parent's (rule F2)")
 	c.isSent = true
+	c.creditSequence = t.runtime.env.Gate.ChargeCall(node, len(c.payload))
 	message := &t.runtime.call
 	message.Activity, message.Shard, message.Flags = c.getID(), c.shard, c.flags
 	message.Age, message.Quiesce, message.Release, message.TimeoutAt = t.getLockAge(), c.quiesce, c.release, c.timeoutAt

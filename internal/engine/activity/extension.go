@@ -82,7 +82,7 @@ func (t *root) inspectCalls() (lowestRelease clock.Timestamp) {
 	env := t.runtime.env
 	// A call is given up just before it would make its root expire.
 	horizon := env.Clock.GetNow().Add(env.Settings.CohortPeriod * 3 / (2 * urgentDivisor))
-	lowestRelease, hasShortCalls := clock.Never, false
+	lowestRelease = clock.Never
 	t.top.visitCalls(func(c *Child) {
 		if c.isLongRunning() {
 			if c.mayFail && t.quiesce < min(horizon, t.timeoutAt) && !t.hasAcknowledged(c.shard, horizon) {
@@ -90,7 +90,6 @@ func (t *root) inspectCalls() (lowestRelease clock.Timestamp) {
 			}
 			return
 		}
-		hasShortCalls = true
 		switch {
 		case c.isQuiescing() || !env.Policy.ExpiresLocks:
 		case c.release < horizon:
@@ -99,10 +98,6 @@ func (t *root) inspectCalls() (lowestRelease clock.Timestamp) {
 			lowestRelease = min(lowestRelease, c.release)
 		}
 	})
-	if !hasShortCalls {
-		// The transaction is long by its own choice, and not because the cluster is slow.
-		t.releaseSlot()
-	}
 	return lowestRelease
 }
 

@@ -187,8 +187,6 @@ func (c *Child) awaitResult(onDone func()) Ticket {
 	c.mayFail = c.mayFail || (c.parent.self != nil && !c.isLongRunning())
 	t := c.parent.tree.root
 	c.parent.notifyAfter(c.getRange(), func() {
-		// From here on the client decides how long the transaction stays open.
-		t.releaseSlot()
 		t.session.hasSentResult = true
 		onDone()
 	})

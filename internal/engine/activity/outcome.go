@@ -16,6 +16,9 @@ var errLateWait = txerror.New(txerror.OutcomeUnknown, "Wait was called after the
 func (c *Child) stopChild() {
 	parent := c.parent
 	c.delivery.Finish()
+	if c.creditWait != nil {
+		c.withdrawCreditWait()
+	}
 	if extra := c.extra; extra != nil {
 		extra.facts = nil
 		extra.timer.Stop()

@@ -1,7 +1,6 @@
 package activity
 
 import (
-	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -17,6 +16,7 @@ func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
 	if !c.isRunning() || !c.isSent || c.delivery.Node != from || !c.isReachable() {
 		return
 	}
+	r.env.Gate.Acknowledge(from, c.creditSequence)
 	switch reply.Status {
 	case protocol.ReplyLost:
 		c.handleLoss(reply.Err)
@@ -32,19 +32,6 @@ func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
 		c.observeLastReply(reply)
 		c.applyReply(reply)
 		c.freeIfUnused()
-	}
-}
-
-// observeDelay tells admission control how long a root's call queued.
-func (c *Child) observeDelay(reply *protocol.Reply) {
-	t := c.parent.tree
-	switch env := t.runtime.env; {
-	case t.root == nil || reply.Status == protocol.ReplyAborted || c.isLongRunning():
-	case env.Clock.HasJumpedSince(c.delivery.ChangedAt):
-		t.root.delay.ObserveStalledCall()
-	default:
-		now, path := env.Clock.GetElapsed(), admission.Path{Shard: c.shard, IsReplicated: len(reply.Participants) > 0}
-		env.Gate.ObserveCall(&t.root.delay, now, path, c.delivery.Node, max(now-c.delivery.ChangedAt-reply.BusyTime, 0))
 	}
 }
 

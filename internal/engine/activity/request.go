@@ -2,6 +2,7 @@ package activity
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
@@ -24,7 +25,8 @@ type Ticket interface{ Cancel() }
 func (r *Runtime) Execute(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
 	switch request.Kind {
 	case protocol.RequestRun, protocol.RequestRunSnapshot, protocol.RequestBegin:
-		if r.env.Gate.TryAcquire() {
+		mayStart := r.env.Gate.TryStart()
+		if mayStart {
 			return r.startTransaction(leader, request, done, 0)
 		}
 		return r.enqueueRequest(leader, request, done)
@@ -41,24 +43,31 @@ func (r *Runtime) Execute(leader *coordinator.Leader, request *protocol.Request,
 	}
 }
 
-// queuedRequest is a new transaction that waits for admission.
+// queuedRequest is a new transaction that waits for its executor.
 type queuedRequest struct {
 	admission.Waiter
-	done   func(protocol.Response)
-	ticket Ticket
+	runtime *Runtime
+	leader  *coordinator.Leader
+	request *protocol.Request
+	done    func(protocol.Response)
+	ticket  Ticket
 }
 
 func (r *Runtime) enqueueRequest(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
-	queued := &queuedRequest{done: done}
-	queuedAt := r.env.Clock.GetElapsed()
-	start := func() { queued.ticket = r.startTransaction(leader, request, done, r.env.Clock.GetElapsed()-queuedAt) }
-	queued.Admit = func() { r.queueFunction(start) }
-	queued.Refuse = func(retryAfter time.Duration) {
-		limit, delay := r.env.Gate.GetState()
-		done(protocol.Response{Age: request.Age, Err: r.refuseRequest(retryAfter, "admits %d active transactions while they queue for %s", limit, delay.Round(time.Millisecond))})
-	}
-	r.env.Gate.Enqueue(queuedAt, &queued.Waiter)
+	queued := &queuedRequest{runtime: r, leader: leader, request: request, done: done}
+	queued.Owner = queued
+	r.env.Gate.EnqueueRequest(&queued.Waiter, request.Principal)
 	return queued
+}
+
+// HandleAdmission implements admission.Owner.
+func (q *queuedRequest) HandleAdmission(delay time.Duration, refusal admission.Refusal) {
+	if refusal.RetryAfter == 0 {
+		q.ticket = q.runtime.startTransaction(q.leader, q.request, q.done, delay)
+		return
+	}
+	err := q.runtime.refuseForNode(q.runtime.env.Self, refusal.RetryAfter, "receives more requests than it can start")
+	q.done(protocol.Response{Age: q.request.Age, Err: err})
 }
 
 func (q *queuedRequest) Cancel() {
@@ -70,18 +79,19 @@ func (q *queuedRequest) Cancel() {
 }
 
 func (r *Runtime) refuseRequest(retryAfter time.Duration, format string, arguments ...any) *txerror.Error {
-	r.env.Counters.RefusedRequests++
-	err := txerror.New(txerror.Overloaded, format, arguments...)
-	err.Message, err.RetryAfter = "node "+r.env.Topology.GetNode(r.env.Self).Name+" is overloaded: it "+err.Message, retryAfter
-	return err
+	return r.refuseForNode(r.env.Self, retryAfter, fmt.Sprintf(format, arguments...))
 }
 
-// startTransaction begins a transaction, which takes over the admission slot that the caller has acquired.
+func (r *Runtime) refuseForNode(node ident.NodeID, retryAfter time.Duration, reason string) *txerror.Error {
+	r.env.Counters.RefusedRequests++
+	return &txerror.Error{Code: txerror.Overloaded, RetryAfter: retryAfter,
+		Message: "node " + r.env.Topology.GetNode(node).Name + " is overloaded: it " + reason}
+}
+
 func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response),
 	admissionDelay time.Duration) Ticket {
 	procedure, err := r.checkStart(leader, request)
 	if err != nil {
-		r.env.Gate.Release()
 		done(protocol.Response{Err: err, Age: request.Age})
 		return nil
 	}
@@ -128,18 +138,10 @@ func (r *Runtime) beginSnapshot(request *protocol.Request, timeout time.Duration
 		t.flags |= protocol.CallFresh
 		t.writers, reads.Timestamp = &reads.Writers, timestamp
 	}
+	t.countTransaction(request.Principal)
 	r.snapshotSequence++
 	t.id = ident.TransactionID{Term: uint32(r.env.Self), Sequence: r.snapshotSequence}
 	t.top.registerInTree(&t.tree, "")
 	t.setTimer()
 	return t
-}
-
-// releaseSlot stops counting the transaction as active.
-func (t *root) releaseSlot() {
-	if t.hasSlot {
-		t.hasSlot = false
-		t.runtime.env.Gate.Record(t.delay)
-		t.runtime.env.Gate.Release()
-	}
 }

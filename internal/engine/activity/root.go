@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container/timer"
-	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
@@ -40,8 +39,6 @@ var errRequestCanceled = txerror.New(txerror.Canceled, "the client canceled the 
 
 // root is the tree of a top-level transaction.
 type root struct {
-	// delay is next to the other fields that each reply uses.
-	delay admission.Sample
 	tree
 	// leader is nil in a snapshot transaction.
 	leader *coordinator.Leader
@@ -49,8 +46,6 @@ type root struct {
 	state  rootState
 	// hasAnnounced reports that a message has carried the acceptance of a child.
 	hasAnnounced bool
-	// hasSlot reports that admission control counts the transaction as active.
-	hasSlot bool
 	// isExtensionSuspended reports that periodTimer waits for a renewal.
 	isExtensionSuspended bool
 	// timestamp is the commit timestamp, or while aborting the time of the abort.
@@ -81,7 +76,7 @@ type root struct {
 // newRoot returns a root whose timeout is set, and that is otherwise ready for start.
 func (r *Runtime) newRoot(age clock.Timestamp, timeout time.Duration, flags protocol.CallFlags) *root {
 	now := r.env.Clock.GetNow()
-	t := &root{hasSlot: true, delay: r.env.Gate.StartSample(), timeout: timeout, renewedUntil: clock.Never}
+	t := &root{timeout: timeout, renewedUntil: clock.Never}
 	t.timeoutAt = clock.Never
 	if timeout > 0 {
 		t.timeoutAt = addTimeout(now, timeout)
@@ -103,6 +98,7 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 	}
 	t := r.newRoot(age, timeout, flags)
 	t.leader = leader
+	t.countTransaction(request.Principal)
 	leader.Begin(&t.entry, t, flags&protocol.CallInteractive != 0)
 	t.id = t.entry.ID
 	t.top.registerInTree(&t.tree, "")
@@ -118,7 +114,6 @@ func (t *root) Cancel() { t.fenceTree(errRequestCanceled) }
 func (t *root) GetFailures() []nesting.Fact { return t.knowledge.GetFailures() }
 
 func (t *root) sendResponse(response protocol.Response) {
-	t.releaseSlot()
 	t.observeOutcome(&response)
 	response.Age = t.age
 	listeners := t.listeners

@@ -73,6 +73,7 @@ type Runtime struct {
 	treePool       container.Pool[tree]
 	waitPool       container.Pool[accessWait]
 	rootMemoryPool container.Pool[rootMemory]
+	creditWaitPool container.Pool[creditWait]
 
 	scarceCounters []scarceCounter
 	remoteCount    int
@@ -138,7 +139,7 @@ func (r *Runtime) VisitBodyCounts(visit func(coordinator ident.GroupID, term uin
 // must acknowledge no earlier call afterwards.
 func (r *Runtime) Reset(cause *txerror.Error) {
 	r.FinishStep()
-	r.env.Gate.RefuseAll()
+	r.env.Gate.RefuseRequests()
 	for _, a := range r.activities.listAll() {
 		if t := a.tree.root; t != nil && a == &t.top && t.getStepDownCause() != nil {
 			t.HandleStepDown(t.getStepDownCause())

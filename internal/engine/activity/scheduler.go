@@ -10,6 +10,8 @@ type Scheduler interface {
 	Spawn(task Task)
 	// NewParker returns a Parker for the calling task.
 	NewParker() Parker
+	// HasRunnableTasks reports that a task waits for the executor's processor.
+	HasRunnableTasks() bool
 	// IsSaturated reports that many tasks compute without pause.
 	IsSaturated() bool
 	// CountMutexWaiter adds change to the number of tasks that wait for the executor's mutex, which the caller may lack.

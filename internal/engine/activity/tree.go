@@ -52,6 +52,7 @@ type tree struct {
 	knowledge nesting.Knowledge
 	// newFailures is nil unless reportFailures is queued.
 	newFailures *nesting.Knowledge
+	creditState
 
 	// The remaining fields are for a called activity.
 	residency      shard.Residency

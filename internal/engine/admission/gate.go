@@ -1,192 +1,254 @@
-// Package admission limits the transactions that a node starts to what the cluster can complete.
+// Package admission limits the work that an executor starts to what its destinations can complete (docs/flow-control.md).
 //
-// A transaction loads many shards, so the node where it starts cannot tell from its own CPU that the
-// cluster is overloaded. It measures the queueing delay of its calls instead, and adapts a limit on
-// its active transactions to keep that near a target. Work above the limit waits briefly and is then
-// refused before it has cost anything.
+// Each node that the executor calls has a window of unacknowledged calls. The windows are end to end, so they cover the
+// destination's processors and log, and every link and relay on the way. Calls that start together get credit at all their
+// destinations or at none. A new request also waits while the executor itself has a backlog.
+//
+// Invariant: only an answer from a destination returns credit for it. A timeout, an abort or a loss returns none.
+// Nothing here affects safety. A time.Duration that denotes an instant is a local time.
 package admission
 
 import (
-	"math"
+	"iter"
+	"math/rand/v2"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 const (
-	// targetDelay is the mean queueing delay of transactions above which the limit falls. Batching alone adds about 35 ms.
-	targetDelay = 75 * time.Millisecond
-	// maxDelay caps a sample, so that a slow shard that few transactions call does not throttle the others.
-	maxDelay = 5 * targetDelay
-	// In each adjustmentInterval the limit moves by smoothingFactor of the distance to its estimate.
-	adjustmentInterval  = 100 * time.Millisecond
-	smoothingFactor     = 0.25
-	minLimit, baseLimit = 16, 512
-	// After headroomDelay without a waiting request, or without a delay above the target, the limit rises to
-	// headroomFactor times the estimate, and at least to baseLimit. A short stall then makes no request wait.
-	headroomDelay  = 2 * time.Second
-	headroomFactor = 1.5
-	// In a lasting overload every second released slot is withheld for the first drainDuration of each drainPeriod, so
-	// that the baselines see calls that did not queue. They would otherwise rise by targetDelay again and again.
-	drainPeriod, drainDuration = baselinePeriod * 4 / 5, 300 * time.Millisecond
-	// burstTimeout is how long a request waits after the queue has been empty. Once it has not been
-	// empty for that long, waiting would only add latency, and overloadTimeout applies.
-	burstTimeout, overloadTimeout = 250 * time.Millisecond, 20 * time.Millisecond
-	// The retry hint grows with the duration of the overload, which bounds the cost of refusing retries.
-	minRetryAfter, maxRetryAfter = 100 * time.Millisecond, time.Second
+	// tickInterval separates the updates of the windows, and scanInterval the checks of the waiters that lack credit.
+	tickInterval, scanInterval = 20 * time.Millisecond, 4 * time.Millisecond
+	// idleTimeout is how long a window or a principal is updated after its last use.
+	idleTimeout = 5 * time.Second
+	// All callers together may send an idle node destinationBurst calls at once, and each at least minBurst.
+	destinationBurst, minBurst = 4096, 16
 )
 
-// Waiter is a request in the queue. It is embedded in its owner.
+// Config configures a Gate.
+type Config struct {
+	NodeCount int
+	Random    *rand.Rand
+	// GetLeader returns the node to which a call for group would go.
+	GetLeader func(group ident.GroupID) ident.NodeID
+	// SendProbe asks node for an answer, which the caller passes to Acknowledge with sequence.
+	SendProbe func(node ident.NodeID, sequence uint32)
+}
+
+// Gate is the admission control of one executor.
+type Gate struct {
+	config Config
+	// now is the time of the last Advance.
+	now                time.Duration
+	ticker, scanTicker timer.Ticker
+
+	// windows is indexed by node ID.
+	windows []*window
+	active  container.List[*window]
+	// hasFullWindow reports that a window has no credit for minPriority. isLimiting is its value at the last Advance.
+	hasFullWindow, isLimiting bool
+	// refusedUntil is overloadMemory after the last refusal.
+	refusedUntil time.Duration
+	// blocked has the waiters that lacked credit at their last check, and arrived those without a check.
+	blocked, arrived container.List[*Waiter]
+
+	startQueue
+	principalTable
+	writeSketch, readSketch KeySketch
+}
+
+// NewGate returns a gate that expects every destination to be idle.
+func NewGate(config Config) *Gate {
+	g := &Gate{config: config, principalTable: principalTable{byName: map[string]*principal{}}}
+	g.SetNodeCount(config.NodeCount)
+	return g
+}
+
+// SetNodeCount raises Config.NodeCount.
+func (g *Gate) SetNodeCount(nodeCount int) {
+	g.config.NodeCount = nodeCount
+	g.windows = container.Extend(g.windows, nodeCount+1)
+}
+
+func (g *Gate) getBurst() float64 { return float64(max(destinationBurst/g.config.NodeCount, minBurst)) }
+
+// activateWindow returns the window of node, which Advance then updates for idleTimeout.
+func (g *Gate) activateWindow(node ident.NodeID) *window {
+	w := g.windows[node]
+	if w == nil {
+		w = &window{node: node}
+		g.windows[node] = w
+	}
+	w.usedAt = g.now
+	if !w.link.IsLinked() {
+		w.estimator.restartInterval(g.now)
+		w.updateLimits(g.now, g.getBurst(), false)
+		g.active.PushBack(&w.link, w)
+	}
+	return w
+}
+
+// IsLimiting reports whether calls must pass EnqueueCalls. It changes only in Advance, so a fan-out is not divided.
+func (g *Gate) IsLimiting() bool { return g.isLimiting }
+
+// ChargeCall takes the credit of a call with byteCount bytes of arguments, and returns its sequence number.
+func (g *Gate) ChargeCall(node ident.NodeID, byteCount int) (sequence uint32) {
+	w := g.activateWindow(node)
+	if w.sent == w.acknowledged {
+		w.progressAt = g.now
+	}
+	w.sent += uint32(1 + byteCount/creditBytes)
+	g.hasFullWindow = g.hasFullWindow || w.isFull()
+	return w.sent
+}
+
+// Acknowledge returns the credit of all calls to node up to sequence. A call that still waits there, as for a lock,
+// has been received and loads nothing.
+func (g *Gate) Acknowledge(node ident.NodeID, sequence uint32) {
+	w := g.windows[node]
+	if w == nil {
+		return
+	}
+	// The numbers wrap, so an earlier one gives a count above all that are outstanding.
+	if count := sequence - w.acknowledged; count > 0 && count <= w.sent-w.acknowledged {
+		w.acknowledged, w.progressAt = sequence, g.now
+		w.estimator.acknowledgedCount += count
+	}
+}
+
+// ObserveCall records the overhead of a call or a probe: its duration without the time that it ran or waited for locks.
+func (g *Gate) ObserveCall(node ident.NodeID, class Class, overhead time.Duration) {
+	if w := g.windows[node]; w != nil {
+		w.estimator.addSample(class, overhead)
+	}
+}
+
+// Advance updates the windows at the end of a step. clusterTime lets all nodes drain their queues together.
+// hasBacklog reports that the step has left input or runnable tasks. DecideStarts and DecideCalls must follow.
+func (g *Gate) Advance(now time.Duration, clusterTime clock.Timestamp, hasBacklog bool) {
+	g.now = now
+	g.beginStep(now, hasBacklog)
+	isDue := g.ticker.Fire(now, tickInterval)
+	if isDue {
+		g.updateWindows(clusterTime)
+		g.updatePrincipals(now)
+		g.writeSketch.finishInterval(now, now < g.refusedUntil)
+		g.readSketch.finishInterval(now, now < g.refusedUntil)
+	}
+	g.isLimiting = g.hasFullWindow
+}
+
+func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
+	period, isDraining := int64(clusterTime)/int64(baselinePeriod), (time.Duration(clusterTime)%baselinePeriod).Abs() < drainDuration
+	g.hasFullWindow = false
+	for w := range g.active.Iterate() {
+		if g.now-w.usedAt > idleTimeout {
+			w.link.Remove()
+			continue
+		}
+		w.estimator.finishInterval(g.now, period)
+		w.updateLimits(g.now, g.getBurst(), isDraining && w.overload.getDuration(g.now) > overloadMemory)
+		g.hasFullWindow = g.hasFullWindow || w.isFull()
+		if w.isProbeDue(g.now) {
+			w.probedAt = g.now
+			g.config.SendProbe(w.node, w.sent)
+		}
+	}
+}
+
+// GetState returns the lowest window and the highest queueing delay of any destination.
+func (g *Gate) GetState() (limit int, delay time.Duration) {
+	limit = int(g.getBurst())
+	for w := range g.active.Iterate() {
+		if current := int(w.getLimit(0)); current < limit || w == g.active.GetFront() {
+			limit = current
+		}
+		delay = max(delay, w.getDelay(g.now))
+	}
+	return limit, delay
+}
+
+// Refusal is why a Waiter was refused. The zero value admits it.
+type Refusal struct {
+	RetryAfter time.Duration
+	// Node is the destination without credit, or 0 for the executor's own backlog.
+	Node ident.NodeID
+}
+
+// Owner is the work for which a Waiter waits.
+type Owner interface {
+	// HandleAdmission starts the work, which has waited for delay, or fails it.
+	HandleAdmission(delay time.Duration, refusal Refusal)
+}
+
+// Waiter is a request, or the calls that start together. It is embedded in its Owner.
 type Waiter struct {
-	// Admit is called with a slot taken. Refuse is called in its place, with a retry hint.
-	Admit    func()
-	Refuse   func(retryAfter time.Duration)
-	queuedAt time.Duration
+	Owner Owner
+	// Groups has the destination of each call.
+	Groups   []ident.GroupID
+	Priority Priority
+	// MinTimeout is the shortest wait before a refusal.
+	MinTimeout time.Duration
+	// QueuedAt is the time of the last Advance before the wait.
+	QueuedAt time.Duration
 	link     container.Link[*Waiter]
 }
 
-// Withdraw removes w from the queue, and reports whether it was there.
+// Withdraw removes w from its queue, and reports whether it was there.
 func (w *Waiter) Withdraw() bool {
 	wasQueued := w.link.IsLinked()
 	w.link.Remove()
 	return wasQueued
 }
 
-// Gate is one node's admission control. A time.Duration is a local time.
-type Gate struct {
-	baselines []baseline
-	finished  intervalTotals
-	// delay is the mean of the last interval.
-	delay time.Duration
-	// now is the time of the last Advance, waitedAt that of the last one at which a request waited, and
-	// congestedAt that of the last adjustment with a delay above the target, or 0.
-	now, adjustedAt, waitedAt, congestedAt time.Duration
-	ticker                                 timer.Ticker
-
-	limit, activeCount int
-	drainReleaseCount  int
-	isDraining         bool
-	queue              container.List[*Waiter]
-	emptyAt            time.Duration
-	// An overload starts at a refusal and lasts until maxRetryAfter passes without one. The queue is no
-	// measure of it, because it empties whenever a frame of replies frees slots after the refusals.
-	overloadStart, overloadEnd time.Duration
+// EnqueueCalls makes waiter wait for credit. Its fields may change until the next DecideCalls.
+func (g *Gate) EnqueueCalls(waiter *Waiter) {
+	waiter.QueuedAt = g.now
+	g.arrived.PushBack(&waiter.link, waiter)
 }
 
-// NewGate returns a gate for a cluster with group IDs up to groupCount.
-func NewGate(groupCount int) *Gate {
-	return &Gate{baselines: make([]baseline, 2*(groupCount+1)), limit: baseLimit}
-}
-
-// SetGroupCount raises the groupCount of NewGate.
-func (g *Gate) SetGroupCount(groupCount int) {
-	g.baselines = container.Extend(g.baselines, 2*(groupCount+1))
-}
-
-func (g *Gate) hasFreeSlot() bool {
-	return g.activeCount+min(g.drainReleaseCount/2, g.limit*3/4) < g.limit
-}
-
-// TryAcquire takes a slot if one is free and no request waits.
-func (g *Gate) TryAcquire() bool {
-	if !g.hasFreeSlot() || g.queue.GetLength() > 0 {
-		return false
-	}
-	g.activeCount++
-	return true
-}
-
-// Release returns a slot.
-func (g *Gate) Release() {
-	if g.activeCount--; g.isDraining {
-		g.drainReleaseCount++
-	}
-}
-
-// Enqueue makes waiter wait for a slot.
-func (g *Gate) Enqueue(now time.Duration, waiter *Waiter) {
-	waiter.queuedAt = now
-	g.queue.PushBack(&waiter.link, waiter)
-}
-
-// GetState returns the limit and the mean queueing delay of transactions.
-func (g *Gate) GetState() (limit int, delay time.Duration) { return g.limit, g.delay }
-
-// Advance adapts the limit, and admits or refuses waiting requests. clusterTime lets all nodes drain together.
-func (g *Gate) Advance(now time.Duration, clusterTime clock.Timestamp) {
-	g.isDraining = now < g.overloadEnd && now-g.overloadStart > 2*maxRetryAfter && (time.Duration(clusterTime)%drainPeriod).Abs() < drainDuration
-	if !g.isDraining {
-		g.drainReleaseCount = 0
-	}
-	if g.now = now; g.queue.GetLength() > 0 {
-		g.waitedAt = now
-	}
-	if g.ticker.Fire(now, adjustmentInterval) {
-		g.adjustLimit()
-	}
-	timeout := burstTimeout
-	if now-g.emptyAt > burstTimeout {
-		timeout = overloadTimeout
-	}
-	for g.queue.GetLength() > 0 {
-		switch {
-		case g.hasFreeSlot():
-			g.activeCount++
-			g.queue.PopFront().Admit()
-		case now-g.queue.GetFront().queuedAt > timeout:
-			g.queue.PopFront().Refuse(g.recordRefusal(now))
-		default:
-			return
+// DecideCalls removes and yields the waiters that have credit or have timed out. The caller sends the calls of each
+// before it takes the next. They may exceed a window, so that a wide fan-out needs no more credit than one call.
+func (g *Gate) DecideCalls() iter.Seq2[*Waiter, Refusal] {
+	return func(yield func(*Waiter, Refusal) bool) {
+		count := g.blocked.GetLength()
+		isScanDue := count > 0 && g.scanTicker.Fire(g.now, scanInterval)
+		if !isScanDue {
+			count = 0
+		}
+		for ; count > 0 && g.blocked.GetLength() > 0 || g.arrived.GetLength() > 0; count-- {
+			queue := &g.arrived
+			if count > 0 && g.blocked.GetLength() > 0 {
+				queue = &g.blocked
+			}
+			waiter := queue.PopFront()
+			refusal, isDecided := g.decideWaiter(waiter)
+			if !isDecided {
+				g.blocked.PushBack(&waiter.link, waiter)
+			} else if !yield(waiter, refusal) {
+				return
+			}
 		}
 	}
-	if g.hasFreeSlot() {
-		g.emptyAt = now
-	}
 }
 
-// recordRefusal returns the retry hint.
-func (g *Gate) recordRefusal(now time.Duration) time.Duration {
-	if now >= g.overloadEnd {
-		g.overloadStart = now
+func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
+	for index, group := range waiter.Groups {
+		w := g.activateWindow(g.config.GetLeader(group))
+		if w.hasCredit(waiter.Priority) {
+			continue
+		}
+		// The next check then usually ends at its first group.
+		waiter.Groups[0], waiter.Groups[index] = group, waiter.Groups[0]
+		if g.now-waiter.QueuedAt <= max(w.overload.getTimeout(g.now, waiter.Priority), waiter.MinTimeout) {
+			return Refusal{}, false
+		}
+		g.refusedUntil = g.now + overloadMemory
+		retryAfter := w.overload.recordRefusal(g.now, waiter.Priority, w.getSilence(g.now) > burstTimeout)
+		return Refusal{RetryAfter: retryAfter, Node: w.node}, true
 	}
-	g.overloadEnd = now + maxRetryAfter
-	return min(max((now-g.overloadStart)/2, minRetryAfter), maxRetryAfter)
-}
-
-// adjustLimit scales the concurrency that the finished transactions met, which Little's law gives, by their
-// delay. Scaling the current limit would apply one delay again in each interval until its effect is seen, and oscillate.
-func (g *Gate) adjustLimit() {
-	concurrency := float64(g.finished.duration) / float64(max(g.now-g.adjustedAt, adjustmentInterval))
-	g.delay = g.finished.delay / time.Duration(max(g.finished.delayCount, 1))
-	meanDuration := g.finished.duration / time.Duration(max(g.finished.count, 1))
-	g.finished, g.adjustedAt = intervalTotals{}, g.now
-	// The square root favors small limits, so those of nodes that share a bottleneck converge.
-	estimate := concurrency + 2*math.Sqrt(concurrency)
-	if g.delay > targetDelay {
-		estimate -= concurrency * float64(g.delay-targetDelay) / float64(g.delay+targetDelay)
-		g.limit, g.congestedAt = max(min(g.limit, int(g.smoothEstimate(estimate))), minLimit), g.now
-		return
-	}
-	estimate += concurrency * float64(targetDelay-g.delay) / float64(max(meanDuration, targetDelay+g.delay))
-	if activeCount := float64(g.activeCount); concurrency < activeCount/4 && g.delay < targetDelay/2 {
-		// Most slots wait for something other than a queue, such as an unreachable site.
-		estimate = headroomFactor * activeCount
-	}
-	if g.now-min(g.waitedAt, g.congestedAt) > headroomDelay || g.congestedAt == 0 {
-		estimate = max(headroomFactor*estimate, baseLimit)
-	}
-	g.limit = min(max(g.limit, int(math.Ceil(g.smoothEstimate(estimate)))), g.limit+g.limit/10+minLimit)
-}
-
-func (g *Gate) smoothEstimate(estimate float64) float64 {
-	return float64(g.limit) + smoothingFactor*(estimate-float64(g.limit))
-}
-
-// RefuseAll empties the queue.
-func (g *Gate) RefuseAll() {
-	for g.queue.GetLength() > 0 {
-		g.queue.PopFront().Refuse(minRetryAfter)
-	}
+	return Refusal{}, true
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -34,6 +35,9 @@ type forward struct {
 	delivery route.Delivery
 	timer    timer.Timer
 	link     container.Link[activity.Ticket]
+	// creditWaiter is nil unless the request has waited for credit. creditSequence is the result of admission.Gate.ChargeCall.
+	creditWaiter   *admission.Waiter
+	creditSequence uint32
 }
 
 type inboundID struct {
@@ -47,7 +51,7 @@ func (g *Gateway) startForward(group ident.GroupID, request *protocol.Request, d
 	g.outbound[g.nextID] = f
 	g.waiting.PushBack(&f.link, f)
 	f.setTimer(checkInterval)
-	g.env.Routes.Dispatch(&f.delivery, group, f)
+	f.dispatchWithCredit()
 	return f
 }
 
@@ -60,6 +64,9 @@ func (f *forward) stopTracking() {
 	f.link.Remove()
 	f.timer.Stop()
 	f.delivery.Finish()
+	if f.creditWaiter != nil {
+		f.creditWaiter.Withdraw()
+	}
 }
 
 func (f *forward) finishRequest(response protocol.Response) {
@@ -68,7 +75,10 @@ func (f *forward) finishRequest(response protocol.Response) {
 }
 
 // Transmit implements route.Owner.
-func (f *forward) Transmit(node ident.NodeID) { f.gateway.env.Links.Send(node, &f.message) }
+func (f *forward) Transmit(node ident.NodeID) {
+	f.creditSequence = f.gateway.env.Gate.ChargeCall(node, len(f.message.Request.Arguments))
+	f.gateway.env.Links.Send(node, &f.message)
+}
 
 // HandleLoss implements route.Owner. It also handles a request that was never sent.
 func (f *forward) HandleLoss() {
@@ -159,8 +169,11 @@ func (g *Gateway) HandleForward(from ident.NodeID, message *protocol.Forward) (i
 // HandleResult finishes or redirects a forwarded request.
 func (g *Gateway) HandleResult(from ident.NodeID, result *protocol.ForwardResult) {
 	f := g.outbound[result.ID]
+	if f == nil || f.delivery.Node != from {
+		return
+	}
+	g.env.Gate.Acknowledge(from, f.creditSequence)
 	switch {
-	case f == nil || f.delivery.Node != from:
 	case !result.IsRefused:
 		f.finishRequest(result.Response)
 	case f.isCanceled:

@@ -28,6 +28,11 @@ func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers
 			return ReceiverCoordinators
 		}
 		return ReceiverShards
+	case protocol.MessageCreditProbe:
+		if probe := message.(*protocol.CreditProbe); probe.IsAnswer && !probe.IsFromShards {
+			return ReceiverCoordinators
+		}
+		return ReceiverShards
 	case protocol.MessageCall, protocol.MessageQuiesce, protocol.MessageRaiseQuiesce, protocol.MessageOutcomes, protocol.MessageExtend,
 		protocol.MessageReleaseQuery, protocol.MessageWithdraw:
 		return ReceiverShards

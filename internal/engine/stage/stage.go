@@ -48,7 +48,8 @@ const (
 
 // Trace has the times of one transaction.
 type Trace struct {
-	AdmissionDelay                          time.Duration
+	// AdmissionDelay precedes StartedAt, and CreditDelay is the wait of the first calls.
+	AdmissionDelay, CreditDelay             time.Duration
 	StartedAt, SentAt, RepliedAt, DecidedAt time.Duration
 	// CalleeTime and Node describe the last call. Node is 0 without one.
 	CalleeTime time.Duration
@@ -97,8 +98,9 @@ func (t *Table) RecordCommit(name string, trace *Trace, now time.Duration, self 
 	sentAt, repliedAt, node := max(trace.SentAt, trace.StartedAt), max(trace.RepliedAt, trace.StartedAt), trace.Node
 	wire := min(roundTrip, repliedAt-sentAt)
 	callee := min(max(trace.CalleeTime, 0), repliedAt-sentAt-wire)
+	credit := min(trace.CreditDelay, sentAt-trace.StartedAt)
 	durations := [stageCount]time.Duration{
-		Admission: trace.AdmissionDelay, BeforeCall: sentAt - trace.StartedAt,
+		Admission: trace.AdmissionDelay + credit, BeforeCall: sentAt - trace.StartedAt - credit,
 		Wire: wire, Callee: callee, CallOverhead: repliedAt - sentAt - wire - callee,
 		AfterCall: trace.DecidedAt - repliedAt, Decision: now - trace.DecidedAt,
 	}

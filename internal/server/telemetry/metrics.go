@@ -65,8 +65,8 @@ func (s scrape) addTransactions(status *engine.Status) {
 	s.addCounter("activity_calls_total", "Remote calls sent.", counters.Calls)
 	s.addCounter("activity_expirations_total", "Activities that their quiesce time fenced.", counters.ExpiredActivities)
 	s.addCounter("admission_refusals_total", "Requests refused as overload.", counters.RefusedRequests)
-	s.addGauge("admission_limit", "Current limit on active transactions.", float64(status.AdmissionLimit))
-	s.addGauge("admission_queueing_delay_seconds", "Mean queueing delay of calls, which sets the limit.", status.QueueingDelay.Seconds())
+	s.addGauge("admission_limit", "Lowest credit window of any destination, in calls.", float64(status.AdmissionLimit))
+	s.addGauge("admission_queueing_delay_seconds", "Highest queueing delay of the calls to any destination.", status.QueueingDelay.Seconds())
 }
 
 func (s scrape) addLocks(status *engine.Status) {

@@ -1,14 +1,16 @@
 package harness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 )
 
 const (
-	// stepBudget is the argument of Executor.Receive on a finite processor.
-	stepBudget = 32
+	// An executor's step handles the messages of about stepCost, and starts the tasks of as much.
+	stepCost = 2 * time.Millisecond
 	// maxInputCost bounds the input of one iteration of the loop, apart from the frame that exceeds it.
 	maxInputCost = 5 * time.Millisecond
 )
@@ -17,8 +19,9 @@ const (
 type Processor struct {
 	// FrameCost is the loop's time for each frame that it reads or writes, and KibibyteCost for each 1,024 bytes of those.
 	FrameCost, KibibyteCost time.Duration
-	// MessageCost is an executor's time for each message or request that it handles, and TaskCost for each procedure that it runs.
-	MessageCost, TaskCost time.Duration
+	// MessageCost is an executor's time for each message that it handles. It adds CallCost for a call, and TaskCost
+	// for each procedure that it runs.
+	MessageCost, CallCost, TaskCost time.Duration
 	// IsSingleCore makes the loop and the executors run in turn. Otherwise each has a core.
 	IsSingleCore bool
 }
@@ -45,12 +48,16 @@ type threads struct {
 	// loopFreeAt and executorFreeAt are the simulated times at which the work so far ends.
 	loopFreeAt     time.Duration
 	executorFreeAt [engine.ExecutorCount]time.Duration
-	// chargedCounts has the last results of Executor.GetHandledCount.
-	chargedCounts       [engine.ExecutorCount]uint64
-	unchargedTaskCounts [engine.ExecutorCount]int
+	// messageCounts and callCounts have the last results of Executor.GetMessageCounts.
+	messageCounts, callCounts [engine.ExecutorCount]uint64
+	queuedTasks               [engine.ExecutorCount][]activity.Task
 }
 
-func (p *process) hasFiniteProcessor() bool { return p.node.processor != Processor{} }
+// hasFiniteProcessor stays true until the tasks that queued for an earlier processor have started.
+func (p *process) hasFiniteProcessor() bool {
+	hasTasks := func(tasks []activity.Task) bool { return len(tasks) > 0 }
+	return p.node.processor != Processor{} || slices.ContainsFunc(p.queuedTasks[:], hasTasks)
+}
 
 // getLoopDelay returns the time until the loop has a processor.
 func (p *process) getLoopDelay() time.Duration {
@@ -64,13 +71,20 @@ func (p *process) chargeFrame(byteCount int) {
 	p.loopFreeAt = max(p.loopFreeAt, n.cluster.now) + cost
 }
 
-// chargeMessages charges an executor for the input that it has handled since the last call. With isOnLoop, the loop
-// has waited for that.
-func (p *process) chargeMessages(index int, isOnLoop bool) {
-	n, count := p.node, p.engine.GetExecutors()[index].GetHandledCount()
-	cost := n.processor.MessageCost * time.Duration(count-p.chargedCounts[index])
-	cost += n.processor.TaskCost * time.Duration(p.unchargedTaskCounts[index])
-	p.chargedCounts[index], p.unchargedTaskCounts[index] = count, 0
+// chargeExecutor starts up to maxTaskCount tasks of an executor, and charges it for those and for its input since the
+// last call. With isOnLoop, the loop waits for that.
+func (p *process) chargeExecutor(index, maxTaskCount int, isOnLoop bool) {
+	n := p.node
+	messageCount, callCount := p.engine.GetExecutors()[index].GetMessageCounts()
+	cost := n.processor.MessageCost * time.Duration(messageCount-p.messageCounts[index])
+	cost += n.processor.CallCost * time.Duration(callCount-p.callCounts[index])
+	taskCount := min(len(p.queuedTasks[index]), maxTaskCount)
+	cost += n.processor.TaskCost * time.Duration(taskCount)
+	for _, task := range p.queuedTasks[index][:taskCount] {
+		n.cluster.spawnTask(p, task.Run)
+	}
+	p.queuedTasks[index] = p.queuedTasks[index][taskCount:]
+	p.messageCounts[index], p.callCounts[index] = messageCount, callCount
 	if cost == 0 {
 		return
 	}
@@ -85,7 +99,7 @@ func (p *process) chargeMessages(index int, isOnLoop bool) {
 // chargeBacklogs charges for the input that the engine has made its executors handle.
 func (p *process) chargeBacklogs() {
 	for index := range engine.ExecutorCount {
-		p.chargeMessages(index, true)
+		p.chargeExecutor(index, 0, true)
 	}
 }
 
@@ -101,11 +115,11 @@ func (p *process) startExecutorSteps() (hasMore bool) {
 
 func (p *process) startExecutorStep(index int) (hasMore bool) {
 	c, executor := p.node.cluster, p.engine.GetExecutors()[index]
-	executor.Receive(stepBudget)
-	p.chargeMessages(index, p.node.processor.IsSingleCore)
+	executor.Receive(int(stepCost/max(p.node.processor.MessageCost+p.node.processor.CallCost, time.Microsecond)) + 1)
+	p.chargeExecutor(index, int(stepCost/max(p.node.processor.TaskCost, 1))+1, p.node.processor.IsSingleCore)
 	if p.executorFreeAt[index] <= c.now {
 		_, hasMore = executor.Advance()
-		return hasMore
+		return hasMore || len(p.queuedTasks[index]) > 0
 	}
 	p.isExecutorDelayed[index] = true
 	c.Schedule(p.executorFreeAt[index]-c.now, func() { p.finishExecutorStep(index) })
@@ -118,6 +132,7 @@ func (p *process) finishExecutorStep(index int) {
 		return
 	}
 	_, hasMore := p.engine.GetExecutors()[index].Advance()
+	hasMore = hasMore || len(p.queuedTasks[index]) > 0
 	if n := p.node; hasMore && !n.processor.IsSingleCore && n.cluster.now >= n.processorStalledUntil {
 		p.startExecutorStep(index)
 	}

@@ -158,12 +158,18 @@ func (p *process) listSchedulers() (schedulers [engine.ExecutorCount]activity.Sc
 
 // Spawn implements activity.Scheduler.
 func (s scheduler) Spawn(body activity.Task) {
-	s.unchargedTaskCounts[s.index]++
+	if s.node.processor.TaskCost > 0 {
+		s.queuedTasks[s.index] = append(s.queuedTasks[s.index], body)
+		return
+	}
 	s.node.cluster.spawnTask(s.process, body.Run)
 }
 
 // NewParker implements activity.Scheduler.
 func (p *process) NewParker() activity.Parker { return p.node.cluster.newParker() }
+
+// HasRunnableTasks implements activity.Scheduler.
+func (s scheduler) HasRunnableTasks() bool { return len(s.queuedTasks[s.index]) > 0 }
 
 // IsSaturated implements activity.Scheduler.
 func (*process) IsSaturated() bool { return false }

@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// estimateInterval separates the updates of an estimator.
+	estimateInterval = 100 * time.Millisecond
+	// These are the weights of one interval in a smoothed value. idleWeight applies to the delay without a sample.
+	rateWeight, delayWeight, idleWeight = 0.25, 0.4, 0.1
+	// A baseline is the minimum of the current and the previous baselinePeriod, so a path that has become longer is accepted.
+	// In a lasting overload, all callers let the queue empty in the first drainDuration of each period. The baselines
+	// would otherwise rise by its delay again and again.
+	baselinePeriod, drainDuration = 3 * time.Second, 250 * time.Millisecond
+)
+
+// minimum is the lowest of some positive durations, or 0 for none.
+type minimum time.Duration
+
+func (m minimum) merge(other minimum) minimum { return min(cmp.Or(m, other), cmp.Or(other, m)) }
+
+// Class identifies calls that pass the same queues.
+type Class struct {
+	// IsReplicated reports that the reply waited for a log entry, and IsProcedure that the call needed a task.
+	IsReplicated, IsProcedure bool
+}
+
+// path has the overhead of one Class.
+type path struct{ interval, period, previousPeriod minimum }
+
+func (p *path) getBaseline() time.Duration { return time.Duration(p.period.merge(p.previousPeriod)) }
+
+// estimator measures the throughput and the queueing delay of the calls to one node.
+type estimator struct {
+	// acknowledgedCount counts the credits since startedAt.
+	acknowledgedCount uint32
+	paths             [4]path
+	startedAt         time.Duration
+	period            int64
+	// roundTrip is the lowest baseline. That of a rare class may include a queue.
+	roundTrip time.Duration
+	// rate is in credits a second.
+	rate float64
+	// delay is that of each interval's fastest call, so it omits batching and short stalls.
+	delay time.Duration
+}
+
+func (e *estimator) addSample(class Class, overhead time.Duration) {
+	index := 0
+	if class.IsReplicated {
+		index++
+	}
+	if class.IsProcedure {
+		index += 2
+	}
+	p := &e.paths[index]
+	p.interval = p.interval.merge(minimum(max(overhead, 1)))
+}
+
+func (e *estimator) restartInterval(now time.Duration) { e.startedAt, e.acknowledgedCount = now, 0 }
+
+// finishInterval has no effect before estimateInterval has passed. period numbers the current baselinePeriod.
+func (e *estimator) finishInterval(now time.Duration, period int64) {
+	if now-e.startedAt < estimateInterval {
+		return
+	}
+	e.rate += rateWeight * (float64(e.acknowledgedCount)/(now-e.startedAt).Seconds() - e.rate)
+	delay, weight := time.Duration(0), idleWeight
+	// The baselines outlast a silence, because the first calls after it have queued.
+	isRotating := period != e.period && slices.ContainsFunc(e.paths[:], func(p path) bool { return p.period != 0 })
+	var roundTrip minimum
+	for index := range e.paths {
+		p := &e.paths[index]
+		if isRotating {
+			p.period, p.previousPeriod = 0, p.period
+		}
+		if p.interval != 0 {
+			p.period = p.period.merge(p.interval)
+			delay, weight = max(delay, time.Duration(p.interval)-p.getBaseline()), delayWeight
+		}
+		p.interval, roundTrip = 0, roundTrip.merge(minimum(p.getBaseline()))
+	}
+	e.delay += time.Duration(weight * float64(min(delay, maxDelay)-e.delay))
+	e.period, e.roundTrip = period, time.Duration(roundTrip)
+	e.restartInterval(now)
+}

@@ -1,0 +1,56 @@
+package admission
+
+import "time"
+
+const (
+	// burstTimeout is how long work waits before a first refusal. In an overload, waiting would only add latency,
+	// and overloadTimeout applies.
+	burstTimeout, overloadTimeout = 400 * time.Millisecond, 30 * time.Millisecond
+	// overloadMemory is how long an overload lasts after a refusal.
+	overloadMemory = time.Second
+	// The retry hint grows with the duration of the overload, which bounds the cost of refusing retries.
+	minRetryAfter, maxRetryAfter = 100 * time.Millisecond, time.Second
+	// failoverTime is how long the hint stays short for a silent node, whose shards soon get other leaders.
+	failoverTime = 1500 * time.Millisecond
+)
+
+// overload is the latest period of refusals for one resource.
+type overload struct {
+	start, end time.Duration
+	// refusedPriority is the mean of the latest refusals.
+	refusedPriority Priority
+}
+
+// getDuration returns 0 outside an overload.
+func (o *overload) getDuration(now time.Duration) time.Duration {
+	if now >= o.end {
+		return 0
+	}
+	return now - o.start
+}
+
+// getTimeout lets work whose priority is far above the refused one outlast a fluctuation or a drain.
+func (o *overload) getTimeout(now time.Duration, priority Priority) time.Duration {
+	lastRefusal := o.end - overloadMemory
+	if lastRefusal-o.start > burstTimeout && now-lastRefusal < burstTimeout {
+		const minLead, maxLead = 0.2, 0.6
+		lead := getFraction(float32(priority-o.refusedPriority), minLead, maxLead)
+		return overloadTimeout + time.Duration(lead*float64(burstTimeout-overloadTimeout))
+	}
+	return burstTimeout
+}
+
+// recordRefusal returns the retry hint.
+func (o *overload) recordRefusal(now time.Duration, priority Priority, isSilent bool) time.Duration {
+	if now >= o.end {
+		o.start, o.refusedPriority = now, priority
+	}
+	const refusalWeight = 0.1
+	o.refusedPriority += refusalWeight * (priority - o.refusedPriority)
+	o.end = now + overloadMemory
+	duration := now - o.start
+	if isSilent {
+		duration -= failoverTime
+	}
+	return min(max(duration/2, minRetryAfter), maxRetryAfter)
+}

@@ -1,0 +1,20 @@
+package engine
+
+import (
+	"math/rand/v2"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/admission"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+func (e *Executor) newGate() *admission.Gate {
+	env := &e.env
+	return admission.NewGate(admission.Config{NodeCount: len(env.Topology.Nodes), Random: rand.New(env.Random),
+		GetLeader: env.Routes.GetLeader, SendProbe: e.sendCreditProbe})
+}
+
+func (e *Executor) sendCreditProbe(node ident.NodeID, sequence uint32) {
+	e.env.Links.Send(node, &protocol.CreditProbe{Sequence: sequence, SentAt: e.env.Clock.GetElapsed(), IsFromShards: e.role == topology.RoleShard})
+}

@@ -1,0 +1,79 @@
+package overload
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+)
+
+// fault disturbs the cluster for duration.
+type fault func(f *fixture, load *harness.Load, duration time.Duration)
+
+func stallNode(f *fixture, _ *harness.Load, duration time.Duration) {
+	f.getHomeNode(0).StallProcessor(duration)
+	f.RunFor(duration)
+}
+
+func cutOffSite(f *fixture, _ *harness.Load, duration time.Duration) {
+	for _, from := range f.layout.Nodes {
+		for _, to := range f.layout.Nodes {
+			if link := f.GetLink(from.ID, to.ID); (from.Site == 0) != (to.Site == 0) {
+				link.Cut()
+				defer link.Restore()
+			}
+		}
+	}
+	f.RunFor(duration)
+}
+
+func multiplyLoad(f *fixture, load *harness.Load, duration time.Duration) {
+	load.SetRate(3 * steadyRate)
+	f.RunFor(duration)
+	load.SetRate(steadyRate)
+}
+
+// requireRecovery expects 90% of the goodput from 4 s after a fault on.
+func (f *fixture) requireRecovery(load *harness.Load) {
+	f.t.Helper()
+	for end := 2; end <= 8; end += 2 {
+		summary := f.measureLoads(fmt.Sprintf("until %d s", end), 2*time.Second, load)[0]
+		if end > 4 {
+			f.requireGoodput(summary, 0.9*steadyRate)
+		}
+	}
+}
+
+func TestGoodputRecoversUnderLoad(t *testing.T) {
+	limits := map[string]func(*fixture){
+		"processors": func(f *fixture) { f.limitProcessors() },
+		"relays":     func(f *fixture) { f.limitRelayLinks() },
+	}
+	for limitName, applyLimit := range limits {
+		for faultName, injectFault := range map[string]fault{"stall": stallNode, "cut": cutOffSite, "spike": multiplyLoad} {
+			t.Run(fmt.Sprintf("%s/%s", limitName, faultName), func(t *testing.T) {
+				f := startFixture(t, siteCount, limitName == "relays")
+				load := f.startBookings(steadyRate)
+				applyLimit(f)
+				injectFault(f, load, 10*time.Second)
+				t.Logf("fault: %s", load.Summarize(f.GetTime()-10*time.Second, f.GetTime()))
+				f.requireRecovery(load)
+			})
+		}
+	}
+}
+
+func TestGoodputRecoversAfterAllRelayLinksStall(t *testing.T) {
+	for _, duration := range []time.Duration{3 * time.Second, 10 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			f := startFixture(t, siteCount, true)
+			load := f.startBookings(steadyRate)
+			for _, link := range f.limitRelayLinks() {
+				link.Stall(duration)
+			}
+			f.RunFor(duration)
+			f.requireRecovery(load)
+		})
+	}
+}
