@@ -41,6 +41,7 @@ func newDevCommand(options Options) *cobra.Command {
 	flags.Func("rtt", "`range` of emulated round trips between the nearest and the farthest sites, such as 10ms-80ms (default none)", func(text string) error {
 		return dev.cluster.RoundTrips.UnmarshalText([]byte(text))
 	})
+	flags.Func("tuning", "a `line` of the nodes' tuning table, such as \"election-timeout='3s'\"; may be repeated", dev.cluster.Tuning.ApplyText)
 	flags.BoolVar(&dev.cluster.EnableFaults, "enable-fault-injection", false, "let the nodes accept the fault command")
 	flags.StringVar(&dev.cluster.Tracing.Endpoint, "trace-endpoint", "", "`URL` of an OTLP/HTTP collector, such as http://127.0.0.1:4318 (default no tracing)")
 	dev.cluster.Tracing.SampleRatio = flags.Float64("trace-sample-ratio", 1, "share of the transactions that are traced")

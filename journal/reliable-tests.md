@@ -1,5 +1,29 @@
 # Reliable tests
 
+## A test that depended on the request rate
+
+`TestFullHeapRefusesOnlyNewTransactions` failed under the race detector. We first blamed elections and lengthened the election timeout, and it failed again.
+The node's log showed about 40 expiries every 10 s: the test began four transactions of 512 KiB a second and renewed none, so at most 20 MiB of the 128 were live.
+Bound to one core under the race detector, the old test failed with the same message. With a deadline of 30 minutes it passed there in 38 s. It is also
+stricter, because only its aborts can now free the heap.
+
+We then ran every package that uses real time at a load average of 80 to 120 on 32 cores, and paused its whole process tree for 0.7 s every 1 to 4 s. No test failed.
+A pause of all processes is milder than one of a single node, so we also read the tests, and changed these:
+
+| assumption | change |
+| --- | --- |
+| No unplanned election aborts a hold or adds an attempt. | An election timeout of 1 to 10 s. `dev` got `--tuning` for the TypeScript tests. |
+| A body starts within its timeout of 200 or 300 ms. | The call is repeated until it has. |
+| A healthy node answers within 300 ms to 1 s. | Failure and I/O timeouts of 1.5 to 3 s, with the same ratio to the slow request. |
+| The test's process observes a release within 5 s. | The shard's fence clock measures the bound. |
+
+## The duration of the checks
+
+The checks ran in sequence, and reached the end of the race detector's step after 965 s. The deployment tests took 332 s of that step, one at a time, and
+started last. They mostly wait, so four at a time take 102 s, on an overloaded machine. The consensus seeds run on one thread, so the race detector gets a tenth of them.
+
+A mutant of the lock table cost 21 s of CPU time, nearly all in the compiler. `GOGC=800` made that 17 s, and compiling without optimization as well 10 s.
+
 ## Three seeds
 
 | seed | cause | decision |

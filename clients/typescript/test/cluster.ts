@@ -47,7 +47,9 @@ export class Cluster {
   /** startDev runs `dev` of the Go package at packagePath, without TLS or tokens. */
   async startDev(packagePath: string): Promise<void> {
     await this.#buildBinary(packagePath);
-    this.#startProcess("dev", "--sites=3", "--base-port=0", "--data-dir=data");
+    // The tests count attempts, and an unplanned election would add some.
+    const stableLeaderFlags = ["--tuning=election-timeout='10s'", "--tuning=lease='20s'"];
+    this.#startProcess("dev", "--sites=3", "--base-port=0", "--data-dir=data", ...stableLeaderFlags);
     const manifest: { nodes: { url: string }[] } = await waitUntil(async () => JSON.parse(await readFile(join(this.directory, "data/cluster.json"), "utf8")));
     this.urls = manifest.nodes.map(({ url }) => url);
   }
@@ -59,7 +61,7 @@ export class Cluster {
     const siteTables = sites.map(
       (site, index) => `[[sites]]\nname = "${site}"\nnodes = [{ name = "${site}", client-address = "${addresses[index]}", peer-address = "${addresses[sites.length + index]}" }]\n`,
     );
-    await writeFile(join(this.directory, "topology.toml"), `cluster-id = "typescript-test"\n${siteTables.join("")}`);
+    await writeFile(join(this.directory, "topology.toml"), `cluster-id = "typescript-test"\n[tuning]\nelection-timeout = "1s"\n${siteTables.join("")}`);
     await this.runBinary("init", "topology.toml");
     for (const name of clientNames) {
       await this.runBinary("token", "issue", name);
