@@ -180,3 +180,15 @@ func TestLazyReleaseOmitsUnknownShard(t *testing.T) {
 		t.Fatalf("X has %d locks of a transaction whose release was acknowledged, expected 0", len(locks))
 	}
 }
+
+func TestLazyReleaseAwaitedAtDeposedLeader(t *testing.T) {
+	s := newScenario(t, withLazyElimination)
+	handle := s.openHold()
+	s.partitionNode(nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP, nodeQ)
+	wait := s.abortHold(nodeA, handle)
+	if !s.runUntil(deadline, wait.IsDone) || wait.WaitForResponse().Err == nil {
+		t.Fatalf("the wait at the isolated leader has not failed after %s", deadline)
+	}
+	s.executeRequest(nodeP, protocol.Request{Kind: protocol.RequestAwaitRelease, Handle: handle})
+	s.beginRoot(nodeB).requireNoSkip()
+}

@@ -25,6 +25,7 @@ func listSkipMutants() []mutant {
 		newMutant("lazy-release-acknowledged-by-time",
 			replaceText("engine/activity/release.go", "p.isListed && len(p.waiters) == 0", "env.Clock.GetNow() >= p.releaseAt")),
 		newMutant("lazy-release-of-forgotten-transaction", disableCondition("engine/activity/release.go", "!r.env.Policy.ExpiresLocks")),
+		newMutant("lazy-release-awaited-at-deposed-leader", disableCondition("engine/activity/release.go", "p.leader != nil")),
 		newMutant("lazy-release-omits-unknown-shard",
 			insertAfter("engine/activity/release.go", "case !slices.ContainsFunc(t.GetFailures(), isAborted)", " || true")),
 	}

@@ -29,7 +29,9 @@ type pendingRelease struct {
 	isListed bool
 	shards   []ident.GroupID
 	waiters  []*releaseWaiter
-	timer    timer.Timer
+	// leader has received the last waiter's request. It is nil before the first.
+	leader *coordinator.Leader
+	timer  timer.Timer
 }
 
 // releaseWaiter is a RequestAwaitRelease that has no response yet. It implements Ticket.
@@ -120,7 +122,7 @@ func (r *Runtime) awaitRelease(leader *coordinator.Leader, request *protocol.Req
 		return nil
 	}
 	waiter := &releaseWaiter{pending: p, done: done}
-	p.waiters = append(p.waiters, waiter)
+	p.waiters, p.leader = append(p.waiters, waiter), leader
 	if len(p.waiters) == 1 {
 		// A query that overtakes its release would have to be repeated.
 		leader.FlushOutcomes()
@@ -162,6 +164,12 @@ func (p *pendingRelease) HandleTimer() {
 	env := p.runtime.env
 	if p.mayFinish() {
 		p.finishRelease(protocol.Response{Outcome: protocol.OutcomeAborted})
+		return
+	}
+	if !env.Policy.ExpiresLocks && p.leader != nil && p.leader.GetStepDownCause() != nil {
+		// The node may be cut off, and no release time would end the wait.
+		failure := txerror.New(txerror.Unavailable, "the coordinator's leader stepped down before the release of transaction %s", p.id)
+		p.finishRelease(protocol.Response{Err: failure})
 		return
 	}
 	for _, shard := range p.shards {
