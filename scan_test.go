@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,15 +29,19 @@ func collectRecords(records iter.Seq2[fencetx.Record, error]) (collected []fence
 }
 
 func scanInProcedure(ctx context.Context, client *fencetx.Client, prefix fencetx.Key) ([]fencetx.Record, error) {
-	var mutex sync.Mutex
-	var records []fencetx.Record
-	err := runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) (err error) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		records, err = collectRecords(tx.Scan(ctx, prefix))
+	// An abandoned attempt may still run after its repeat has returned.
+	var result atomic.Pointer[[]fencetx.Record]
+	err := runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
+		records, err := collectRecords(tx.Scan(ctx, prefix))
+		if err == nil {
+			result.Store(&records)
+		}
 		return err
 	}, fencetx.WithSnapshot())
-	return records, err
+	if err != nil {
+		return nil, err
+	}
+	return *result.Load(), nil
 }
 
 func putRecords(ctx context.Context, t *testing.T, client *fencetx.Client, records []fencetx.Record) {

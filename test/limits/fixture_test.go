@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 )
 
@@ -25,9 +26,8 @@ const (
 	clientSite, clientIndex = "site-04", 3
 	siteCount               = 4
 
-	caseTimeout   = 3 * time.Minute
-	pauseDuration = time.Second
-	retryDelay    = 20 * time.Millisecond
+	caseTimeout = 3 * time.Minute
+	retryDelay  = 20 * time.Millisecond
 	// maxWriteDuration bounds an unrelated write at targetSite, with -full.
 	maxWriteDuration = 5 * time.Second
 	// electionsPerFailover lets the paused node's shard and coordinator move away and back.
@@ -40,6 +40,20 @@ func scaleCount(count int) int {
 		return count
 	}
 	return count / 20
+}
+
+// getTuning returns the defaults with -full. Otherwise the machine may be busy, and elections would abort most attempts.
+func getTuning() config.Tuning {
+	if *isFull {
+		return config.Tuning{}
+	}
+	timeout := config.Duration{Duration: time.Second}
+	return config.Tuning{ElectionTimeout: timeout, Lease: timeout}
+}
+
+// getPauseDuration returns about three election timeouts.
+func getPauseDuration() time.Duration {
+	return max(time.Second, 3*getTuning().ElectionTimeout.Duration)
 }
 
 type fixture struct {
@@ -68,11 +82,14 @@ func (f *fixture) requireError(err, expected error) {
 }
 
 func startCluster(t *testing.T) *fixture {
+	if !*isFull {
+		t.Parallel()
+	}
 	f := &fixture{T: t}
 	ctx, cancel := context.WithTimeout(t.Context(), caseTimeout)
 	defer cancel()
 	var err error
-	f.cluster, err = devcluster.Start(ctx, devcluster.Options{DataDirectory: t.TempDir(), SiteCount: siteCount,
+	f.cluster, err = devcluster.Start(ctx, devcluster.Options{DataDirectory: t.TempDir(), SiteCount: siteCount, Tuning: getTuning(),
 		Environment: []string{nodeVariable + "=1", "GOMAXPROCS=2"}, OnExit: func(_ devcluster.Node, err error) { t.Error(err) }})
 	f.requireNoError(err)
 	t.Cleanup(func() {
@@ -190,7 +207,7 @@ func (f *fixture) runCase(name, prefix string, hasFailover bool, body func(*fixt
 
 func (f *fixture) pauseTarget() {
 	err := f.cluster.Signal(targetIndex, syscall.SIGSTOP)
-	time.Sleep(pauseDuration)
+	time.Sleep(getPauseDuration())
 	if err := errors.Join(err, f.cluster.Signal(targetIndex, syscall.SIGCONT)); err != nil {
 		f.Error(err)
 	}

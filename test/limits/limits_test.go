@@ -28,11 +28,19 @@ func TestTransactionsAtTheirLimits(t *testing.T) {
 	})
 }
 
+// getCallOptions lets a call with thousands of operations outlast a deadline, unless -full promises an idle machine.
+func getCallOptions() []fencetx.CallOption {
+	if *isFull {
+		return nil
+	}
+	return []fencetx.CallOption{fencetx.WithLongRunning()}
+}
+
 // callForRange calls procedure for the first count records of the case, in parts.
 func callForRange[Out any](ctx context.Context, f *fixture, tx *fencetx.Tx, procedure *fencetx.Procedure[recordRange, Out], count int) (outputs []Out, _ error) {
 	for first := 0; first < count; first += recordsPerCall {
 		records := recordRange{Prefix: f.prefix, First: first, Count: min(recordsPerCall, count-first)}
-		output, err := procedure.Call(ctx, tx, records.getKey(0), records)
+		output, err := procedure.Call(ctx, tx, records.getKey(0), records, getCallOptions()...)
 		if err != nil {
 			return nil, err
 		}
@@ -134,7 +142,7 @@ func checkNesting(f *fixture) {
 		return f.client.RunTransaction(f.ctx, func(ctx context.Context, tx *fencetx.Tx) error {
 			defer f.startFailover()
 			records := recordRange{Prefix: f.prefix, Count: count}
-			_, err := failChildren.Call(ctx, tx, records.getKey(0), records)
+			_, err := failChildren.Call(ctx, tx, records.getKey(0), records, getCallOptions()...)
 			return err
 		}, fencetx.WithIdempotent())
 	}
@@ -240,7 +248,7 @@ func checkOpenTransactions(f *fixture) {
 	}))
 	f.startFailover()
 	if *isFull {
-		time.Sleep(pauseDuration + sessions[0].GetDeadline())
+		time.Sleep(getPauseDuration() + sessions[0].GetDeadline())
 		ended := slices.DeleteFunc(slices.Clone(sessions), func(session *fencetx.Session) bool { return session.GetContext().Err() == nil })
 		if len(ended) > 0 {
 			f.Errorf("%d of %d transactions have ended early, the first with: %v", len(ended), len(sessions), context.Cause(ended[0].GetContext()))
