@@ -76,6 +76,7 @@ func NewCommand() *cobra.Command {
 	flags.DurationVar(&o.joinTimeout, "join-timeout", defaultJoinTimeout, "how long a generator waits for the run to start")
 	flags.IntVar(&o.recordsPerSite, "records-per-site", workload.StandardRecordsPerSite, "voyages (80%), berths and accounts at each site")
 	flags.IntVar(&o.storedBookingCount, "stored-bookings", 0, "past bookings to write before the load; any value, also 0, gives all bookings IDs in random order")
+	flags.IntVar(&o.feedConsumerCount, "feed-consumers", 0, "parallel consumers of the change feed (default 2 in the scenario faults, otherwise 0)")
 	flags.DurationVar(&o.timeout, "timeout", 5*time.Second, "time limit of one operation, with its retries")
 	flags.IntVar(&o.maxInFlight, "max-in-flight", 200_000, "operations in flight beyond which arrivals count as failed")
 	flags.Float64Var(&o.scale, "scale", 1, "factor on a scenario's number of open bookings")

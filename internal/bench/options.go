@@ -13,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/fleet"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
@@ -50,6 +51,7 @@ type options struct {
 	seed                               uint64
 	recordsPerSite                     int
 	storedBookingCount                 int
+	feedConsumerCount                  int
 	hasRandomIDs                       bool
 	maxInFlight                        int
 	fault, orphans                     string
@@ -70,6 +72,9 @@ type options struct {
 func (o *options) applyDefaults(isSet func(flag string) bool) {
 	if !isSet("scenario") && slices.Contains(listWorkloads(), o.workload) {
 		o.scenario = o.workload
+	}
+	if !isSet("feed-consumers") && o.scenario == scenarioFaults {
+		o.feedConsumerCount = faultConsumerCount
 	}
 	o.hasRandomIDs = isSet("stored-bookings")
 	o.workload = cmp.Or(o.workload, scenarios[o.scenario].workload, workloadMix)
@@ -133,6 +138,10 @@ func (o *options) validateFlags() error {
 		return fmt.Errorf("--stored-bookings %d is outside 0 to %d", o.storedBookingCount, archive.MaxBookingCount)
 	case o.storedBookingCount > 0 && o.replayPath != "":
 		return fmt.Errorf("--replay cannot be combined with --stored-bookings %d", o.storedBookingCount)
+	case o.feedConsumerCount < 0 || o.feedConsumerCount > changefeed.MaxPartitionCount:
+		return fmt.Errorf("--feed-consumers %d is outside 0 to %d", o.feedConsumerCount, changefeed.MaxPartitionCount)
+	case o.feedConsumerCount > 0 && (o.replayPath != "" || o.scenario == scenarioApplication):
+		return fmt.Errorf("--feed-consumers cannot be combined with --replay or --scenario %s", scenarioApplication)
 	case o.maxInFlight < 1:
 		return fmt.Errorf("--max-in-flight %d is below the minimum 1", o.maxInFlight)
 	case !slices.Contains(o.listFaults(), o.fault):

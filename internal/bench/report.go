@@ -53,6 +53,7 @@ type report struct {
 	Verification verification      `json:"verification"`
 	Details      *scenarioDetails  `json:"details,omitempty"`
 	Stored       *storeReport      `json:"stored,omitempty"`
+	Feed         *feedReport       `json:"feed,omitempty"`
 	Idle         *idleReport       `json:"idle,omitempty"`
 	Timeline     []timelineRow     `json:"timeline"`
 	attribution
@@ -251,6 +252,9 @@ func (r *report) formatText() string {
 		r.IsVerified, checked.BookingCount, checked.WindowCount, checked.CounterCount, checked.Duration, checked.ResolvedCount)
 	for _, discrepancy := range checked.Discrepancies {
 		text.addLine("discrepancy\t%s", discrepancy)
+	}
+	if r.Feed != nil {
+		r.Feed.addLines(&text)
 	}
 	if r.Stored != nil {
 		r.Stored.addLines(&text)

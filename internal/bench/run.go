@@ -65,17 +65,19 @@ type run struct {
 	standard *workload.Standard
 	replay   *replay.Replay
 
-	ledger   *ledger.Ledger
-	recorder *measure.Recorder
-	driver   *driver.Driver
-	report   report
+	ledger    *ledger.Ledger
+	recorder  *measure.Recorder
+	driver    *driver.Driver
+	consumers *feedConsumers
+	report    report
 }
 
 // runBenchmark returns a report whenever the load has run to its end, also together with an error.
 func runBenchmark(ctx context.Context, o *options, progress io.Writer) (_ *report, err error) {
 	r := &run{options: o, progress: log.New(progress, "", 0), partition: fleet.Partition{Count: 1}}
 	defer func() { err = errors.Join(err, r.releaseResources(ctx.Err() != nil)) }()
-	for _, step := range []func(context.Context) error{r.readReplay, r.createHistory, r.connectCluster, r.planWorkload, r.storeBookings, r.loadInventory, r.reserveMemory, r.acceptGenerators, r.runLoad} {
+	for _, step := range []func(context.Context) error{r.readReplay, r.createHistory, r.connectCluster, r.planWorkload, r.storeBookings, r.loadInventory,
+		r.reserveMemory, r.acceptGenerators, r.startConsumers, r.runLoad} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -337,7 +339,9 @@ func (r *run) verifyState(ctx context.Context) error {
 	verification := &r.report.Verification
 	r.ledger.BookingReaders = r.listBookingReaders()
 	resolvedCount, err := r.driver.ResolveOutcomes(ctx)
-	if verification.ResolvedCount += resolvedCount; err == nil {
+	verification.ResolvedCount += resolvedCount
+	err = errors.Join(err, r.finishConsumers())
+	if err == nil {
 		verification.Verdict, err = r.ledger.Verify(ctx, r.clients, r.history)
 	}
 	if err == nil {
@@ -360,6 +364,7 @@ func (r *run) verifyState(ctx context.Context) error {
 
 // releaseResources also reports the local nodes that ended unexpectedly, and then keeps their logs.
 func (r *run) releaseResources(isInterrupted bool) (err error) {
+	r.cancelConsumers()
 	if r.primary != nil {
 		r.primary.Close()
 	}

@@ -105,6 +105,8 @@ func (c *checker) addEntry(line int, entry *history.Entry) error {
 		return nil
 	case history.OperationView:
 		return c.addProbeEntry(line, entry)
+	case history.OperationChanges:
+		return c.addPage(line, entry)
 	case history.OperationInitial:
 		return c.addInitialState(op, entry)
 	case history.OperationFinal:

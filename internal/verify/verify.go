@@ -76,6 +76,8 @@ type Report struct {
 	GroupCount     int `json:"groups"`
 	AmendmentCount int `json:"amendments"`
 	ExpiryCount    int `json:"expiries"`
+	// ChangeCount counts the changes that the consumers of the feed received.
+	ChangeCount int `json:"feed_changes"`
 
 	ProbeTransactionCount int `json:"probe_transactions"`
 	ViewCount             int `json:"views"`
@@ -106,6 +108,7 @@ type checker struct {
 	clockFaults     []interval
 	groups          map[int]*lifecycleGroup
 	wallClockFaults []history.Entry
+	feed            feed
 	// holdsByWindow is nil until indexHolds.
 	holdsByWindow map[recordID][]*operation
 }
@@ -157,6 +160,7 @@ func Check(ctx context.Context, reader io.Reader) (*Report, error) {
 	if err := c.checkLifecycles(); err != nil {
 		return nil, err
 	}
+	c.checkFeed()
 	// A violation stands in a history that was cut short, but its absence does not.
 	if err := c.checkCompleteness(); err != nil && c.report.ViolationCount == 0 {
 		return nil, fmt.Errorf("the history is incomplete, as after an interrupted run: %w", err)
@@ -185,15 +189,15 @@ func (c *checker) checkCompleteness() error {
 			return fmt.Errorf("it has no final state of probe %d", number)
 		}
 	}
-	return nil
+	return c.feed.checkCompleteness()
 }
 
 // FormatText returns the report as lines of text.
 func (r *Report) FormatText() string {
 	lines := []string{
 		fmt.Sprintf("verified: %t, %d operations and %d fault events in %.1f s", r.IsVerified, r.OperationCount, r.FaultCount, r.Duration),
-		fmt.Sprintf("freight: %d commits (%d without a timestamp), %d quotes, %d rejections, %d windows unchecked",
-			r.CommitCount, r.UntimedCommitCount, r.QuoteCount, r.RejectionCount, r.UncheckedWindowCount),
+		fmt.Sprintf("freight: %d commits (%d without a timestamp), %d quotes, %d rejections, %d windows unchecked, %d feed changes",
+			r.CommitCount, r.UntimedCommitCount, r.QuoteCount, r.RejectionCount, r.UncheckedWindowCount, r.ChangeCount),
 		"probes: none, so the views of procedures and the cleanup bound are unchecked; `bench --scenario faults` records them",
 	}
 	if r.ProbeTransactionCount > 0 {

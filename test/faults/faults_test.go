@@ -128,8 +128,8 @@ func checkHistory(t *testing.T, path string) {
 	stdout, _ := runCommand(t, 0, "verify", "--json", path)
 	var report verify.Report
 	checkNoError(t, json.Unmarshal(stdout, &report))
-	if t.Log(report.FormatText()); !report.IsVerified || min(report.CommitCount, report.QuoteCount, report.RejectionCount, report.AbortedViewCount, report.RefusalCount) == 0 {
-		t.Error("expected a verified history with commits, quotes, rejections, views of aborted activities and refused operations")
+	if t.Log(report.FormatText()); !report.IsVerified || min(report.CommitCount, report.QuoteCount, report.RejectionCount, report.AbortedViewCount, report.RefusalCount, report.ChangeCount) == 0 {
+		t.Error("expected a verified history with commits, quotes, rejections, views of aborted activities, refused operations and changes")
 	}
 	if min(report.AmendmentCount, report.ExpiryCount) == 0 {
 		t.Error("expected amendments and expired reservations")

@@ -92,6 +92,7 @@ type Entry struct {
 	IsClockFault bool            `json:"is_clock_fault,omitempty"`
 	Stored       []StoredBooking `json:"stored,omitempty"`
 	Probe        *Probe          `json:"probe,omitempty"`
+	Page         *Page           `json:"page,omitempty"`
 
 	// Group, if not 0, numbers a few bookings that have records of their own. Its OperationFinal is like OperationGetBooking.
 	Group       int           `json:"group,omitempty"`

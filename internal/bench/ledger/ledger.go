@@ -42,6 +42,8 @@ type Ledger struct {
 
 	source  workload.Workload
 	entries []atomic.Uint32
+	// feedStatuses, unless nil, has the status of each ID's last change, at the index of its first booking.
+	feedStatuses []atomic.Uint32
 	// latestTimestamp is the highest acknowledged commit timestamp.
 	latestTimestamp atomic.Int64
 	// baseQuantities has each record's quantity with none of the workload's bookings in effect.

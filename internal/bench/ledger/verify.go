@@ -64,6 +64,7 @@ func (l *Ledger) verifyBookings(ctx context.Context, work batch, expectedQuantit
 		booking := builder.BuildBooking(index)
 		expected := l.getExpectedStatus(index, booking.ID)
 		l.checkStoredBooking(index, booking, stored, expected)
+		l.checkChanges(booking.ID, stored.Status)
 		if expected == freight.StatusCommitted {
 			l.addDebits(expectedQuantities, index, &content, -1)
 		}

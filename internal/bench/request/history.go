@@ -67,3 +67,11 @@ func DescribeError(err error) *history.Error {
 	failure := txerror.Convert(err)
 	return &history.Error{Code: failure.Code.String(), Reason: failure.Reason, Message: failure.Message}
 }
+
+// DescribeChanges returns changes in the form of a history.
+func DescribeChanges(changes []freight.Change) []history.Change {
+	return container.ConvertSlice(changes, func(change freight.Change) history.Change {
+		return history.Change{Booking: *DescribeBooking(change.Booking), Status: change.Status.String(), Berths: describeWindows(change.Berths),
+			Revision: change.Revision, Timestamp: int64(change.Timestamp)}
+	})
+}
