@@ -1,12 +1,9 @@
 package fencetx
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -84,44 +81,33 @@ func (p *FeedPage) formatCursor(position changefeed.Position) Cursor {
 //
 // A consumer that stores the page's Cursor atomically with its effects handles each event exactly once.
 func (c *Client) ReadFeed(ctx context.Context, request FeedRequest, topics ...string) (FeedPage, error) {
-	filter := changefeed.Filter{Topics: slices.Compact(slices.Sorted(slices.Values(topics))),
-		Partition: request.Partition, PartitionCount: request.PartitionCount}
-	query := changefeed.Query{Filter: filter, Cursor: string(request.Cursor), After: clock.Timestamp(request.After),
-		Limit: request.Limit, Wait: request.Wait}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		// The empty page must arrive before the deadline.
-		query.Wait = min(query.Wait, max(time.Until(deadline)-time.Second, 0))
-	}
-	response, err := c.sendQuery(ctx, protocol.Request{Kind: protocol.RequestReadFeed, Arguments: query.Encode()})
+	query := changefeed.Query{Filter: changefeed.NewFilter(topics, request.Partition, request.PartitionCount),
+		Cursor: string(request.Cursor), After: clock.Timestamp(request.After), Limit: request.Limit, Wait: request.Wait}
+	response, err := c.sendQuery(ctx, query.NewRequest(ctx))
 	if err != nil {
 		return FeedPage{}, err
 	}
-	return decodeFeedPage(response.Result, filter)
+	r := wire.Reader{Data: response.Result}
+	encoded := changefeed.ReadPage(&r)
+	if r.Err != nil {
+		return FeedPage{}, txerror.New(CodeInternal, "a feed page of %d bytes is malformed", len(response.Result))
+	}
+	return decodeFeedPage(&encoded, query.Filter), nil
 }
 
-func decodeFeedPage(data []byte, filter changefeed.Filter) (FeedPage, error) {
-	r := wire.Reader{Data: data}
-	encoded := changefeed.ReadPage(&r)
+func decodeFeedPage(encoded *changefeed.Page, filter changefeed.Filter) FeedPage {
 	page := FeedPage{HasMore: encoded.HasMore, instance: encoded.Instance, filter: filter}
 	page.Cursor = page.formatCursor(encoded.Next)
 	var topic string
-	for r.Data = encoded.Changes; r.HasMore(); {
-		coordinator := protocol.GetGroup(&r)
-		change := changefeed.ReadChange(&r)
-		events, eventReader := make([]Event, change.CountEvents()), wire.Reader{Data: change.Events}
-		for index := range events {
-			event := changefeed.ReadEvent(&eventReader)
+	for coordinator, change := range encoded.IterateChanges() {
+		decoded := Change{Timestamp: Timestamp(change.Timestamp), Time: change.GetTime(), coordinator: coordinator}
+		for event := range change.IterateEvents() {
 			if topic != string(event.Topic) {
 				topic = string(event.Topic)
 			}
-			events[index] = Event{Topic: topic, Key: string(event.Key), Value: event.Value}
+			decoded.Events = append(decoded.Events, Event{Topic: topic, Key: string(event.Key), Value: event.Value})
 		}
-		r.Err = cmp.Or(r.Err, eventReader.Err)
-		page.Changes = append(page.Changes, Change{Timestamp: Timestamp(change.Timestamp), Time: time.UnixMilli(change.UnixMilliseconds),
-			Events: events, coordinator: coordinator})
+		page.Changes = append(page.Changes, decoded)
 	}
-	if r.Err != nil {
-		return FeedPage{}, txerror.New(CodeInternal, "a feed page of %d bytes is malformed", len(data))
-	}
-	return page, nil
+	return page
 }

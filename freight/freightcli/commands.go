@@ -35,7 +35,7 @@ const statusPrefix = "BOOKING_STATUS_"
 // NewCommands returns the freight commands.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{newLoadCommand(), newBookCommand(), newAmendCommand(), newReserveCommand(), newConfirmCommand(),
-		newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newExportCommand()}
+		newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newChangesCommand(), newExportCommand()}
 }
 
 // serviceMethod is a method expression of freightv1.FreightServiceClient.

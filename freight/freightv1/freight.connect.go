@@ -61,6 +61,9 @@ const (
 	// FreightServiceAdjustInventoryProcedure is the fully-qualified name of the FreightService's
 	// AdjustInventory RPC.
 	FreightServiceAdjustInventoryProcedure = "/fencetx.freight.v1.FreightService/AdjustInventory"
+	// FreightServiceReadChangesProcedure is the fully-qualified name of the FreightService's
+	// ReadChanges RPC.
+	FreightServiceReadChangesProcedure = "/fencetx.freight.v1.FreightService/ReadChanges"
 )
 
 // FreightServiceClient is a client for the fencetx.freight.v1.FreightService service.
@@ -91,6 +94,9 @@ type FreightServiceClient interface {
 	AbortHold(context.Context, *connect.Request[AbortHoldRequest]) (*connect.Response[AbortHoldResponse], error)
 	// AdjustInventory creates records or adds signed amounts atomically, at most once for an ID.
 	AdjustInventory(context.Context, *connect.Request[AdjustInventoryRequest]) (*connect.Response[AdjustInventoryResponse], error)
+	// ReadChanges returns the next changes of bookings, in commit order. A bad cursor is invalid_argument, with the
+	// reason cursor_expired or cursor_invalid.
+	ReadChanges(context.Context, *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error)
 }
 
 // NewFreightServiceClient constructs a client for the fencetx.freight.v1.FreightService service. By
@@ -176,6 +182,12 @@ func NewFreightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(freightServiceMethods.ByName("AdjustInventory")),
 			connect.WithClientOptions(opts...),
 		),
+		readChanges: connect.NewClient[ReadChangesRequest, ReadChangesResponse](
+			httpClient,
+			baseURL+FreightServiceReadChangesProcedure,
+			connect.WithSchema(freightServiceMethods.ByName("ReadChanges")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -193,6 +205,7 @@ type freightServiceClient struct {
 	commitHold      *connect.Client[CommitHoldRequest, CommitHoldResponse]
 	abortHold       *connect.Client[AbortHoldRequest, AbortHoldResponse]
 	adjustInventory *connect.Client[AdjustInventoryRequest, AdjustInventoryResponse]
+	readChanges     *connect.Client[ReadChangesRequest, ReadChangesResponse]
 }
 
 // Book calls fencetx.freight.v1.FreightService.Book.
@@ -255,6 +268,11 @@ func (c *freightServiceClient) AdjustInventory(ctx context.Context, req *connect
 	return c.adjustInventory.CallUnary(ctx, req)
 }
 
+// ReadChanges calls fencetx.freight.v1.FreightService.ReadChanges.
+func (c *freightServiceClient) ReadChanges(ctx context.Context, req *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error) {
+	return c.readChanges.CallUnary(ctx, req)
+}
+
 // FreightServiceHandler is an implementation of the fencetx.freight.v1.FreightService service.
 type FreightServiceHandler interface {
 	// Book commits or rejects a booking. Either is final for the ID, and a repeat returns its current status.
@@ -283,6 +301,9 @@ type FreightServiceHandler interface {
 	AbortHold(context.Context, *connect.Request[AbortHoldRequest]) (*connect.Response[AbortHoldResponse], error)
 	// AdjustInventory creates records or adds signed amounts atomically, at most once for an ID.
 	AdjustInventory(context.Context, *connect.Request[AdjustInventoryRequest]) (*connect.Response[AdjustInventoryResponse], error)
+	// ReadChanges returns the next changes of bookings, in commit order. A bad cursor is invalid_argument, with the
+	// reason cursor_expired or cursor_invalid.
+	ReadChanges(context.Context, *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error)
 }
 
 // NewFreightServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -364,6 +385,12 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 		connect.WithSchema(freightServiceMethods.ByName("AdjustInventory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	freightServiceReadChangesHandler := connect.NewUnaryHandler(
+		FreightServiceReadChangesProcedure,
+		svc.ReadChanges,
+		connect.WithSchema(freightServiceMethods.ByName("ReadChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fencetx.freight.v1.FreightService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case FreightServiceBookProcedure:
@@ -390,6 +417,8 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 			freightServiceAbortHoldHandler.ServeHTTP(w, r)
 		case FreightServiceAdjustInventoryProcedure:
 			freightServiceAdjustInventoryHandler.ServeHTTP(w, r)
+		case FreightServiceReadChangesProcedure:
+			freightServiceReadChangesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -445,4 +474,8 @@ func (UnimplementedFreightServiceHandler) AbortHold(context.Context, *connect.Re
 
 func (UnimplementedFreightServiceHandler) AdjustInventory(context.Context, *connect.Request[AdjustInventoryRequest]) (*connect.Response[AdjustInventoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.AdjustInventory is not implemented"))
+}
+
+func (UnimplementedFreightServiceHandler) ReadChanges(context.Context, *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.ReadChanges is not implemented"))
 }

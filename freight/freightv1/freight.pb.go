@@ -2331,6 +2331,271 @@ func (x *AdjustInventoryResponse) GetIsRepeat() bool {
 	return false
 }
 
+type ReadChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cursor of the previous page. Without one, the page starts after after_timestamp, or else at the oldest retained change.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Bounds the changes of the page, but a transaction is never split. The default is 1,000, and the cap 10,000.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// How long to wait for a change before an empty page. The cap is 60,000.
+	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Selects the bookings whose IDs hash to this partition, from 0, of partition_count, which is at most 256.
+	Partition      uint32 `protobuf:"varint,4,opt,name=partition,proto3" json:"partition,omitempty"`
+	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// Without a cursor, omits the commits up to this timestamp.
+	AfterTimestamp int64 `protobuf:"varint,6,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadChangesRequest) Reset() {
+	*x = ReadChangesRequest{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesRequest) ProtoMessage() {}
+
+func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
+func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ReadChangesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadChangesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetAfterTimestamp() int64 {
+	if x != nil {
+		return x.AfterTimestamp
+	}
+	return 0
+}
+
+type ReadChangesResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*BookingChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Continues after this page. It advances also if the page is empty.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// False if the feed up to cursor has every commit that was acknowledged before the request.
+	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesResponse) Reset() {
+	*x = ReadChangesResponse{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesResponse) ProtoMessage() {}
+
+func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
+func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ReadChangesResponse) GetChanges() []*BookingChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ReadChangesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadChangesResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+// BookingChange is the state of a booking after one committed step. A rejection or a repeat is no change.
+type BookingChange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	BookingId string                 `protobuf:"bytes,1,opt,name=booking_id,json=bookingId,proto3" json:"booking_id,omitempty"`
+	// COMMITTED, CANCELLED, RESERVED or EXPIRED.
+	Status  BookingStatus `protobuf:"varint,2,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
+	Booking *Booking      `protobuf:"bytes,3,opt,name=booking,proto3" json:"booking,omitempty"`
+	// The windows that this step took. A confirmation has none, and keeps those of the previous change.
+	Berths          []*BerthWindow `protobuf:"bytes,4,rep,name=berths,proto3" json:"berths,omitempty"`
+	CommitTimestamp int64          `protobuf:"varint,5,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// The wall clock of the transaction's coordinator. Unlike commit_timestamp, it may decrease along the feed.
+	CommitTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// The number of amendments.
+	Revision  int64                  `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// 0 for the first change of each transaction.
+	IndexInTransaction uint32 `protobuf:"varint,9,opt,name=index_in_transaction,json=indexInTransaction,proto3" json:"index_in_transaction,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *BookingChange) Reset() {
+	*x = BookingChange{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookingChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookingChange) ProtoMessage() {}
+
+func (x *BookingChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookingChange.ProtoReflect.Descriptor instead.
+func (*BookingChange) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *BookingChange) GetBookingId() string {
+	if x != nil {
+		return x.BookingId
+	}
+	return ""
+}
+
+func (x *BookingChange) GetStatus() BookingStatus {
+	if x != nil {
+		return x.Status
+	}
+	return BookingStatus_BOOKING_STATUS_UNSPECIFIED
+}
+
+func (x *BookingChange) GetBooking() *Booking {
+	if x != nil {
+		return x.Booking
+	}
+	return nil
+}
+
+func (x *BookingChange) GetBerths() []*BerthWindow {
+	if x != nil {
+		return x.Berths
+	}
+	return nil
+}
+
+func (x *BookingChange) GetCommitTimestamp() int64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *BookingChange) GetCommitTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
+func (x *BookingChange) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *BookingChange) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *BookingChange) GetIndexInTransaction() uint32 {
+	if x != nil {
+		return x.IndexInTransaction
+	}
+	return 0
+}
+
 var File_fencetx_freight_v1_freight_proto protoreflect.FileDescriptor
 
 const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
@@ -2493,7 +2758,31 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x03R\x0fcommitTimestamp\x12;\n" +
 	"\trejection\x18\x04 \x01(\v2\x1d.fencetx.freight.v1.RejectionR\trejection\x12\x1b\n" +
-	"\tis_repeat\x18\x05 \x01(\bR\bisRepeat*\xf6\x01\n" +
+	"\tis_repeat\x18\x05 \x01(\bR\bisRepeat\"\xcb\x01\n" +
+	"\x12ReadChangesRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x1c\n" +
+	"\tpartition\x18\x04 \x01(\rR\tpartition\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12'\n" +
+	"\x0fafter_timestamp\x18\x06 \x01(\x03R\x0eafterTimestamp\"\x85\x01\n" +
+	"\x13ReadChangesResponse\x12;\n" +
+	"\achanges\x18\x01 \x03(\v2!.fencetx.freight.v1.BookingChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xca\x03\n" +
+	"\rBookingChange\x12\x1d\n" +
+	"\n" +
+	"booking_id\x18\x01 \x01(\tR\tbookingId\x129\n" +
+	"\x06status\x18\x02 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x125\n" +
+	"\abooking\x18\x03 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\x127\n" +
+	"\x06berths\x18\x04 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\x12)\n" +
+	"\x10commit_timestamp\x18\x05 \x01(\x03R\x0fcommitTimestamp\x12;\n" +
+	"\vcommit_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"commitTime\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x03R\brevision\x129\n" +
+	"\n" +
+	"expires_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x120\n" +
+	"\x14index_in_transaction\x18\t \x01(\rR\x12indexInTransaction*\xf6\x01\n" +
 	"\rBookingStatus\x12\x1e\n" +
 	"\x1aBOOKING_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18BOOKING_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
@@ -2508,7 +2797,7 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\x18REJECTION_CAUSE_SOLD_OUT\x10\x01\x12&\n" +
 	"\"REJECTION_CAUSE_INSUFFICIENT_FUNDS\x10\x02\x12 \n" +
 	"\x1cREJECTION_CAUSE_BERTHS_TAKEN\x10\x03\x12!\n" +
-	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x042\x95\b\n" +
+	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x042\xf5\b\n" +
 	"\x0eFreightService\x12I\n" +
 	"\x04Book\x12\x1f.fencetx.freight.v1.BookRequest\x1a .fencetx.freight.v1.BookResponse\x12[\n" +
 	"\n" +
@@ -2523,7 +2812,8 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\n" +
 	"CommitHold\x12%.fencetx.freight.v1.CommitHoldRequest\x1a&.fencetx.freight.v1.CommitHoldResponse\x12X\n" +
 	"\tAbortHold\x12$.fencetx.freight.v1.AbortHoldRequest\x1a%.fencetx.freight.v1.AbortHoldResponse\x12j\n" +
-	"\x0fAdjustInventory\x12*.fencetx.freight.v1.AdjustInventoryRequest\x1a+.fencetx.freight.v1.AdjustInventoryResponseB7Z5github.com/galloway-freight/fencetx/freight/freightv1b\x06proto3"
+	"\x0fAdjustInventory\x12*.fencetx.freight.v1.AdjustInventoryRequest\x1a+.fencetx.freight.v1.AdjustInventoryResponse\x12^\n" +
+	"\vReadChanges\x12&.fencetx.freight.v1.ReadChangesRequest\x1a'.fencetx.freight.v1.ReadChangesResponseB7Z5github.com/galloway-freight/fencetx/freight/freightv1b\x06proto3"
 
 var (
 	file_fencetx_freight_v1_freight_proto_rawDescOnce sync.Once
@@ -2538,7 +2828,7 @@ func file_fencetx_freight_v1_freight_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_freight_v1_freight_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(BookingStatus)(0),              // 0: fencetx.freight.v1.BookingStatus
 	(RejectionCause)(0),             // 1: fencetx.freight.v1.RejectionCause
@@ -2577,15 +2867,18 @@ var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(*InventoryChange)(nil),         // 34: fencetx.freight.v1.InventoryChange
 	(*AdjustInventoryRequest)(nil),  // 35: fencetx.freight.v1.AdjustInventoryRequest
 	(*AdjustInventoryResponse)(nil), // 36: fencetx.freight.v1.AdjustInventoryResponse
-	nil,                             // 37: fencetx.freight.v1.Booking.MetadataEntry
-	(*timestamppb.Timestamp)(nil),   // 38: google.protobuf.Timestamp
+	(*ReadChangesRequest)(nil),      // 37: fencetx.freight.v1.ReadChangesRequest
+	(*ReadChangesResponse)(nil),     // 38: fencetx.freight.v1.ReadChangesResponse
+	(*BookingChange)(nil),           // 39: fencetx.freight.v1.BookingChange
+	nil,                             // 40: fencetx.freight.v1.Booking.MetadataEntry
+	(*timestamppb.Timestamp)(nil),   // 41: google.protobuf.Timestamp
 }
 var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	1,  // 0: fencetx.freight.v1.Rejection.cause:type_name -> fencetx.freight.v1.RejectionCause
 	4,  // 1: fencetx.freight.v1.Booking.slots:type_name -> fencetx.freight.v1.SlotRequest
 	5,  // 2: fencetx.freight.v1.Booking.berths:type_name -> fencetx.freight.v1.BerthRequest
 	7,  // 3: fencetx.freight.v1.Booking.payment:type_name -> fencetx.freight.v1.Payment
-	37, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
+	40, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
 	6,  // 5: fencetx.freight.v1.BerthRequest.choices:type_name -> fencetx.freight.v1.BerthWindow
 	3,  // 6: fencetx.freight.v1.BookRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 7: fencetx.freight.v1.BookResponse.status:type_name -> fencetx.freight.v1.BookingStatus
@@ -2594,7 +2887,7 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	0,  // 10: fencetx.freight.v1.GetBookingResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	6,  // 11: fencetx.freight.v1.GetBookingResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
 	3,  // 12: fencetx.freight.v1.GetBookingResponse.booking:type_name -> fencetx.freight.v1.Booking
-	38, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
+	41, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
 	3,  // 14: fencetx.freight.v1.AmendRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 15: fencetx.freight.v1.AmendResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	6,  // 16: fencetx.freight.v1.AmendResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
@@ -2603,7 +2896,7 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	0,  // 19: fencetx.freight.v1.ReserveResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	6,  // 20: fencetx.freight.v1.ReserveResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
 	2,  // 21: fencetx.freight.v1.ReserveResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	38, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
+	41, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 23: fencetx.freight.v1.ConfirmResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	0,  // 24: fencetx.freight.v1.CancelResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	20, // 25: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
@@ -2624,35 +2917,43 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	34, // 40: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
 	0,  // 41: fencetx.freight.v1.AdjustInventoryResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	2,  // 42: fencetx.freight.v1.AdjustInventoryResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	8,  // 43: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
-	10, // 44: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
-	18, // 45: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
-	12, // 46: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
-	14, // 47: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
-	16, // 48: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
-	23, // 49: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
-	25, // 50: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
-	27, // 51: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
-	30, // 52: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
-	32, // 53: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
-	35, // 54: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
-	9,  // 55: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
-	11, // 56: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
-	19, // 57: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
-	13, // 58: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
-	15, // 59: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
-	17, // 60: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
-	24, // 61: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
-	26, // 62: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
-	28, // 63: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
-	31, // 64: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
-	33, // 65: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
-	36, // 66: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
-	55, // [55:67] is the sub-list for method output_type
-	43, // [43:55] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	39, // 43: fencetx.freight.v1.ReadChangesResponse.changes:type_name -> fencetx.freight.v1.BookingChange
+	0,  // 44: fencetx.freight.v1.BookingChange.status:type_name -> fencetx.freight.v1.BookingStatus
+	3,  // 45: fencetx.freight.v1.BookingChange.booking:type_name -> fencetx.freight.v1.Booking
+	6,  // 46: fencetx.freight.v1.BookingChange.berths:type_name -> fencetx.freight.v1.BerthWindow
+	41, // 47: fencetx.freight.v1.BookingChange.commit_time:type_name -> google.protobuf.Timestamp
+	41, // 48: fencetx.freight.v1.BookingChange.expires_at:type_name -> google.protobuf.Timestamp
+	8,  // 49: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
+	10, // 50: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
+	18, // 51: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
+	12, // 52: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
+	14, // 53: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
+	16, // 54: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
+	23, // 55: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
+	25, // 56: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
+	27, // 57: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
+	30, // 58: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
+	32, // 59: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
+	35, // 60: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
+	37, // 61: fencetx.freight.v1.FreightService.ReadChanges:input_type -> fencetx.freight.v1.ReadChangesRequest
+	9,  // 62: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
+	11, // 63: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
+	19, // 64: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
+	13, // 65: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
+	15, // 66: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
+	17, // 67: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
+	24, // 68: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
+	26, // 69: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
+	28, // 70: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
+	31, // 71: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
+	33, // 72: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
+	36, // 73: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
+	38, // 74: fencetx.freight.v1.FreightService.ReadChanges:output_type -> fencetx.freight.v1.ReadChangesResponse
+	62, // [62:75] is the sub-list for method output_type
+	49, // [49:62] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_freight_v1_freight_proto_init() }
@@ -2669,7 +2970,7 @@ func file_fencetx_freight_v1_freight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_freight_v1_freight_proto_rawDesc), len(file_fencetx_freight_v1_freight_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

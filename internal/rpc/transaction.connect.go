@@ -66,6 +66,11 @@ const (
 	// TransactionServiceRenewProcedure is the fully-qualified name of the TransactionService's Renew
 	// RPC.
 	TransactionServiceRenewProcedure = "/fencetx.v1.TransactionService/Renew"
+	// TransactionServiceEmitProcedure is the fully-qualified name of the TransactionService's Emit RPC.
+	TransactionServiceEmitProcedure = "/fencetx.v1.TransactionService/Emit"
+	// TransactionServiceReadFeedProcedure is the fully-qualified name of the TransactionService's
+	// ReadFeed RPC.
+	TransactionServiceReadFeedProcedure = "/fencetx.v1.TransactionService/ReadFeed"
 )
 
 // TransactionServiceClient is a client for the fencetx.v1.TransactionService service.
@@ -96,6 +101,10 @@ type TransactionServiceClient interface {
 	GetOutcome(context.Context, *connect.Request[GetOutcomeRequest]) (*connect.Response[GetOutcomeResponse], error)
 	// Renew extends the deadlines of open transactions.
 	Renew(context.Context, *connect.Request[RenewRequest]) (*connect.Response[RenewResponse], error)
+	// Emit adds an event, which enters the change feed if the handle and all its ancestors commit.
+	Emit(context.Context, *connect.Request[EmitRequest]) (*connect.Response[EmitResponse], error)
+	// ReadFeed returns the next committed transactions that have events, in commit order.
+	ReadFeed(context.Context, *connect.Request[ReadFeedRequest]) (*connect.Response[ReadFeedResponse], error)
 }
 
 // NewTransactionServiceClient constructs a client for the fencetx.v1.TransactionService service. By
@@ -187,6 +196,18 @@ func NewTransactionServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(transactionServiceMethods.ByName("Renew")),
 			connect.WithClientOptions(opts...),
 		),
+		emit: connect.NewClient[EmitRequest, EmitResponse](
+			httpClient,
+			baseURL+TransactionServiceEmitProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("Emit")),
+			connect.WithClientOptions(opts...),
+		),
+		readFeed: connect.NewClient[ReadFeedRequest, ReadFeedResponse](
+			httpClient,
+			baseURL+TransactionServiceReadFeedProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("ReadFeed")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -205,6 +226,8 @@ type transactionServiceClient struct {
 	abort           *connect.Client[AbortRequest, AbortResponse]
 	getOutcome      *connect.Client[GetOutcomeRequest, GetOutcomeResponse]
 	renew           *connect.Client[RenewRequest, RenewResponse]
+	emit            *connect.Client[EmitRequest, EmitResponse]
+	readFeed        *connect.Client[ReadFeedRequest, ReadFeedResponse]
 }
 
 // DescribeCluster calls fencetx.v1.TransactionService.DescribeCluster.
@@ -272,6 +295,16 @@ func (c *transactionServiceClient) Renew(ctx context.Context, req *connect.Reque
 	return c.renew.CallUnary(ctx, req)
 }
 
+// Emit calls fencetx.v1.TransactionService.Emit.
+func (c *transactionServiceClient) Emit(ctx context.Context, req *connect.Request[EmitRequest]) (*connect.Response[EmitResponse], error) {
+	return c.emit.CallUnary(ctx, req)
+}
+
+// ReadFeed calls fencetx.v1.TransactionService.ReadFeed.
+func (c *transactionServiceClient) ReadFeed(ctx context.Context, req *connect.Request[ReadFeedRequest]) (*connect.Response[ReadFeedResponse], error) {
+	return c.readFeed.CallUnary(ctx, req)
+}
+
 // TransactionServiceHandler is an implementation of the fencetx.v1.TransactionService service.
 type TransactionServiceHandler interface {
 	// DescribeCluster lists the sites and nodes.
@@ -300,6 +333,10 @@ type TransactionServiceHandler interface {
 	GetOutcome(context.Context, *connect.Request[GetOutcomeRequest]) (*connect.Response[GetOutcomeResponse], error)
 	// Renew extends the deadlines of open transactions.
 	Renew(context.Context, *connect.Request[RenewRequest]) (*connect.Response[RenewResponse], error)
+	// Emit adds an event, which enters the change feed if the handle and all its ancestors commit.
+	Emit(context.Context, *connect.Request[EmitRequest]) (*connect.Response[EmitResponse], error)
+	// ReadFeed returns the next committed transactions that have events, in commit order.
+	ReadFeed(context.Context, *connect.Request[ReadFeedRequest]) (*connect.Response[ReadFeedResponse], error)
 }
 
 // NewTransactionServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -387,6 +424,18 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 		connect.WithSchema(transactionServiceMethods.ByName("Renew")),
 		connect.WithHandlerOptions(opts...),
 	)
+	transactionServiceEmitHandler := connect.NewUnaryHandler(
+		TransactionServiceEmitProcedure,
+		svc.Emit,
+		connect.WithSchema(transactionServiceMethods.ByName("Emit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	transactionServiceReadFeedHandler := connect.NewUnaryHandler(
+		TransactionServiceReadFeedProcedure,
+		svc.ReadFeed,
+		connect.WithSchema(transactionServiceMethods.ByName("ReadFeed")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fencetx.v1.TransactionService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TransactionServiceDescribeClusterProcedure:
@@ -415,6 +464,10 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 			transactionServiceGetOutcomeHandler.ServeHTTP(w, r)
 		case TransactionServiceRenewProcedure:
 			transactionServiceRenewHandler.ServeHTTP(w, r)
+		case TransactionServiceEmitProcedure:
+			transactionServiceEmitHandler.ServeHTTP(w, r)
+		case TransactionServiceReadFeedProcedure:
+			transactionServiceReadFeedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -474,4 +527,12 @@ func (UnimplementedTransactionServiceHandler) GetOutcome(context.Context, *conne
 
 func (UnimplementedTransactionServiceHandler) Renew(context.Context, *connect.Request[RenewRequest]) (*connect.Response[RenewResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.Renew is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) Emit(context.Context, *connect.Request[EmitRequest]) (*connect.Response[EmitResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.Emit is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) ReadFeed(context.Context, *connect.Request[ReadFeedRequest]) (*connect.Response[ReadFeedResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.ReadFeed is not implemented"))
 }

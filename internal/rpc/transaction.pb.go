@@ -9,6 +9,7 @@ package rpc
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -1873,12 +1874,385 @@ func (x *RenewalFailure) GetCause() *Error {
 	return nil
 }
 
+// Event is an element of the change feed.
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Topic string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	// Selects the partition. It may be empty.
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// In the encoding that the topic declares.
+	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Event) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *Event) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Event) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type EmitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handle        string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	Event         *Event                 `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmitRequest) Reset() {
+	*x = EmitRequest{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmitRequest) ProtoMessage() {}
+
+func (x *EmitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmitRequest.ProtoReflect.Descriptor instead.
+func (*EmitRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *EmitRequest) GetHandle() string {
+	if x != nil {
+		return x.Handle
+	}
+	return ""
+}
+
+func (x *EmitRequest) GetEvent() *Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+type EmitResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmitResponse) Reset() {
+	*x = EmitResponse{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmitResponse) ProtoMessage() {}
+
+func (x *EmitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmitResponse.ProtoReflect.Descriptor instead.
+func (*EmitResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
+}
+
+type ReadFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cursor of the previous page. Without one, the page starts after after_timestamp, or else at the oldest retained change.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Bounds the events of the page, but a transaction is never split. The default is 1,000, and the cap 10,000.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// How long to wait for a change before an empty page. The cap is 60,000.
+	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Selects the events whose keys hash to this partition, from 0, of partition_count, which is at most 256.
+	Partition      uint32 `protobuf:"varint,4,opt,name=partition,proto3" json:"partition,omitempty"`
+	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// Without a cursor, omits the commits up to this timestamp.
+	AfterTimestamp int64 `protobuf:"varint,6,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
+	// An empty list selects all topics, and needs the operator right.
+	Topics        []string `protobuf:"bytes,7,rep,name=topics,proto3" json:"topics,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFeedRequest) Reset() {
+	*x = ReadFeedRequest{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedRequest) ProtoMessage() {}
+
+func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
+func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ReadFeedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetAfterTimestamp() int64 {
+	if x != nil {
+		return x.AfterTimestamp
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetTopics() []string {
+	if x != nil {
+		return x.Topics
+	}
+	return nil
+}
+
+type ReadFeedResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Continues after this page. It advances also if the page is empty.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// False if the feed up to cursor has every commit that was acknowledged before the request.
+	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFeedResponse) Reset() {
+	*x = ReadFeedResponse{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedResponse) ProtoMessage() {}
+
+func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
+func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ReadFeedResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ReadFeedResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadFeedResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+// Change has the selected events of one committed transaction.
+type Change struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The wall clock of the transaction's coordinator. Unlike timestamp, it may decrease along the feed.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Events        []*Event               `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Change) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Change) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Change) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 var File_fencetx_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x1cfencetx/v1/transaction.proto\x12\n" +
-	"fencetx.v1\x1a\x16fencetx/v1/error.proto\"-\n" +
+	"fencetx.v1\x1a\x16fencetx/v1/error.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"-\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"A\n" +
@@ -1998,13 +2372,37 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x0eRenewalFailure\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.fencetx.v1.OutcomeR\aoutcome\x12'\n" +
-	"\x05cause\x18\x03 \x01(\v2\x11.fencetx.v1.ErrorR\x05cause*u\n" +
+	"\x05cause\x18\x03 \x01(\v2\x11.fencetx.v1.ErrorR\x05cause\"E\n" +
+	"\x05Event\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"N\n" +
+	"\vEmitRequest\x12\x16\n" +
+	"\x06handle\x18\x01 \x01(\tR\x06handle\x12'\n" +
+	"\x05event\x18\x02 \x01(\v2\x11.fencetx.v1.EventR\x05event\"\x0e\n" +
+	"\fEmitResponse\"\xe0\x01\n" +
+	"\x0fReadFeedRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x1c\n" +
+	"\tpartition\x18\x04 \x01(\rR\tpartition\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12'\n" +
+	"\x0fafter_timestamp\x18\x06 \x01(\x03R\x0eafterTimestamp\x12\x16\n" +
+	"\x06topics\x18\a \x03(\tR\x06topics\"s\n" +
+	"\x10ReadFeedResponse\x12,\n" +
+	"\achanges\x18\x01 \x03(\v2\x12.fencetx.v1.ChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x81\x01\n" +
+	"\x06Change\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
+	"\x06events\x18\x03 \x03(\v2\x11.fencetx.v1.EventR\x06events*u\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x01\x12\x10\n" +
 	"\fOUTCOME_OPEN\x10\x02\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x042\xe1\x06\n" +
+	"\x0fOUTCOME_ABORTED\x10\x042\xe3\a\n" +
 	"\x12TransactionService\x12Z\n" +
 	"\x0fDescribeCluster\x12\".fencetx.v1.DescribeClusterRequest\x1a#.fencetx.v1.DescribeClusterResponse\x126\n" +
 	"\x03Run\x12\x16.fencetx.v1.RunRequest\x1a\x17.fencetx.v1.RunResponse\x12<\n" +
@@ -2020,7 +2418,9 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x05Abort\x12\x18.fencetx.v1.AbortRequest\x1a\x19.fencetx.v1.AbortResponse\x12K\n" +
 	"\n" +
 	"GetOutcome\x12\x1d.fencetx.v1.GetOutcomeRequest\x1a\x1e.fencetx.v1.GetOutcomeResponse\x12<\n" +
-	"\x05Renew\x12\x18.fencetx.v1.RenewRequest\x1a\x19.fencetx.v1.RenewResponseB2Z0github.com/galloway-freight/fencetx/internal/rpcb\x06proto3"
+	"\x05Renew\x12\x18.fencetx.v1.RenewRequest\x1a\x19.fencetx.v1.RenewResponse\x129\n" +
+	"\x04Emit\x12\x17.fencetx.v1.EmitRequest\x1a\x18.fencetx.v1.EmitResponse\x12E\n" +
+	"\bReadFeed\x12\x1b.fencetx.v1.ReadFeedRequest\x1a\x1c.fencetx.v1.ReadFeedResponseB2Z0github.com/galloway-freight/fencetx/internal/rpcb\x06proto3"
 
 var (
 	file_fencetx_v1_transaction_proto_rawDescOnce sync.Once
@@ -2035,7 +2435,7 @@ func file_fencetx_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                    // 0: fencetx.v1.Outcome
 	(*Key)(nil),                     // 1: fencetx.v1.Key
@@ -2070,7 +2470,14 @@ var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(*RenewRequest)(nil),            // 30: fencetx.v1.RenewRequest
 	(*RenewResponse)(nil),           // 31: fencetx.v1.RenewResponse
 	(*RenewalFailure)(nil),          // 32: fencetx.v1.RenewalFailure
-	(*Error)(nil),                   // 33: fencetx.v1.Error
+	(*Event)(nil),                   // 33: fencetx.v1.Event
+	(*EmitRequest)(nil),             // 34: fencetx.v1.EmitRequest
+	(*EmitResponse)(nil),            // 35: fencetx.v1.EmitResponse
+	(*ReadFeedRequest)(nil),         // 36: fencetx.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 37: fencetx.v1.ReadFeedResponse
+	(*Change)(nil),                  // 38: fencetx.v1.Change
+	(*Error)(nil),                   // 39: fencetx.v1.Error
+	(*timestamppb.Timestamp)(nil),   // 40: google.protobuf.Timestamp
 }
 var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	5,  // 0: fencetx.v1.DescribeClusterResponse.sites:type_name -> fencetx.v1.Site
@@ -2087,38 +2494,46 @@ var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	0,  // 11: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
 	32, // 12: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
 	0,  // 13: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
-	33, // 14: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
-	3,  // 15: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
-	7,  // 16: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
-	10, // 17: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
-	12, // 18: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
-	14, // 19: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
-	16, // 20: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
-	18, // 21: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
-	20, // 22: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
-	22, // 23: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
-	24, // 24: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
-	26, // 25: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
-	28, // 26: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
-	30, // 27: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
-	4,  // 28: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
-	9,  // 29: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
-	11, // 30: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
-	13, // 31: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
-	15, // 32: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
-	17, // 33: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
-	19, // 34: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
-	21, // 35: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
-	23, // 36: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
-	25, // 37: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
-	27, // 38: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
-	29, // 39: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
-	31, // 40: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
-	28, // [28:41] is the sub-list for method output_type
-	15, // [15:28] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	39, // 14: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
+	33, // 15: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
+	38, // 16: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
+	40, // 17: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
+	33, // 18: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
+	3,  // 19: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
+	7,  // 20: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
+	10, // 21: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
+	12, // 22: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
+	14, // 23: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
+	16, // 24: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
+	18, // 25: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
+	20, // 26: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
+	22, // 27: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
+	24, // 28: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
+	26, // 29: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
+	28, // 30: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
+	30, // 31: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
+	34, // 32: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
+	36, // 33: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
+	4,  // 34: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
+	9,  // 35: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
+	11, // 36: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
+	13, // 37: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
+	15, // 38: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
+	17, // 39: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
+	19, // 40: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
+	21, // 41: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
+	23, // 42: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
+	25, // 43: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
+	27, // 44: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
+	29, // 45: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
+	31, // 46: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
+	35, // 47: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
+	37, // 48: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_v1_transaction_proto_init() }
@@ -2138,7 +2553,7 @@ func file_fencetx_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_v1_transaction_proto_rawDesc), len(file_fencetx_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -119,12 +119,11 @@ func (c *consumer) readPage(limit int, wait time.Duration) (isAtEnd bool) {
 
 func (c *consumer) recordPage(result []byte, requestedAt history.Sequence) (isAtEnd bool) {
 	page := changefeed.ReadPage(&wire.Reader{Data: result})
-	for r := (wire.Reader{Data: page.Changes}); r.HasMore(); c.statistics.FeedChanges++ {
-		protocol.GetGroup(&r)
-		encoded := changefeed.ReadChange(&r)
+	for _, encoded := range page.IterateChanges() {
+		c.statistics.FeedChanges++
 		change := history.Change{Timestamp: int64(encoded.Timestamp)}
-		for events := (wire.Reader{Data: encoded.Events}); events.HasMore(); {
-			change.Events = append(change.Events, string(changefeed.ReadEvent(&events).Key))
+		for event := range encoded.IterateEvents() {
+			change.Events = append(change.Events, string(event.Key))
 		}
 		c.read.Changes = append(c.read.Changes, change)
 	}

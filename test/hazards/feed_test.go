@@ -72,10 +72,9 @@ func (c *consumer) receivePage(call *harness.Call) (hasMore bool, err *txerror.E
 		return true, response.Err
 	}
 	page := changefeed.ReadPage(&wire.Reader{Data: response.Result})
-	for r := (wire.Reader{Data: page.Changes}); r.HasMore(); {
-		protocol.GetGroup(&r)
-		for events := (wire.Reader{Data: changefeed.ReadChange(&r).Events}); events.HasMore(); {
-			c.keys = append(c.keys, string(changefeed.ReadEvent(&events).Key))
+	for _, change := range page.IterateChanges() {
+		for event := range change.IterateEvents() {
+			c.keys = append(c.keys, string(event.Key))
 		}
 	}
 	c.query.Cursor = changefeed.FormatCursor(page.Instance, &c.query.Filter, page.Next)

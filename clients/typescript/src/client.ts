@@ -4,7 +4,8 @@ import { createClient, type Client as ServiceClient, type Transport } from "@con
 import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
 import { FencetxError } from "./errors.js";
-import { Outcome, SnapshotSchema, TransactionService, type DescribeClusterResponse } from "./gen/fencetx/v1/transaction_pb.js";
+import type { FeedOptions } from "./feed.js";
+import { Outcome, SnapshotSchema, TransactionService, type DescribeClusterResponse, type ReadFeedResponse } from "./gen/fencetx/v1/transaction_pb.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import { Renewer } from "./renewer.js";
 import { checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
@@ -111,6 +112,15 @@ export class Client {
       default:
         return { outcome: "unknown" };
     }
+  }
+
+  /** readFeed returns the next committed transactions that have events of topics, in commit order, and the cursor after them. */
+  async readFeed(topics: readonly { name: string }[], options: FeedOptions = {}): Promise<ReadFeedResponse> {
+    const { cursor, afterTimestamp, partition, partitionCount, limit, waitMs } = options;
+    const selection = { cursor, afterTimestamp, partition, partitionCount, limit, waitMs };
+    checkOptionNames(options, Object.keys(selection));
+    const request = { ...selection, topics: topics.map(({ name }) => name) };
+    return (await runWithRetries({ effect: "none" }, options, (attempt) => this.#channel.sendRequest(method.readFeed, request, attempt))).message;
   }
 
   /**

@@ -28,6 +28,7 @@ const policies: Record<MethodName, RetryPolicy> = {
   commitHold: { effect: "idempotent", isFinal: ({ code }) => code === "aborted" || code === "expired" },
   abortHold: { effect: "idempotent" },
   adjustInventory: { effect: "idempotent" },
+  readChanges: { effect: "none" },
 };
 
 /** The field of each message for which 0 is valid, so that a node cannot tell an omitted value. */

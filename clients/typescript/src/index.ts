@@ -4,6 +4,7 @@ export type { ClientOptions } from "./channel.js";
 export { Client, type RunOptions, type SnapshotOptions, type TransactionOptions, type TransactionState } from "./client.js";
 export type { CredentialOptions } from "./credentials.js";
 export { FencetxError, isFencetxError, type ErrorCode, type RetryClass } from "./errors.js";
+export { decodeEvent, defineTopic, type FeedOptions, type Topic } from "./feed.js";
 export { bytesCodec, createJsonCodec, createProtobufCodec, defineProcedure, type Codec, type Procedure } from "./procedure.js";
 export type { RetryOptions, RetryPolicy } from "./retry.js";
 export type { AddOptions, CallOptions, Key, LockOptions, ReadOptions, Transaction } from "./transaction.js";

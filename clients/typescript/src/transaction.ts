@@ -6,6 +6,7 @@ import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } fro
 
 import type { Channel } from "./channel.js";
 import { FencetxError, hasAbortedOutcome, isFencetxError } from "./errors.js";
+import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type Value } from "./gen/fencetx/v1/transaction_pb.js";
 import { ObservedPromise, type Observation } from "./operation.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
@@ -133,6 +134,13 @@ export class Transaction {
     return this.#trackOperation(async () => {
       const { floor, ceiling, noWait } = options;
       await this.#sendOperation(method.add, { handle: this.handle, key, delta, floor, ceiling, noWait }, options);
+    });
+  }
+
+  /** emitEvent adds an event, which enters the change feed if this transaction and all its ancestors commit. key selects its partition. */
+  emitEvent<Content>(topic: Topic<Content>, key: string, value: Content, options: RetryOptions = {}): Promise<void> {
+    return this.#trackOperation(async () => {
+      await this.#sendOperation(method.emit, { handle: this.handle, event: { topic: topic.name, key, value: topic.codec.encodeValue(value) } }, options);
     });
   }
 

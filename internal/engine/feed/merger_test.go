@@ -45,8 +45,8 @@ func TestCursorWithoutCoordinator(t *testing.T) {
 		merger.ReadPage(query.Encode(), func(response protocol.Response) {
 			page := changefeed.ReadPage(&wire.Reader{Data: response.Result})
 			query.Cursor = changefeed.FormatCursor(page.Instance, &query.Filter, page.Next)
-			for r := (wire.Reader{Data: page.Changes}); r.HasMore(); changefeed.ReadChange(&r) {
-				actual = append(actual, protocol.GetGroup(&r))
+			for coordinator := range page.IterateChanges() {
+				actual = append(actual, coordinator)
 			}
 		})
 		for merger.HasWork() {

@@ -6,7 +6,10 @@ package changefeed
 import (
 	"cmp"
 	"hash/crc32"
+	"iter"
 	"slices"
+	"time"
+	"unicode/utf8"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -43,6 +46,8 @@ func ParseEvent(data []byte) (Event, *txerror.Error) {
 	case len(event.Topic) == 0 || max(len(event.Topic), len(event.Key)) > protocol.MaxKeyBytes:
 		return event, txerror.New(txerror.InvalidArgument, "event topic has %d bytes and key has %d; expected a topic, and at most %d each",
 			len(event.Topic), len(event.Key), protocol.MaxKeyBytes)
+	case !utf8.Valid(event.Topic) || !utf8.Valid(event.Key):
+		return event, txerror.New(txerror.InvalidArgument, "event topic %.64q or key %.64q is not UTF-8", event.Topic, event.Key)
 	}
 	return event, nil
 }
@@ -99,10 +104,25 @@ func ReadChange(r *wire.Reader) Change {
 	return Change{Timestamp: protocol.GetTimestamp(r), UnixMilliseconds: r.GetInt(), Events: r.GetBytes()}
 }
 
+// GetTime returns UnixMilliseconds as a time.
+func (c *Change) GetTime() time.Time { return time.UnixMilli(c.UnixMilliseconds) }
+
+// IterateEvents yields the events of c.
+func (c *Change) IterateEvents() iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		for r := (wire.Reader{Data: c.Events}); r.HasMore(); {
+			event := ReadEvent(&r)
+			if !yield(event) {
+				return
+			}
+		}
+	}
+}
+
 // CountEvents returns the number of events of c.
 func (c *Change) CountEvents() (count int) {
-	for r := (wire.Reader{Data: c.Events}); r.HasMore(); count++ {
-		ReadEvent(&r)
+	for range c.IterateEvents() {
+		count++
 	}
 	return count
 }
@@ -113,6 +133,11 @@ type Filter struct {
 	Topics []string
 	// An event is in the partition of the CRC-32 (IEEE) of its key modulo PartitionCount, unless that is 0.
 	Partition, PartitionCount uint32
+}
+
+// NewFilter returns the same filter for any order of topics.
+func NewFilter(topics []string, partition, partitionCount uint32) Filter {
+	return Filter{Topics: slices.Compact(slices.Sorted(slices.Values(topics))), Partition: partition, PartitionCount: partitionCount}
 }
 
 func putFilter(w *wire.Writer, filter *Filter) {

@@ -1,6 +1,8 @@
 package changefeed
 
 import (
+	"context"
+	"iter"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -36,6 +38,15 @@ func (q *Query) Encode() []byte {
 	w.PutInt(int64(q.Limit))
 	w.PutInt(int64(q.Wait))
 	return w.Data
+}
+
+// NewRequest returns the request for q, whose wait ends a second before the deadline of ctx.
+func (q *Query) NewRequest(ctx context.Context) protocol.Request {
+	limited := *q
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		limited.Wait = min(q.Wait, max(time.Until(deadline)-time.Second, 0))
+	}
+	return protocol.Request{Kind: protocol.RequestReadFeed, Arguments: limited.Encode()}
 }
 
 // ParseQuery decodes and validates a query.
@@ -80,6 +91,18 @@ func (p *Page) Encode() []byte {
 func ReadPage(r *wire.Reader) Page {
 	return Page{Instance: r.GetFixed(), Next: Position{Timestamp: protocol.GetTimestamp(r), Coordinator: protocol.GetGroup(r)},
 		HasMore: r.GetBool(), Changes: r.GetBytes()}
+}
+
+// IterateChanges yields the coordinator and the content of each change.
+func (p *Page) IterateChanges() iter.Seq2[ident.GroupID, Change] {
+	return func(yield func(ident.GroupID, Change) bool) {
+		for r := (wire.Reader{Data: p.Changes}); r.HasMore(); {
+			coordinator, change := protocol.GetGroup(&r), ReadChange(&r)
+			if !yield(coordinator, change) {
+				return
+			}
+		}
+	}
 }
 
 // Fetch is the Arguments of a protocol.RequestFetchChanges.

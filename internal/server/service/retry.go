@@ -15,7 +15,7 @@ func isRepeatable(request *protocol.Request) bool {
 		return request.Procedure == idempotency.RunProcedure
 	case protocol.RequestAccess:
 		return request.Operation.Kind != protocol.OperationAdd
-	case protocol.RequestCall, protocol.RequestBeginChild:
+	case protocol.RequestCall, protocol.RequestBeginChild, protocol.RequestEmit:
 		return false
 	default:
 		return true

@@ -6,13 +6,15 @@ import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobu
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Error } from "./error_pb.js";
 import { file_fencetx_v1_error } from "./error_pb.js";
+import type { Timestamp } from "@bufbuild/protobuf/wkt";
+import { file_google_protobuf_timestamp } from "@bufbuild/protobuf/wkt";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file fencetx/v1/transaction.proto.
  */
 export const file_fencetx_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIiEKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUibQoKUHV0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSIAoFdmFsdWUYAyABKAsyES5mZW5jZXR4LnYxLlZhbHVlEg8KB25vX3dhaXQYBCABKAgiDQoLUHV0UmVzcG9uc2UiTgoNRGVsZXRlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDwoHbm9fd2FpdBgDIAEoCCIQCg5EZWxldGVSZXNwb25zZSKLAQoKQWRkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDQoFZGVsdGEYAyABKAMSDQoFZmxvb3IYBCABKAMSFAoHY2VpbGluZxgFIAEoA0gAiAEBEg8KB25vX3dhaXQYBiABKAhCCgoIX2NlaWxpbmciDQoLQWRkUmVzcG9uc2UiigEKC0NhbGxSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIbCgJhdBgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhEKCXByb2NlZHVyZRgDIAEoCRIRCglhcmd1bWVudHMYBCABKAwSEgoKdGltZW91dF9tcxgFIAEoDRIUCgxsb25nX3J1bm5pbmcYBiABKAgiHgoMQ2FsbFJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDCIfCg1Db21taXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSIjCg5Db21taXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiHgoMQWJvcnRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSI1Cg1BYm9ydFJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUiIwoRR2V0T3V0Y29tZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIk0KEkdldE91dGNvbWVSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEhEKCXRpbWVzdGFtcBgCIAEoAyIfCgxSZW5ld1JlcXVlc3QSDwoHaGFuZGxlcxgBIAMoCSJSCg1SZW5ld1Jlc3BvbnNlEiwKCGZhaWx1cmVzGAEgAygLMhouZmVuY2V0eC52MS5SZW5ld2FsRmFpbHVyZRITCgtkZWFkbGluZV9tcxgCIAEoDSJoCg5SZW5ld2FsRmFpbHVyZRIOCgZoYW5kbGUYASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZRIgCgVjYXVzZRgDIAEoCzIRLmZlbmNldHgudjEuRXJyb3IqdQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEwoPT1VUQ09NRV9VTktOT1dOEAESEAoMT1VUQ09NRV9PUEVOEAISFQoRT1VUQ09NRV9DT01NSVRURUQQAxITCg9PVVRDT01FX0FCT1JURUQQBDLhBgoSVHJhbnNhY3Rpb25TZXJ2aWNlEloKD0Rlc2NyaWJlQ2x1c3RlchIiLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVxdWVzdBojLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USNgoDUnVuEhYuZmVuY2V0eC52MS5SdW5SZXF1ZXN0GhcuZmVuY2V0eC52MS5SdW5SZXNwb25zZRI8CgVCZWdpbhIYLmZlbmNldHgudjEuQmVnaW5SZXF1ZXN0GhkuZmVuY2V0eC52MS5CZWdpblJlc3BvbnNlEksKCkJlZ2luQ2hpbGQSHS5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXF1ZXN0Gh4uZmVuY2V0eC52MS5CZWdpbkNoaWxkUmVzcG9uc2USNgoDR2V0EhYuZmVuY2V0eC52MS5HZXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5HZXRSZXNwb25zZRI2CgNQdXQSFi5mZW5jZXR4LnYxLlB1dFJlcXVlc3QaFy5mZW5jZXR4LnYxLlB1dFJlc3BvbnNlEj8KBkRlbGV0ZRIZLmZlbmNldHgudjEuRGVsZXRlUmVxdWVzdBoaLmZlbmNldHgudjEuRGVsZXRlUmVzcG9uc2USNgoDQWRkEhYuZmVuY2V0eC52MS5BZGRSZXF1ZXN0GhcuZmVuY2V0eC52MS5BZGRSZXNwb25zZRI5CgRDYWxsEhcuZmVuY2V0eC52MS5DYWxsUmVxdWVzdBoYLmZlbmNldHgudjEuQ2FsbFJlc3BvbnNlEj8KBkNvbW1pdBIZLmZlbmNldHgudjEuQ29tbWl0UmVxdWVzdBoaLmZlbmNldHgudjEuQ29tbWl0UmVzcG9uc2USPAoFQWJvcnQSGC5mZW5jZXR4LnYxLkFib3J0UmVxdWVzdBoZLmZlbmNldHgudjEuQWJvcnRSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlc3BvbnNlEjwKBVJlbmV3EhguZmVuY2V0eC52MS5SZW5ld1JlcXVlc3QaGS5mZW5jZXR4LnYxLlJlbmV3UmVzcG9uc2VCMlowZ2l0aHViLmNvbS9nYWxsb3dheS1mcmVpZ2h0L2ZlbmNldHgvaW50ZXJuYWwvcnBjYgZwcm90bzM", [file_fencetx_v1_error]);
+  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIiEKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUibQoKUHV0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSIAoFdmFsdWUYAyABKAsyES5mZW5jZXR4LnYxLlZhbHVlEg8KB25vX3dhaXQYBCABKAgiDQoLUHV0UmVzcG9uc2UiTgoNRGVsZXRlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDwoHbm9fd2FpdBgDIAEoCCIQCg5EZWxldGVSZXNwb25zZSKLAQoKQWRkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDQoFZGVsdGEYAyABKAMSDQoFZmxvb3IYBCABKAMSFAoHY2VpbGluZxgFIAEoA0gAiAEBEg8KB25vX3dhaXQYBiABKAhCCgoIX2NlaWxpbmciDQoLQWRkUmVzcG9uc2UiigEKC0NhbGxSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIbCgJhdBgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhEKCXByb2NlZHVyZRgDIAEoCRIRCglhcmd1bWVudHMYBCABKAwSEgoKdGltZW91dF9tcxgFIAEoDRIUCgxsb25nX3J1bm5pbmcYBiABKAgiHgoMQ2FsbFJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDCIfCg1Db21taXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSIjCg5Db21taXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiHgoMQWJvcnRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSI1Cg1BYm9ydFJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUiIwoRR2V0T3V0Y29tZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIk0KEkdldE91dGNvbWVSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEhEKCXRpbWVzdGFtcBgCIAEoAyIfCgxSZW5ld1JlcXVlc3QSDwoHaGFuZGxlcxgBIAMoCSJSCg1SZW5ld1Jlc3BvbnNlEiwKCGZhaWx1cmVzGAEgAygLMhouZmVuY2V0eC52MS5SZW5ld2FsRmFpbHVyZRITCgtkZWFkbGluZV9tcxgCIAEoDSJoCg5SZW5ld2FsRmFpbHVyZRIOCgZoYW5kbGUYASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZRIgCgVjYXVzZRgDIAEoCzIRLmZlbmNldHgudjEuRXJyb3IiMgoFRXZlbnQSDQoFdG9waWMYASABKAkSCwoDa2V5GAIgASgJEg0KBXZhbHVlGAMgASgMIj8KC0VtaXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIgCgVldmVudBgCIAEoCzIRLmZlbmNldHgudjEuRXZlbnQiDgoMRW1pdFJlc3BvbnNlIpYBCg9SZWFkRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEQoJcGFydGl0aW9uGAQgASgNEhcKD3BhcnRpdGlvbl9jb3VudBgFIAEoDRIXCg9hZnRlcl90aW1lc3RhbXAYBiABKAMSDgoGdG9waWNzGAcgAygJIlkKEFJlYWRGZWVkUmVzcG9uc2USIwoHY2hhbmdlcxgBIAMoCzISLmZlbmNldHgudjEuQ2hhbmdlEg4KBmN1cnNvchgCIAEoCRIQCghoYXNfbW9yZRgDIAEoCCJoCgZDaGFuZ2USEQoJdGltZXN0YW1wGAEgASgDEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiEKBmV2ZW50cxgDIAMoCzIRLmZlbmNldHgudjEuRXZlbnQqdQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEwoPT1VUQ09NRV9VTktOT1dOEAESEAoMT1VUQ09NRV9PUEVOEAISFQoRT1VUQ09NRV9DT01NSVRURUQQAxITCg9PVVRDT01FX0FCT1JURUQQBDLjBwoSVHJhbnNhY3Rpb25TZXJ2aWNlEloKD0Rlc2NyaWJlQ2x1c3RlchIiLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVxdWVzdBojLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USNgoDUnVuEhYuZmVuY2V0eC52MS5SdW5SZXF1ZXN0GhcuZmVuY2V0eC52MS5SdW5SZXNwb25zZRI8CgVCZWdpbhIYLmZlbmNldHgudjEuQmVnaW5SZXF1ZXN0GhkuZmVuY2V0eC52MS5CZWdpblJlc3BvbnNlEksKCkJlZ2luQ2hpbGQSHS5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXF1ZXN0Gh4uZmVuY2V0eC52MS5CZWdpbkNoaWxkUmVzcG9uc2USNgoDR2V0EhYuZmVuY2V0eC52MS5HZXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5HZXRSZXNwb25zZRI2CgNQdXQSFi5mZW5jZXR4LnYxLlB1dFJlcXVlc3QaFy5mZW5jZXR4LnYxLlB1dFJlc3BvbnNlEj8KBkRlbGV0ZRIZLmZlbmNldHgudjEuRGVsZXRlUmVxdWVzdBoaLmZlbmNldHgudjEuRGVsZXRlUmVzcG9uc2USNgoDQWRkEhYuZmVuY2V0eC52MS5BZGRSZXF1ZXN0GhcuZmVuY2V0eC52MS5BZGRSZXNwb25zZRI5CgRDYWxsEhcuZmVuY2V0eC52MS5DYWxsUmVxdWVzdBoYLmZlbmNldHgudjEuQ2FsbFJlc3BvbnNlEj8KBkNvbW1pdBIZLmZlbmNldHgudjEuQ29tbWl0UmVxdWVzdBoaLmZlbmNldHgudjEuQ29tbWl0UmVzcG9uc2USPAoFQWJvcnQSGC5mZW5jZXR4LnYxLkFib3J0UmVxdWVzdBoZLmZlbmNldHgudjEuQWJvcnRSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlc3BvbnNlEjwKBVJlbmV3EhguZmVuY2V0eC52MS5SZW5ld1JlcXVlc3QaGS5mZW5jZXR4LnYxLlJlbmV3UmVzcG9uc2USOQoERW1pdBIXLmZlbmNldHgudjEuRW1pdFJlcXVlc3QaGC5mZW5jZXR4LnYxLkVtaXRSZXNwb25zZRJFCghSZWFkRmVlZBIbLmZlbmNldHgudjEuUmVhZEZlZWRSZXF1ZXN0GhwuZmVuY2V0eC52MS5SZWFkRmVlZFJlc3BvbnNlQjJaMGdpdGh1Yi5jb20vZ2FsbG93YXktZnJlaWdodC9mZW5jZXR4L2ludGVybmFsL3JwY2IGcHJvdG8z", [file_fencetx_v1_error, file_google_protobuf_timestamp]);
 
 /**
  * Key names a record.
@@ -844,6 +846,195 @@ export const RenewalFailureSchema: GenMessage<RenewalFailure> = /*@__PURE__*/
   messageDesc(file_fencetx_v1_transaction, 31);
 
 /**
+ * Event is an element of the change feed.
+ *
+ * @generated from message fencetx.v1.Event
+ */
+export type Event = Message<"fencetx.v1.Event"> & {
+  /**
+   * @generated from field: string topic = 1;
+   */
+  topic: string;
+
+  /**
+   * Selects the partition. It may be empty.
+   *
+   * @generated from field: string key = 2;
+   */
+  key: string;
+
+  /**
+   * In the encoding that the topic declares.
+   *
+   * @generated from field: bytes value = 3;
+   */
+  value: Uint8Array;
+};
+
+/**
+ * Describes the message fencetx.v1.Event.
+ * Use `create(EventSchema)` to create a new message.
+ */
+export const EventSchema: GenMessage<Event> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 32);
+
+/**
+ * @generated from message fencetx.v1.EmitRequest
+ */
+export type EmitRequest = Message<"fencetx.v1.EmitRequest"> & {
+  /**
+   * @generated from field: string handle = 1;
+   */
+  handle: string;
+
+  /**
+   * @generated from field: fencetx.v1.Event event = 2;
+   */
+  event?: Event;
+};
+
+/**
+ * Describes the message fencetx.v1.EmitRequest.
+ * Use `create(EmitRequestSchema)` to create a new message.
+ */
+export const EmitRequestSchema: GenMessage<EmitRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 33);
+
+/**
+ * @generated from message fencetx.v1.EmitResponse
+ */
+export type EmitResponse = Message<"fencetx.v1.EmitResponse"> & {
+};
+
+/**
+ * Describes the message fencetx.v1.EmitResponse.
+ * Use `create(EmitResponseSchema)` to create a new message.
+ */
+export const EmitResponseSchema: GenMessage<EmitResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 34);
+
+/**
+ * @generated from message fencetx.v1.ReadFeedRequest
+ */
+export type ReadFeedRequest = Message<"fencetx.v1.ReadFeedRequest"> & {
+  /**
+   * The cursor of the previous page. Without one, the page starts after after_timestamp, or else at the oldest retained change.
+   *
+   * @generated from field: string cursor = 1;
+   */
+  cursor: string;
+
+  /**
+   * Bounds the events of the page, but a transaction is never split. The default is 1,000, and the cap 10,000.
+   *
+   * @generated from field: uint32 limit = 2;
+   */
+  limit: number;
+
+  /**
+   * How long to wait for a change before an empty page. The cap is 60,000.
+   *
+   * @generated from field: uint32 wait_ms = 3;
+   */
+  waitMs: number;
+
+  /**
+   * Selects the events whose keys hash to this partition, from 0, of partition_count, which is at most 256.
+   *
+   * @generated from field: uint32 partition = 4;
+   */
+  partition: number;
+
+  /**
+   * @generated from field: uint32 partition_count = 5;
+   */
+  partitionCount: number;
+
+  /**
+   * Without a cursor, omits the commits up to this timestamp.
+   *
+   * @generated from field: int64 after_timestamp = 6;
+   */
+  afterTimestamp: bigint;
+
+  /**
+   * An empty list selects all topics, and needs the operator right.
+   *
+   * @generated from field: repeated string topics = 7;
+   */
+  topics: string[];
+};
+
+/**
+ * Describes the message fencetx.v1.ReadFeedRequest.
+ * Use `create(ReadFeedRequestSchema)` to create a new message.
+ */
+export const ReadFeedRequestSchema: GenMessage<ReadFeedRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 35);
+
+/**
+ * @generated from message fencetx.v1.ReadFeedResponse
+ */
+export type ReadFeedResponse = Message<"fencetx.v1.ReadFeedResponse"> & {
+  /**
+   * @generated from field: repeated fencetx.v1.Change changes = 1;
+   */
+  changes: Change[];
+
+  /**
+   * Continues after this page. It advances also if the page is empty.
+   *
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+
+  /**
+   * False if the feed up to cursor has every commit that was acknowledged before the request.
+   *
+   * @generated from field: bool has_more = 3;
+   */
+  hasMore: boolean;
+};
+
+/**
+ * Describes the message fencetx.v1.ReadFeedResponse.
+ * Use `create(ReadFeedResponseSchema)` to create a new message.
+ */
+export const ReadFeedResponseSchema: GenMessage<ReadFeedResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 36);
+
+/**
+ * Change has the selected events of one committed transaction.
+ *
+ * @generated from message fencetx.v1.Change
+ */
+export type Change = Message<"fencetx.v1.Change"> & {
+  /**
+   * @generated from field: int64 timestamp = 1;
+   */
+  timestamp: bigint;
+
+  /**
+   * The wall clock of the transaction's coordinator. Unlike timestamp, it may decrease along the feed.
+   *
+   * @generated from field: google.protobuf.Timestamp time = 2;
+   */
+  time?: Timestamp;
+
+  /**
+   * @generated from field: repeated fencetx.v1.Event events = 3;
+   */
+  events: Event[];
+};
+
+/**
+ * Describes the message fencetx.v1.Change.
+ * Use `create(ChangeSchema)` to create a new message.
+ */
+export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 37);
+
+/**
  * Outcome is the state of a top-level transaction.
  *
  * @generated from enum fencetx.v1.Outcome
@@ -1019,6 +1210,26 @@ export const TransactionService: GenService<{
     methodKind: "unary";
     input: typeof RenewRequestSchema;
     output: typeof RenewResponseSchema;
+  },
+  /**
+   * Emit adds an event, which enters the change feed if the handle and all its ancestors commit.
+   *
+   * @generated from rpc fencetx.v1.TransactionService.Emit
+   */
+  emit: {
+    methodKind: "unary";
+    input: typeof EmitRequestSchema;
+    output: typeof EmitResponseSchema;
+  },
+  /**
+   * ReadFeed returns the next committed transactions that have events, in commit order.
+   *
+   * @generated from rpc fencetx.v1.TransactionService.ReadFeed
+   */
+  readFeed: {
+    methodKind: "unary";
+    input: typeof ReadFeedRequestSchema;
+    output: typeof ReadFeedResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_fencetx_v1_transaction, 0);
