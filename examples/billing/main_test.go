@@ -95,6 +95,9 @@ func runBookings(ctx context.Context, client *freight.Client, worker int, isStop
 }
 
 func TestEachPaymentIsBilledOnceUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test runs a database and restarts nodes")
+	}
 	postgres := startServer(t)
 	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{LogLevel: slog.LevelError})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

@@ -72,6 +72,9 @@ func TestCommands(t *testing.T) {
 		{"confirm rs-1", "", 0, `^booking rs-1: committed\n$`},
 		{"confirm --json rs-1", "", 0, `"isRepeat": ?true`},
 		{"get-booking --content rs-1", "", 0, `committed\n  voyage V3 at site-03: 3 slots\n  metadata "reference": "a=b"\n  revision 1\n$`},
+		{"changes", "", 0, `(?s)bk-1: committed\n.*bk-1: cancelled\n.*rs-1: reserved\n.*rs-1: reserved, revision 1\n.*rs-1: committed, revision 1\n.*cursor \S+\n$`},
+		{"changes --limit 1 --json", "", 0, `^\{.*"hasMore": ?true\}\n$`},
+		{"changes --cursor rs-1", "", cli.ExitUsage, `cursor "rs-1" is malformed`},
 		{"cancel rs-1", "", 0, `cancelled`},
 		{"confirm rs-1", "", cli.ExitRejected, `^booking rs-1: cancelled\n`},
 	} {

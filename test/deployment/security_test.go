@@ -163,6 +163,15 @@ func checkRecordProtection(d *deployment) {
 			checkErrorIs(d.t, err, fencetx.ErrPermissionDenied)
 		}
 	}
+	checkErrorIs(d.t, fencetx.NewTopic[string]("unregistered").Emit(ctx, session.Tx, "", ""), fencetx.ErrPermissionDenied)
+	for _, topics := range [][]string{nil, {freight.ChangeTopic, "unregistered"}} {
+		_, err = client.ReadFeed(ctx, fencetx.FeedRequest{}, topics...)
+		checkErrorIs(d.t, err, fencetx.ErrPermissionDenied)
+		_, err = d.dialNode(0, "operator").ReadFeed(ctx, fencetx.FeedRequest{}, topics...)
+		checkNoError(d.t, err)
+	}
+	_, err = freight.NewClient(client).ReadChanges(ctx, fencetx.FeedRequest{})
+	checkNoError(d.t, err)
 	checkNoError(d.t, session.Put(ctx, fencetx.Key{Name: freightservice.PublicRecordPrefix + "note"}, []byte("text")))
 	_, err = session.Commit(ctx)
 	checkNoError(d.t, err)

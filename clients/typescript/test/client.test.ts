@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
 
 import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema } from "../src/gen/fencetx/v1/transaction_pb.js";
-import { bytesCodec, Client, createProtobufCodec, defineProcedure, FencetxError, type Key, type Transaction } from "../src/index.js";
+import { bytesCodec, Client, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, type Key, type Transaction } from "../src/index.js";
 import { Cluster, findFreePorts, sites, waitUntil } from "./cluster.js";
 import { FaultProxy } from "./proxy.js";
 
@@ -281,4 +281,18 @@ test("a refused stream is sent again and runs once", async (t) => {
   await Promise.all(Array.from({ length: 20 }, () => transaction.addToCounter(key, 1n)));
   await transaction.commit();
   assert.equal(await readCounter(), 22n);
+});
+
+test("a waiting consumer receives only the events that commit", async (t) => {
+  const client = createClient(t);
+  const topic = defineTopic<{ text: string }>("notes");
+  const pendingPage = client.readFeed([topic], { waitMs: 60_000, timeoutMs: 90_000 });
+  await client.runTransaction(async (transaction) => {
+    const child = await transaction.beginChild();
+    await child.emitEvent(topic, "key", { text: "aborted" });
+    await child.abort();
+    await transaction.emitEvent(topic, "key", { text: "committed" });
+  });
+  const [change] = (await pendingPage).changes;
+  assert.deepEqual(change?.events.map((event) => decodeEvent(topic, event)), [{ text: "committed" }]);
 });

@@ -47,6 +47,19 @@ test("a reservation is amended and confirmed, or expires", async (t) => {
   assert.equal((await freight.confirm({ bookingId: "checkout-2" })).status, BookingStatus.EXPIRED);
 });
 
+test("the change feed has a booking and then its cancel", async (t) => {
+  const { freight, createRequest } = await createVoyage(t, "feed");
+  const results = [await freight.book(createRequest("feed-1")), await freight.cancel({ bookingId: "feed-1" })];
+  const statuses: BookingStatus[] = [];
+  for (let cursor = "", hasMore = true; hasMore; ) {
+    const page = await freight.readChanges({ cursor, limit: 1 });
+    statuses.push(...page.changes.filter(({ bookingId }) => bookingId === "feed-1").map(({ status }) => status));
+    ({ cursor, hasMore } = page);
+  }
+  assert.deepEqual(statuses, results.map(({ status }) => status));
+  await assert.rejects(freight.readChanges({ cursor: "feed-1" }), { code: "invalid_argument", reason: "cursor_invalid" });
+});
+
 test("a request from plain JavaScript loses no field", async (t) => {
   const { freight, createRequest, getFreeSlotCount } = await createVoyage(t, "plain");
   const payment = { site: "site-01", account: "C1", amount: 1n };
