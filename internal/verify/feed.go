@@ -3,6 +3,8 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -18,7 +20,7 @@ const maxPartitionCount = 1 << 16
 // nextStatuses has the statuses that can follow each one without an amendment.
 var nextStatuses = map[string][]string{
 	history.StatusCommitted: {history.StatusCancelled},
-	"reserved":              {history.StatusCommitted, history.StatusCancelled, "expired"},
+	history.StatusReserved:  {history.StatusCommitted, history.StatusCancelled, history.StatusExpired},
 }
 
 // feedChange is one element of the change feed.
@@ -112,16 +114,53 @@ func (c *checker) checkFeed() {
 				c.checkAnswerInFeed(op, changes, endAt)
 			}
 		}
-		lastStatus := history.StatusAbsent
-		if len(changes) > 0 {
-			lastStatus = changes[len(changes)-1].Status
-			if nextStatuses[changes[0].Status] == nil || changes[0].Revision != 0 {
-				c.addViolation(KindFeed, changes[0].line, "the feed lacks the first change of %s", name)
+		if isComplete && target.final != nil {
+			c.checkFinalChange(target.final.line, name.id, target.final.status, 0)
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(c.groups)) {
+		for _, step := range c.groups[number].steps {
+			if isComplete {
+				c.checkStepInFeed(step)
 			}
 		}
-		if isComplete && target.final != nil && target.final.status != lastStatus {
-			c.addViolation(KindFeed, target.final.line, "%s is finally %s, but the feed has it as %s", name, target.final.status, lastStatus)
+	}
+}
+
+// checkFinalChange requires that the changes of a booking lead from its absence to the final state at line.
+func (c *checker) checkFinalChange(line int, bookingID, status string, revision int64) {
+	changes, last := c.feed.changesByID[bookingID], &history.Change{Status: history.StatusAbsent}
+	if len(changes) > 0 {
+		last = changes[len(changes)-1].Change
+		if nextStatuses[changes[0].Status] == nil || changes[0].Revision != 0 {
+			c.addViolation(KindFeed, changes[0].line, "the feed lacks the first change of booking %q", bookingID)
 		}
+	}
+	if last.Status != status || last.Revision != revision {
+		c.addViolation(KindFeed, line, "booking %q is finally %s at revision %d, but the feed has it as %s at revision %d",
+			bookingID, status, revision, last.Status, last.Revision)
+	}
+}
+
+// checkStepInFeed requires a change for each request of a group that took effect.
+func (c *checker) checkStepInFeed(step lifecycleStep) {
+	response, bookingID := step.Response, step.BookingID
+	if step.Operation == history.OperationFinal {
+		c.checkFinalChange(step.line, bookingID, response.Status, response.Revision)
+		return
+	}
+	isRead := step.Operation == history.OperationQuote || step.Operation == history.OperationGetBooking
+	if isRead || response.IsRepeat || response.Timestamp == 0 {
+		return
+	}
+	if step.Booking != nil {
+		bookingID = step.Booking.ID
+	}
+	if !slices.ContainsFunc(c.feed.changesByID[bookingID], func(next *feedChange) bool {
+		return next.Timestamp == response.Timestamp && next.Status == response.Status &&
+			(step.Booking == nil || reflect.DeepEqual(*step.Booking, next.Booking) && slices.Equal(response.Berths, next.Berths))
+	}) {
+		c.addViolation(KindFeed, step.line, "the feed lacks the change of this %s of booking %q", step.Operation, bookingID)
 	}
 }
 
