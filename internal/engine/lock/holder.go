@@ -92,13 +92,19 @@ func (h *holder) getValue() protocol.Value {
 // ancestor is not known to have inherited.
 func (h *holder) findSibling(requester ident.Path, isRead bool) (owner ident.Path, exists bool) {
 	for index := range h.entries {
-		if e := &h.entries[index]; !isRead || e.isMutation() {
-			if _, hasInherited := h.transaction.knowledge.FindInheritingAncestor(e.owner, requester); !hasInherited {
-				return e.owner, true
-			}
+		if e := &h.entries[index]; h.isSiblingConflict(e, requester, isRead) {
+			return e.owner, true
 		}
 	}
 	return "", false
+}
+
+func (h *holder) isSiblingConflict(e *entry, requester ident.Path, isRead bool) bool {
+	if isRead && !e.isMutation() {
+		return false
+	}
+	_, hasInherited := h.transaction.knowledge.FindInheritingAncestor(e.owner, requester)
+	return !hasInherited
 }
 
 // appendEntry adds granted. It first passes inherited entries to their new owners and merges neighbours with

@@ -4,7 +4,11 @@ import (
 	"math"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
+
+// maxSiblingQueries bounds the queries of one queryOtherSiblings.
+const maxSiblingQueries = 1024
 
 // siblingDeltas sums, by sign, the pending deltas of the activities that run concurrently with an Add of
 // the same transaction. Each may be serialized before the Add, or after it, or be undone.
@@ -62,4 +66,21 @@ func (h *holder) protectSiblings(delta int64, minimum, maximum wide) (wide, wide
 		maximum = bound
 	}
 	return minimum, maximum
+}
+
+// queryOtherSiblings follows querySibling in a wait that has lasted. A request can depend on many siblings, and
+// asking about one at a time would take a round trip for each. The answers serve all the transaction's waiters.
+func (r *Request) queryOtherSiblings(now clock.Timestamp) {
+	queue, h := r.Record.locks.waitQueue, r.Transaction.findHolder(r.Record)
+	if h == nil || !r.isBlockedBySibling || now.Sub(queue.siblingsQueriedAt) < questionDelay {
+		return
+	}
+	for index, queryCount := 0, 0; index < len(h.entries) && queryCount < maxSiblingQueries; index++ {
+		e := &h.entries[index]
+		if e.owner != r.queriedOwner && h.isSiblingConflict(e, r.Path, r.Operation.Kind == protocol.OperationGet) {
+			r.inquirer.AskAncestor(r, e.owner)
+			queue.siblingsQueriedAt = now
+			queryCount++
+		}
+	}
 }

@@ -2,9 +2,11 @@ package lock
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -29,6 +31,20 @@ func TestEscrowCountsSiblingAsAccepted(t *testing.T) {
 	}
 	f.endChild(parent, newPath(0), nesting.Aborted)
 	f.requireResult(second, succeeded)
+}
+
+func TestLastingWaitAsksAboutAllSiblingsOnce(t *testing.T) {
+	const holderCount, waiterCount = 50, 3
+	f, parent := newFixture(t, holderCount), newTransaction(1)
+	for index := range uint32(holderCount + waiterCount) {
+		f.submitOperation(parent, newPath(index), newWithdrawal(1))
+	}
+	f.inquiries.owners = nil
+	f.table.Inspect(clock.Timestamp(questionDelay), &f.inquiries)
+	owners := f.inquiries.owners
+	if len(owners) != holderCount+waiterCount-1 || len(slices.Compact(slices.Sorted(slices.Values(owners)))) != holderCount {
+		t.Fatalf("the ancestor was asked about %v, expected each holder once, and the first once for each waiter", owners)
+	}
 }
 
 // The later Adds have no floor of their own, and the first may be serialized after both.

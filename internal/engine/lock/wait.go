@@ -47,6 +47,8 @@ type Request struct {
 type waitQueue struct {
 	waiters waiterTree
 	scarcity
+	// siblingsQueriedAt is the time of the last queryOtherSiblings that sent a query.
+	siblingsQueriedAt        clock.Timestamp
 	contendedLink, dirtyLink container.Link[*recordLocks]
 }
 
@@ -164,6 +166,7 @@ func (table *Table) inspectWaiters(locks *recordLocks, now clock.Timestamp) {
 			table.finishWaiter(request)
 		} else if now.Sub(request.queriedAt) >= questionDelay {
 			request.querySibling(now)
+			request.queryOtherSiblings(now)
 		}
 	}
 	if locks.waiters.count < initialCount {
