@@ -1,5 +1,5 @@
-// Rollover moves all bookings of a cancelled voyage to another one, in one transaction that calls the freight
-// procedures as its children. It imports only public packages, so a copy of this directory builds in any module.
+// Rollover moves all bookings of a cancelled voyage to another one, in transactions that call the freight
+// procedures as their children. It imports only public packages, so a copy of this directory builds in any module.
 //
 //	go run ./examples/rollover dev --sites 3
 //	go run ./examples/rollover book --slot site-02:V1:2
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,7 +46,7 @@ func newRollOverCommand() *cobra.Command {
 			return err
 		}
 		start := time.Now()
-		report, err := rollOver.Run(ctx, client, input, fencetx.WithIdempotencyKey("rollover/"+rand.Text()))
+		report, err := rollOverInBatches(ctx, client, input)
 		if err != nil {
 			return err
 		}
@@ -53,6 +54,19 @@ func newRollOverCommand() *cobra.Command {
 			len(report.MovedIDs), time.Since(start).Round(time.Millisecond), len(report.RejectedIDs)))
 	}
 	return command
+}
+
+// rollOverInBatches runs one transaction for each batch. After an error, another call moves the remaining bookings.
+func rollOverInBatches(ctx context.Context, client *fencetx.Client, input Rollover) (total Report, _ error) {
+	for bookingIDs := range slices.Chunk(input.BookingIDs, maxBatchSize) {
+		batch := Rollover{Source: input.Source, Target: input.Target, BookingIDs: bookingIDs}
+		report, err := rollOver.Run(ctx, client, batch, fencetx.WithIdempotencyKey("rollover/"+rand.Text()))
+		if err != nil {
+			return total, err
+		}
+		total.MovedIDs, total.RejectedIDs = append(total.MovedIDs, report.MovedIDs...), append(total.RejectedIDs, report.RejectedIDs...)
+	}
+	return total, nil
 }
 
 func listBookingIDs(ctx context.Context, client *freight.Client, voyage freight.Record) (bookingIDs []string, _ error) {

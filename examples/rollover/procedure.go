@@ -11,6 +11,9 @@ import (
 	"github.com/galloway-freight/fencetx/freight/freightservice"
 )
 
+// maxBatchSize bounds the children of one transaction, because each call carries the outcomes of the earlier ones.
+const maxBatchSize = 200
+
 // Rollover moves the slots of bookings from the voyage Source to the voyage Target.
 type Rollover struct {
 	Source, Target freight.Record
@@ -36,6 +39,9 @@ func newApplication() fencetx.Application {
 
 // runRollover moves each booking in a child of its own, so one that does not fit fails alone.
 func runRollover(ctx context.Context, tx *fencetx.Tx, input Rollover) (Report, error) {
+	if len(input.BookingIDs) > maxBatchSize {
+		return Report{}, fmt.Errorf("%w: %d booking IDs, above the limit %d", fencetx.ErrInvalidArgument, len(input.BookingIDs), maxBatchSize)
+	}
 	moves := make([]*fencetx.Future[struct{}], len(input.BookingIDs))
 	for index, bookingID := range input.BookingIDs {
 		moves[index] = tx.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
