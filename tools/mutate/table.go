@@ -154,7 +154,7 @@ func listNestingMutants() []mutant {
 		newMutant("finished-taken-as-accepted",
 			replaceText("engine/activity/tree.go", "slices.Clone(t.knowledge)", "slices.Clone(t.knowledge[len(t.knowledge.GetFailures()):])")),
 		newMutant("parent-skips-lock-check",
-			replaceText("engine/lock/holder.go", "FindInheritingAncestor(e.owner, requester); !hasInherited", "FindInheritingAncestor(e.owner, requester); !hasInherited && !requester.Contains(e.owner)")),
+			replaceText("engine/lock/holder.go", "FindInheritingAncestor(e.owner, requester)\n\treturn !hasInherited", "FindInheritingAncestor(e.owner, requester)\n\treturn !hasInherited && !requester.Contains(e.owner)")),
 	}
 }
 
