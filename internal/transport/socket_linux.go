@@ -22,7 +22,9 @@ func writeSocket(descriptor int, data []byte) (int, error) {
 // transferBytes uses a raw system call because it cannot block. An ordinary one would wake the runtime's
 // monitor thread, which hands the P to another thread if the call takes more than 20 µs.
 func transferBytes(systemCall uintptr, descriptor int, buffer []byte, flags uintptr) (int, error) {
+	orderTransfers()
 	byteCount, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
+	orderTransfers()
 	if errno != 0 {
 		return 0, errno
 	}
@@ -45,6 +47,7 @@ func readSocketWithAge(descriptor int, buffer []byte) (readCount int, age time.D
 	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
 	message.SetControllen(int(unsafe.Sizeof(control)))
 	byteCount, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT)
+	orderTransfers()
 	if errno != 0 {
 		return 0, 0, errno
 	}

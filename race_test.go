@@ -1,0 +1,31 @@
+package fencetx_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+)
+
+// The race detector must accept memory that only a call and its reply order.
+func TestCallOrdersMemoryBetweenNodesOfOneProcess(t *testing.T) {
+	const callCount = 20
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Minute, StableLeaders: true})
+	_, remote, _ := newKeys(t)
+	count := 0
+	incrementCount := func(context.Context, *fencetx.Tx) error {
+		count++
+		return nil
+	}
+	requireNoError(t, runRoot(ctx, cluster.GetClient(0), func(ctx context.Context, tx *fencetx.Tx) (err error) {
+		for count < callCount && err == nil {
+			err = callAt(ctx, tx, remote, incrementCount)
+		}
+		return err
+	}))
+	if count != callCount {
+		t.Errorf("count is %d, expected %d", count, callCount)
+	}
+}
