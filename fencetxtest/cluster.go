@@ -25,6 +25,7 @@ import (
 )
 
 // operationTimeout bounds each method, generously enough for the race detector on a busy machine.
+// It also keeps work on a slow node, and frames on a cut link.
 const operationTimeout = time.Minute
 
 // Options describe a cluster. The zero value selects three sites with one node each.
@@ -233,7 +234,8 @@ func (c *Cluster) IsolateNode(index int) {
 	c.injectLinkFault(index, &adminv1.InjectLinkFaultRequest{DropInbound: true, DropOutbound: true})
 }
 
-// CutLink drops the frames that one node sends to another.
+// CutLink drops the frames that one node sends to another. Without Options.StableLeaders, they travel through a
+// third node after about 600 ms.
 func (c *Cluster) CutLink(fromIndex, toIndex int) {
 	c.t.Helper()
 	c.injectLinkFault(fromIndex, &adminv1.InjectLinkFaultRequest{Peers: []string{c.layout.Nodes[toIndex].Name}, DropOutbound: true})

@@ -112,3 +112,22 @@ func TestClockDoubtMakesTheClusterDegraded(t *testing.T) {
 		t.Errorf("a cluster with clock doubt is healthy: %v", status)
 	}
 }
+
+func TestSlowNodeOrCutLinkMakesTheClusterDegraded(t *testing.T) {
+	for _, test := range []struct {
+		cause, expected string
+		peers           []string
+		isHealthy       bool
+	}{
+		{cause: "disk", expected: "slow: disk, current delay 250ms"},
+		{cause: "overload", expected: "slow: overload, current delay 250ms", isHealthy: true},
+		{peers: []string{"n1", "n3"}, expected: "cut link to n1, n3"},
+	} {
+		node := newLeaderStatus(2)
+		node.SlowCause, node.SlowDelay, node.DetouredPeers = test.cause, durationpb.New(250*time.Millisecond), test.peers
+		isHealthy := gatherFromFakes(t, newLeaderStatus(1), node, newLeaderStatus(3)).IsHealthy
+		if actual := ListDegradations(node); isHealthy != test.isHealthy || !slices.Equal(actual, []string{test.expected}) {
+			t.Errorf("healthy = %t with %q; expected %t with %q", isHealthy, actual, test.isHealthy, test.expected)
+		}
+	}
+}

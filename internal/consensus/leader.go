@@ -108,11 +108,12 @@ func (g *group) refreshProgress() {
 }
 
 // isInFastestQuorum reports that a commit is expected to wait for m. Followers are ordered by their
-// acknowledgements, and then by rank.
+// acknowledgements, and then by rank. A slow one precedes none.
 func (g *group) isInFastestQuorum(m *member) bool {
 	fasterCount := 0
 	for _, other := range g.members {
-		if other.isVoter && (other.matchIndex > m.matchIndex || other.matchIndex == m.matchIndex && other.rank < m.rank) {
+		isAhead := other.matchIndex > m.matchIndex || other.matchIndex == m.matchIndex && other.rank < m.rank
+		if other.isVoter && isAhead && !g.host.isSlow(other) {
 			fasterCount++
 		}
 	}

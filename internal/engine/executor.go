@@ -53,8 +53,6 @@ type Executor struct {
 	input
 	// handledCount is the position in input.events, and budget what remains of the argument of the last handleInput.
 	handledCount, budget int
-	// handledTotal is the sum of the budgets that handleInput has used.
-	handledTotal uint64
 	// messageCount counts the messages so far, and callCount the calls among them.
 	messageCount, callCount uint64
 	messages                messages
@@ -142,7 +140,6 @@ func (e *Executor) handleInput(budget int) {
 			e.handledCount = 0
 		}
 	}
-	e.handledTotal += uint64(budget - e.budget)
 }
 
 // GetMessageCounts returns the number of messages that the executor has handled, and of the calls among them.

@@ -8,6 +8,13 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
+// executorLoad is what an executor tells the loop about its work.
+type executorLoad struct {
+	messageCount uint64
+	// startDelay is the result of admission.Gate.GetStartDelay.
+	startDelay time.Duration
+}
+
 // frameSections implements link.Section.
 type frameSections Engine
 
@@ -23,11 +30,12 @@ func (s *frameSections) MergeSection(r *wire.Reader, from ident.NodeID) {
 
 // monitorHealth accounts for one iteration, at which the oldest input of an executor had waited for backlog.
 func (e *Engine) monitorHealth(backlog time.Duration) {
-	isWindowFull := e.health.RecordIteration(backlog)
+	// An executor takes all its input at once, so the mean backlog is half of the wait.
+	isWindowFull := e.health.RecordIteration(max(2*backlog, e.ports[coordinatorIndex].load.startDelay))
 	if !isWindowFull {
 		return
 	}
-	load := health.Load{SyncDuration: e.host.GetSyncDuration(), ShardMessageCount: e.ports[shardIndex].handledTotal}
+	load := health.Load{SyncDuration: e.host.GetSyncDuration(), ShardMessageCount: e.ports[shardIndex].load.messageCount}
 	if e.getBusyTime != nil {
 		load.ShardBusyTime = e.getBusyTime(shardIndex)
 	}

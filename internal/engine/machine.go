@@ -16,7 +16,7 @@ type leaderTerm struct {
 }
 
 // machine is the consensus.Machine of a replica. While an executor runs the replica, machine queues entries, and makes
-// every other call after them, under the executor's mutex.
+// nearly every other call after them, under the executor's mutex.
 //
 // A shard's follower answers no message, so the loop runs it, under the engine's mutex and with its own clock and
 // revocations. The executor may only find that the replica has no leader.
@@ -95,14 +95,20 @@ func (m *machine) StepDown() {
 	m.port.executor.wakeLoop()
 }
 
+// PrepareHandover lets a shard's handover overtake the executor's input. The loop would otherwise execute the backlog of
+// an overloaded leader, and send no heartbeat meanwhile.
 func (m *machine) PrepareHandover() bool {
-	defer m.lockExecutor().Unlock()
 	if m.shard == nil {
+		defer m.lockExecutor().Unlock()
 		return m.replica.PrepareHandover()
 	}
+	executor := m.port.executor
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
 	if leader := m.shard.GetLeader(); leader != nil && leader.IsAccepting() {
 		m.shard.SetSuccessor(m.engine.host.GetHandoverTarget(m.group))
-		defer m.port.executor.publishOutput()
+		executor.runtime.FinishStep()
+		defer executor.publishOutput()
 	}
 	return m.shard.PrepareHandover()
 }

@@ -113,8 +113,7 @@ type mailbox struct {
 	proposals   []proposal
 	// advancedRound is the round of the last Advance.
 	advancedRound uint64
-	// handledTotal is that of the executor.
-	handledTotal uint64
+	load          executorLoad
 	// hasStepped reports a call of takeInput. The loop clears it.
 	hasStepped bool
 	err        error
@@ -148,7 +147,7 @@ type port struct {
 	input
 	revocationVersion uint64
 	advancedRound     uint64
-	handledTotal      uint64
+	load              executorLoad
 	// steppedAt is the local time of the last postInput that followed a step of the executor, and stall the time since.
 	steppedAt, stall time.Duration
 }
@@ -190,7 +189,7 @@ func (e *Engine) collectOutput() {
 		e.messages.MoveFrom(&m.messages)
 		moveElements(&e.rounds.proposals, &m.proposals)
 		p.advancedRound, e.err = m.advancedRound, cmp.Or(e.err, m.err)
-		p.handledTotal = m.handledTotal
+		p.load = m.load
 		m.mutex.Unlock()
 		e.links.SendOutput(&e.messages)
 	}
@@ -232,6 +231,7 @@ func (e *Executor) publishOutput() (hasOutput bool) {
 	e.writeFence(&m.outputFence, &e.revocationVersion)
 	m.messages.MoveFrom(&e.env.Links.Output)
 	moveElements(&m.proposals, &e.proposals)
-	m.advancedRound, m.handledTotal = e.round, e.handledTotal
+	m.advancedRound = e.round
+	m.load = executorLoad{messageCount: e.messageCount, startDelay: e.env.Gate.GetStartDelay()}
 	return hasOutput
 }

@@ -88,8 +88,8 @@ type Settings struct {
 	// HedgesAppends makes both followers sync each entry at once, so that a pause of one does not delay the commit. It
 	// adds syncs, so it is off for nodes with one processor, which usually share a disk (journal/batching.md).
 	HedgesAppends bool
-	// IsPlacementFixed keeps work on slow and busy nodes, and frames on cut links. Only tests that force an
-	// interleaving with such faults set it (journal/slow-machines.md).
+	// IsPlacementFixed keeps work on slow and busy nodes, and frames on cut links. It is off because one such fault
+	// then delays most bookings. Set it in a test that needs fixed leaders or a partial partition (journal/slow-machines.md).
 	IsPlacementFixed bool
 	// CheckpointInterval and CheckpointBytes start a group's checkpoint, whichever is reached first.
 	CheckpointInterval time.Duration

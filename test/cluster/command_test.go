@@ -90,6 +90,26 @@ func TestClockFaultsAppearInStatusAndLoseNoBooking(t *testing.T) {
 	bookings.checkBookings(2)
 }
 
+func TestStatusNamesCutLinkAndSlowNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{SiteCount: 3, EnableFaults: true})
+	node := c.Nodes[1]
+	waitForLine := func(expected string) {
+		waitUntil(t, waitTimeout, func() error {
+			if stdout, _ := runCommand(t, 0, "status", "--url", node.URL); !strings.Contains(stdout, node.Name+": "+expected) {
+				return fmt.Errorf("the status lacks %q:\n%s", expected, stdout)
+			}
+			return nil
+		})
+	}
+	runCommand(t, 0, "fault", "--url", node.URL, "cut", c.Nodes[2].Name)
+	waitForLine("cut link to " + c.Nodes[2].Name)
+	runCommand(t, 0, "fault", "--url", node.URL, "heal")
+	runCommand(t, 0, "fault", "--url", node.URL, "stall-disk", "1h")
+	waitForLine("slow: disk")
+	runCommand(t, 0, "fault", "--url", node.URL, "heal")
+}
+
 // devProcess is a running `fencetx dev` that has written cluster.json.
 type devProcess struct {
 	command    *exec.Cmd

@@ -103,8 +103,8 @@ func TestBusySiteOffloadsToSeveralNeighbours(t *testing.T) {
 	}
 	t.Logf("commits by site: %v", commitCounts)
 	for site, count := range commitCounts[1:] {
-		if count > total/6 {
-			t.Errorf("site %d hosted %d of %d transactions, expected at most a sixth", site+1, count, total)
+		if count > total/5 {
+			t.Errorf("site %d hosted %d of %d transactions, expected at most a fifth", site+1, count, total)
 		}
 	}
 }

@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // recoveryTime is how long work may take to leave a slow machine.
@@ -86,6 +89,7 @@ func TestHandoverFailsNoRequest(t *testing.T) {
 }
 
 func TestWorkLeavesSlowMachineAndReturns(t *testing.T) {
+	fast := harness.Processor{MessageCost: 20 * time.Microsecond, CallCost: 500 * time.Microsecond}
 	for _, test := range []struct {
 		name   string
 		cause  health.Cause
@@ -101,9 +105,16 @@ func TestWorkLeavesSlowMachineAndReturns(t *testing.T) {
 		{"syncs of 250 ms", health.CauseDisk, func(_ *fixture, node *harness.Node) func() {
 			return node.CycleDisk(20*time.Millisecond, 250*time.Millisecond)
 		}},
+		{"saturated executors", health.CauseOverload, func(_ *fixture, node *harness.Node) func() {
+			node.SetProcessor(harness.Processor{MessageCost: 8 * fast.MessageCost, CallCost: 8 * fast.CallCost})
+			return func() { node.SetProcessor(fast) }
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := startFixture(t, 6, false)
+			if test.cause == health.CauseOverload {
+				f.setProcessors(fast)
+			}
 			loads, node := f.startMix(300, f.drawFastSite), f.getHomeNode(0)
 			f.RunFor(2 * time.Second)
 			initialTerms, undo := f.sumTerms(), test.inject(f, node)
@@ -167,6 +178,32 @@ func TestCommonDelayMovesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGeneralOverloadMovesNoShard(t *testing.T) {
+	f := startFixture(t, 6, false)
+	load := f.startBookings(300)
+	f.limitProcessors()
+	initialTerms := f.sumTerms()
+	load.SetRate(900)
+	for range 12 {
+		f.RunFor(500 * time.Millisecond)
+		f.requireSlowCause(health.CauseNone)
+	}
+	f.requireElectionCount(initialTerms, 0)
+}
+
+// Site 0 follows the shards and the coordinators of sites 1 and 5.
+func TestSlowFollowerDelaysNoCommit(t *testing.T) {
+	f := startFixture(t, 6, false)
+	load := f.startLoad(50, func() *txerror.Error {
+		site := 1 + 4*f.GetRandom().IntN(2)
+		return f.runAttempt(site, protocol.RequestRun, []activity.Call{f.newAdd(site, "0")})
+	})
+	healthy := f.measureLoads("healthy", 4*time.Second, load)[0]
+	f.getHomeNode(0).CycleProcessor(10*time.Millisecond, 90*time.Millisecond)
+	f.measureLoads("onset", time.Second, load)
+	f.requireLatency(f.measureLoads("fault", 4*time.Second, load)[0], healthy.P99+5*time.Millisecond)
 }
 
 func TestSinglePauseMovesNothing(t *testing.T) {

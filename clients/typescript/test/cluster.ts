@@ -48,7 +48,7 @@ export class Cluster {
   async startDev(packagePath: string): Promise<void> {
     await this.#buildBinary(packagePath);
     // The tests count attempts, and an unplanned election would add some.
-    const stableLeaderFlags = ["--tuning=election-timeout='10s'", "--tuning=lease='20s'"];
+    const stableLeaderFlags = ["--tuning=election-timeout='10s'", "--tuning=lease='20s'", "--tuning=fixed-placement=true"];
     this.#startProcess("dev", "--sites=3", "--base-port=0", "--data-dir=data", ...stableLeaderFlags);
     const manifest: { nodes: { url: string }[] } = await waitUntil(async () => JSON.parse(await readFile(join(this.directory, "data/cluster.json"), "utf8")));
     this.urls = manifest.nodes.map(({ url }) => url);

@@ -65,6 +65,8 @@ type Tuning struct {
 	ParallelUtilization float64 `toml:"parallel-utilization,omitzero"`
 	// HedgeAppends, unless nil, sets protocol.Settings.HedgesAppends.
 	HedgeAppends *bool `toml:"hedge-appends,omitempty"`
+	// FixedPlacement sets protocol.Settings.IsPlacementFixed.
+	FixedPlacement bool `toml:"fixed-placement,omitempty"`
 	// DrainTimeout is how long a graceful shutdown waits for open interactive transactions.
 	DrainTimeout Duration `toml:"drain-timeout,omitzero"`
 	// ReplacementDelay is how long a node may be silent before the groups that this node leads replace its replicas.
@@ -253,6 +255,7 @@ func (n *Node) GetSettings() protocol.Settings {
 	settings.SkewBound = n.Cluster.SkewBound.Duration
 	settings.DrainTimeout = cmp.Or(tuning.DrainTimeout.Duration, settings.DrainTimeout)
 	settings.ReplacementDelay = cmp.Or(tuning.ReplacementDelay.Duration, settings.ReplacementDelay)
+	settings.IsPlacementFixed = tuning.FixedPlacement
 	settings.Lease = cmp.Or(tuning.Lease.Duration, settings.Lease)
 	settings.CohortPeriod = cmp.Or(tuning.CohortPeriod.Duration, settings.CohortPeriod)
 	settings.HeartbeatInterval = cmp.Or(tuning.HeartbeatInterval.Duration, settings.HeartbeatInterval)

@@ -18,8 +18,9 @@ const (
 	MaxNodeCount = 3000
 )
 
-// StableLeaderTuning prevents the elections and lapsed leases that a node's stall of up to 10 s would cause.
+// StableLeaderTuning prevents the elections, handovers and lapsed leases that a node's stall of up to 10 s would cause.
 var StableLeaderTuning = config.Tuning{
+	FixedPlacement:  true,
 	ElectionTimeout: config.Duration{Duration: 10 * time.Second},
 	Lease:           config.Duration{Duration: 20 * time.Second},
 }

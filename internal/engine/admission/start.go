@@ -57,6 +57,16 @@ func (g *Gate) EnqueueRequest(waiter *Waiter, principalName string) {
 // HasWaitingRequests reports whether the executor's next step is due for DecideStarts.
 func (g *Gate) HasWaitingRequests() bool { return g.waiting.GetLength() > 0 }
 
+// GetStartDelay returns how long the next request of DecideStarts has waited, or 0.
+func (g *Gate) GetStartDelay() time.Duration {
+	for p := range g.waiting.Iterate() {
+		if p.waiters.GetLength() > 0 {
+			return g.now - p.waiters.GetFront().QueuedAt
+		}
+	}
+	return 0
+}
+
 // DecideStarts removes and yields the requests that may start, one of each principal in turn, and then those that have timed out.
 func (g *Gate) DecideStarts() iter.Seq2[*Waiter, Refusal] {
 	return func(yield func(*Waiter, Refusal) bool) {

@@ -18,7 +18,7 @@ const (
 // minSlowDelays has, for each cause, the delay below which no node is slow.
 var minSlowDelays = Delays{
 	CauseProcessor: 20 * time.Millisecond, CauseDisk: 100 * time.Millisecond,
-	CauseNetwork: 75 * time.Millisecond, CauseOverload: 40 * time.Millisecond,
+	CauseNetwork: 75 * time.Millisecond, CauseOverload: 25 * time.Millisecond,
 }
 
 // detector is the hysteresis of Report.SlowCause. Its times are values of Monitor.now.
@@ -55,7 +55,12 @@ func (m *Monitor) updateSlowCause(measured, typical *Delays) {
 		m.recordNormalWindow()
 		return
 	}
-	d.outlierTime, d.lastOutlierAt = min(d.outlierTime+m.window.length, slowThreshold), m.now
+	weight := m.window.length
+	if measured[CauseNetwork] >= 2*max(minSlowDelays[CauseNetwork], outlierFactor*typical[CauseNetwork]) {
+		// The report and each step of a handover are delayed too. No single stall has this effect on the lowest round trip.
+		weight *= 2
+	}
+	d.outlierTime, d.lastOutlierAt = min(d.outlierTime+weight, slowThreshold), m.now
 	d.causeTimes[cause] += m.window.length
 	if d.outlierTime < slowThreshold {
 		return

@@ -76,16 +76,15 @@ func (m *Monitor) measureGap() time.Duration {
 	return min(max(m.config.Clock.GetMonotonic()-m.monotonic, 0), maxGap)
 }
 
-// RecordIteration accounts for an iteration of the loop, at which the oldest input of an executor had waited for
-// backlog. It reports whether EndWindow is due.
-func (m *Monitor) RecordIteration(backlog time.Duration) (isWindowFull bool) {
+// RecordIteration accounts for an iteration of the loop, at which input waits for an executor for
+// executorWait. It reports whether EndWindow is due.
+func (m *Monitor) RecordIteration(executorWait time.Duration) (isWindowFull bool) {
 	gap, w := m.measureGap(), &m.window
 	m.now, m.monotonic = m.now+gap, m.config.Clock.GetMonotonic()
 	lateness := float64(max(gap-m.config.IterationInterval, 0))
 	w.length += gap
 	w.loopWait += lateness * lateness / 2
-	// An executor takes all its input at once, so the mean backlog is half of the wait.
-	w.executorWait += 2 * float64(backlog) * float64(gap)
+	w.executorWait += float64(executorWait) * float64(gap)
 	return w.length >= windowLength
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -40,7 +41,7 @@ func (delayedSubmitter) Submit(_ *protocol.Request, done func(protocol.Response)
 
 func (delayedSubmitter) Cancel(engine.Ticket) {}
 
-func startDelayedService(b *testing.B) string {
+func loadNodeConfig(b testing.TB) *config.Node {
 	layout, err := devcluster.NewLayout(devcluster.Options{DataDirectory: b.TempDir(), SiteCount: 3})
 	if err != nil {
 		b.Fatal(err)
@@ -52,8 +53,15 @@ func startDelayedService(b *testing.B) string {
 	if err != nil {
 		b.Fatal(err)
 	}
+	return node
+}
+
+// startService returns the URL of a Service. isSlow may be nil.
+func startService(b testing.TB, node *config.Node, submitter dispatch.Submitter[engine.Ticket], isSlow func() bool) string {
 	mux, policy := http.NewServeMux(), hosting.Policy{IsPublic: map[string]bool{"benchmark": true}}
-	service.New(delayedSubmitter{}, node, policy, limit.NewBudget(node.Tuning.MaxPendingBytes), &batching.Schedule{}).Mount(mux)
+	s := service.New(submitter, node, policy, limit.NewBudget(node.Tuning.MaxPendingBytes), &batching.Schedule{})
+	s.IsSlow = isSlow
+	s.Mount(mux)
 	server := httptest.NewServer(mux)
 	b.Cleanup(server.Close)
 	return server.URL
@@ -76,7 +84,7 @@ func BenchmarkRun(b *testing.B) {
 }
 
 func runAtRate(b *testing.B, rate int) {
-	url := startDelayedService(b)
+	url := startService(b, loadNodeConfig(b), delayedSubmitter{}, nil)
 	clients := make([]*fencetx.Client, benchmarkClientCount)
 	for index := range clients {
 		client, err := fencetx.Dial(b.Context(), fencetx.ClientConfig{URLs: []string{url}, DisableDiscovery: true})
