@@ -133,7 +133,7 @@ func (s *Store) scanKeys() (hasMore bool, err error) {
 		return false, err
 	}
 	var pause time.Duration
-	if current := s.filter.Load(); current != nil && current.keyCount < 3*keysPerWord/2*len(current.words) {
+	if current := s.filter.Load(); current != nil && current.keyCount < 2*keysPerWord*len(current.words) {
 		pause = rescanPause
 	}
 	hasMore = cursor.SeekGE(s.scan.nextKey)

@@ -14,8 +14,9 @@ const (
 	sliceDuration = time.Millisecond
 	// batchPause follows each slice of a batch, unless another batch waits.
 	batchPause = time.Millisecond
-	// rescanPause follows each slice of a scan that replaces a filter, until that is overfull by half.
-	rescanPause = 10 * time.Millisecond
+	// rescanPause follows each slice of a scan that replaces a filter, until that has twice its keys. Nodes under equal
+	// load scan at the same time, so it takes only 2% of a processor.
+	rescanPause = 50 * time.Millisecond
 
 	// compactionSublevels is the depth of level 0 at which its compaction starts.
 	compactionSublevels = 16
@@ -48,6 +49,11 @@ func (s *Store) paceBatch() { s.paceWriter(batchPause) }
 
 func (s *Store) paceWriter(pause time.Duration) {
 	s.slice.yieldIfExpired(func() time.Duration {
+		select {
+		case <-s.closing:
+			return 0
+		default:
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if len(s.queue) > 0 {
