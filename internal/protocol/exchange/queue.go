@@ -13,7 +13,7 @@ import (
 const fullBatchBytes = 256 << 10
 
 // Queue collects entries from any goroutine and sends them in batches from one. An entry leaves at
-// once if the previous batch left in an earlier interval.
+// once if the previous batch is older than the interval.
 type Queue struct {
 	wakeups  chan struct{}
 	interval atomic.Int64
@@ -34,12 +34,12 @@ func NewQueue() *Queue { return &Queue{wakeups: make(chan struct{}, 1)} }
 // RequestBatch, at about interval after the previous one.
 func (q *Queue) UseAlarm(setAlarm func(interval time.Duration)) { q.setAlarm = setAlarm }
 
-// SetInterval sets the mean time between batches, up to MaxBatchInterval.
+// SetInterval sets the minimum time between batches, up to MaxBatchInterval.
 func (q *Queue) SetInterval(interval time.Duration) {
 	q.interval.Store(int64(min(interval, MaxBatchInterval)))
 }
 
-// GetInterval returns the mean time between batches.
+// GetInterval returns the minimum time between batches.
 func (q *Queue) GetInterval() time.Duration { return time.Duration(q.interval.Load()) }
 
 // GetByteCount returns the size of the entries that have not been sent.
@@ -94,9 +94,8 @@ func (q *Queue) SendBatches(ctx context.Context, send func(batch []byte) error) 
 			}
 		}
 		clear(batches)
-		if interval := q.GetInterval(); q.setAlarm == nil && interval > 0 {
-			// The queues of a process share these instants, and so their wake-ups. A late one does not delay the next.
-			time.Sleep(interval - time.Duration(startTime.UnixNano())%interval - time.Since(startTime))
+		if q.setAlarm == nil {
+			time.Sleep(q.GetInterval() - time.Since(startTime))
 		}
 	}
 }
