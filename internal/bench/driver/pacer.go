@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"iter"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,9 @@ const (
 	batchLength = 32
 	// maxIdleWorkers bounds what remains of a backlog, because each garbage collection scans every worker's stack and requests.
 	maxIdleWorkers = 16_384
+	// stackPaddingBytes is a quarter of a worker's stack. A collection copies each stack that uses less to a smaller
+	// one, which the next request copies back.
+	stackPaddingBytes = 4 << 10
 )
 
 // pacer hands each event to a worker at its scheduled time, whether or not earlier ones have finished.
@@ -119,6 +123,8 @@ func (p *pacer) takeIdleWorkers(inboxes []chan task) []chan task {
 
 func (p *pacer) runWorker(inbox chan task) {
 	defer p.workerCount.Add(-1)
+	var stackPadding [stackPaddingBytes]byte
+	defer runtime.KeepAlive(&stackPadding)
 	execute := p.newWorker()
 	for next := range inbox {
 		execute(next.ctx, next.event)

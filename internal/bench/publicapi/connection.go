@@ -59,6 +59,7 @@ func DialGRPC(nodeURL string, source auth.Credentials) (Connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	client.Connect()
 	return grpcConnection{ClientConn: client, authorization: authorization}, nil
 }
 
