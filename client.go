@@ -21,6 +21,8 @@ type Client struct {
 	renewer   renewer
 	// closeConnections is nil for a node's in-process Client.
 	closeConnections func()
+	// copiesArguments reports that dispatcher keeps no part of a request after Dispatch. A node's engine may.
+	copiesArguments bool
 	// latestTimestamp is the highest commit or snapshot timestamp that the Client has returned.
 	latestTimestamp atomic.Int64
 }

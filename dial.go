@@ -55,5 +55,5 @@ func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{dispatcher: pool, getLayout: pool.GetTopology, closeConnections: pool.Close}, nil
+	return &Client{dispatcher: pool, getLayout: pool.GetTopology, copiesArguments: true, closeConnections: pool.Close}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
@@ -22,6 +23,8 @@ type Procedure[In, Out any] struct {
 	name   string
 	input  codec[In]
 	output codec[Out]
+	// runFrames has values of *runFrame[In].
+	runFrames *sync.Pool
 }
 
 // NewProcedure declares a procedure, usually as a package-level variable. It panics if name is empty,
@@ -43,7 +46,8 @@ func NewProcedure[In, Out any](name string) *Procedure[In, Out] {
 	if strings.HasPrefix(name, reservedPrefix) {
 		panic(fmt.Sprintf("fencetx: procedure name %q has the reserved prefix %q", name, reservedPrefix))
 	}
-	return &Procedure[In, Out]{name: name, input: newCodec[In](), output: newOutputCodec[Out]()}
+	return &Procedure[In, Out]{name: name, input: newCodec[In](), output: newOutputCodec[Out](),
+		runFrames: &sync.Pool{New: func() any { return new(runFrame[In]) }}}
 }
 
 // GetName returns the procedure's name.

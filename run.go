@@ -24,27 +24,52 @@ const timeoutMargin = 100 * time.Millisecond
 // commit. Any other error means that it did not.
 // If ctx ends, Run cancels the transaction and waits up to 250 ms for its outcome.
 func (p *Procedure[In, Out]) Run(ctx context.Context, client *Client, input In, options ...RunOption) (Out, error) {
-	frame := &callFrame[In, Out]{input: input}
+	frame := p.runFrames.Get().(*runFrame[In])
+	defer p.runFrames.Put(frame)
 	settings := applyOptions(options)
 	settings.resetInfo()
-	arguments, err := p.input.encode(frame.buffer[:0], &frame.input)
+	var zero Out
+	arguments, err := frame.encodeInput(p.input, input, client)
 	if err = p.checkPayload("input", len(arguments), err); err != nil {
-		return frame.output, err
+		return zero, err
 	}
 	request, err := client.newRunRequest(p.name, arguments, &settings)
 	if err != nil {
-		return frame.output, err
+		return zero, err
 	}
 	result, err := client.runRequest(ctx, request, &settings)
 	if err != nil {
-		return frame.getResult(err)
+		return zero, err
 	}
-	err = p.decodeOutput(result, &frame.output)
-	if err != nil && !settings.isSnapshot {
+	var output Out
+	switch err := p.decodeOutput(result, &output); {
+	case err == nil:
+		return output, nil
+	case settings.isSnapshot:
+		return zero, err
+	default:
 		// Every other code would tell the caller that nothing has committed.
-		err = &Error{Code: CodeOutcomeUnknown, Reason: "output_undecodable", Message: "the transaction has committed: " + err.Error()}
+		return zero, &Error{Code: CodeOutcomeUnknown, Reason: "output_undecodable", Message: "the transaction has committed: " + err.Error()}
 	}
-	return frame.getResult(err)
+}
+
+// runFrame is the reusable memory of Procedure.Run.
+type runFrame[In any] struct {
+	input  In
+	buffer [1 << 10]byte
+}
+
+// encodeInput returns arguments that are valid until f is reused.
+func (f *runFrame[In]) encodeInput(inputCodec codec[In], input In, client *Client) ([]byte, error) {
+	var buffer []byte
+	if client.copiesArguments {
+		buffer = f.buffer[:0]
+	}
+	var zero In
+	f.input = input
+	arguments, err := inputCodec.encode(buffer, &f.input)
+	f.input = zero
+	return arguments, err
 }
 
 func (c *Client) newRunRequest(procedure string, arguments []byte, settings *runSettings) (protocol.Request, error) {
