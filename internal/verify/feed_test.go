@@ -55,3 +55,25 @@ func TestPlantedFeedAnomalies(t *testing.T) {
 		}), "", ""},
 	})
 }
+
+// newLifecycleFeedHistory adds a consumer to newLifecycleHistory.
+func newLifecycleFeedHistory() *fixture {
+	f := newLifecycleHistory()
+	reserve, amend := f.named["reserve"], f.named["amend"]
+	reserve.Response.Timestamp, amend.Response.Timestamp = 100, 200
+	f.addEntry("page", 32, 33, history.Entry{Operation: history.OperationChanges, Page: &history.Page{PartitionCount: 1, IsFinal: true,
+		Changes: []history.Change{
+			{Booking: *reserve.Booking, Status: history.StatusReserved, Berths: listWindows(1), Timestamp: 100},
+			{Booking: *amend.Booking, Status: history.StatusReserved, Berths: listWindows(2), Revision: 1, Timestamp: 200},
+			{Booking: *amend.Booking, Status: history.StatusExpired, Revision: 1, Timestamp: 300},
+		}}})
+	return f
+}
+
+func TestFeedAnomaliesOfReservations(t *testing.T) {
+	checkAnomalies(t, newLifecycleFeedHistory, []anomaly{
+		{"unchanged", func(*fixture) {}, "", ""},
+		{"missing expiry", func(f *fixture) { f.named["page"].Page.Changes = f.named["page"].Page.Changes[:2] }, KindFeed, "is finally expired"},
+		{"old content", func(f *fixture) { f.named["page"].Page.Changes[1].Booking = *f.named["reserve"].Booking }, KindFeed, "of this amend"},
+	})
+}

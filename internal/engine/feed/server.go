@@ -43,8 +43,10 @@ type serverRequest struct {
 
 // Server is the feed's part of a coordinator's leader in one term.
 type Server struct {
-	env     *environment.Environment
-	group   ident.GroupID
+	env   *environment.Environment
+	group ident.GroupID
+	// isAdded reports that readers learn of the coordinator only from its announcement.
+	isAdded bool
 	log     *Log
 	batcher *replication.Batcher
 	// waiting has the requests in the order of their entries. cold has those that need the store, and read is that of the first.
@@ -62,15 +64,13 @@ type Server struct {
 
 // NewServer returns the server of a new leader of group.
 func NewServer(env *environment.Environment, group ident.GroupID, log *Log, batcher *replication.Batcher) *Server {
-	return &Server{env: env, group: group, log: log, batcher: batcher}
+	isAdded := env.Topology.Sites[env.Topology.GetGroup(group).Site].IsAdded
+	return &Server{env: env, group: group, isAdded: isAdded, log: log, batcher: batcher}
 }
 
 func (s *Server) getName() string { return s.env.Topology.GetGroup(s.group).Name }
 
-func (s *Server) isAnnounced() bool {
-	layout := s.env.Topology
-	return !layout.Sites[layout.GetGroup(s.group).Site].IsAdded || slices.Contains(s.log.announced, s.group)
-}
+func (s *Server) isAnnounced() bool { return !s.isAdded || slices.Contains(s.log.announced, s.group) }
 
 // listAnnounced returns the added coordinators that a reader must include. After a forced recovery, which may have
 // lost announcements, those are all.
