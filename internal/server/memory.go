@@ -23,7 +23,8 @@ func getMemoryPressure() protocol.MemoryPressure {
 
 // checkMemory admits the requests of open transactions under any pressure, so that they can end.
 func checkMemory(kind protocol.RequestKind) *txerror.Error {
-	isNew := kind == protocol.RequestBegin || kind == protocol.RequestRun || kind == protocol.RequestRunSnapshot
+	isNew := kind == protocol.RequestBegin || kind == protocol.RequestRun || kind == protocol.RequestRunSnapshot ||
+		kind == protocol.RequestReadFeed
 	if !isNew || !getMemoryPressure().RefusesTransaction(kind == protocol.RequestBegin) {
 		return nil
 	}

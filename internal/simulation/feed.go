@@ -121,6 +121,10 @@ func (c *consumer) recordPage(result []byte, requestedAt history.Sequence) (isAt
 	page := changefeed.ReadPage(&wire.Reader{Data: result})
 	for _, encoded := range page.IterateChanges() {
 		c.statistics.FeedChanges++
+		age := c.node.GetClock().GetWall() - time.Duration(encoded.UnixMilliseconds)*time.Millisecond
+		if skew := 2 * c.settings.SkewBound; !c.faults.config.HasClockFaults && (age < -skew || age > c.cluster.GetTime()+skew) {
+			c.cluster.Failf("the commit time of the change at timestamp %d is %s old", encoded.Timestamp, age)
+		}
 		change := history.Change{Timestamp: int64(encoded.Timestamp)}
 		for event := range encoded.IterateEvents() {
 			change.Events = append(change.Events, string(event.Key))

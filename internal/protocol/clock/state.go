@@ -21,7 +21,7 @@ func (c *Clock) MergeState(state State) {
 	c.now, c.floor = max(c.now, state.now), max(c.floor, state.floor)
 	c.elapsed, c.jumpedAt = max(c.elapsed, state.elapsed), max(c.jumpedAt, state.jumpedAt)
 	c.isConfirmed = c.isConfirmed || state.isConfirmed
-	if c.source == nil {
+	if c.source == nil && state.wallOffset != 0 {
 		c.wallOffset = state.wallOffset
 	}
 }
