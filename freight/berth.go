@@ -16,7 +16,9 @@ type berthClaim struct {
 	skipLocked   bool
 	// isOverlapping marks a claim that follows an earlier request of its booking for one of its windows.
 	isOverlapping bool
-	choices       []BerthWindow
+	// isRequired makes the insert of the last choice a required operation.
+	isRequired bool
+	choices    []BerthWindow
 }
 
 func newBerthClaim(booking *Booking, requestIndex int) berthClaim {
@@ -26,7 +28,8 @@ func newBerthClaim(booking *Booking, requestIndex int) berthClaim {
 
 func (c berthClaim) AppendBinary(data []byte) ([]byte, error) {
 	data = appendIndex(appendString(data, c.bookingID), c.requestIndex)
-	return appendWindows(appendBool(appendBool(data, c.skipLocked), c.isOverlapping), c.choices), nil
+	data = appendBool(appendBool(appendBool(data, c.skipLocked), c.isOverlapping), c.isRequired)
+	return appendWindows(data, c.choices), nil
 }
 
 func (c *berthClaim) UnmarshalBinary(data []byte) (err error) {
@@ -36,28 +39,37 @@ func (c *berthClaim) UnmarshalBinary(data []byte) (err error) {
 
 func decodeBerthClaim(data string) (berthClaim, error) {
 	d := decoder{data: data}
-	claim := berthClaim{d.readString(), d.readIndex(MaxBerthRequests), d.readBool(), d.readBool(), d.readWindows(MaxChoices)}
+	claim := berthClaim{d.readString(), d.readIndex(MaxBerthRequests), d.readBool(), d.readBool(), d.readBool(), d.readWindows(MaxChoices)}
 	if len(claim.choices) == 0 {
 		d.markFailed()
 	}
 	return claim, d.finishDecoding("berth claim")
 }
 
-var skipLockedOptions = []fencetx.LockOption{fencetx.SkipLocked()}
+var insertOptions = []fencetx.LockOption{fencetx.SkipLocked(), fencetx.Required()}
 
-func (c berthClaim) getLockOptions() []fencetx.LockOption {
-	if c.skipLocked {
-		return skipLockedOptions
+func getLockOptions(skipsLocked, isRequired bool) []fencetx.LockOption {
+	options := insertOptions
+	if !isRequired {
+		options = options[:1]
 	}
-	return nil
+	if !skipsLocked {
+		options = options[1:]
+	}
+	return options
+}
+
+func (c berthClaim) getLockOptions(choiceIndex int) []fencetx.LockOption {
+	return getLockOptions(c.skipLocked, c.isRequired && choiceIndex == len(c.choices)-1)
 }
 
 // queueClaim adds the insert of the first choice of op and, if there are others, their fallback. An insert that
 // finds a holder takes a shared lock, so bookings and holds that find the same window taken do not conflict.
 func (f *fanOut) queueClaim(op *operation) (hasFallback bool) {
 	f.claim = newBerthClaim(&f.id.booking, int(op.entryIndex))
+	f.claim.isRequired = f.id.isRequired
 	f.holder = append(f.holder[:0], f.claim.bookingID...)
-	f.batch.QueueInsert(op.key, f.holder, f.claim.getLockOptions()...)
+	f.batch.QueueInsert(op.key, f.holder, f.claim.getLockOptions(0)...)
 	hasFallback = len(f.claim.choices) > 1
 	if hasFallback {
 		claimProcedure.QueueFallback(&f.batch, &f.claim)
@@ -104,7 +116,7 @@ func claimWindow(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome
 				return outcome{}, err
 			}
 		}
-		insertion, err := tx.Insert(ctx, GetWindowKey(choice), []byte(claim.bookingID), claim.getLockOptions()...)
+		insertion, err := tx.Insert(ctx, GetWindowKey(choice), []byte(claim.bookingID), claim.getLockOptions(index)...)
 		status, err := classifyInsertion(insertion, err, claim.bookingID)
 		if status == outcomeDone || status == outcomeExists && !claim.isOverlapping {
 			return outcome{status: status, number: int64(index)}, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/galloway-freight/fencetx"
 )
@@ -21,7 +22,7 @@ var planPool = sync.Pool{New: func() any { return &bookingPlan{} }}
 
 // runBooking is the root of a booking. It takes one wide-area round: the insert of the booking's ID runs in
 // parallel with every reservation. An existing ID aborts them all, and a rejection commits only the ID (rule N5).
-func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest, limiter *waitLimiter) (bookingState, error) {
+func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest) (bookingState, error) {
 	booking := &request.booking
 	if err := booking.Validate(); err != nil {
 		return bookingState{}, err
@@ -54,16 +55,8 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest, limit
 	if err == nil {
 		err = claimOverlapping(ctx, tx, booking, choices)
 	}
-	switch {
-	case errors.Is(err, ErrRejected):
+	if errors.Is(err, ErrRejected) {
 		err = plan.id.RecordError(encodeRejection(booking, err.Error()), err)
-	case errors.Is(err, fencetx.ErrConflict) && request.contention == contentionBrief:
-		err = errStockUncertain
-	case errors.Is(err, errStockUncertain):
-		isAdmitted := limiter.admitWaits(plan.operations, outcomes)
-		if isAdmitted {
-			err = errStockPending
-		}
 	}
 	state := newBookingState(&stored, string(choices))
 	if err == nil {
@@ -90,13 +83,13 @@ func (p *bookingPlan) planBooking(request *bookRequest, stored *StoredBooking) {
 
 	p.id.booking, p.id.key = *booking, keys.buildKey("", bookingPrefix, booking.ID)
 	p.id.record = appendBookingRecord(p.id.record[:0], stored)
-	p.operations = p.operations[:0]
+	p.operations, p.id.isRequired = p.operations[:0], !request.isComposed
 	if request.rejection != "" {
 		return
 	}
 	operations := slices.Grow(p.operations, operationCount)
-	addKind := operationAddNoWait
-	if request.contention != contentionUnknown {
+	addKind := operationAddRequired
+	if request.isComposed {
 		addKind = operationAdd
 	}
 	operations = appendCounterOperations(operations, &keys, booking, addKind, -1)
@@ -134,16 +127,20 @@ func appendCounterOperations(operations []operation, keys *keyBuilder, booking *
 }
 
 // interpretOutcomes stores the index of each window taken in choices. Its error does not depend on the order
-// of the replies: an unknown record overrides callErr, the error of a failed call, which overrides a rejection.
+// of the replies: an unknown record overrides callErr, the error of a failed call, which overrides a rejection,
+// which overrides the conflict of a counter.
 func interpretOutcomes(booking *Booking, operations []operation, outcomes []outcome, callErr error, choices []byte) error {
-	var rejection, uncertainty error
+	var rejection, conflict, withdrawal error
 	for _, result := range outcomes {
 		op := &operations[result.index]
 		switch {
 		case result.isUnknownRecord():
 			return newUnknownBookingRecordError(op, result.status)
-		case result.status == outcomeUncertain:
-			uncertainty = errStockUncertain
+		case result.status == outcomeConflict:
+			conflict = &fencetx.Error{Code: fencetx.CodeConflict, RetryAfter: time.Duration(result.number),
+				Message: fmt.Sprintf("site %q: %s", op.key.Site, result.data)}
+		case result.status == outcomeWithdrawn:
+			withdrawal = fencetx.ErrWithdrawn
 		case result.status == outcomeDone:
 			choices[op.entryIndex] = byte(result.number)
 		case op.number > 0:
@@ -155,7 +152,7 @@ func interpretOutcomes(booking *Booking, operations []operation, outcomes []outc
 			rejection = newShortageError(op.key, uint64(-op.number))
 		}
 	}
-	return cmp.Or(callErr, rejection, uncertainty)
+	return cmp.Or(callErr, rejection, conflict, withdrawal)
 }
 
 func newUnknownBookingRecordError(op *operation, status outcomeStatus) error {
@@ -170,25 +167,19 @@ func newUnknownBookingRecordError(op *operation, status outcomeStatus) error {
 	return newUnknownRecordError(entry, kind.String(), op.key, status)
 }
 
-// inspectBooking runs in a snapshot after book aborted without an answer. In one round it finds the state
-// of an existing booking or, under contention, a shortage that rejects an absent one. It returns
-// StatusAbsent if it finds neither.
+// inspectBooking runs in a snapshot after book has found the ID, and returns the state of its booking.
 func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
 	booking := &request.booking
 	if err := booking.Validate(); err != nil {
 		return bookingState{}, err
 	}
 	operations := appendFallbackReads([]operation{{kind: operationRead, key: GetBookingKey(booking.ID)}}, booking, 0)
-	firstCounterIndex := len(operations)
-	if request.contention != contentionUnknown {
-		operations = appendCounterOperations(operations, &keyBuilder{}, booking, operationReadCounter, 1)
-	}
 	values, err := readValues(ctx, tx, operations)
 	if err != nil {
 		return bookingState{}, err
 	}
 	if values[0].status == outcomeAbsent {
-		return bookingState{}, findShortage(operations[firstCounterIndex:], values[firstCounterIndex:])
+		return bookingState{}, nil
 	}
 	stored, err := matchBookingRecord(booking, values[0].data)
 	if err != nil || !stored.Status.IsActive() {
@@ -198,19 +189,6 @@ func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (b
 		return readBookingState(ctx, tx, rawString(booking.ID))
 	}
 	choices := make([]byte, len(booking.Berths))
-	copyFallbacks(choices, operations[1:firstCounterIndex], values[1:])
+	copyFallbacks(choices, operations[1:], values[1:])
 	return newBookingState(&stored, string(choices)), nil
-}
-
-// findShortage returns a rejection if a counter's value is below the sum of the numbers of its reads.
-func findShortage(reads []operation, values []outcome) error {
-	totals := make(map[fencetx.Key]int64, len(reads))
-	for index, read := range reads {
-		totals[read.key] += read.number
-		// An absent counter was created after the snapshot: book reports a record that is unknown.
-		if values[index].status == outcomeDone && values[index].number < totals[read.key] {
-			return newShortageError(read.key, uint64(read.number))
-		}
-	}
-	return nil
 }

@@ -49,10 +49,6 @@ func (c *Client) Book(ctx context.Context, booking Booking) (Result, error) {
 func (c *Client) runBook(ctx context.Context, request bookRequest, result Result) (Result, error) {
 	attempt := func(request bookRequest) (bookingState, error) {
 		state, err := runProcedure(ctx, c, bookProcedure, request, &result)
-		if errors.Is(err, errStockPending) {
-			request.contention = contentionBrief
-			state, err = runProcedure(ctx, c, bookProcedure, request, &result)
-		}
 		if stored, isKnown := decodeRepeat(err); isKnown {
 			state, err, result.IsRepeat = stored, nil, true
 		}
@@ -66,18 +62,10 @@ func (c *Client) runBook(ctx context.Context, request bookRequest, result Result
 func (c *Client) resolveBooking(ctx context.Context, request bookRequest, result *Result, attempt func(bookRequest) (bookingState, error)) error {
 	for {
 		state, err := attempt(request)
-		if errors.Is(err, ErrAlreadyCommitted) || errors.Is(err, errStockUncertain) || errors.Is(err, errStockPending) {
-			request.contention = contentionLasting
-			if errors.Is(err, ErrAlreadyCommitted) {
-				request.contention = contentionUnknown
-			}
+		if errors.Is(err, ErrAlreadyCommitted) {
 			var info fencetx.RunInfo
 			state, err = inspectProcedure.Run(ctx, c.cluster, request, fencetx.WithSnapshot(), fencetx.WithInfo(&info))
 			switch {
-			case errors.Is(err, ErrRejected):
-				// A snapshot cannot record its rejection, so the next attempt does (rule N5).
-				request.rejection = getRejectionReason(err)
-				continue
 			case err != nil:
 			case state.status == StatusAbsent:
 				continue

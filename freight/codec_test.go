@@ -56,7 +56,7 @@ func checkRoundTrip[T encoding.BinaryAppender, P decodable[T]](t *rapid.T, expec
 
 func TestMessagesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		checkRoundTrip(t, bookRequest{drawBooking(t), contention(rapid.IntRange(0, 2).Draw(t, "contention")), rapid.String().Draw(t, "rejection"),
+		checkRoundTrip(t, bookRequest{drawBooking(t), false, rapid.String().Draw(t, "rejection"),
 			rapid.Make[time.Duration]().Draw(t, "timeout")})
 		checkRoundTrip(t, bookingState{rapid.Make[Status]().Draw(t, "status"), rapid.String().Draw(t, "choices"), rapid.String().Draw(t, "record")})
 		checkRoundTrip(t, amendRequest{rapid.String().Draw(t, "amendmentID"), drawBooking(t)})

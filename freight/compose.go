@@ -56,7 +56,6 @@ type Outcome struct {
 // composer implements the exported procedures.
 type composer struct {
 	spellings spellingCache
-	limiter   *waitLimiter
 }
 
 func (c *composer) registerProcedures(registry *fencetx.Registry) {
@@ -82,7 +81,7 @@ func (c *composer) registerProcedures(registry *fencetx.Registry) {
 
 func (c *composer) createBooking(ctx context.Context, tx *fencetx.Tx, booking Booking, timeout time.Duration) (Outcome, error) {
 	return c.runWithBooking(ctx, tx, booking, func(booking Booking) (bookingState, error) {
-		return runBooking(ctx, tx, &bookRequest{booking: booking, timeout: timeout, contention: contentionLasting}, c.limiter)
+		return runBooking(ctx, tx, &bookRequest{booking: booking, timeout: timeout, isComposed: true})
 	})
 }
 

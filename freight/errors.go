@@ -25,10 +25,6 @@ var (
 // A procedure undoes its writes with these errors. Client turns each into a Result or a retry.
 var (
 	errAlreadyRejected = fencetx.NewError("already_rejected", "the ID has already been rejected")
-	// errStockUncertain replaces the conflict of an Add, so that Procedure.Run does not retry it.
-	errStockUncertain = fencetx.NewError("stock_uncertain", "open transactions decide whether the quantity suffices")
-	// errStockPending is errStockUncertain for a booking whose next attempt should wait for those transactions.
-	errStockPending = fencetx.NewError("stock_pending", "running transactions decide whether the quantity suffices")
 )
 
 // newError returns an error that matches target, with a formatted message.

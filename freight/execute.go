@@ -42,8 +42,8 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 		return classifyError(outcome{number: quantity}, err)
 	case operationAdd:
 		return classifyError(outcome{}, tx.Add(ctx, op.key, op.number, 0, math.MaxInt64))
-	case operationAddNoWait:
-		return classifyNoWaitError(tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, fencetx.NoWait()))
+	case operationAddRequired:
+		return classifyRequiredError(tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, fencetx.Required()))
 	case operationRelease:
 		return outcome{}, releaseWindow(ctx, tx, op)
 	case operationCreate:
@@ -55,13 +55,13 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 	}
 }
 
-// queueOperation adds op, whose kind is at most operationAddNoWait, to batch as a step that needs no procedure.
+// queueOperation adds op, whose kind is at most operationAddRequired, to batch as a step that needs no procedure.
 func queueOperation(batch *fencetx.Batch, op *operation) {
 	switch op.kind {
 	case operationAdd:
 		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64)
-	case operationAddNoWait:
-		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64, fencetx.NoWait())
+	case operationAddRequired:
+		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64, fencetx.Required())
 	default:
 		batch.QueueGet(op.key)
 	}
@@ -83,19 +83,24 @@ func getStepOutcome(batch *fencetx.Batch, stepIndex int, kind operationKind) (ou
 	case operationReadCounter:
 		quantity, err := batch.GetCounter(stepIndex)
 		return classifyError(outcome{number: quantity}, err)
-	case operationAddNoWait:
-		return classifyNoWaitError(batch.GetError(stepIndex))
+	case operationAddRequired:
+		return classifyRequiredError(batch.GetError(stepIndex))
 	default:
 		return classifyError(outcome{}, batch.GetError(stepIndex))
 	}
 }
 
-// classifyNoWaitError is classifyError for an operationAddNoWait.
-func classifyNoWaitError(err error) (outcome, error) {
-	if errors.Is(err, fencetx.ErrConflict) {
-		return outcome{status: outcomeUncertain}, nil
+// classifyRequiredError is classifyError for an operationAddRequired.
+func classifyRequiredError(err error) (outcome, error) {
+	switch {
+	case !errors.Is(err, fencetx.ErrConflict):
+		return classifyError(outcome{}, err)
+	case errors.Is(err, fencetx.ErrWithdrawn):
+		return outcome{status: outcomeWithdrawn}, nil
+	default:
+		conflict, _ := errors.AsType[*fencetx.Error](err)
+		return outcome{status: outcomeConflict, number: int64(conflict.RetryAfter), data: conflict.Message}, nil
 	}
-	return classifyError(outcome{}, err)
 }
 
 // classifyError returns success if err is nil, and turns the errors that are observations into outcomes.

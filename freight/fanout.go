@@ -23,8 +23,8 @@ const (
 	operationReadCounter
 	// operationAdd adds number to a counter that stays at or above 0.
 	operationAdd
-	// operationAddNoWait is operationAdd with outcomeUncertain where that would wait.
-	operationAddNoWait
+	// operationAddRequired is operationAdd under fencetx.Required.
+	operationAddRequired
 	_
 	// operationClaim takes the first free window of the berth request at entryIndex of idInsert.booking.
 	// outcome.number is the index of the choice at which it stopped.
@@ -57,7 +57,10 @@ const (
 	outcomeExists
 	// outcomeRefused is an Add that is out of bounds, or a claim with no free choice.
 	outcomeRefused
-	outcomeUncertain
+	// outcomeConflict has the conflict's message in data, and its retry hint in number.
+	outcomeConflict
+	// outcomeWithdrawn follows the failure of another operation.
+	outcomeWithdrawn
 	// outcomeUnknownSite comes from the caller's own node, before any operation is sent.
 	outcomeUnknownSite
 )
@@ -90,6 +93,8 @@ type idInsert struct {
 	record []byte
 	// booking is zero for another kind of request.
 	booking Booking
+	// isRequired reports that the whole transaction fails with the insert, or with a claim of booking.
+	isRequired bool
 	fencetx.Insertion
 }
 
@@ -109,7 +114,7 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 	}
 	hasInsert := id != nil && id.record != nil
 	if hasInsert {
-		f.batch.QueueInsert(id.key, id.record)
+		f.batch.QueueInsert(id.key, id.record, getLockOptions(false, id.isRequired)...)
 	}
 	f.batch.Run(ctx)
 	var insertErr error

@@ -23,9 +23,6 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 	}
 	var result Result
 	err = c.resolveBooking(ctx, bookRequest{booking: booking}, &result, func(request bookRequest) (bookingState, error) {
-		if request.rejection != "" {
-			return bookingState{}, newError(ErrRejected, "%s", request.rejection)
-		}
 		for start := time.Now(); ; {
 			state, err := c.attemptHold(ctx, request, &result)
 			isConflictFinal := errors.Is(err, fencetx.ErrConflict) && time.Since(start) >= ConflictTimeout

@@ -46,23 +46,24 @@ func (d *decoder) readStrings(maxLength int) []string {
 
 // bookRequest is the input of the procedures that book and that inspect a booking.
 type bookRequest struct {
-	booking    Booking
-	contention contention
-	// rejection, if not empty, is the reason that a snapshot or a hold has found. A booking then only records it.
+	booking Booking
+	// isComposed reports a caller that may commit after the booking has failed. It is not encoded.
+	isComposed bool
+	// rejection, if not empty, is the reason that a hold has found. A booking then only records it.
 	rejection string
 	// timeout is 0 unless the request is a reservation.
 	timeout time.Duration
 }
 
 func (r bookRequest) AppendBinary(data []byte) ([]byte, error) {
-	data = appendBool(append(data, byte(r.contention)), r.booking.SkipLocked)
+	data = appendBool(data, r.booking.SkipLocked)
 	data = binary.AppendVarint(data, int64(r.timeout))
 	return appendString(appendContent(appendString(data, r.booking.ID), &r.booking), r.rejection), nil
 }
 
 func (r *bookRequest) UnmarshalBinary(data []byte) error {
 	d := decoder{data: string(data)}
-	r.contention, r.booking.SkipLocked = contention(d.readByte()), d.readBool()
+	r.booking.SkipLocked = d.readBool()
 	r.timeout, r.booking.ID = time.Duration(d.readInt()), d.readString()
 	d.readContent(&r.booking)
 	r.rejection = d.readString()

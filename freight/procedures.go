@@ -39,9 +39,8 @@ func Register(registry *fencetx.Registry) {
 	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix,
 		adjustmentPrefix, amendmentPrefix)
 	changeTopic.Register(registry, fencetx.TopicAccess{CanRead: true})
-	limiter := newWaitLimiter()
 	bookProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
-		return runBooking(ctx, tx, &request, limiter)
+		return runBooking(ctx, tx, &request)
 	})
 	inspectProcedure.RegisterPublic(registry, inspectBooking)
 	readProcedure.RegisterPublic(registry, readBookings)
@@ -60,5 +59,5 @@ func Register(registry *fencetx.Registry) {
 	confirmAtShardProcedure.Register(registry, confirmAtShard)
 	expireAtShardProcedure.Register(registry, expireAtShard)
 	expireProcedure.Register(registry, newTransitionRoot(expireAtShardProcedure))
-	(&composer{limiter: limiter}).registerProcedures(registry)
+	(&composer{}).registerProcedures(registry)
 }

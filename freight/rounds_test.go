@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
@@ -68,36 +68,21 @@ func TestRepeatReportsWrongWindow(t *testing.T) {
 	}
 }
 
-func TestAttemptsOnUncertainStock(t *testing.T) {
-	ctx, client := t.Context(), startLoadedCluster(t, Item{KindVoyage, "site-02", "V", 1})
-	slots := []SlotRequest{{"site-02", "V", 1}}
-	hold, err := client.Hold(ctx, Booking{ID: "held", Slots: slots})
-	if err != nil {
+func TestFirstAttemptOnHeldStock(t *testing.T) {
+	ctx, client := t.Context(), startLoadedCluster(t, Item{KindVoyage, "site-02", "V", 1}, Item{KindVoyage, "site-01", "empty", 0})
+	held, empty := SlotRequest{"site-02", "V", 1}, SlotRequest{"site-01", "empty", 1}
+	if _, err := client.Hold(ctx, Booking{ID: "held", Slots: []SlotRequest{held}}); err != nil {
 		t.Fatal(err)
 	}
-	checkAttempt := func(level contention, expected error) {
-		t.Helper()
-		request := bookRequest{booking: Booking{ID: "late", Slots: slots}, contention: level}
-		if _, err := bookProcedure.Run(ctx, client.cluster, request, fencetx.WithMaxAttempts(1)); !errors.Is(err, expected) {
-			t.Errorf("the attempt with contention %d gave %v; expected %v", level, err, expected)
-		}
+	runAttempt := func(slots ...SlotRequest) error {
+		request := bookRequest{booking: Booking{ID: "late", Slots: slots}}
+		_, err := bookProcedure.Run(ctx, client.cluster, request, fencetx.WithMaxAttempts(1))
+		return err
 	}
-	checkAttempt(contentionUnknown, errStockPending)
-	checkAttempt(contentionBrief, errStockUncertain)
-	checkAttempt(contentionLasting, fencetx.ErrConflict)
-	if _, err := client.CommitHold(ctx, hold.HoldID); err != nil {
-		t.Fatal(err)
+	if err := runAttempt(held); !errors.Is(err, fencetx.ErrConflict) || !strings.Contains(err.Error(), `site "site-02": record "v/V"`) {
+		t.Errorf("the attempt on held stock gave %v; expected a conflict that names the voyage", err)
 	}
-	checkAttempt(contentionBrief, ErrRejected)
-}
-
-func TestWaitLimiterAdmitsAWaitOnlyAfterAnIdleInterval(t *testing.T) {
-	limiter, key := newWaitLimiter(), GetVoyageKey("site-01", "V1")
-	var actual []bool
-	for _, now := range []time.Duration{0, minWaitInterval - 1, minWaitInterval, 2 * minWaitInterval} {
-		actual = append(actual, limiter.admitWait(key, now))
-	}
-	if expected := []bool{true, false, false, true}; !slices.Equal(actual, expected) {
-		t.Errorf("admissions are %v; expected %v", actual, expected)
+	if err := runAttempt(held, empty); !errors.Is(err, ErrRejected) || !strings.Contains(err.Error(), "empty") {
+		t.Errorf("the attempt on held stock and a sold-out voyage gave %v; expected a rejection for the latter", err)
 	}
 }
