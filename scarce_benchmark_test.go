@@ -106,8 +106,8 @@ func (r *scarceRun) createInventory(client *freight.Client) error {
 
 func (r *scarceRun) drawBooking(needsAccount, needsVoyages bool) freight.Booking {
 	booking := freight.Booking{ID: fmt.Sprint(r.random.Uint64())}
-	// Every eighth site makes a booking about as slow as a wide one.
-	for index := r.random.IntN(8); index < scarceSiteCount; index += 8 {
+	// Three distant sites make a booking about as slow as a wide one.
+	for index := r.random.IntN(14); index < scarceSiteCount; index += 14 {
 		booking.Slots = append(booking.Slots, freight.SlotRequest{Site: r.sites[index], Voyage: "ample", Count: 1})
 	}
 	if needsAccount {

@@ -124,6 +124,7 @@ func (a *Activity) prepareFanOut(calls []Call) {
 		// Otherwise each caller would hold thousands of failed children until its first ones have finished.
 		t.fenceTree(errFanOutsFull)
 	}
+	t.rankByScarcity(calls)
 	env := t.runtime.env
 	for index := range calls {
 		if call := &calls[index]; call.Timeout == 0 && env.HasRole(call.Shard, topology.RoleShard) && env.Routes.IsUnreachable(call.Shard) && a.checkFence() == nil {

@@ -13,7 +13,7 @@ const (
 	// maxScarceCounters bounds the reports that a runtime keeps, and so the cost of a fan-out.
 	maxScarceCounters = 64
 	// scarcityEpochCount is the number of epochs for which a report is valid.
-	scarcityEpochCount = 8
+	scarcityEpochCount = 16
 	// maxScarcityRank bounds tree.scarcityRank.
 	maxScarcityRank = 3
 )

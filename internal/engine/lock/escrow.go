@@ -57,7 +57,7 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	case operation.Delta < 0 && e.older.hasThresholdUpTo(committed+e.others.negative+e.others.positive):
 		// The free amount is reserved for an older waiter that the pending increases will serve.
 		return false
-	case operation.Delta > 0 && e.older.hasAny(classDecrease) && e.others.idle == 0 && !e.locks.isScarce():
+	case operation.Delta > 0 && e.older.hasAny(classDecrease) && e.others.idle == 0 && !e.locks.defersIncreases():
 		// A stream of pending increases would keep a waiting decrease uncertain until its deadline.
 		return false
 	default:

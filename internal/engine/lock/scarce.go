@@ -15,10 +15,13 @@ import (
 // the fence clock. This file only schedules: no result depends on it (journal/scarce-counters.md).
 
 const (
-	// scarceIncreaseCount increases that meet one queue of required decreases make their counter scarce.
-	scarceIncreaseCount = 3
-	// scarceEpochCount is the number of epochs for which it stays scarce after the last such increase.
+	// A queue with a required decrease makes its counter scarce once it has scarceWaiterCount waiters, or has met
+	// scarceIncreaseCount increases. Only the latter defers increases, so an occasional refund does not wait.
+	scarceWaiterCount, scarceIncreaseCount = 16, 3
+	// scarceEpochCount is the number of epochs for which the counter stays scarce after that.
 	scarceEpochCount = 6
+	// displacementDelay lets a holder's reply precede its preemption, which then aborts it only if it waits elsewhere.
+	displacementDelay = 30 * time.Millisecond
 )
 
 // scarcity is the part of a waitQueue that schedules a scarce counter.
@@ -33,6 +36,17 @@ type scarcity struct {
 }
 
 func (l *recordLocks) isScarce() bool { return l.waitQueue != nil && l.scarceUntil != 0 }
+
+func (l *recordLocks) defersIncreases() bool {
+	return l.waitQueue != nil && l.increaseCount >= scarceIncreaseCount
+}
+
+func (table *Table) markScarce(locks *recordLocks) {
+	if !locks.isScarce() {
+		locks.admittedAt, locks.notified = table.epochStart, map[ident.GroupID]bool{}
+	}
+	locks.scarceUntil = table.now.Add(scarceEpochCount * table.EpochPeriod)
+}
 
 // getAdmissionTime returns the time after which an epoch admits the increases of t. It depends only on the age, so that
 // all shards select the same epoch, and it leaves time for the calls to arrive. An old transaction takes the next epoch.
@@ -52,22 +66,23 @@ func (table *Table) observeIncrease(access *Access) (isDeferred bool) {
 	}
 	if root := locks.waiters.root; root != nil && root.subtree.hasRequired {
 		locks.increaseCount++
-		if locks.increaseCount == scarceIncreaseCount {
-			locks.admittedAt, locks.notified = table.epochStart, map[ident.GroupID]bool{}
-		}
-		if locks.increaseCount >= scarceIncreaseCount {
-			locks.scarceUntil = table.now.Add(scarceEpochCount * table.EpochPeriod)
+		if locks.defersIncreases() {
+			table.markScarce(locks)
 		}
 	}
 	mayWait := !access.Operation.NoWait && !t.IsInteractive && t.findHolder(access.Record) == nil
-	return mayWait && locks.isScarce() && table.getAdmissionTime(t) >= locks.admittedAt
+	return mayWait && locks.defersIncreases() && table.getAdmissionTime(t) >= locks.admittedAt
 }
 
-// notifyCoordinator tells the coordinator of a new waiter, once in each epoch, that the counter is scarce.
-func (l *recordLocks) notifyCoordinator(request *Request) {
-	if coordinator := request.Transaction.ID.Coordinator; l.isScarce() && !l.notified[coordinator] {
-		l.notified[coordinator] = true
-		request.inquirer.ReportScarcity(coordinator, l.record.Key)
+// observeWaiter follows the addition of a waiter, and tells its coordinator of a scarcity once in each epoch.
+func (table *Table) observeWaiter(request *Request) {
+	locks := request.Record.locks
+	if request.own.hasRequired && locks.waiters.count >= scarceWaiterCount && table.EpochPeriod > 0 {
+		table.markScarce(locks)
+	}
+	if coordinator := request.Transaction.ID.Coordinator; locks.isScarce() && !locks.notified[coordinator] {
+		locks.notified[coordinator] = true
+		request.inquirer.ReportScarcity(coordinator, locks.record.Key)
 	}
 }
 
@@ -140,7 +155,7 @@ func (l *recordLocks) preemptDisplacedHolders(now clock.Timestamp, inquirer Inqu
 		}
 		if remaining := available + h.summary.negative; remaining >= h.summary.floor {
 			available = remaining
-		} else {
+		} else if now.Sub(h.transaction.preparedAt) >= displacementDelay {
 			h.transaction.askCoordinator(protocol.UrgencyPreempt, now, inquirer)
 		}
 	}

@@ -85,7 +85,7 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 		return
 	}
 	locks.waiters.addWaiter(request)
-	locks.notifyCoordinator(request)
+	table.observeWaiter(request)
 	request.hasBeenOldest, request.oldestSince = locks.waiters.getOldest() == request, now
 	request.querySibling(now)
 }
@@ -145,8 +145,10 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 		if !oldest.hasBeenOldest {
 			oldest.hasBeenOldest, oldest.oldestSince = true, now
 		}
-		if now.Sub(oldest.oldestSince) >= questionDelay {
-			locks.questionHolders(oldest.Transaction, now, inquirer)
+		if delay := now.Sub(oldest.oldestSince); delay >= questionDelay {
+			// The waiters of a scarce counter wait for an epoch in any case.
+			mayPreempt := !locks.isScarce() || delay >= 2*table.EpochPeriod
+			locks.questionHolders(oldest.Transaction, mayPreempt, now, inquirer)
 		}
 		if locks.isScarce() {
 			locks.preemptDisplacedHolders(now, inquirer)
@@ -189,14 +191,14 @@ func (r *Request) querySibling(now clock.Timestamp) {
 }
 
 // questionHolders implements wound-wait: every cycle of waits has an older waiter on a younger holder.
-func (l *recordLocks) questionHolders(waiter *Transaction, now clock.Timestamp, inquirer Inquirer) {
+func (l *recordLocks) questionHolders(waiter *Transaction, mayPreempt bool, now clock.Timestamp, inquirer Inquirer) {
 	count := 0
 	for h := range l.iterateHolders() {
 		if count++; count > maxQuestionedHolders {
 			return
 		}
 		t, urgency := h.transaction, protocol.UrgencyBlocking
-		if waiter.compareAge(t) < 0 && (waiter.IsInteractive || !t.IsInteractive) {
+		if mayPreempt && waiter.compareAge(t) < 0 && (waiter.IsInteractive || !t.IsInteractive) {
 			urgency = protocol.UrgencyPreempt
 		}
 		if t != waiter {
