@@ -10,7 +10,7 @@ import (
 // maxEpochPeriod covers two wide-area transactions in sequence: an increase, and the decrease that takes its amount.
 const maxEpochPeriod = 350 * time.Millisecond
 
-// GetEpochPeriod returns the interval at which a scarce counter admits increases. Three fit in a lock wait.
+// GetEpochPeriod returns the interval at which a scarce counter admits increases. A call outlasts four.
 func (s *Settings) GetEpochPeriod() time.Duration { return min(maxEpochPeriod, s.Deadline/7) }
 
 // Withdraw tells a running call that its transaction cannot commit, so that its required operations stop waiting.

@@ -21,6 +21,9 @@ func (w *workload) runClient() {
 		case kindSession:
 			previous = w.runSession(previous)
 			continue
+		case kindRush:
+			w.runRush()
+			continue
 		case kindProbe:
 			w.runProbes()
 			continue

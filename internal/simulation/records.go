@@ -157,6 +157,7 @@ func convertValue(value protocol.Value) history.Value {
 
 func convertOperation(operation protocol.Operation) *history.Operation {
 	converted := &history.Operation{Key: operation.Key.Name, Delta: operation.Delta, Floor: operation.Floor, Ceiling: operation.Ceiling}
+	converted.IsRequired = operation.IsRequired
 	switch operation.Kind {
 	case protocol.OperationPut:
 		converted.Kind, converted.Value = history.OperationPut, convertValue(operation.Value)

@@ -269,5 +269,6 @@ func (s *simulation) checkHistory() error {
 	}
 	statistics.Commits, statistics.Views, statistics.ReorderedViews = uint64(report.CommitCount), uint64(report.ViewCount), uint64(report.ReorderedViewCount)
 	statistics.FreshViews = uint64(report.FreshViewCount)
+	statistics.RequiredFailures += uint64(report.RequiredFailureCount)
 	return err
 }

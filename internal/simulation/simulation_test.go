@@ -62,8 +62,8 @@ func TestFixedSeeds(t *testing.T) {
 	if totals.FeedChanges == 0 || totals.ExpiredCursors == 0 {
 		t.Error("no consumer received a change, or no cursor expired")
 	}
-	if totals.RecordedErrors == 0 {
-		t.Error("no seed recorded an error as a final answer")
+	if totals.RecordedErrors == 0 || totals.RequiredFailures == 0 {
+		t.Error("no seed recorded an error as a final answer, or none has a required Add that is out of bounds")
 	}
 	if len(totals.Variants) != len(variantNames) || totals.OrphanReads == 0 || totals.UnknownOutcomes == 0 {
 		t.Error("the seeds miss a variant, or have no orphan read or no unknown outcome")

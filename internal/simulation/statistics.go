@@ -22,6 +22,8 @@ type Statistics struct {
 	Transactions, Commits, AcknowledgedCommits, UnknownOutcomes uint64
 	// RecordedErrors counts the commits whose client received a recorded error.
 	RecordedErrors uint64
+	// RequiredFailures counts the required Adds that were out of bounds.
+	RequiredFailures uint64
 	// Reads counts the results of Get and Add, and AbortedReads those in activities that did not commit.
 	Reads, AbortedReads uint64
 	// OrphanReads counts the results that an activity received after one of its ancestors had ended.
@@ -51,6 +53,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.AcknowledgedCommits += other.AcknowledgedCommits
 	s.UnknownOutcomes += other.UnknownOutcomes
 	s.RecordedErrors += other.RecordedErrors
+	s.RequiredFailures += other.RequiredFailures
 	s.Reads += other.Reads
 	s.AbortedReads += other.AbortedReads
 	s.OrphanReads += other.OrphanReads
@@ -80,13 +83,14 @@ simulated time: %s (%d events, %d frames)
 faults:         %s
 topology:       %s
 transactions:   %d (%d committed, %d with a recorded error, %d with an unknown outcome)
-reads:          %d (%d in aborted activities, %d results received by orphans)
+reads:          %d (%d in aborted activities, %d results received by orphans, %d required failures)
 views:          %d (%d in another serial order)
 fresh answers:  %d (%d repeated runs)
 feed changes:   %d (%d expired cursors)
 children:       %s`,
 		s.Seeds, formatCounts(s.Variants), s.SimulatedTime.Round(time.Second), s.Events, s.Frames, formatCounts(s.Faults), formatCounts(s.TopologyChanges),
-		s.Transactions, s.Commits, s.RecordedErrors, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.Views, s.ReorderedViews,
+		s.Transactions, s.Commits, s.RecordedErrors, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.RequiredFailures,
+		s.Views, s.ReorderedViews,
 		s.FreshViews, s.RepeatedSnapshots, s.FeedChanges, s.ExpiredCursors, formatCounts(s.ChildEvents))
 }
 

@@ -21,6 +21,7 @@ const (
 	kindSession
 	kindProbe
 	kindFinalAnswer
+	kindRush
 	kindCount
 )
 
@@ -62,7 +63,8 @@ func drawWorkloadConfig(g generator) workloadConfig {
 		RegisterCount: drawElement(g, 1, 1, 4, 12, 40),
 		CounterCount:  drawElement(g, 0, 2, 4, 8, 20),
 		KindWeights: [kindCount]int{kindTree: g.drawInt(1, 10), kindPairWrite: g.drawInt(1, 6), kindFinalAnswer: g.drawWeight(8),
-			kindSnapshot: g.drawWeight(4), kindSession: g.drawWeight(6), kindProbe: drawElement(g, 0, 1, 4, 20)},
+			kindSnapshot: g.drawWeight(4), kindSession: g.drawWeight(6), kindProbe: drawElement(g, 0, 1, 4, 20),
+			kindRush: drawElement(g, 0, 0, 1)},
 		ActionWeights: [actionCount]int{actionAccess: g.drawInt(1, 10), actionReadPair: g.drawWeight(8), actionCall: g.drawInt(1, 6),
 			actionFanOut: g.drawWeight(3), actionLocalChild: g.drawWeight(4), actionSleep: g.drawWeight(4)},
 		ParallelProbeCount:       drawElement(g, 1, 4, 12),
@@ -102,6 +104,7 @@ type workload struct {
 	// scopes is indexed by the arguments of a call.
 	scopes     []*scope
 	lastValue  int64
+	rushCount  int
 	isStopping bool
 	// lastCommit is the timestamp of the last commit that any client received.
 	lastCommit clock.Timestamp

@@ -15,7 +15,7 @@ var (
 // listMutants returns one mutant for each hazard, in the order of docs/hazards.md.
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
-		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listInputMutants(),
+		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listRequiredMutants(), listInputMutants(),
 		listTimerMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listLargeTransactionMutants(), listDirectCallMutants(), listHandoverMutants(), listFreshnessMutants(), listFeedMutants(),

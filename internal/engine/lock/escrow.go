@@ -75,7 +75,7 @@ func (e *evaluation) awaitsOneShotHolders() bool {
 	}
 	threshold, lowest := getThreshold(operation), e.value.Counter+e.others.negative
 	awaitsIncreases := e.others.positive > 0 && threshold <= lowest+e.others.positive
-	return !e.older.hasAny(classShared|classExclusive) && (awaitsIncreases || threshold > lowest-e.others.idleNegative)
+	return !e.older.hasAny(^classDecrease) && (awaitsIncreases || threshold > lowest-e.others.idleNegative)
 }
 
 // admitsDelta reports whether the other holders' results still hold with the access's delta pending.

@@ -391,15 +391,18 @@ func (m *machine) checkViews() {
 // checkWaits requires that no wake-up was lost and that each waiter has something to wait for.
 func (m *machine) checkWaits() {
 	waitCount := len(m.waits)
-	for locks := range m.table.contended.Iterate() {
-		m.table.settleRecord(locks)
-	}
 	// An orphan holds up nothing if it stays queued until its timer fences it.
 	orphanCount := 0
 	for _, wait := range m.waits {
 		if wait.owner.hasEnded {
 			orphanCount++
 		}
+	}
+	// A retry visits only the waiters that its filter selects, so this evaluates the others too.
+	for _, wait := range m.waits {
+		pass := retryPass{table: m.table, locks: wait.Record.locks}
+		pass.retryWaiter(&wait.Request)
+		m.table.settleRecord(pass.locks)
 	}
 	if m.table.Advance(); orphanCount == 0 && len(m.waits) != waitCount {
 		m.Fatalf("%d waiters could proceed and were not woken", waitCount-len(m.waits))

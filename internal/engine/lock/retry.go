@@ -54,12 +54,12 @@ func (p *retryPass) mayDecide(waiters *waiterSummary) bool {
 		return false
 	case waiters.hasHolder || totals.inDoubt > 0:
 		return true
-	case totals.idle > 0 && (p.blocksAll || !totals.hasOnlyIdleDecreases()):
+	case totals.idle > 0 && (p.locks.waiters.root.subtree.hasAny(^classDecrease) || !totals.hasOnlyIdleDecreases()):
 		// The one-shot waiters end with a conflict.
 		return true
 	case p.blocksAll:
 		return false
-	case waiters.hasAny(^classDecrease) || value.Kind != protocol.ValueCounter:
+	case lowest >= waiters.thresholdLimit || value.Kind != protocol.ValueCounter:
 		return true
 	case waiters.hasThresholdAbove(highest) && (waiters.hasRequired || !p.blocksFailures):
 		return true

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -48,14 +49,11 @@ func (table *Table) markScarce(locks *recordLocks) {
 	locks.scarceUntil = table.now.Add(scarceEpochCount * table.EpochPeriod)
 }
 
-// getAdmissionTime returns the time after which an epoch admits the increases of t. It depends only on the age, so that
-// all shards select the same epoch, and it leaves time for the calls to arrive. An old transaction takes the next epoch.
+// getAdmissionTime returns the time after which an epoch admits the increases of t. It follows from the age, so that all
+// counters select the same epoch: an increase that is pending while another one waits would block a whole epoch.
 func (table *Table) getAdmissionTime(t *Transaction) clock.Timestamp {
-	admissionTime := t.Age.Add(table.EpochPeriod / 3)
-	if table.now.Sub(admissionTime).Abs() > table.EpochPeriod {
-		return table.now
-	}
-	return admissionTime
+	// A third of an epoch lets the calls arrive.
+	return min(t.Age, table.now).Add(table.EpochPeriod / 3)
 }
 
 // observeIncrease counts the arrival of access at a record with a queue, and reports whether it must wait for an epoch.
@@ -94,12 +92,24 @@ func (table *Table) SetTime(now clock.Timestamp) {
 		return
 	}
 	table.epochStart = now - now%period
-	// A counter whose decreases need more than one epoch skips the odd ones, so all shards still share the even ones.
-	isOptional := table.epochStart/period%2 == 1
+	waitLimit := getWaitLimit(int64(table.epochStart/period), table.EpochPeriod)
 	for locks := range table.contended.Iterate() {
-		if locks.isScarce() && (!isOptional || locks.getLongestWait(now) < table.EpochPeriod*3/4) {
+		if locks.isScarce() && locks.getLongestWait(now) < waitLimit {
 			table.admitIncreases(locks)
 		}
+	}
+}
+
+// getWaitLimit returns the wait from which a counter skips epoch, so that its decreases get more time. The
+// remaining epochs are multiples of 2 or 4, so counters that skip differently still share some.
+func getWaitLimit(epoch int64, period time.Duration) time.Duration {
+	switch {
+	case epoch%2 != 0:
+		return period * 3 / 4
+	case epoch%4 != 0:
+		return period * 3
+	default:
+		return math.MaxInt64
 	}
 }
 

@@ -86,6 +86,10 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 	}
 	locks.waiters.addWaiter(request)
 	table.observeWaiter(request)
+	if locks.totals.idle > 0 && request.own.classes != classDecrease {
+		// Younger one-shot decreases would now wait for an open interactive transaction.
+		table.settleRecord(locks)
+	}
 	request.hasBeenOldest, request.oldestSince = locks.waiters.getOldest() == request, now
 	request.querySibling(now)
 }

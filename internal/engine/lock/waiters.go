@@ -41,6 +41,8 @@ func getThreshold(operation *protocol.Operation) int64 {
 type waiterSummary struct {
 	// minThreshold and maxThreshold are the extremes of getThreshold over the decreases, if hasThreshold.
 	minThreshold, maxThreshold int64
+	// The thresholds say which waiters can be decided only while the lowest value of the counter is below thresholdLimit.
+	thresholdLimit int64
 	// deadline is the earliest one.
 	deadline     clock.Timestamp
 	classes      waitClass
@@ -67,7 +69,7 @@ func (s *waiterSummary) addWaiters(other *waiterSummary) {
 	}
 	s.minThreshold, s.maxThreshold = min(s.minThreshold, other.minThreshold), max(s.maxThreshold, other.maxThreshold)
 	s.deadline, s.classes = min(s.deadline, other.deadline), s.classes|other.classes
-	s.hasThreshold = s.hasThreshold || other.hasThreshold
+	s.hasThreshold, s.thresholdLimit = s.hasThreshold || other.hasThreshold, min(s.thresholdLimit, other.thresholdLimit)
 	s.hasRequired, s.hasHolder = s.hasRequired || other.hasRequired, s.hasHolder || other.hasHolder
 }
 
@@ -152,11 +154,12 @@ func replaceSubtree(node, request *Request, replace func(subtree *Request) *Requ
 
 func (w *waiterTree) addWaiter(request *Request) {
 	operation := &request.Operation
-	own := waiterSummary{minThreshold: math.MaxInt64, maxThreshold: math.MinInt64, deadline: request.deadline,
-		classes: classifyOperation(operation), hasHolder: request.Transaction.findHolder(request.Record) != nil}
-	if own.classes == classDecrease {
-		own.minThreshold = getThreshold(operation)
-		own.maxThreshold, own.hasThreshold, own.hasRequired = own.minThreshold, true, operation.IsRequired
+	own := waiterSummary{minThreshold: math.MaxInt64, maxThreshold: math.MinInt64, thresholdLimit: math.MinInt64,
+		deadline: request.deadline, classes: classifyOperation(operation),
+		hasHolder: request.Transaction.findHolder(request.Record) != nil}
+	if threshold := getThreshold(operation); operation.Delta < 0 && threshold < math.MaxInt64 {
+		own.minThreshold, own.maxThreshold, own.hasThreshold, own.hasRequired = threshold, threshold, true, operation.IsRequired
+		own.thresholdLimit = newWide(operation.Ceiling).subtractWide(newWide(operation.Delta)).clampToInt64()
 	}
 	w.count++
 	w.lastTicket++

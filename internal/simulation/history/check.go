@@ -53,6 +53,8 @@ type Report struct {
 	ReorderedViewCount int
 	// FreshViewCount counts the views that had to be fresh.
 	FreshViewCount int
+	// RequiredFailureCount counts the required Adds that were out of bounds.
+	RequiredFailureCount int
 }
 
 // commit is a transaction in the serial order.
@@ -99,6 +101,9 @@ func Check(transactions []*Transaction) (Report, error) {
 		index, isCommitted := indexes[transaction]
 		if !isCommitted {
 			index = len(c.commits)
+		}
+		if err := c.checkRequiredFailures(transaction, transaction.Root, isCommitted); err != nil {
+			return c.report, err
 		}
 		if err := c.checkViews(transaction, []*Step{transaction.Root}, index, isCommitted); err != nil {
 			return c.report, err

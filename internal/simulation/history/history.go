@@ -79,6 +79,8 @@ type Operation struct {
 	Value                 Value
 	Delta, Floor, Ceiling int64
 	AddResult             AddResult
+	// IsRequired marks an Add without which its transaction cannot commit. It is its only operation on Key.
+	IsRequired bool
 }
 
 // String formats the operation for a counterexample.

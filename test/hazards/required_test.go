@@ -1,0 +1,117 @@
+package hazards
+
+import (
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// The failure of a required operation takes no lock, so it must be true at an instant, and must not be committed.
+
+func (r record) newRequiredDecrement() protocol.Operation {
+	operation := r.newIncrement()
+	operation.Delta, operation.IsRequired = -1, true
+	return operation
+}
+
+func (s *scenario) createCounters(value int64, records ...record) {
+	s.t.Helper()
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(value, records...)
+	writer.commitTransaction()
+}
+
+func (a *actor) executeAccess(r record, operation protocol.Operation) {
+	a.s.t.Helper()
+	err := a.s.waitForResult(a.startAccess(r, operation)).err
+	a.s.requireSetup(err == nil, "the operation on %s failed: %v", r.name, err)
+}
+
+func (a *actor) isOutOfBounds(r record) bool {
+	a.s.t.Helper()
+	err := txerror.Convert(a.s.waitForResult(a.startAccess(r, r.newRequiredDecrement())).err)
+	return err != nil && err.Code == txerror.OutOfBounds
+}
+
+// X and B have slow clocks and hear only each other, so X's lease outlasts its leadership.
+func TestRequiredFailureByDeposedLeader(t *testing.T) {
+	s := newScenario(t, withReplicas(coordinatorB, nodeB, nodeX, nodeZ))
+	s.createCounters(0, x)
+	buyer, isolated := s.beginRoot(nodeB), []ident.NodeID{nodeB, nodeX, nodeZ}
+	for _, node := range isolated {
+		s.setClockRate(node, 0.01)
+		s.partitionNode(node, nodeA, nodeY, nodeP, nodeQ)
+	}
+	s.runFor(deadline)
+	// The loss of this call makes A find the new leader.
+	prober := s.beginRoot(nodeA)
+	prober.tryRead(x)
+	prober.abortTransaction()
+	s.createCounters(1, x)
+	for _, node := range isolated {
+		s.setClockRate(node, 1)
+	}
+	if buyer.isOutOfBounds(x) {
+		t.Fatal("the decrement of x is out of bounds after the value 1 was acknowledged")
+	}
+}
+
+func TestRequiredFailureIgnoresRefund(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, nodeX, nodeY, nodeZ))
+	s.createCounters(0, x)
+	refund := s.beginRoot(nodeA)
+	refund.executeAccess(x, x.newIncrement())
+	s.partitionNode(nodeX, nodeA, nodeP, nodeQ)
+	refund.commitTransaction()
+	if s.beginRoot(nodeB).isOutOfBounds(x) {
+		t.Fatal("the decrement of x is out of bounds after an increment was acknowledged")
+	}
+}
+
+func TestRequiredFailureCountsHolder(t *testing.T) {
+	s := newScenario(t)
+	s.createCounters(1, x)
+	handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: x.newRequiredDecrement()})
+	if s.beginRoot(nodeB).isOutOfBounds(x) {
+		t.Fatal("the decrement of x is out of bounds because of an uncommitted hold")
+	}
+}
+
+// The failure is in a nested call, and every activity ignores it.
+func TestCommitAfterRequiredFailure(t *testing.T) {
+	s := newScenario(t)
+	s.createCounters(0, x)
+	root := s.beginRoot(nodeA)
+	child := root.callShard(shardY)
+	s.requireSetup(child.isOutOfBounds(x), "the decrement of x is not out of bounds")
+	child.writeRecords(1, y)
+	child.returnFromBody(nil)
+	s.requireSetup(child.receiveReply() == nil, "the child failed")
+	if response := root.tryCommit(); response.Err == nil || response.Err.Code != txerror.InvalidArgument {
+		t.Fatalf("the commit after a required failure gave %v, expected an invalid argument", response.Err)
+	}
+}
+
+// The wait for x is in a nested call, and an existing record is the failure.
+func TestRequiredFailureLeavesWaits(t *testing.T) {
+	s := newScenario(t)
+	s.createCounters(1, x, z)
+	s.beginRoot(nodeB).executeAccess(x, x.newRequiredDecrement())
+	root := s.beginRoot(nodeA)
+	earlier := root.callShard(shardY).startAccess(x, x.newRequiredDecrement())
+	s.runFor(deliveryDelay)
+	s.requireSetup(!earlier.isDone(), "the decrement of x ended with %v, expected a wait", earlier.err)
+	insert := z.newPut(2)
+	insert.Kind, insert.IsRequired = protocol.OperationInsert, true
+	root.executeAccess(z, insert)
+	later := root.startAccess(x, x.newRequiredDecrement())
+	s.runFor(deliveryDelay)
+	for _, decrement := range []*result{earlier, later} {
+		if err := txerror.Convert(decrement.err); err == nil || err.Reason != protocol.ReasonWithdrawn {
+			t.Fatalf("a decrement of x has the result %v, expected a withdrawal", err)
+		}
+	}
+}
