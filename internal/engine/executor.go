@@ -63,6 +63,7 @@ type Executor struct {
 	batchers             []*replication.Batcher
 	proposals            []proposal
 	round, proposedRound uint64
+	nextRoundAt          clock.Timestamp
 	revocationVersion    uint64
 
 	expiryTicker timer.Ticker
@@ -198,6 +199,7 @@ func (e *Executor) Advance() (hasOutput, hasMore bool) {
 		if e.expiryTicker.Fire(env.Clock.GetElapsed(), maintenanceInterval) {
 			env.Revocations.RemoveExpired()
 		}
+		e.visitCoordinatorLeaders((*coordinator.Leader).ResumeDecisions)
 		env.Routes.Advance()
 		e.gateway.Advance()
 		hasMore = e.runtime.AdvanceAdmission(e.budget <= 0) || hasMore
@@ -230,10 +232,19 @@ func (e *Executor) advanceLeaders() (hasMore bool) {
 	return hasMore
 }
 
+func (e *Executor) visitCoordinatorLeaders(visit func(*coordinator.Leader)) {
+	for _, replica := range e.coordinators {
+		if leader := replica.GetLeader(); leader != nil {
+			visit(leader)
+		}
+	}
+}
+
 func (e *Executor) proposeBatches() {
 	if e.proposedRound >= e.round || !slices.ContainsFunc(e.batchers, (*replication.Batcher).HasRecords) {
 		return
 	}
+	e.visitCoordinatorLeaders(func(leader *coordinator.Leader) { leader.CloseAhead(e.nextRoundAt) })
 	for _, batcher := range e.batchers {
 		batcher.Flush()
 	}

@@ -103,6 +103,8 @@ type mailbox struct {
 	postedAt time.Duration
 	// lastHeard is the result of link.Set.GetLastHeard.
 	lastHeard time.Duration
+	// nextRoundAt is that of proposalRounds.
+	nextRoundAt clock.Timestamp
 	// round numbers the proposal rounds. An executor proposes at most once in each.
 	round   uint64
 	offload health.Offload
@@ -175,6 +177,7 @@ func (e *Engine) postInput(p *port) (backlog time.Duration) {
 	e.writeFence(&m.inputFence, &p.revocationVersion)
 	moveElements(&m.events, &p.events)
 	moveElements(&m.commits, &p.commits)
+	m.nextRoundAt = e.rounds.nextRoundAt
 	m.lastHeard, m.round = e.links.GetLastHeard(), e.rounds.number
 	m.offload = e.offload
 	return now - m.postedAt
@@ -209,7 +212,7 @@ func (e *Executor) takeInput() {
 	m.mutex.Lock()
 	m.hasStepped = true
 	taken := m.inputFence
-	m.inputFence, e.round = fence{}, m.round
+	m.inputFence, e.round, e.nextRoundAt = fence{}, m.round, m.nextRoundAt
 	if moveElements(&e.commits, &m.commits); len(e.events) == 0 {
 		moveElements(&e.events, &m.events)
 	}

@@ -6,12 +6,15 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
 // proposalRounds makes all leaders of a node propose together, so that their entries share a frame and a follower's sync.
 type proposalRounds struct {
 	number    uint64
 	startedAt time.Duration
+	// nextRoundAt is a clock reading shortly before the next round, if the pacer sets that time, and otherwise a past one.
+	nextRoundAt clock.Timestamp
 	// isUsed reports that an executor has proposed since the round started, and so may wait for the next one.
 	isUsed    bool
 	pacer     timer.Pacer
@@ -34,9 +37,16 @@ func (e *Engine) getRoundDelay(limit time.Duration) time.Duration {
 }
 
 func (e *Engine) startDueRound() {
-	if r := &e.rounds; e.getRoundDelay(maxAdvanceInterval) == 0 {
-		r.number, r.startedAt, r.isUsed = r.number+1, e.clock.GetElapsed(), false
-		r.pacer.Record(r.startedAt, e.settings.ProposalInterval)
+	if e.getRoundDelay(maxAdvanceInterval) > 0 {
+		return
+	}
+	r, interval := &e.rounds, e.settings.ProposalInterval
+	r.number, r.startedAt, r.isUsed = r.number+1, e.clock.GetElapsed(), false
+	isPaced := r.pacer.GetDelay(r.startedAt, interval) == 0
+	r.pacer.Record(r.startedAt, interval)
+	if isPaced {
+		// The fence clock may run slower than local time.
+		r.nextRoundAt = e.clock.GetNow().Add(r.pacer.GetDelay(r.startedAt, interval) * 31 / 32)
 	}
 }
 

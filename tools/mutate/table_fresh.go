@@ -2,6 +2,7 @@ package main
 
 func listFreshnessMutants() []mutant {
 	const shardFile, gatewayFile = "engine/shard/fresh.go", "engine/gateway/fresh.go"
+	const closingFile, closingDirectory = "engine/coordinator/closing.go", "internal/engine/coordinator"
 	return []mutant{
 		newMutant("snapshot-ignores-later-version", replaceText(shardFile, "readVersion(record, timestamp, writers)", "readVersion(record, timestamp, nil)")),
 		newMutant("snapshot-ignores-later-vote", replaceText(shardFile, "l.addPreparedCoordinators(record, writers)", "")),
@@ -16,6 +17,10 @@ func listFreshnessMutants() []mutant {
 			insertBefore("engine/coordinator/lastcommit.go", "l.answers.Push(", "l.env.Links.Send(from, &message); ")),
 		newMutant("query-predates-snapshot", replaceText("engine/gateway/queries.go", "if !q.hasUnsentRound() {", "if q.rounds.GetLength() == 0 {")),
 		newMutant("checkpoint-forgets-last-commit", replaceText("engine/coordinator/replica.go", "c.lastCommit = c.closed", "")),
+		newMutant("decision-precedes-promise", replaceText(closingFile, "l.promised = nextRoundAt", "")).withTestDirectory(closingDirectory),
+		newMutant("stream-closes-above-clock", replaceText(closingFile, "min(c.promised, c.env.Clock.GetNow())", "c.promised")).withTestDirectory(closingDirectory),
+		newMutant("successor-ignores-promise",
+			replaceText("engine/coordinator/leader.go", "env.Clock.MergeDurable(replica.promised)", "")).withTestDirectory(closingDirectory),
 		newMutant("margin-advances-clock", insertBefore(shardFile, "r.RequireReadIndex()", "l.env.Clock.Merge(timestamp); "),
 			insertBefore("engine/shard/directread.go", "reads.unconfirmed.Push(", "env.Clock.Merge(call.Age); ")),
 	}

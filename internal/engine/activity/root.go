@@ -140,7 +140,8 @@ func (t *root) beginAbort() {
 	t.sendResponse(protocol.Response{Err: t.top.err, Outcome: protocol.OutcomeAborted})
 }
 
-// finishPreparing is called when all children have settled. It reports false if it has started a round of prepares.
+// finishPreparing is called when all children have settled. It reports false if it has started a round of prepares,
+// or waits for HandleDecisionTime.
 func (t *root) finishPreparing() (isFinished bool) {
 	if t.state != rootRunning && t.state != rootPreparing {
 		return true
@@ -168,6 +169,10 @@ func (t *root) finishPreparing() (isFinished bool) {
 	if cause := t.getStepDownCause(); cause != nil {
 		// A commit would end with an unknown outcome.
 		t.fenceTree(cause)
+		return false
+	}
+	isDeferred := t.leader != nil && t.leader.DeferDecision(&t.entry)
+	if isDeferred {
 		return false
 	}
 	// The commit timestamp is above every reply's clock and below the quiesce time (rule F9). A
@@ -215,6 +220,9 @@ func (t *root) finishTransaction() {
 		t.leader.ConfirmTerm(&t.entry)
 	}
 }
+
+// HandleDecisionTime implements coordinator.Root.
+func (t *root) HandleDecisionTime() { t.top.scheduleFinish() }
 
 // HandleCommit implements coordinator.Root.
 func (t *root) HandleCommit() { t.runtime.queueEffect((*commitEffect)(t)) }

@@ -28,6 +28,8 @@ const rootUnits, stepDownInterval = 4, time.Millisecond
 type Root interface {
 	// HandleCommit reports that the decision is committed.
 	HandleCommit()
+	// HandleDecisionTime follows a DeferDecision.
+	HandleDecisionTime()
 	// HandleStepDown reports the end of the term. The root must call End. A proposed decision may still commit.
 	HandleStepDown(cause *txerror.Error)
 	// HandleQuestion reports that a shard has asked about the transaction.
@@ -42,10 +44,10 @@ type Root interface {
 
 // Entry is a Root's registration with the leader.
 type Entry struct {
-	ID            ident.TransactionID
-	root          Root
-	isInteractive bool
-	link          container.Link[*Entry]
+	ID                 ident.TransactionID
+	root               Root
+	isInteractive      bool
+	link, deferredLink container.Link[*Entry]
 }
 
 type proposal struct {
@@ -86,6 +88,9 @@ type Leader struct {
 	interactiveCount int
 	proposals        container.Queue[proposal]
 	answers          container.Queue[lastCommitAnswer]
+	// promised is the timestamp of the last proposed recordPromise, for which the roots in deferred wait.
+	promised clock.Timestamp
+	deferred container.List[*Entry]
 
 	// streams is indexed by shard, and streamList has its non-nil elements.
 	streams, streamList []*stream
@@ -100,6 +105,7 @@ func newLeader(replica *Replica, term uint32) *Leader {
 	env := replica.env
 	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group),
 		entries: map[uint64]*Entry{}, streams: make([]*stream, len(env.Topology.Groups)+1)}
+	env.Clock.MergeDurable(replica.promised)
 	l.termStart = env.Clock.GetNow()
 	l.feed = feed.NewServer(env, replica.group, replica.changes, l.batcher)
 	// The replica has applied the empty entry of this term, and so every decision of earlier terms.
@@ -183,6 +189,7 @@ func (l *Leader) FindRoot(id ident.TransactionID) Root {
 // the prepared shards. retained is nil except in an interactive transaction. replacement may be nil.
 func (l *Leader) Commit(entry *Entry, timestamp clock.Timestamp, writers []ident.GroupID, retained *Retained, replacement *protocol.Replacement) {
 	invariant.Check(replacement == nil || slices.Contains(writers, replacement.Shard), "the shard of a replacement has voted")
+	invariant.Check(timestamp > l.promised, "a decision is above every promised timestamp (rule F9)")
 	commit := protocol.Commit{Term: l.term, Sequence: entry.ID.Sequence, Timestamp: timestamp, Failures: entry.root.GetFailures()}
 	commit.Replacement = replacement
 	w := l.batcher.BeginRecord(getDecisionKind(&commit))
@@ -216,6 +223,7 @@ func (l *Leader) Release(entry *Entry, shard ident.GroupID) {
 func (l *Leader) End(entry *Entry) {
 	delete(l.entries, entry.ID.Sequence)
 	entry.link.Remove()
+	entry.deferredLink.Remove()
 	if entry.isInteractive {
 		l.interactiveCount--
 	}

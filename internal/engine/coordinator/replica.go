@@ -40,6 +40,8 @@ const (
 	recordExtendedDecision
 	// recordRetainedWithAborts is a recordRetained that also lists the aborted subtransactions.
 	recordRetainedWithAborts
+	// recordPromise is a timestamp that every later decision exceeds.
+	recordPromise
 )
 
 // An Outcomes message ends once it has maxMessageCommits commits, or replacements of maxMessageBytes.
@@ -63,6 +65,8 @@ type Replica struct {
 	changes     *feed.Log
 	// lastCommit is at least the timestamp of every applied decision.
 	lastCommit clock.Timestamp
+	// promised is the timestamp of the last applied recordPromise.
+	promised clock.Timestamp
 
 	leader   *Leader
 	outcomes protocol.Outcomes
@@ -168,6 +172,8 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 		c.undelivered.removeAcked(shard, closed)
 	case recordRetained, recordRetainedWithAborts:
 		c.retained.addCommit(readRetained(kind, r))
+	case recordPromise:
+		c.promised = protocol.GetTimestamp(r)
 	case recordPosition:
 		c.closed, c.term, c.retained.forgotten = protocol.GetTimestamp(r), r.GetUint32(), protocol.GetTransactionID(r)
 	default:
@@ -182,6 +188,8 @@ func (c *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	protocol.PutTimestamp(w, c.closed)
 	w.PutUint32(c.term)
 	protocol.PutTransactionID(w, c.retained.forgotten)
+	w.PutByte(recordPromise)
+	protocol.PutTimestamp(w, c.promised)
 	for shard, queue := range c.undelivered.getQueues() {
 		for index := range queue.GetLength() {
 			commit := selectForShard(*queue.Get(index).commit, ident.GroupID(shard))
@@ -231,7 +239,7 @@ func (c *Replica) GetUndeliveredCount() int {
 // until the next call. Its Term is 0 if more commits follow.
 func (c *Replica) buildOutcomes(shard ident.GroupID, after clock.Timestamp) *protocol.Outcomes {
 	queue, message := c.getUndelivered(shard), &c.outcomes
-	*message = protocol.Outcomes{Pair: protocol.Pair{Coordinator: c.group, Shard: shard}, Closed: c.closed, Term: c.term, Commits: message.Commits[:0]}
+	*message = protocol.Outcomes{Pair: protocol.Pair{Coordinator: c.group, Shard: shard}, Closed: c.getClosed(), Term: c.term, Commits: message.Commits[:0]}
 	index := sort.Search(queue.GetLength(), func(index int) bool { return queue.Get(index).timestamp > after })
 	if index > 0 {
 		message.From = queue.Get(index - 1).timestamp
