@@ -3,6 +3,8 @@ package simulation
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"testing"
 )
 
@@ -26,48 +28,60 @@ func runSeed(t *testing.T, seed uint64, trace io.Writer) Result {
 	return result
 }
 
+// TestFixedSeeds continues with further seeds while a rare event is missing, because every change of the engine
+// changes what a seed executes.
 func TestFixedSeeds(t *testing.T) {
-	results := make([]Result, getSeedCount(fixedSeedCount))
-	if !t.Run("seed", func(t *testing.T) {
+	const maxSeedCount, extraSeedCount = 3 * fixedSeedCount, 10
+	var totals Statistics
+	runSeeds(t, &totals, getSeedCount(fixedSeedCount))
+	if t.Failed() || totals.Seeds < fixedSeedCount {
+		return // The -short or -run flag may select a subset.
+	}
+	for !t.Failed() && totals.Seeds < maxSeedCount && len(listMissingEvents(&totals)) > 0 {
+		runSeeds(t, &totals, extraSeedCount)
+	}
+	t.Logf("\n%s", &totals)
+	if missing := listMissingEvents(&totals); len(missing) > 0 {
+		t.Errorf("none of %d seeds has the events %q", totals.Seeds, missing)
+	}
+}
+
+// runSeeds adds the seedCount seeds that follow those of totals.
+func runSeeds(t *testing.T, totals *Statistics, seedCount uint64) {
+	results := make([]Result, seedCount)
+	t.Run("seed", func(t *testing.T) {
 		for index := range results {
-			t.Run(fmt.Sprint(index+1), func(t *testing.T) {
+			seed := uint64(totals.Seeds) + uint64(index) + 1
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				results[index] = runSeed(t, uint64(index+1), nil)
+				results[index] = runSeed(t, seed, nil)
 			})
 		}
-	}) {
-		return
-	}
-	var totals Statistics
+	})
 	for _, result := range results {
 		totals.Add(&result.Statistics)
 	}
-	t.Logf("\n%s", &totals)
-	if totals.Seeds < fixedSeedCount {
-		return // The -short or -run flag selected a subset.
+}
+
+func listMissingEvents(totals *Statistics) []string {
+	hasEvent := map[string]bool{
+		"all 6 topology changes": len(totals.TopologyChanges) == 6,
+		"all variants":           len(totals.Variants) == len(variantNames),
+		"feed change":            totals.FeedChanges > 0,
+		"expired cursor":         totals.ExpiredCursors > 0,
+		"recorded error":         totals.RecordedErrors > 0,
+		"failed required Add":    totals.RequiredFailures > 0,
+		"orphan read":            totals.OrphanReads > 0,
+		"unknown outcome":        totals.UnknownOutcomes > 0,
 	}
 	for _, kind := range faultKinds {
-		if totals.Faults[kind.name] == 0 {
-			t.Errorf("no seed injected the fault %s", kind.name)
-		}
+		hasEvent[kind.name] = totals.Faults[kind.name] > 0
 	}
-	if len(totals.TopologyChanges) != 6 || totals.Faults["restart_after_replacement"] == 0 {
-		t.Errorf("topology changes are %v, expected all 6 kinds and a replacement", totals.TopologyChanges)
+	for _, name := range []string{"restart_after_replacement", "restore", "two_lost_disks", "three_lost_disks", "forced_recovery"} {
+		hasEvent[name] = totals.Faults[name] > 0
 	}
-	for _, name := range []string{"restore", "two_lost_disks", "three_lost_disks", "forced_recovery"} {
-		if totals.Faults[name] == 0 {
-			t.Errorf("no seed has the event %s", name)
-		}
-	}
-	if totals.FeedChanges == 0 || totals.ExpiredCursors == 0 {
-		t.Error("no consumer received a change, or no cursor expired")
-	}
-	if totals.RecordedErrors == 0 || totals.RequiredFailures == 0 {
-		t.Error("no seed recorded an error as a final answer, or none has a required Add that is out of bounds")
-	}
-	if len(totals.Variants) != len(variantNames) || totals.OrphanReads == 0 || totals.UnknownOutcomes == 0 {
-		t.Error("the seeds miss a variant, or have no orphan read or no unknown outcome")
-	}
+	maps.DeleteFunc(hasEvent, func(_ string, exists bool) bool { return exists })
+	return slices.Sorted(maps.Keys(hasEvent))
 }
 
 // regressionSeeds once failed; journal/simulator-findings.md has the causes. A change of the engine or
