@@ -212,7 +212,8 @@ func (e *Executor) takeInput() {
 	m.mutex.Lock()
 	m.hasStepped = true
 	taken := m.inputFence
-	m.inputFence, e.round, e.nextRoundAt = fence{}, m.round, m.nextRoundAt
+	m.inputFence, e.round = fence{}, m.round
+	e.nextRoundAt = m.nextRoundAt
 	if moveElements(&e.commits, &m.commits); len(e.events) == 0 {
 		moveElements(&e.events, &m.events)
 	}
