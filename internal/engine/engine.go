@@ -78,6 +78,8 @@ type Config struct {
 	GetQueuedBytes func(peer ident.NodeID) int
 	// GetBusyTime returns the total duration of the steps of the executor with the given index. It may be nil.
 	GetBusyTime func(index int) time.Duration
+	// ProcessorCount is the number of threads that can run at once, or 0 if it is unknown.
+	ProcessorCount int
 	// Wake asks for an iteration. It is called from any goroutine, under a mutex.
 	Wake func()
 	// Schedulers has the scheduler of each element of GetExecutors.
@@ -172,7 +174,8 @@ func New(config Config) (*Engine, error) {
 	e.knowsAllPeers = config.KnowsAllPeers
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers})
-	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval})
+	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,
+		HasSpareProcessors: config.ProcessorCount > ExecutorCount+1})
 	e.health.SetTopology(config.Topology)
 	e.getBusyTime = config.GetBusyTime
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
@@ -194,7 +197,7 @@ func New(config Config) (*Engine, error) {
 		groups = append(groups, consensus.GroupConfig{ID: group.ID, Descriptor: group.Initial})
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
-		OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeAvoided,
+		OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
 		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,
@@ -299,15 +302,14 @@ func (e *Engine) Distribute() {
 	}
 	e.takeClientEvents()
 	e.startDueRound()
-	var longestBacklog time.Duration
-	for _, p := range e.ports {
-		backlog := e.postInput(p)
-		if p.isBlocked(backlog) {
+	var backlogs [ExecutorCount]time.Duration
+	for index, p := range e.ports {
+		backlogs[index] = e.postInput(p)
+		if p.isBlocked(backlogs[index]) {
 			e.lockExecutor(p).mutex.Unlock()
 		}
-		longestBacklog = max(longestBacklog, backlog)
 	}
-	e.monitorHealth(longestBacklog)
+	e.monitorHealth(backlogs)
 }
 
 // Flush proposes the executors' entries and sends frames. It returns the interval after which the

@@ -28,10 +28,11 @@ func (s *frameSections) MergeSection(r *wire.Reader, from ident.NodeID) {
 	s.health.MergeSection(r, from)
 }
 
-// monitorHealth accounts for one iteration, at which the oldest input of an executor had waited for backlog.
-func (e *Engine) monitorHealth(backlog time.Duration) {
+// monitorHealth accounts for one iteration. backlogs has the result of postInput for each executor.
+func (e *Engine) monitorHealth(backlogs [ExecutorCount]time.Duration) {
 	// An executor takes all its input at once, so the mean backlog is half of the wait.
-	isWindowFull := e.health.RecordIteration(max(2*backlog, e.ports[coordinatorIndex].load.startDelay))
+	coordinatorWait := max(2*backlogs[coordinatorIndex], e.ports[coordinatorIndex].load.startDelay)
+	isWindowFull := e.health.RecordIteration(2*backlogs[shardIndex], coordinatorWait)
 	if !isWindowFull {
 		return
 	}
@@ -42,7 +43,7 @@ func (e *Engine) monitorHealth(backlog time.Duration) {
 	e.health.EndWindow(load)
 	if !e.settings.IsPlacementFixed {
 		e.offload = e.health.PlanOffload()
-		e.isSlow.Store(e.health.IsSlow(e.self))
+		e.isSlow.Store(e.health.IsAvoided(e.self))
 		e.requestHandovers()
 	}
 }
@@ -59,14 +60,14 @@ func (e *Engine) requestHandovers() {
 		if !m.isLeading || m.shard == nil {
 			continue
 		}
-		successor := e.health.PlanHandover(e.topology.GetGroup(m.group).Replicas, shardCount)
+		successor := e.health.PlanHandover(e.topology.GetGroup(m.group), shardCount)
 		if successor != 0 {
 			e.host.RequestHandover(m.group, successor)
 		}
 	}
 }
 
-func (e *Engine) isNodeAvoided(node ident.NodeID) bool {
+func (e *Engine) isNodeSlow(node ident.NodeID) bool {
 	return !e.settings.IsPlacementFixed && e.health.IsSlow(node)
 }
 

@@ -164,6 +164,10 @@ func (r *executorRunner) advanceExecutor() (hasOutput, hasMore bool) {
 	return hasOutput, hasMore || r.scheduler.HasRunnableTasks()
 }
 
+func (p *executorPool) getBusyTime(index int) time.Duration {
+	return time.Duration(p.runners[index].busyTime.Load())
+}
+
 // isStalled is safe on any goroutine.
 func (p *executorPool) isStalled() bool {
 	return slices.ContainsFunc(p.runners[:], func(r *executorRunner) bool { return r.stall.isStalled() })

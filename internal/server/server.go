@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -179,7 +180,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		return err
 	}
 	s.executors, engineConfig.Schedulers = newExecutorPool(s.config.Tuning.ParallelUtilization)
-	engineConfig.GetBusyTime = func(index int) time.Duration { return time.Duration(s.executors.runners[index].busyTime.Load()) }
+	engineConfig.GetBusyTime, engineConfig.ProcessorCount = s.executors.getBusyTime, runtime.GOMAXPROCS(0)
 	_, _ = rand.Read(engineConfig.Seed[:]) // It never returns an error.
 	if s.engine, err = engine.New(engineConfig); err != nil {
 		return fmt.Errorf("recover from %s: %w", s.config.DataDirectory, err)

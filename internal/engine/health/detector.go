@@ -1,6 +1,10 @@
 package health
 
-import "time"
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
 
 const (
 	// outlierFactor is the ratio to the neighbours' median from which a delay is the node's own.
@@ -26,7 +30,9 @@ type detector struct {
 	outlierTime, lastOutlierAt time.Duration
 	// holdTime is 0 until the node has been slow.
 	holdTime, recoveredAt time.Duration
-	nextHandoverAt        time.Duration
+	// movedShards has the shards that an overload has moved since the node became slow.
+	movedShards    []ident.GroupID
+	nextHandoverAt time.Duration
 	// causeTimes divides the windows since outlierTime was last 0 by their causes.
 	causeTimes Delays
 }
@@ -87,6 +93,6 @@ func (m *Monitor) recordNormalWindow() {
 	}
 	if report.SlowCause != CauseNone && m.now-d.lastOutlierAt >= d.holdTime {
 		m.config.Logger.Info("node is no longer slow", "cause", report.SlowCause.String())
-		report.SlowCause, d.recoveredAt = CauseNone, m.now
+		report.SlowCause, d.recoveredAt, d.movedShards = CauseNone, m.now, nil
 	}
 }

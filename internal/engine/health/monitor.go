@@ -32,6 +32,8 @@ type Config struct {
 	Logger *slog.Logger
 	// IterationInterval is the longest interval between the iterations of a loop that runs on time.
 	IterationInterval time.Duration
+	// HasSpareProcessors reports that roots do not compete with the shards' executor for a processor.
+	HasSpareProcessors bool
 }
 
 // Load has the measurements that Monitor.EndWindow does not make itself.
@@ -45,8 +47,8 @@ type Load struct {
 // window accumulates the iterations since the last EndWindow.
 type window struct {
 	length time.Duration
-	// loopWait and executorWait are integrals of a wait over time, in square nanoseconds.
-	loopWait, executorWait float64
+	// These are integrals of a wait over time, in square nanoseconds.
+	loopWait, shardWait, coordinatorWait float64
 }
 
 // Monitor belongs to a node's loop.
@@ -76,15 +78,16 @@ func (m *Monitor) measureGap() time.Duration {
 	return min(max(m.config.Clock.GetMonotonic()-m.monotonic, 0), maxGap)
 }
 
-// RecordIteration accounts for an iteration of the loop, at which input waits for an executor for
-// executorWait. It reports whether EndWindow is due.
-func (m *Monitor) RecordIteration(executorWait time.Duration) (isWindowFull bool) {
+// RecordIteration accounts for an iteration of the loop, at which input has the given waits for the two
+// executors. It reports whether EndWindow is due.
+func (m *Monitor) RecordIteration(shardWait, coordinatorWait time.Duration) (isWindowFull bool) {
 	gap, w := m.measureGap(), &m.window
 	m.now, m.monotonic = m.now+gap, m.config.Clock.GetMonotonic()
 	lateness := float64(max(gap-m.config.IterationInterval, 0))
 	w.length += gap
 	w.loopWait += lateness * lateness / 2
-	w.executorWait += float64(executorWait) * float64(gap)
+	w.shardWait += float64(shardWait) * float64(gap)
+	w.coordinatorWait += float64(coordinatorWait) * float64(gap)
 	return w.length >= windowLength
 }
 
@@ -97,11 +100,16 @@ func (m *Monitor) EndWindow(load Load) {
 	lowestDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.roundTrip })
 	meanDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.meanRoundTrip })
 	measured := Delays{CauseProcessor: time.Duration(m.window.loopWait / length), CauseDisk: load.SyncDuration,
-		CauseNetwork: lowestDelay, CauseOverload: time.Duration(m.window.executorWait / length)}
+		CauseNetwork: lowestDelay, CauseOverload: time.Duration(max(m.window.shardWait, m.window.coordinatorWait) / length)}
+	// rootWait is the wait for an executor that fewer roots would reduce.
+	rootWait := measured[CauseOverload]
+	if m.config.HasSpareProcessors {
+		rootWait = time.Duration(m.window.coordinatorWait / length)
+	}
 	for cause, delay := range measured {
 		report.Delays[cause] = max(delay, time.Duration(peakDecay*float64(report.Delays[cause])))
 	}
-	stepDelay := min(meanDelay+measured[CauseDisk]+measured[CauseOverload], maxStepDelay)
+	stepDelay := min(meanDelay+measured[CauseDisk]+rootWait, maxStepDelay)
 	report.StepDelay += time.Duration(loadSmoothing * float64(stepDelay-report.StepDelay))
 	utilization := min(float64(load.ShardBusyTime-m.load.ShardBusyTime)/length, 1)
 	messageRate := float64(load.ShardMessageCount-m.load.ShardMessageCount) / m.window.length.Seconds()
@@ -112,7 +120,7 @@ func (m *Monitor) EndWindow(load Load) {
 	for cause := CauseProcessor; cause < CauseCount; cause++ {
 		typical[cause] = m.computeTypicalDelay(func(r *Report) time.Duration { return r.Delays[cause] })
 	}
-	m.updateOffloadRatio(&measured, &typical)
+	m.updateOffloadRatio(measured[CauseProcessor]+rootWait, &typical)
 	m.updateSlowCause(&measured, &typical)
 	m.load, m.window = load, window{}
 	m.windowCount++
@@ -123,9 +131,11 @@ func (m *Monitor) GetReport() Report { return m.report }
 
 // IsSlow reports whether node, which may be this one, is known to be slow.
 func (m *Monitor) IsSlow(node ident.NodeID) bool {
-	if node == m.config.Self {
-		return m.report.SlowCause != CauseNone
-	}
 	report := m.findReport(node, reportLifetime)
 	return report != nil && report.SlowCause != CauseNone
+}
+
+// IsAvoided reports whether node is slow, and should get no new transaction.
+func (m *Monitor) IsAvoided(node ident.NodeID) bool {
+	return m.IsSlow(node) && m.findReport(node, reportLifetime).OffloadRatio >= minAvoidedRatio
 }

@@ -15,6 +15,8 @@ const (
 	minRatioStep, fullStepDelay = 0.05, 200 * time.Millisecond
 	// offloadDecayTime is how long the ratio takes from 1 to 0.
 	offloadDecayTime = 10 * time.Second
+	// minAvoidedRatio is the ratio from which clients and peers avoid a slow node.
+	minAvoidedRatio = 0.9
 	// targetSilence is how long a node may be silent before it gets no more work. It covers two heartbeats.
 	targetSilence = 150 * time.Millisecond
 	// maxTargetRoundTrip bounds the latency that a node which is busy, and not slow, adds to a request.
@@ -32,19 +34,19 @@ type Target struct {
 type Offload struct {
 	// Ratio is Report.OffloadRatio.
 	Ratio float64
-	// SlowNodes may include this node.
+	// SlowNodes has those for which Monitor.IsAvoided holds.
 	SlowNodes []ident.NodeID
 	// Targets is empty if no transaction needs one.
 	Targets []Target
 }
 
-func (m *Monitor) updateOffloadRatio(measured, typical *Delays) {
+func (m *Monitor) updateOffloadRatio(queueing time.Duration, typical *Delays) {
 	report := &m.report
 	typicalStep := m.computeTypicalDelay(func(r *Report) time.Duration { return r.StepDelay })
-	excess := max(measured.getQueueing()-max(busyDelay, busyFactor*typical.getQueueing()),
+	excess := max(queueing-max(busyDelay, busyFactor*typical.getQueueing()),
 		report.StepDelay-max(typicalStep+minStepExcess, busyFactor*typicalStep))
 	switch {
-	case report.SlowCause != CauseNone:
+	case report.SlowCause.isFault():
 		report.OffloadRatio = 1
 	case excess > 0:
 		report.OffloadRatio = min(report.OffloadRatio+minRatioStep+float64(excess)/float64(fullStepDelay), 1)
@@ -67,11 +69,11 @@ func (m *Monitor) canTakeTransactions(node ident.NodeID) bool {
 	switch {
 	case report == nil:
 		return false
-	case m.report.SlowCause != CauseNone:
+	case m.report.SlowCause.isFault():
 		return true
 	default:
 		return report.Delays.getQueueing() < busyDelay && report.OffloadRatio <= m.report.OffloadRatio/2 &&
-			m.peers[node].baseRoundTrip <= maxTargetRoundTrip
+			report.ShardUtilization <= maxShardUtilization && m.peers[node].baseRoundTrip <= maxTargetRoundTrip
 	}
 }
 
@@ -79,7 +81,7 @@ func (m *Monitor) canTakeTransactions(node ident.NodeID) bool {
 func (m *Monitor) PlanOffload() Offload {
 	plan := Offload{Ratio: m.report.OffloadRatio}
 	for index := range m.peers {
-		if node := ident.NodeID(index); m.IsSlow(node) {
+		if node := ident.NodeID(index); m.IsAvoided(node) {
 			plan.SlowNodes = append(plan.SlowNodes, node)
 		}
 	}

@@ -100,8 +100,11 @@ func (m *Monitor) MergeSection(r *wire.Reader, from ident.NodeID) {
 	}
 }
 
-// findReport returns nil unless node was heard within maxAge.
+// findReport returns nil unless node is this one or was heard within maxAge.
 func (m *Monitor) findReport(node ident.NodeID, maxAge time.Duration) *Report {
+	if node == m.config.Self {
+		return &m.report
+	}
 	if int(node) >= len(m.peers) || !m.peers[node].hasReport || m.now-m.peers[node].heardAt > maxAge {
 		return nil
 	}

@@ -26,6 +26,9 @@ const (
 
 func (c Cause) String() string { return [...]string{"", "processor", "disk", "network", "overload"}[c] }
 
+// isFault reports a cause that does not depend on the node's load.
+func (c Cause) isFault() bool { return c != CauseNone && c != CauseOverload }
+
 // Delays is indexed by Cause.
 type Delays [CauseCount]time.Duration
 
