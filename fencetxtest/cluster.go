@@ -25,7 +25,6 @@ import (
 )
 
 // operationTimeout bounds each method, generously enough for the race detector on a busy machine.
-// It also keeps work on a slow node, and frames on a cut link.
 const operationTimeout = time.Minute
 
 // Options describe a cluster. The zero value selects three sites with one node each.
@@ -40,6 +39,7 @@ type Options struct {
 	RoundTrip time.Duration
 	// StableLeaders lets a node be unresponsive for 10 s, instead of 300 ms, before it loses its leaderships. An
 	// election aborts open transactions and snapshots, so set it in a test that expects none on a busy machine.
+	// It also keeps work on a slow node, and frames on a cut link.
 	StableLeaders bool
 	// LogLevel is the minimum level of what the nodes log to stderr.
 	LogLevel slog.Level

@@ -21,7 +21,8 @@ type Status struct {
 	// IsReady reports that every voter on the node is recovered and knows its leader, that no data is known to be missing,
 	// and that the node is not removed.
 	IsReady bool
-	// IsSettled reports that the node also has only voters, and serves exactly the groups that prefer it.
+	// IsSettled reports that the node also has only voters, and serves exactly the groups that prefer it. The
+	// groups of a slow node may be served anywhere.
 	IsSettled bool
 	// Topology is the version that the node routes by.
 	Topology *topology.Topology
@@ -72,6 +73,12 @@ func (e *Engine) GetStatus() Status {
 	status.DetouredPeers = e.router.ListDetouredPeers()
 	e.addDataStatus(&status)
 	e.ports[shardIndex].executor.addRestoreStatus(&status)
+	var exemptGroups []ident.GroupID
+	for _, m := range e.machines {
+		if e.isNodeSlow(e.topology.GetGroup(m.group).Replicas[0]) {
+			exemptGroups = append(exemptGroups, m.group)
+		}
+	}
 	e.mutex.Unlock()
 	for _, group := range status.Groups {
 		status.IsReady = status.IsReady && (!group.Role.IsVoter() || group.IsRecovered && group.Leader != 0)
@@ -80,7 +87,7 @@ func (e *Engine) GetStatus() Status {
 	status.IsSettled = status.IsSettled && status.IsReady
 	byTerm := map[ident.TransactionID]*protocol.Usage{}
 	for _, p := range e.ports {
-		p.executor.addStatus(&status, byTerm)
+		p.executor.addStatus(&status, byTerm, exemptGroups)
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(byTerm), ident.TransactionID.Compare) {
 		status.Coordinators = append(status.Coordinators, *byTerm[id])
@@ -88,7 +95,7 @@ func (e *Engine) GetStatus() Status {
 	return status
 }
 
-func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*protocol.Usage) {
+func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*protocol.Usage, exemptGroups []ident.GroupID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	status.Counters.Add(&e.env.Counters)
@@ -99,7 +106,8 @@ func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*pro
 	for group := range e.machines {
 		shardLeader := e.findShardLeader(group)
 		isServing := (shardLeader != nil && shardLeader.IsServing()) || e.findCoordinatorLeader(group) != nil
-		status.IsSettled = status.IsSettled && isServing == (e.env.Topology.GetGroup(group).Replicas[0] == e.env.Self)
+		isHome := e.env.Topology.GetGroup(group).Replicas[0] == e.env.Self
+		status.IsSettled = status.IsSettled && (isServing == isHome || slices.Contains(exemptGroups, group))
 	}
 	for _, replica := range e.coordinators {
 		status.FeedBytes += replica.GetFeedBytes()

@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -218,7 +219,9 @@ func (s *simulation) waitUntilSettled() {
 			if node.IsStopped() {
 				return fmt.Sprintf("node %d is stopped", node.GetID())
 			}
-			if status := node.GetEngine().GetStatus(); !status.IsSettled && !status.Topology.GetNode(node.GetID()).IsRemoved {
+			status := node.GetEngine().GetStatus()
+			isSettled := status.IsSettled && status.Health.SlowCause == health.CauseNone
+			if !isSettled && !status.Topology.GetNode(node.GetID()).IsRemoved {
 				return fmt.Sprintf("node %d is not settled: %+v", node.GetID(), status)
 			}
 		}
