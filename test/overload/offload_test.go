@@ -102,9 +102,9 @@ func TestBusySiteOffloadsToSeveralNeighbours(t *testing.T) {
 		total += commitCounts[site]
 	}
 	t.Logf("commits by site: %v", commitCounts)
-	for site, count := range commitCounts[1:] {
-		if count > total/5 {
-			t.Errorf("site %d hosted %d of %d transactions, expected at most a fifth", site+1, count, total)
+	for _, site := range []int{1, 7} {
+		if count := commitCounts[site]; count < total/8 || count > total/3 {
+			t.Errorf("site %d hosted %d of %d transactions, expected an eighth to a third", site, count, total)
 		}
 	}
 }

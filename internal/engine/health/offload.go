@@ -19,9 +19,9 @@ const (
 	minAvoidedRatio = 0.9
 	// targetSilence is how long a node may be silent before it gets no more work. It covers two heartbeats.
 	targetSilence = 150 * time.Millisecond
-	// maxTargetRoundTrip bounds the latency that a node which is busy, and not slow, adds to a request.
-	maxTargetRoundTrip = 50 * time.Millisecond
-	maxTargetCount     = 6
+	// nearRoundTrip bounds the latency that offloading adds to a request while a near node has capacity.
+	nearRoundTrip  = 25 * time.Millisecond
+	maxTargetCount = 6
 )
 
 // Target is a neighbour with spare capacity, and the coordinator that it should lead.
@@ -64,17 +64,27 @@ func (m *Monitor) findResponsiveReport(node ident.NodeID) *Report {
 	return report
 }
 
-func (m *Monitor) canTakeTransactions(node ident.NodeID) bool {
-	report := m.findResponsiveReport(node)
-	switch {
-	case report == nil:
-		return false
-	case m.report.SlowCause.isFault():
-		return true
-	default:
-		return report.Delays.getQueueing() < busyDelay && report.OffloadRatio <= m.report.OffloadRatio/2 &&
-			report.ShardUtilization <= maxShardUtilization && m.peers[node].baseRoundTrip <= maxTargetRoundTrip
+// isPreferredTarget reports a near node that has capacity without offloading much itself.
+func (m *Monitor) isPreferredTarget(p *peer) bool {
+	return p.report.hasCapacity() && p.baseRoundTrip <= nearRoundTrip && p.report.OffloadRatio <= m.report.OffloadRatio/2
+}
+
+// isUsefulTarget reports a node at which a request would probably end sooner than here.
+func (m *Monitor) isUsefulTarget(p *peer) bool {
+	return m.report.SlowCause.isFault() || p.report.hasCapacity() && p.baseRoundTrip < m.report.Delays.getQueueing()
+}
+
+func (r *Report) hasCapacity() bool {
+	return r.Delays.getQueueing() < busyDelay && r.ShardUtilization <= maxShardUtilization
+}
+
+func (m *Monitor) listTargets(isTarget func(*peer) bool) (targets []Target) {
+	for _, n := range m.neighbours {
+		if len(targets) < maxTargetCount && n.coordinator != 0 && m.findResponsiveReport(n.id) != nil && isTarget(&m.peers[n.id]) {
+			targets = append(targets, Target{Node: n.id, Coordinator: n.coordinator})
+		}
 	}
+	return targets
 }
 
 // PlanOffload follows EndWindow. It allocates nothing while no node is slow or busy.
@@ -88,10 +98,9 @@ func (m *Monitor) PlanOffload() Offload {
 	if plan.Ratio == 0 && len(plan.SlowNodes) == 0 {
 		return plan
 	}
-	for _, n := range m.neighbours {
-		if len(plan.Targets) < maxTargetCount && n.coordinator != 0 && m.canTakeTransactions(n.id) {
-			plan.Targets = append(plan.Targets, Target{Node: n.id, Coordinator: n.coordinator})
-		}
+	plan.Targets = m.listTargets(m.isPreferredTarget)
+	if len(plan.Targets) == 0 {
+		plan.Targets = m.listTargets(m.isUsefulTarget)
 	}
 	return plan
 }
