@@ -10,6 +10,7 @@ import (
 
 // The worst case for a client that vanishes: the coordinator is cut off just before the abort, one deadline after the last renewal.
 func TestAbandonedTransactionIsReleasedWithinBoundOfItsLastRenewal(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name        string
 		elimination protocol.Elimination

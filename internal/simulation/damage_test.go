@@ -13,6 +13,7 @@ import (
 
 // The leader of X has x only in its checkpoint, and a transaction's read is the first to meet the damage.
 func TestFailedReadIsServed(t *testing.T) {
+	t.Parallel()
 	settings := protocol.NewSettings()
 	settings.CheckpointInterval = 2 * time.Second
 	s := startScenario(t, settings)
@@ -46,6 +47,7 @@ func TestFailedReadIsServed(t *testing.T) {
 
 // Node 1 restarts without its stored topology, and with a descriptor that names the added node.
 func TestDescriptorPrecedesItsNode(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
 	group := s.moveShardHome(4, added.GetID())

@@ -22,6 +22,7 @@ func startSimulation(t *testing.T) *simulation {
 }
 
 func TestEndedClusterCrashDoesNotRestartAbsentNode(t *testing.T) {
+	t.Parallel()
 	s := startSimulation(t)
 	s.runEvent(s.faults.crashCluster(faultTarget{}))
 	s.faults.waitForEffects()
@@ -34,6 +35,7 @@ func TestEndedClusterCrashDoesNotRestartAbsentNode(t *testing.T) {
 }
 
 func TestEffectsOfLinkFaultIncludeDelayedFrames(t *testing.T) {
+	t.Parallel()
 	const delay = 3 * time.Second
 	s := startSimulation(t)
 	s.runEvent(s.faults.setLinkFault(faultTarget{s.cluster.GetNode(1), 2}, harness.LinkFault{ExtraDelay: delay}))

@@ -68,6 +68,7 @@ func (s *scenario) delayDistantLinks(delay time.Duration) {
 
 // The second read arrives when its record has many versions above the snapshot's timestamp.
 func TestSnapshotsOfHotRecordsRunOnce(t *testing.T) {
+	t.Parallel()
 	const warmupCount, snapshotCount = 10, 40
 	s := startScenario(t, protocol.NewSettings())
 	s.delayDistantLinks(30 * time.Millisecond)
@@ -92,6 +93,7 @@ func TestSnapshotsOfHotRecordsRunOnce(t *testing.T) {
 
 // Coordinator 1 commits above the snapshot's timestamp, so the shard names it. It never answers.
 func TestDeadCoordinatorBlocksNoSnapshotWithoutItsPreparedWriter(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	s.cutLinks(4, 7, 1, 2)
 	var value int64
@@ -116,6 +118,7 @@ func TestDeadCoordinatorBlocksNoSnapshotWithoutItsPreparedWriter(t *testing.T) {
 }
 
 func TestFollowerForwardsQueryAroundCutLink(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	s.cutLinks(4, 1)
 	s.delayDistantLinks(50 * time.Millisecond)
@@ -130,6 +133,7 @@ func TestFollowerForwardsQueryAroundCutLink(t *testing.T) {
 }
 
 func TestSnapshotIsRefusedWhileItsWriterIsUnreachable(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	s.cutLinks(4, 7, 1, 2)
 	s.delayDistantLinks(50 * time.Millisecond)
@@ -150,6 +154,7 @@ func TestSnapshotIsRefusedWhileItsWriterIsUnreachable(t *testing.T) {
 }
 
 func TestSnapshotsMakeNoIdleCoordinatorWrite(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	s.commitTransaction(1, func(a *activity.Activity) error { return s.writeCounter(a, 5, "x", 1) })
 	s.RunFor(11 * time.Second)

@@ -43,6 +43,7 @@ func sumHolders(s *scenario) (holderCount, inDoubtCount int) {
 }
 
 func TestAbortOfAHolderLetsItsWaiterCommit(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	var holderID, waiterID ident.TransactionID
 	isHeld := false
@@ -108,6 +109,7 @@ func TestAbortOfAHolderLetsItsWaiterCommit(t *testing.T) {
 }
 
 func TestAbortIsRefusedOnceTheCommitIsProposed(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	call := s.submitTransaction(rootNode, func(root *activity.Activity) error { return s.writeCounter(root, dataSite, "berth", 1) })
 	rootEngine := s.GetNode(rootNode).GetEngine()
@@ -126,6 +128,7 @@ func TestAbortIsRefusedOnceTheCommitIsProposed(t *testing.T) {
 }
 
 func TestOrphanIsListedWhileInDoubtAndCountedAtItsRelease(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	isPrepared := false
 	s.submitTransaction(rootNode, func(root *activity.Activity) error {
@@ -163,6 +166,7 @@ func TestOrphanIsListedWhileInDoubtAndCountedAtItsRelease(t *testing.T) {
 }
 
 func TestAnswersStopAtTheirLimits(t *testing.T) {
+	t.Parallel()
 	const holderCount, limit, writeCount = 12, 5, 3000
 	s := startScenario(t, protocol.NewSettings())
 	s.commitTransaction(rootNode, func(root *activity.Activity) error { return s.writeCounter(root, dataSite, "slots", 100) })
@@ -204,6 +208,7 @@ func TestAnswersStopAtTheirLimits(t *testing.T) {
 }
 
 func TestReadLocksAreReleasedWithoutAnInquiry(t *testing.T) {
+	t.Parallel()
 	for _, bodyErr := range []error{nil, txerror.New(txerror.Application, "rejected")} {
 		s := startScenario(t, protocol.NewSettings())
 		s.waitForResponse(s.submitTransaction(rootNode, func(root *activity.Activity) error {

@@ -27,6 +27,7 @@ func (s *scenario) writePair(a *activity.Activity) error {
 // The next term revokes the reader's lock and the writer commits. The deposed leader would give the
 // reader a timestamp that need not precede the writer's.
 func TestDeposedCoordinatorCommitsNoReadOnlyTransaction(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	var hasRead, hasWriterCommitted bool
 	reader := s.submitTransaction(1, func(root *activity.Activity) error {
@@ -49,6 +50,7 @@ func TestDeposedCoordinatorCommitsNoReadOnlyTransaction(t *testing.T) {
 
 // The restarted node 4 hears node 1, which has no earlier frame of this process and so sees no gap.
 func TestRequestLostBeforeFirstFrameIsAnswered(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	handle := s.waitForResponse(s.GetNode(1).Submit(&protocol.Request{Kind: protocol.RequestBegin})).Handle
 	s.GetNode(4).Crash(false)
@@ -64,6 +66,7 @@ func TestRequestLostBeforeFirstFrameIsAnswered(t *testing.T) {
 }
 
 func TestCommitIsNotAcknowledgedBeforeSync(t *testing.T) {
+	t.Parallel()
 	const stallDuration = time.Second
 	s := startScenario(t, protocol.NewSettings())
 	for _, node := range s.GetNodes() {
@@ -78,6 +81,7 @@ func TestCommitIsNotAcknowledgedBeforeSync(t *testing.T) {
 // A draining leader waits for an open transaction and refuses new ones. Two refused requests must not
 // repeat each other in a loop, and begin at another coordinator.
 func TestBeginIsRedirectedDuringHandover(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	node, begin := s.GetNode(1), &protocol.Request{Kind: protocol.RequestBegin}
 	draining := s.waitForResponse(node.Submit(begin)).Handle.Transaction.Coordinator

@@ -46,6 +46,7 @@ func (s *scenario) requireCounter(node ident.NodeID, site int, name string, expe
 }
 
 func TestDeadNodeIsReplacedAfterTheDefaultDelayAndReturns(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, 3, "x", 1) })
 	s.GetNode(3).Crash(true)
@@ -68,6 +69,7 @@ func TestDeadNodeIsReplacedAfterTheDefaultDelayAndReturns(t *testing.T) {
 
 // Nodes 3, 4 and 5 take themselves for the voters. Only node 5 hears another node.
 func TestOldDisksOfAllFormerMembers(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
 	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, 4, "x", 1) })
@@ -102,6 +104,7 @@ func TestOldDisksOfAllFormerMembers(t *testing.T) {
 }
 
 func TestReadyBeforeReplicasAreKnown(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
 	s.moveShardHome(4, added.GetID())
@@ -115,6 +118,7 @@ func TestReadyBeforeReplicasAreKnown(t *testing.T) {
 }
 
 func TestLeaderCopiesTwoGroupsAtATime(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	leader := s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "added", ShardCount: 6, CoordinatorCount: 1,
 		ReplicaSites: [...]string{"site-1", "site-2"}})
@@ -138,6 +142,7 @@ func TestLeaderCopiesTwoGroupsAtATime(t *testing.T) {
 
 // The added node is down, and has the only data that remains.
 func TestInstanceCreatedWithoutAddedNode(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
 	s.moveShardHome(4, added.GetID())

@@ -13,6 +13,7 @@ import (
 
 // Node 1 acknowledges a commit and restarts from an older disk. The only peer that it hears, node 5, has a slow clock.
 func TestSnapshotBeforeRecovery(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	node := s.GetNode(1)
 	s.RunFor(time.Second)
@@ -47,6 +48,7 @@ func TestSnapshotBeforeRecovery(t *testing.T) {
 
 // The restarted nodes hear each other first. They must not take the survivor's clock for the faulty one.
 func TestRestartedMajorityRewindsClock(t *testing.T) {
+	t.Parallel()
 	const downtime = 6 * time.Second
 	s := startScenario(t, protocol.NewSettings())
 	restarted := []ident.NodeID{2, 3, 4, 5, 6, 7}

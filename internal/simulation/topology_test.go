@@ -48,6 +48,7 @@ func (s *scenario) addNode(change topology.Change) *harness.Node {
 }
 
 func TestChangeOfAnOutdatedVersion(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "first"})
 	err := s.proposeChange(s.topology.GetInitial(), topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "second"})
@@ -59,6 +60,7 @@ func TestChangeOfAnOutdatedVersion(t *testing.T) {
 // A list of changes from before descriptors can have a move that a node has not stored. A restart would return
 // node 2 to the membership that has node 4, so the new holder must not rely on its report.
 func TestMoveBeforeItIsDurable(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
 	s.RunFor(time.Second)
@@ -73,6 +75,7 @@ func TestMoveBeforeItIsDurable(t *testing.T) {
 
 // The replicas of site 4 log entries that name the groups of a new site, and then lose the version that added it.
 func TestLogNamesAGroupThatTheStoredTopologyLacks(t *testing.T) {
+	t.Parallel()
 	const addedSite = siteCount + 1
 	s, replicas := startScenario(t, protocol.NewSettings()), []ident.NodeID{3, 4, 5}
 	for _, id := range replicas {
@@ -126,6 +129,7 @@ func TestLogNamesAGroupThatTheStoredTopologyLacks(t *testing.T) {
 }
 
 func TestSnapshotThatOmitsASite(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "added", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-1", "site-2"}})
 	run := func(_ context.Context, kind protocol.RequestKind, procedure string, arguments []byte) ([]byte, clock.Timestamp, error) {
@@ -142,6 +146,7 @@ func TestSnapshotThatOmitsASite(t *testing.T) {
 
 // The removed node hears nothing, and so acts like one that ignores its removal.
 func TestRemovedNodeIsTrusted(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
 	removed := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "removed"})
 	writeValue := func(value int64) activityBody {
