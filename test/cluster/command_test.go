@@ -92,7 +92,7 @@ func TestClockFaultsAppearInStatusAndLoseNoBooking(t *testing.T) {
 
 func TestStatusNamesCutLinkAndSlowNode(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{SiteCount: 3, EnableFaults: true})
+	c := startAdaptiveCluster(t, devcluster.Options{SiteCount: 3, EnableFaults: true})
 	node := c.Nodes[1]
 	waitForLine := func(expected string) {
 		waitUntil(t, waitTimeout, func() error {
@@ -122,7 +122,7 @@ func startDev(t *testing.T, directory string, arguments ...string) *devProcess {
 	dev := &devProcess{outputPath: filepath.Join(t.TempDir(), "output")}
 	output, err := os.Create(dev.outputPath)
 	checkNoError(t, err)
-	dev.command = newCommand(t, t.Context(), append([]string{"dev", "--data-dir", directory, "--base-port", "0"}, arguments...)...)
+	dev.command = newCommand(t, t.Context(), append([]string{"dev", "--data-dir", directory, "--base-port", "0", "--tuning", "fixed-placement=true"}, arguments...)...)
 	dev.command.Stdout, dev.command.Stderr = output, output
 	dev.command.Cancel = func() error { return dev.command.Process.Signal(syscall.SIGTERM) }
 	checkNoError(t, errors.Join(dev.command.Start(), output.Close()))

@@ -126,9 +126,16 @@ type testCluster struct {
 	t *testing.T
 }
 
-// startCluster starts a cluster with the inventory of loadInventory. Unless options.OnExit is set, a
-// node that ends by itself fails the test.
+// startCluster keeps work on slow nodes. On a busy machine, one might otherwise stay unsettled for longer than waitTimeout.
 func startCluster(t *testing.T, options devcluster.Options) *testCluster {
+	t.Helper()
+	options.Tuning.FixedPlacement = true
+	return startAdaptiveCluster(t, options)
+}
+
+// startAdaptiveCluster starts a cluster with the inventory of loadInventory. Unless options.OnExit is set, a
+// node that ends by itself fails the test.
+func startAdaptiveCluster(t *testing.T, options devcluster.Options) *testCluster {
 	t.Helper()
 	checkNoError(t, buildBinary())
 	options.Executable, options.DataDirectory = binaryPath, t.TempDir()

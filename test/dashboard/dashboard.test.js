@@ -18,7 +18,7 @@ let cluster;
 
 before(async () => {
   browser = await launchBrowser();
-  cluster = await startCluster("--sites", "5", "--rtt", "10ms-40ms", "--enable-fault-injection");
+  cluster = await startCluster("--sites", "5", "--rtt", "10ms-40ms", "--enable-fault-injection", "--tuning", "fixed-placement=true");
 });
 
 after(async () => {

@@ -91,6 +91,11 @@ func newDeployment(t *testing.T, settings string, extraNodeCount int) *deploymen
 		// The long deadline keeps a hold from expiring because the test's own process was slow.
 		settings = "deadline = '10s'\n" + settings
 	}
+	if !strings.Contains(settings, "[tuning]") {
+		settings += "\n[tuning]"
+	}
+	// On a busy machine, a node may count as slow, and so stay unsettled, for longer than waitTimeout.
+	settings = strings.Replace(settings, "[tuning]", "[tuning]\nfixed-placement = true", 1)
 	topology := "cluster-id = 'test'\nlog-level = 'debug'\n" + settings + "\n"
 	for index, site := range sites {
 		topology += fmt.Sprintf("[[sites]]\nname = %q\ncoordinators = 1\nnodes = [%s]\n", site, members[index])

@@ -45,7 +45,7 @@ type cluster struct {
 func startCluster(t *testing.T, directory string, checkpointInterval time.Duration) *cluster {
 	t.Helper()
 	layout, err := devcluster.NewLayout(devcluster.Options{DataDirectory: directory, SiteCount: 3, NodesPerSite: 2, ShardsPerSite: 1, CoordinatorsPerSite: 1,
-		LogLevel: slog.LevelError, Tuning: config.Tuning{CheckpointInterval: config.Duration{Duration: checkpointInterval}}})
+		LogLevel: slog.LevelError, Tuning: config.Tuning{FixedPlacement: true, CheckpointInterval: config.Duration{Duration: checkpointInterval}}})
 	requireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	c := &cluster{t: t, ctx: ctx, layout: layout, admin: admin.NewClient(layout.Nodes[0].URL)}

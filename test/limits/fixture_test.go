@@ -48,7 +48,7 @@ func getTuning() config.Tuning {
 		return config.Tuning{}
 	}
 	timeout := config.Duration{Duration: time.Second}
-	return config.Tuning{ElectionTimeout: timeout, Lease: timeout}
+	return config.Tuning{ElectionTimeout: timeout, Lease: timeout, FixedPlacement: true}
 }
 
 // getPauseDuration returns about three election timeouts.

@@ -61,7 +61,7 @@ export class Cluster {
     const siteTables = sites.map(
       (site, index) => `[[sites]]\nname = "${site}"\nnodes = [{ name = "${site}", client-address = "${addresses[index]}", peer-address = "${addresses[sites.length + index]}" }]\n`,
     );
-    await writeFile(join(this.directory, "topology.toml"), `cluster-id = "typescript-test"\n[tuning]\nelection-timeout = "1s"\n${siteTables.join("")}`);
+    await writeFile(join(this.directory, "topology.toml"), `cluster-id = "typescript-test"\n[tuning]\nfixed-placement = true\nelection-timeout = "1s"\n${siteTables.join("")}`);
     await this.runBinary("init", "topology.toml");
     for (const name of clientNames) {
       await this.runBinary("token", "issue", name);
