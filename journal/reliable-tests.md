@@ -17,6 +17,14 @@ A pause of all processes is milder than one of a single node, so we also read th
 | A healthy node answers within 300 ms to 1 s. | Failure and I/O timeouts of 1.5 to 3 s, with the same ratio to the slow request. |
 | The test's process observes a release within 5 s. | The shard's fence clock measures the bound. |
 
+The race detector at a load average of 100 to 200 then found three failures:
+
+| failure | change |
+| --- | --- |
+| A call with 8,192 children never finished within its deadline, between 35 elections. | Without `-full`, the limits tests use long-running calls and an election timeout of 1 s. |
+| Nodes counted as slow for over two minutes, so the cluster did not settle. | `fixed-placement` in the tests that wait for a settled cluster. The fault scenarios keep the default. |
+| A data race in a test's helper, which read what an attempt of a procedure had written. | An atomic pointer. The transport also orders its raw system calls for the detector. |
+
 ## The duration of the checks
 
 The checks ran in sequence, and reached the end of the race detector's step after 965 s. The deployment tests took 332 s of that step, one at a time, and
@@ -32,6 +40,7 @@ A mutant of the lock table cost 21 s of CPU time, nearly all in the compiler. `G
 | 904701172 | Frames with a delay of 1 s outlived their fault. The leader still heard a crashed voter, and demoted the other one. | Inherent in N3. The simulator waits for delayed frames before that outage, and a node with an uncommitted descriptor is not settled. |
 | 903600104 | A restart that a cluster crash had scheduled started the absent node. | The simulator waits for those restarts too. |
 
+Our first fix waited for ever at a leader that was cut off (seed 170361), so a step-down now fails the wait.
 A longer wait in `lazy` would only make the first failure rarer. Querying every shard in `hybrid` too would shorten its wait after an aborted
 call, but costs a log entry at each shard, so it keeps the release time.
 

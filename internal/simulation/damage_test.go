@@ -12,8 +12,18 @@ import (
 )
 
 // The leader of X has x only in its checkpoint, and a transaction's read is the first to meet the damage.
+// The step-down hides the reply at most phases of the frame interval, so the test tries each millisecond.
 func TestFailedReadIsServed(t *testing.T) {
 	t.Parallel()
+	for offset := time.Duration(0); offset < protocol.NewSettings().FrameInterval; offset += time.Millisecond {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			checkFailedRead(t, offset)
+		})
+	}
+}
+
+func checkFailedRead(t *testing.T, offset time.Duration) {
 	settings := protocol.NewSettings()
 	settings.CheckpointInterval = 2 * time.Second
 	s := startScenario(t, settings)
@@ -24,6 +34,7 @@ func TestFailedReadIsServed(t *testing.T) {
 	node.Crash(true)
 	node.Start()
 	s.waitUntil("the restart of the leader of X", isSettled)
+	s.RunFor(offset)
 
 	node.GetDisk().DamageRange(consensus.GetKeyRange(s.getShard(siteX)))
 	var values []int64
