@@ -10,7 +10,7 @@ func listDirectCallMutants() []mutant {
 		newMutant("direct-call-skips-fence", replaceText(callFile, "l.env.Clock.GetNow() >= call.Quiesce || ", "")),
 		newMutant("direct-reply-outlives-locks", replaceText(callFile, "number = pending.previous", "")),
 		newMutant("direct-read-skips-read-index", removeDirectReadIndex),
-		newMutant("direct-read-omits-writers", replaceText(readFile, "reply.Writers = read.writerSet", "")),
+		newMutant("direct-read-omits-writers", replaceText(readFile, "reply.Writers = l.direct.reads.writers", "")),
 		newMutant("direct-read-skips-fence-after-wait", replaceText(readFile, "case !l.IsServing():", "case false:")),
 		newMutant("late-load-overwrites-commit", replaceText(loadFile, "if load.record.IsUnloaded {", "if true {")),
 		newMutant("failed-load-reads-as-absent", replaceText(loadFile, " || load.read.Err != nil", "")),

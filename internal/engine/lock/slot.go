@@ -49,6 +49,9 @@ func (r *Record) HasSlots() bool { return r.slots.readers > 0 || r.HasMutatingSl
 // HasMutatingSlots reports whether the commit of a slot may change the record.
 func (r *Record) HasMutatingSlots() bool { return r.slots.adders > 0 || r.hasWriteSlot }
 
+// GetAddSlotCount returns the number of the record's slots of the kind SlotAdd.
+func (r *Record) GetAddSlotCount() int { return int(r.slots.adders) }
+
 // ClassifySlot returns the slot with which operation succeeds at once beside all locks and slots of the record, whichever
 // transactions have them. Otherwise, or if it cannot tell, it returns SlotNone.
 func (r *Record) ClassifySlot(operation *protocol.Operation) SlotKind {

@@ -10,9 +10,7 @@ import (
 // Wait is an operation that waits for the store, for a lock, or in a snapshot for a prepared writer's outcome.
 type Wait struct {
 	lock.Request
-	// ticket is 0 unless the operation is a snapshot read in reads.
-	ticket uint64
-	reads  *snapshotReads
+	snapshotWait
 	// writers is the result of Residency.GetWriters.
 	writers *ident.GroupSet
 	// load is nil unless the operation waits for the store.
@@ -61,7 +59,7 @@ func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 	}
 	if r.transaction == nil {
 		wait.writers = r.GetWriters()
-		l.queueSnapshotRead(wait, timestamp)
+		l.queueSnapshotRead(wait, wait.Record, timestamp)
 		return
 	}
 	l.promoteRecord(wait.Record)

@@ -82,6 +82,14 @@ func (c *cache) findRecord(key protocol.Key, hash uint32) *cachedRecord {
 	return c.getRecord(reference)
 }
 
+// copyKey returns key with a copy of its name, which is in buffer if it fits. The name may be a substring of a large request.
+func copyKey(key protocol.Key, buffer []byte) protocol.Key {
+	if len(key.Name) > len(buffer) {
+		return protocol.Key{Space: key.Space, Name: strings.Clone(key.Name)}
+	}
+	return protocol.Key{Space: key.Space, Name: unsafe.String(&buffer[0], copy(buffer, key.Name))}
+}
+
 // addRecord adds an unloaded record.
 func (c *cache) addRecord(key protocol.Key, hash uint32) (reference uint32) {
 	if len(c.free) == 0 {
@@ -94,12 +102,7 @@ func (c *cache) addRecord(key protocol.Key, hash uint32) (reference uint32) {
 	c.free = c.free[:len(c.free)-1]
 	record := c.getRecord(reference)
 	invariant.Check(!record.isUsed, "a free slot of the cache has no record")
-	if len(key.Name) <= len(record.nameBytes) {
-		key.Name = unsafe.String(&record.nameBytes[0], copy(record.nameBytes[:], key.Name))
-	} else {
-		// The name may be a substring of a large request.
-		key.Name = strings.Clone(key.Name)
-	}
+	key = copyKey(key, record.nameBytes[:])
 	record.Key, record.Value, record.IsUnloaded, record.hash, record.isUsed = key, protocol.Value{}, true, hash, true
 	record.Reference = reference
 	c.index.Insert(hash, reference)

@@ -13,17 +13,23 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+// minHotSlotCount is the lowest number of Adds in slots with which a record is hot.
+const minHotSlotCount = 8
+
 // directRead is a direct call of a snapshot transaction. A fresh one waits for its read index and then for the
 // clock (rule N1). It reads only after both, when most writers are decided, and so replies as soon as it has a result.
 type directRead struct {
-	Wait
+	snapshotWait
 	link               container.Link[*directRead]
 	activity           protocol.ActivityID
 	timestamp, quiesce clock.Timestamp
 	arrivedAt          time.Duration
 	caller             ident.NodeID
-	// writerSet is the memory of Wait.writers in a fresh read.
-	writerSet ident.GroupSet
+	isFresh            bool
+	record             *lock.Record
+	// key has its name in nameBytes if that is long enough.
+	key       protocol.Key
+	nameBytes [48]byte
 }
 
 // unconfirmedRead is a directRead that waits for the entry batch.
@@ -31,15 +37,18 @@ type unconfirmedRead struct {
 	batch     uint64
 	timestamp clock.Timestamp
 	read      *directRead
+	isHot     bool
 }
 
-// directReads has the direct reads without a result. Each is in unconfirmed, in early, or waits for a writer.
+// directReads has the direct reads without a result. Each is in unconfirmed, in early, in hot, or waits for a writer.
 type directReads struct {
 	// all is in the order of arrival.
 	all         container.List[*directRead]
 	unconfirmed container.Queue[unconfirmedRead]
-	early       container.Heap[clock.Timestamp, *directRead]
-	pool        container.Pool[directRead]
+	early, hot  container.Heap[clock.Timestamp, *directRead]
+	// writers is reused by each fresh read.
+	writers ident.GroupSet
+	pool    container.Pool[directRead]
 }
 
 func (l *Leader) tryDirectRead(from ident.NodeID, call *protocol.Call, access *lock.Access) (isAccepted bool) {
@@ -52,18 +61,16 @@ func (l *Leader) tryDirectRead(from ident.NodeID, call *protocol.Call, access *l
 		return false
 	}
 	read := reads.pool.Get()
-	if read.OnFinish == nil {
-		read.OnFinish = func() { l.finishDirectRead(read) }
-	}
-	read.Access, read.activity, read.caller, read.writers = *access, call.Activity, from, nil
+	read.activity, read.caller, read.isFresh = call.Activity, from, call.Flags&protocol.CallFresh != 0
+	read.record, read.key = access.Record, copyKey(access.Operation.Key, read.nameBytes[:])
 	read.timestamp, read.quiesce, read.arrivedAt = call.Age, call.Quiesce, env.Clock.GetElapsed()
 	reads.all.PushBack(&read.link, read)
-	if call.Flags&protocol.CallFresh == 0 {
-		l.startDirectRead(read)
+	if !read.isFresh {
+		read.continueRead(l, read.timestamp)
 		return true
 	}
-	read.writerSet, read.writers = read.writerSet[:0], &read.writerSet
-	reads.unconfirmed.Push(unconfirmedRead{batch: l.requestReadIndex(), timestamp: call.Age, read: read})
+	isHot := access.Record.GetAddSlotCount() >= max(minHotSlotCount, len(l.originList)/4)
+	reads.unconfirmed.Push(unconfirmedRead{batch: l.requestReadIndex(), timestamp: call.Age, read: read, isHot: isHot})
 	return true
 }
 
@@ -72,44 +79,75 @@ func (l *Leader) advanceDirectReads() {
 	reads, now := &l.direct.reads, l.env.Clock.GetNow()
 	for reads.unconfirmed.GetLength() > 0 && l.batcher.IsApplied(reads.unconfirmed.Get(0).batch) {
 		confirmed := reads.unconfirmed.Pop()
-		reads.early.Push(confirmed.timestamp, confirmed.read)
+		heap := &reads.early
+		if confirmed.isHot {
+			heap = &reads.hot
+		}
+		heap.Push(confirmed.timestamp, confirmed.read)
 	}
-	for reads.early.HasKeyUpTo(now) && l.IsServing() {
+	l.startDirectReads(&reads.early, now)
+	if reads.hot.HasKeyUpTo(now) {
+		l.startDirectReads(&reads.hot, l.getActiveClosed(now))
+	}
+}
+
+// getActiveClosed returns the lowest closed timestamp of the coordinators whose outcomes keep arriving. A read of a hot
+// record starts once that reaches its timestamp, because it would otherwise wait for several of them in turn.
+func (l *Leader) getActiveClosed(now clock.Timestamp) clock.Timestamp {
+	lowest, horizon := now, now.Add(-closedDelay)
+	for _, installed := range l.installed {
+		if installed > horizon {
+			lowest = min(lowest, installed)
+		}
+	}
+	return lowest
+}
+
+func (l *Leader) startDirectReads(heap *container.Heap[clock.Timestamp, *directRead], limit clock.Timestamp) {
+	for heap.HasKeyUpTo(limit) && l.IsServing() {
 		due := make([]*directRead, 0, maxPrefetchCount)
-		for len(due) < maxPrefetchCount && reads.early.HasKeyUpTo(now) {
-			due = append(due, reads.early.Pop())
+		for len(due) < maxPrefetchCount && heap.HasKeyUpTo(limit) {
+			due = append(due, heap.Pop())
 			prefetch.Value(due[len(due)-1])
 		}
 		l.prefetchDirectReads(due)
 		for _, read := range due {
 			if read.link.IsLinked() {
-				l.refreshRecord(&read.Access)
-				l.startDirectRead(read)
+				read.continueRead(l, read.timestamp)
 			}
 		}
 	}
 }
 
-func (l *Leader) startDirectRead(read *directRead) {
-	isFinished := l.readSnapshot(read.writers, &read.Access, read.timestamp)
+func (read *directRead) prefetchReader() { prefetch.Value(read) }
+
+func (read *directRead) continueRead(l *Leader, timestamp clock.Timestamp) {
+	reads := &l.direct.reads
+	reads.writers = reads.writers[:0]
+	var writers *ident.GroupSet
+	if read.isFresh {
+		writers = &reads.writers
+	}
+	access := lock.Access{Record: read.record, Operation: protocol.Operation{Key: read.key}}
+	l.refreshRecord(&access)
+	read.record = access.Record
+	isFinished := l.readSnapshot(writers, &access, timestamp)
 	if isFinished {
-		l.finishDirectRead(read)
+		l.finishDirectRead(read, &access)
 	} else {
-		l.queueSnapshotRead(&read.Wait, read.timestamp)
+		l.queueSnapshotRead(read, read.record, timestamp)
 	}
 }
 
 // finishDirectRead sends the result of read, after the fence check (rule F3). No revocation covers a snapshot.
-func (l *Leader) finishDirectRead(read *directRead) {
+func (l *Leader) finishDirectRead(read *directRead, access *lock.Access) {
 	env, reply := l.env, &l.direct.reply
-	*reply = protocol.Reply{Activity: read.activity, BusyTime: env.Clock.GetElapsed() - read.arrivedAt, Err: read.Err,
-		Result: l.encodeResult(read.Value)}
-	if read.Err != nil {
+	*reply = protocol.Reply{Activity: read.activity, BusyTime: env.Clock.GetElapsed() - read.arrivedAt, Err: access.Err,
+		Result: l.encodeResult(access.Value)}
+	if access.Err != nil {
 		reply.Status = protocol.ReplyFailed
 	}
-	if read.writers != nil {
-		reply.Writers = read.writerSet
-	}
+	reply.Writers = l.direct.reads.writers
 	switch {
 	case env.Clock.GetNow() >= read.quiesce:
 		l.expireDirectRead(read)
@@ -121,8 +159,6 @@ func (l *Leader) finishDirectRead(read *directRead) {
 	default:
 		env.Links.Send(read.caller, reply)
 		read.link.Remove()
-		// The key would keep its frame in memory.
-		read.Access = lock.Access{}
 		l.direct.reads.pool.Put(read)
 	}
 }

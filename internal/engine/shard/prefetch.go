@@ -64,12 +64,16 @@ func (o *origin) prefetchCommits(commits []protocol.Commit) {
 	slots, records := o.slots.slots.GetElements(), o.slots.records.GetElements()
 	prefetch.Slice(slots[:min(len(slots), 2*len(commits))])
 	for index := range commits {
-		for _, slotIndex := range o.slots.findSlots(commits[index].Term, commits[index].Sequence, &slotIndexes{}) {
+		indexes := o.slots.findSlots(commits[index].Term, commits[index].Sequence, &slotIndexes{})
+		for _, slotIndex := range indexes {
 			prefetch.Value(l.cache.getRecord(records[slotIndex]))
 			if s := &slots[slotIndex]; s.kind == lock.SlotWrite {
 				grant := l.slotWriter.getSuffix(s.runPosition, s.grantOffset)
 				prefetch.Slice(grant[:min(len(grant), 2*typicalRecordBytes)])
 			}
+		}
+		if len(indexes) > 0 {
+			continue
 		}
 		if t := l.transactions.Get(o.getCommitID(&commits[index])); t != nil {
 			prefetch.Value(t)
@@ -109,11 +113,8 @@ func prefetchReleases(transactions []*transaction) {
 // prefetchReads prefetches what the retry of at most maxPrefetchCount reads touches.
 func (l *Leader) prefetchReads(reads []snapshotRead) {
 	for index := range reads {
-		prefetch.Value(reads[index].wait)
+		reads[index].reader.prefetchReader()
 		prefetch.Value(reads[index].record)
-	}
-	for index := range reads {
-		prefetch.String(reads[index].wait.Operation.Key.Name)
 	}
 	for level := range lock.PrefetchLevels {
 		for index := range reads {
@@ -125,13 +126,12 @@ func (l *Leader) prefetchReads(reads []snapshotRead) {
 // prefetchDirectReads follows a prefetch of the reads themselves.
 func (l *Leader) prefetchDirectReads(reads []*directRead) {
 	for _, read := range reads {
-		prefetch.Value(read.Record)
-		prefetch.String(read.Operation.Key.Name)
+		prefetch.Value(read.record)
 		read.link.PrefetchNeighbours()
 	}
 	for level := range lock.PrefetchLevels {
 		for _, read := range reads {
-			l.prefetchSnapshot(read.Record, level)
+			l.prefetchSnapshot(read.record, level)
 		}
 	}
 }

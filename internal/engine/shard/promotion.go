@@ -97,10 +97,8 @@ func (l *Leader) promoteRecord(record *lock.Record) {
 
 func (o *origin) promoteHolders(record *lock.Record) {
 	var sequences []uint64
-	for index, reference := range o.slots.records.GetElements() {
-		if reference == record.Reference {
-			sequences = append(sequences, o.slots.slots.GetElements()[index].sequence)
-		}
+	for index := o.slots.findRecord(record.Reference, 0); index >= 0; index = o.slots.findRecord(record.Reference, index+1) {
+		sequences = append(sequences, o.slots.slots.GetElements()[index].sequence)
 	}
 	for _, sequence := range sequences {
 		o.promoteTransaction(o.getSlotID(sequence))

@@ -245,6 +245,33 @@ func TestSlotOutlivesReleaseTime(t *testing.T) {
 	}
 }
 
+// The second coordinator has closed a recent timestamp, and then stays silent.
+func TestReadOfHotRecordWaitsOnlyBrieflyForCoordinatorWithoutWriter(t *testing.T) {
+	r := newServingReplica(t)
+	for sequence := range uint64(minHotSlotCount) {
+		r.grantSlot(sequence+1, newIncrement(0, 1))
+	}
+	r.leader.HandleOutcomes(r.node.Self, &protocol.Outcomes{Pair: protocol.Pair{Coordinator: testID.Coordinator + 2}, Closed: r.node.Clock.Tick()})
+	r.callDirectly(r.newCounterRead())
+	r.deliverCommit()
+	r.runFor(closedDelay / 2)
+	r.requireReplies()
+	r.runFor(closedDelay / 2)
+	if actual := protocol.DecodeOperationResult(r.requireReplies(protocol.ReplySucceeded)[0].Result); actual.Counter != initialCounter {
+		t.Errorf("the read returns %d, expected %d", actual.Counter, initialCounter)
+	}
+}
+
+func TestSlotQueueFindsNoRecordAcrossTwoReferences(t *testing.T) {
+	var q slotQueue
+	for _, reference := range []uint32{7 << 24, 0, 7 << 24, 7, 7} {
+		q.pushSlot(slot{}, reference)
+	}
+	if actual := []int{q.findRecord(7, 0), q.findRecord(7, 4), q.findRecord(7, 5)}; !slices.Equal(actual, []int{3, 4, -1}) {
+		t.Errorf("the searches return %v, expected 3, 4 and -1", actual)
+	}
+}
+
 // The numbers of the slots wrap, and a stale bucket then names another transaction's slot.
 func TestSlotQueueFindsExactlyItsOpenTransactions(t *testing.T) {
 	const openCount = 50

@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"bytes"
+	"encoding/binary"
+	"unsafe"
+
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -73,6 +77,25 @@ func (q *slotQueue) findSlots(term uint32, sequence uint64, buffer *slotIndexes)
 
 func (q *slotQueue) hasTransaction(term uint32, sequence uint64) bool {
 	return len(q.findSlots(term, sequence, &slotIndexes{})) > 0
+}
+
+// findRecord returns the index of the first slot from start on the record with the given reference, or -1.
+func (q *slotQueue) findRecord(reference uint32, start int) int {
+	// Unlike slices.Index, bytes.Index uses vector instructions.
+	const size = 4
+	records := q.records.GetElements()
+	data := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), size*len(records))
+	pattern := binary.NativeEndian.AppendUint32(make([]byte, 0, size), reference)
+	for offset := size * start; ; offset++ {
+		distance := bytes.Index(data[offset:], pattern)
+		if distance < 0 {
+			return -1
+		}
+		offset += distance
+		if offset%size == 0 {
+			return offset / size
+		}
+	}
 }
 
 func (q *slotQueue) pushSlot(s slot, record uint32) {

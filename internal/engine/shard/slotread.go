@@ -2,7 +2,6 @@ package shard
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -50,7 +49,7 @@ func (l *Leader) findSlotWriter(record *lock.Record, timestamp clock.Timestamp) 
 
 // findFirstSlot returns the coordinator's oldest slot on record, or nil.
 func (o *origin) findFirstSlot(record *lock.Record) *slot {
-	if index := slices.Index(o.slots.records.GetElements(), record.Reference); index >= 0 {
+	if index := o.slots.findRecord(record.Reference, 0); index >= 0 {
 		return &o.slots.slots.GetElements()[index]
 	}
 	return nil

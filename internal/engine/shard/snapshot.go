@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -15,14 +16,31 @@ import (
 // Under load the timestamp arrives sooner, with other outcomes.
 const closedDelay = 100 * time.Millisecond
 
-// snapshotRead is a Wait for a prepared writer that may still commit at or below timestamp. It has what
-// decides whether the read can continue, so that the Wait is touched only then.
+// snapshotWait is the position of a snapshotReader among the reads that wait for a coordinator.
+type snapshotWait struct {
+	// ticket is 0 unless the reader is in reads.
+	ticket uint64
+	reads  *snapshotReads
+}
+
+func (w *snapshotWait) getWait() *snapshotWait { return w }
+
+// snapshotReader is a Wait or a directRead.
+type snapshotReader interface {
+	getWait() *snapshotWait
+	prefetchReader()
+	// continueRead finishes the read or queues it.
+	continueRead(l *Leader, timestamp clock.Timestamp)
+}
+
+// snapshotRead is a wait for a prepared writer that may still commit at or below timestamp. It has what
+// decides whether the read can continue, so that the reader is touched only then.
 type snapshotRead struct {
 	ticket    uint64
 	timestamp clock.Timestamp
 	writer    ident.TransactionID
-	// wait is nil if the read was cancelled.
-	wait *Wait
+	// reader is nil if the read was cancelled.
+	reader snapshotReader
 	// record had the read's key when the wait began. It may have been evicted since.
 	record *lock.Record
 }
@@ -46,14 +64,14 @@ func (s *snapshotReads) markDecided(id ident.TransactionID) {
 
 func (s *snapshotReads) cancelRead(ticket uint64) {
 	if index, exists := slices.BinarySearchFunc(s.waiting, ticket, func(read snapshotRead, ticket uint64) int { return cmp.Compare(read.ticket, ticket) }); exists {
-		s.waiting[index].wait = nil
+		s.waiting[index].reader = nil
 	}
-	for len(s.waiting) > 0 && s.waiting[0].wait == nil {
+	for len(s.waiting) > 0 && s.waiting[0].reader == nil {
 		s.waiting = s.waiting[1:]
 	}
 }
 
-func (w *Wait) cancelSnapshotRead() {
+func (w *snapshotWait) cancelSnapshotRead() {
 	if w.ticket != 0 {
 		w.reads.cancelRead(w.ticket)
 		w.ticket = 0
@@ -106,10 +124,12 @@ func (l *Leader) readSnapshot(writers *ident.GroupSet, access *lock.Access, time
 }
 
 // queueSnapshotRead follows a readSnapshot without a result.
-func (l *Leader) queueSnapshotRead(wait *Wait, timestamp clock.Timestamp) {
+func (l *Leader) queueSnapshotRead(reader snapshotReader, record *lock.Record, timestamp clock.Timestamp) {
+	wait := reader.getWait()
 	l.lastTicket++
 	wait.reads, wait.ticket = &l.origins[l.undecided.Coordinator].reads, l.lastTicket
-	wait.reads.waiting = append(wait.reads.waiting, snapshotRead{ticket: wait.ticket, timestamp: timestamp, writer: l.undecided, wait: wait, record: wait.Record})
+	wait.reads.waiting = append(wait.reads.waiting,
+		snapshotRead{ticket: wait.ticket, timestamp: timestamp, writer: l.undecided, reader: reader, record: record})
 }
 
 func (o *origin) isDecided(read *snapshotRead) bool {
@@ -131,7 +151,7 @@ func (o *origin) takeDecidedReads(decided []snapshotRead) []snapshotRead {
 	waiting, length := o.reads.waiting, 0
 	for index := range waiting {
 		switch read := &waiting[index]; {
-		case read.wait == nil:
+		case read.reader == nil:
 		case o.isDecided(read):
 			decided = append(decided, *read)
 		default:
@@ -167,16 +187,23 @@ func (l *Leader) refreshRecord(access *lock.Access) {
 }
 
 func (l *Leader) retrySnapshotRead(read *snapshotRead) {
-	wait := read.wait
+	wait := read.reader.getWait()
 	if wait.ticket != read.ticket {
 		// The OnFinish of an earlier read has cancelled it.
 		return
 	}
 	wait.ticket = 0
-	l.refreshRecord(&wait.Access)
-	if l.readSnapshot(wait.writers, &wait.Access, read.timestamp) {
-		wait.OnFinish()
+	read.reader.continueRead(l, read.timestamp)
+}
+
+func (w *Wait) prefetchReader() { prefetch.Value(w) }
+
+func (w *Wait) continueRead(l *Leader, timestamp clock.Timestamp) {
+	l.refreshRecord(&w.Access)
+	isFinished := l.readSnapshot(w.writers, &w.Access, timestamp)
+	if isFinished {
+		w.OnFinish()
 	} else {
-		l.queueSnapshotRead(wait, read.timestamp)
+		l.queueSnapshotRead(w, w.Record, timestamp)
 	}
 }

@@ -142,19 +142,22 @@ func (l *versionLog) readVersion(record *lock.Record, timestamp clock.Timestamp,
 	value := record.Value
 	for number := record.LastVersion; l.isRetained(number); {
 		v := l.getVersion(number)
+		// All bits are set if the read undoes v. That is unpredictable, so a delta needs no branch on it.
+		undoMask := int64(timestamp-v.committedAt) >> 63
 		switch {
 		case v.installedAt <= timestamp:
 			return value
-		case v.committedAt <= timestamp:
 		case v.isDelta:
-			value.Counter -= v.operand
+			value.Counter -= v.operand & undoMask
+		case undoMask == 0:
 		case v.replacedKind == protocol.ValueBytes:
 			value = protocol.Value{Kind: protocol.ValueBytes, Bytes: l.replaced.Get(int(v.operand - l.firstReplaced)).bytes}
 		default:
 			value = protocol.Value{Kind: v.replacedKind, Counter: v.operand}
 		}
-		if writers != nil && v.committedAt > timestamp {
-			writers.Add(ident.GroupID(v.coordinatorIndex) + 1)
+		if writers != nil {
+			coordinator := int(v.coordinatorIndex) + 1
+			writers.AddWord(coordinator/64, 1<<(coordinator%64)&uint64(undoMask))
 		}
 		// Within a run the branch is predicted, so the next load does not wait for this one.
 		switch v.previousDistance {
