@@ -50,7 +50,7 @@ func listLeaseMutants() []mutant {
 		newMutant("uncommitted-lease", replaceText("engine/shard/leader.go", "now < l.replica.lease", "now < l.proposedLease")),
 		newMutant("activity-survives-reelection", replaceText("engine/shard/leader.go", "l.batcher.Close()\n\tl.evictAll()", "l.batcher.Close()")),
 		newMutant("same-node-reply-before-replication",
-			insertBefore("engine/shard/slot.go", "l.direct.replies.Push(", "if from == l.env.Self { reply.batch = 0 }; "),
+			insertBefore("engine/shard/slot.go", "l.direct.replies.Push(", "if caller == l.env.Self { reply.batch = 0 }; "),
 			insertBefore("engine/shard/direct.go", "d.replies.Push(", "if from == l.env.Self { t.batch = 0 }; "),
 			insertBefore("engine/activity/callee.go", "t.residency.WaitDurable(t)", "if t.caller == t.runtime.env.Self { defer func() { if t.isReplyPending { t.sendReply() } }() }; ")),
 	}

@@ -5,6 +5,8 @@ func listSlotMutants() []mutant {
 	mutants := []mutant{
 		newMutant("slot-ignores-bound-of-slot", replaceText(lockFile, "lowest >= slots.floor", "true")),
 		newMutant("slot-ignores-bound-of-holder", replaceText(lockFile, "highest <= ^locks.ceilings.getMaximum(math.MinInt64)", "true")),
+		newMutant("demotion-drops-bound", replaceText(lockFile, "h.summary.floor", "math.MinInt64")),
+		newMutant("demotion-repeats-logged-lock", replaceText("engine/shard/demotion.go", "t.isLogged || ", "")),
 		newMutant("lock-table-ignores-slot", replaceText("engine/shard/access.go", "l.promoteForAccess(access)", "")),
 		newMutant("direct-lock-ignores-slot", replaceText("engine/shard/direct.go", "l.promoteForAccess(access)", "")),
 		newMutant("snapshot-skips-slot", replaceText("engine/shard/snapshot.go", "if hasSlotWriter", "if hasSlotWriter && false")),

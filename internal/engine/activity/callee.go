@@ -97,7 +97,10 @@ func (t *tree) prepareReply() {
 	if !t.isFresh() {
 		t.busyTime += t.runtime.env.Clock.GetElapsed()
 	}
+	isDirect := t.tryDirectReply()
 	switch {
+	case isDirect:
+		return
 	case a.isFenced:
 		t.sendReply()
 		return
@@ -110,6 +113,35 @@ func (t *tree) prepareReply() {
 	if len(a.payload) > link.MaxUnlimitedBytes {
 		t.chargeOutputBytes(len(a.payload))
 	}
+}
+
+// directReplyFlags are the flags with which a call's reply may be left to the shard.
+const directReplyFlags = protocol.CallPrepare | protocol.CallOperation | protocol.CallSequence | protocol.CallContextTimeout
+
+// tryDirectReply ends a successful activity that has used only its own shard, if the shard takes over its reply.
+func (t *tree) tryDirectReply() (isDirect bool) {
+	a := &t.top
+	if t.flags&^directReplyFlags != 0 || a.isFenced || a.err != nil || a.hasWrites != t.isVoting() {
+		return false
+	}
+	if len(t.participants) > 0 || len(a.events) > 0 || len(t.knowledge.GetFailures()) > 0 {
+		return false
+	}
+	isDirect = t.residency.TryDirectReply(t.caller, a.path, a.hasWrites, a.payload, t.busyTime)
+	if isDirect {
+		t.unregisterCallee()
+		if t.isRecyclable {
+			t.HandleDurable()
+		}
+	}
+	return isDirect
+}
+
+func (t *tree) unregisterCallee() {
+	t.isReplyPending = false
+	t.releaseOutputBytes(t.outputBytes)
+	t.timer.Stop()
+	t.runtime.activities.removeActivity(&t.top)
 }
 
 func (t *tree) isVoting() bool {
@@ -140,10 +172,7 @@ func (t *tree) sendReply() {
 	if err := r.checkLinkCapacity(t.caller, a.payload); err != nil {
 		a.isFenced, a.payload, a.err = true, nil, err
 	}
-	t.isReplyPending = false
-	t.releaseOutputBytes(t.outputBytes)
-	t.timer.Stop()
-	r.activities.removeActivity(a)
+	t.unregisterCallee()
 	a.endSpan(a.err)
 	if t.residency.IsRemote() {
 		r.remoteCount--

@@ -106,6 +106,10 @@ func (c *slotComparison) sendWrite() {
 		call.Flags = protocol.CallSequence | protocol.CallPrepare
 		c.putOperation(w)
 	}
+	if c.random.IntN(3) == 0 {
+		// The call gets an activity, whose locks may be demoted.
+		call.Flags |= protocol.CallContextTimeout
+	}
 	if c.callCounts[id] > 0 {
 		call.Facts = []nesting.Fact{{Status: nesting.Settled, Last: c.callCounts[id] - 1}}
 	}

@@ -2,6 +2,7 @@ package lock
 
 import (
 	"math"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -117,20 +118,19 @@ func GrantSlot(w *wire.Writer, access *Access, kind SlotKind) {
 		granted.delta = operation.Delta
 		granted.low = newWide(operation.Floor).subtractWide(newWide(operation.Delta)).clampToInt64()
 		granted.high = newWide(operation.Ceiling).subtractWide(newWide(operation.Delta)).clampToInt64()
-		record.slots.addDelta(operation, &granted)
+		record.slots.addDelta(granted.delta, min(operation.Floor, granted.low), max(operation.Ceiling, granted.high))
 	}
 	putGrant(w, operation.Key, &granted)
 }
 
-func (s *slotTotals) addDelta(operation *protocol.Operation, granted *entry) {
+func (s *slotTotals) addDelta(delta, floor, ceiling int64) {
 	if s.adders == 0 {
 		s.floor, s.ceiling = math.MinInt64, math.MaxInt64
 	}
 	s.adders++
-	s.negative += min(granted.delta, 0)
-	s.positive += max(granted.delta, 0)
-	s.floor = max(s.floor, min(operation.Floor, granted.low))
-	s.ceiling = min(s.ceiling, max(operation.Ceiling, granted.high))
+	s.negative += min(delta, 0)
+	s.positive += max(delta, 0)
+	s.floor, s.ceiling = max(s.floor, floor), min(s.ceiling, ceiling)
 }
 
 // ReleaseSlot removes a slot. delta is used only for a SlotAdd.
@@ -177,6 +177,53 @@ func (table *Table) PreparePromoted(t *Transaction, vote clock.Timestamp) {
 	}
 }
 
+// classifySlot returns the slot that has the same effect as h, or SlotNone.
+func (h *holder) classifySlot() SlotKind {
+	switch e := &h.entries[0]; {
+	case len(h.entries) > 1 || h.locks.waitQueue != nil || h.record.isClaimed:
+		return SlotNone
+	case e.mode == 0 && e.delta != 0:
+		return SlotAdd
+	case e.delta != 0 || e.low != math.MinInt64 || e.high != math.MaxInt64:
+		return SlotNone
+	case e.mode == modeShared:
+		return SlotRead
+	case e.mode&modeValue != 0:
+		return SlotWrite
+	default:
+		return SlotNone
+	}
+}
+
+// CanDemote reports whether slots can replace all the state of t, which Release would then remove at once.
+func (table *Table) CanDemote(t *Transaction) bool {
+	if !t.HasLocks() || t.IsInteractive || t.IsSweeping() || t.changedBytes > maxSmallBytes || len(t.knowledge.GetFailures()) > 0 {
+		return false
+	}
+	return table.Budget.CanAfford(len(t.holders)) && !slices.ContainsFunc(t.holders, func(h *holder) bool { return h.classifySlot() == SlotNone })
+}
+
+// HasMutations reports whether t has an exclusive lock or a pending delta.
+func (t *Transaction) HasMutations() bool {
+	return slices.ContainsFunc(t.holders, func(h *holder) bool { return h.summary.writers+h.summary.adders > 0 })
+}
+
+// DemoteLock is GrantSlot for the lock of t with the given index. CanDemote must precede it, and Release must follow.
+func (t *Transaction) DemoteLock(w *wire.Writer, index int) (record *Record, kind SlotKind, delta int64) {
+	h := t.holders[index]
+	record, kind, delta = h.record, h.classifySlot(), h.entries[0].delta
+	switch kind {
+	case SlotRead:
+		record.slots.readers++
+	case SlotWrite:
+		record.hasWriteSlot = true
+	default:
+		record.slots.addDelta(delta, h.summary.floor, h.summary.ceiling)
+	}
+	putGrant(w, record.Key, &h.entries[0])
+	return record, kind, delta
+}
+
 // ReadGrants returns the next count outputs of GrantSlot.
 func ReadGrants(r *wire.Reader, count int) []byte {
 	grants := r.Data
@@ -189,7 +236,7 @@ func ReadGrants(r *wire.Reader, count int) []byte {
 // ReadSlotWrite reads the grant of a SlotWrite up to its value, which follows in the encoding of protocol.PutValue.
 // The key's name aliases the input.
 func ReadSlotWrite(r *wire.Reader) protocol.Key {
-	if mode(r.GetByte()) != modeExclusive|modeValue {
+	if mode(r.GetByte())&^modeShared != modeExclusive|modeValue {
 		r.Fail()
 	}
 	r.GetBytes()

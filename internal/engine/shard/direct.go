@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
@@ -20,6 +21,7 @@ const directFlags = protocol.CallOperation | protocol.CallSequence | protocol.Ca
 type directReply struct {
 	activity protocol.ActivityID
 	result   []byte
+	busyTime time.Duration
 	batch    uint64
 	caller   ident.NodeID
 	// previous is the transaction's lastReply before this one.
@@ -129,7 +131,7 @@ func (l *Leader) sendDirectReplies() {
 		if !pending.isAborted {
 			d.participants[0] = protocol.Participant{Shard: l.replica.group, Flags: pending.flags}
 			d.reply = protocol.Reply{Activity: pending.activity, HasWrites: pending.hasWrites, Participants: d.participants[:],
-				Result: pending.result}
+				Result: pending.result, BusyTime: pending.busyTime}
 			l.env.Links.Send(pending.caller, &d.reply)
 		}
 	}

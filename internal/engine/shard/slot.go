@@ -6,6 +6,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -38,7 +39,7 @@ func (o *origin) getSlotID(sequence uint64) ident.TransactionID {
 func (l *Leader) trySlotCall(from ident.NodeID, call *protocol.Call) (isAccepted bool) {
 	id := call.Activity.Transaction
 	o := l.getOrigin(id.Coordinator)
-	if !o.admitsSlots(call) {
+	if !o.admitsSlots(id.Term, call.Release) || len(call.Arguments) > maxSlotBytes || l.transactions.Get(id) != nil {
 		return false
 	}
 	earlier := o.slots.findSlots(id.Term, id.Sequence, &slotIndexes{})
@@ -50,32 +51,33 @@ func (l *Leader) trySlotCall(from ident.NodeID, call *protocol.Call) (isAccepted
 	if len(plan) == 0 || (hasWrites && call.Flags&protocol.CallPrepare == 0) {
 		return false
 	}
-	reply := directReply{activity: call.Activity, caller: from, flags: protocol.ParticipantInView, hasWrites: hasWrites}
-	if hasWrites {
-		reply.flags |= protocol.ParticipantHasWrites | protocol.ParticipantPrepared
+	logged := slotCall{id: id, age: call.Age, release: call.Release, grantCount: len(plan), isPrepared: hasWrites}
+	w, granted := o.beginSlotCall(&logged, earlier)
+	for index := range plan {
+		access := &plan[index].access
+		granted.kind, granted.delta, granted.grantOffset = plan[index].kind, access.Operation.Delta, l.slotWriter.getOffset(w)
+		lock.GrantSlot(w, access, granted.kind)
+		o.addSlot(granted, access.Record)
+		l.observeAccess(access, true)
 	}
+	reply := l.endSlotCall(w, &logged, from, call.Activity.Path)
+	reply.result = l.encodeSlotResults(call, plan)
 	if len(earlier) > 0 {
 		reply.previous = o.slots.slots.GetElements()[earlier[0]].reply
-	} else {
-		o.slots.term = id.Term
-		o.slots.transactionCount++
 	}
-	o.grantSlots(call, plan, hasWrites)
-	reply.batch, reply.result = l.batcher.GetOpenBatch(), l.encodeSlotResults(call, plan)
-	l.direct.replies.Push(reply)
 	return true
 }
 
-func (o *origin) admitsSlots(call *protocol.Call) bool {
-	l, id, length := o.leader, call.Activity.Transaction, o.slots.slots.GetLength()
-	if length+maxTransactionSlots > maxQueuedSlots || l.slotWriter.log.GetLength() > maxSlotLogBytes || len(call.Arguments) > maxSlotBytes {
+func (o *origin) admitsSlots(term uint32, release clock.Timestamp) bool {
+	l, length := o.leader, o.slots.slots.GetLength()
+	if length+maxTransactionSlots > maxQueuedSlots || l.slotWriter.log.GetLength() > maxSlotLogBytes {
 		return false
 	}
 	// A slot has no timer, so it must be promoted before its release time.
-	if call.Release < l.env.Clock.GetNow().Add(l.getMaxSlotAge()+2*inspectionInterval) {
+	if release < l.env.Clock.GetNow().Add(l.getMaxSlotAge()+2*inspectionInterval) {
 		return false
 	}
-	return (length == 0 || o.slots.term == id.Term) && !l.table.MemoryPressure.RefusesTransaction(false) && l.transactions.Get(id) == nil
+	return (length == 0 || o.slots.term == term) && !l.table.MemoryPressure.RefusesTransaction(false)
 }
 
 // planSlots returns the operations of call, or nil unless each can have a slot. earlier has the transaction's other slots.
@@ -110,21 +112,35 @@ func (o *origin) planSlots(call *protocol.Call, earlier []uint16) (plan []planne
 	return nil, false
 }
 
-func (o *origin) grantSlots(call *protocol.Call, plan []plannedSlot, hasWrites bool) {
-	l, writer := o.leader, &o.leader.slotWriter
-	granted := slot{sequence: call.Activity.Transaction.Sequence, grantedAt: l.env.Clock.Tick(), reply: l.direct.getNextReply()}
-	w, runPosition := l.beginSlotCall(call)
-	granted.runPosition, granted.callOffset = runPosition, uint16(len(w.Data)-writer.start)
-	writer.header.putCall(w, call, len(plan), hasWrites)
-	for index := range plan {
-		access := &plan[index].access
-		granted.kind, granted.delta, granted.grantOffset = plan[index].kind, access.Operation.Delta, uint16(len(w.Data)-writer.start)
-		lock.GrantSlot(w, access, granted.kind)
-		access.Record.SlotOrigins |= o.slotBit
-		o.slots.pushSlot(granted, access.Record.Reference)
-		l.observeAccess(access, true)
+// beginSlotCall logs call up to its grants, and returns the fields that its slots share. earlier has the transaction's other slots.
+func (o *origin) beginSlotCall(call *slotCall, earlier []uint16) (*wire.Writer, slot) {
+	l := o.leader
+	if len(earlier) == 0 {
+		o.slots.term = call.id.Term
+		o.slots.transactionCount++
 	}
-	writer.endSlotCall(w)
+	granted := slot{sequence: call.id.Sequence, grantedAt: l.env.Clock.Tick(), reply: l.direct.getNextReply()}
+	w, runPosition := l.continueGrants(call)
+	granted.runPosition, granted.callOffset = runPosition, l.slotWriter.getOffset(w)
+	l.slotWriter.header.putCall(w, call)
+	return w, granted
+}
+
+func (o *origin) addSlot(granted slot, record *lock.Record) {
+	record.SlotOrigins |= o.slotBit
+	o.slots.pushSlot(granted, record.Reference)
+}
+
+// endSlotCall follows the grants of call, and returns its queued reply, which lacks the result.
+func (l *Leader) endSlotCall(w *wire.Writer, call *slotCall, caller ident.NodeID, path ident.Path) *directReply {
+	l.slotWriter.finishGrants(w)
+	reply := directReply{activity: protocol.ActivityID{Transaction: call.id, Path: path}, batch: l.batcher.GetOpenBatch(), caller: caller,
+		flags: protocol.ParticipantInView, hasWrites: call.isPrepared}
+	if call.isPrepared {
+		reply.flags |= protocol.ParticipantHasWrites | protocol.ParticipantPrepared
+	}
+	l.direct.replies.Push(reply)
+	return l.direct.replies.Get(l.direct.replies.GetLength() - 1)
 }
 
 func (l *Leader) encodeSlotResults(call *protocol.Call, plan []plannedSlot) []byte {

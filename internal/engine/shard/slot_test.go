@@ -80,6 +80,28 @@ func TestSlotIgnoresBoundOfHolder(t *testing.T) {
 	}
 }
 
+func TestDemotionDropsBound(t *testing.T) {
+	r := newServingReplica(t)
+	call := r.admitCall(testID)
+	call.Try(&lock.Access{Path: firstChild, Operation: newBoundedAdd(-1, 1)}, 0)
+	if !call.TryDirectReply(r.node.Self, firstChild, true, nil, 0) {
+		t.Fatal("setup: the lock was not demoted")
+	}
+	if r.trySlot(2, newBoundedAdd(-1, 9)) {
+		t.Error("a second Add passed the bound of the first")
+	}
+}
+
+func TestDemotionRepeatsLoggedLock(t *testing.T) {
+	r := newServingReplica(t)
+	call := r.admitCall(testID)
+	call.Try(&lock.Access{Path: firstChild, Operation: newIncrement(0, 1)}, 0)
+	call.Prepare()
+	r.leader.logTransaction(call.transaction)
+	call.TryDirectReply(r.node.Self, firstChild, true, nil, 0)
+	r.commitAfterFailover()
+}
+
 func TestLockTableIgnoresSlot(t *testing.T) {
 	r := newServingReplica(t)
 	r.grantSlot(1, newBoundedAdd(-1, 1))

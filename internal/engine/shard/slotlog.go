@@ -51,15 +51,15 @@ type slotCall struct {
 	isPrepared   bool
 }
 
-func (h *runHeader) putCall(w *wire.Writer, call *protocol.Call, grantCount int, isPrepared bool) {
-	countAndFlag := byte(grantCount << 1)
-	if isPrepared {
+func (h *runHeader) putCall(w *wire.Writer, call *slotCall) {
+	countAndFlag := byte(call.grantCount << 1)
+	if call.isPrepared {
 		countAndFlag |= 1
 	}
 	w.PutByte(countAndFlag)
-	w.PutInt(int64(call.Activity.Transaction.Sequence - h.id.Sequence))
-	w.PutInt(int64(call.Age - h.age.getTimestamp()))
-	w.PutInt(int64(roundUp(call.Release) - h.release))
+	w.PutInt(int64(call.id.Sequence - h.id.Sequence))
+	w.PutInt(int64(call.age - h.age.getTimestamp()))
+	w.PutInt(int64(roundUp(call.release) - h.release))
 }
 
 func (h *runHeader) readCall(r *wire.Reader) slotCall {
@@ -117,14 +117,14 @@ func (s *slotWriter) appendBytes(data []byte) {
 	s.endPosition += uint32(len(data))
 }
 
-// beginSlotCall returns the writer at the end of a recordSlotGrants for call, and the position of that run.
-// endSlotCall must follow.
-func (l *Leader) beginSlotCall(call *protocol.Call) (w *wire.Writer, runPosition uint32) {
-	s, id := &l.slotWriter, call.Activity.Transaction
+// continueGrants returns the writer at the end of a recordSlotGrants for call, and the position of that run.
+// finishGrants must follow.
+func (l *Leader) continueGrants(call *slotCall) (w *wire.Writer, runPosition uint32) {
+	s, id := &l.slotWriter, call.id
 	w = l.batcher.BeginRecords()
 	isLastRecord := s.batch == l.batcher.GetOpenBatch() && s.end == len(w.Data)
 	if !isLastRecord || s.header.id.Coordinator != id.Coordinator || s.header.id.Term != id.Term || s.end-s.start > maxRunBytes {
-		s.header = runHeader{id: id, age: roundDown(call.Age), release: roundUp(call.Release)}
+		s.header = runHeader{id: id, age: roundDown(call.age), release: roundUp(call.release)}
 		s.batch, s.start, s.end = l.batcher.GetOpenBatch(), len(w.Data), len(w.Data)
 		beginRun(w, recordSlotGrants)
 		s.header.encode(w)
@@ -132,7 +132,10 @@ func (l *Leader) beginSlotCall(call *protocol.Call) (w *wire.Writer, runPosition
 	return w, s.endPosition - uint32(s.end-s.start)
 }
 
-func (s *slotWriter) endSlotCall(w *wire.Writer) {
+// getOffset returns the offset of the end of w in the current recordSlotGrants.
+func (s *slotWriter) getOffset(w *wire.Writer) uint16 { return uint16(len(w.Data) - s.start) }
+
+func (s *slotWriter) finishGrants(w *wire.Writer) {
 	setRunLength(w.Data[s.start:])
 	s.appendBytes(w.Data[s.end:])
 	s.end = len(w.Data)

@@ -6,9 +6,9 @@
 package nesting
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -51,10 +51,16 @@ type Knowledge []Fact
 
 // findIndex returns the index of the first fact that is not wholly before the child index of parent.
 func (k Knowledge) findIndex(status Status, parent ident.Path, index uint32) int {
-	position, _ := slices.BinarySearchFunc(k, index, func(fact Fact, index uint32) int {
-		return cmp.Or(cmp.Compare(fact.Status, status), cmp.Compare(fact.Parent, parent), cmp.Compare(fact.Last, index))
+	return sort.Search(len(k), func(position int) bool {
+		switch fact := &k[position]; {
+		case fact.Status != status:
+			return fact.Status > status
+		case fact.Parent != parent:
+			return fact.Parent > parent
+		default:
+			return fact.Last >= index
+		}
 	})
-	return position
 }
 
 func (k Knowledge) containsFact(fact Fact) bool {
