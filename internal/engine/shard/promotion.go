@@ -63,11 +63,12 @@ func (o *origin) promoteOldest() {
 	o.promoteTransaction(o.getSlotID(o.slots.slots.GetElements()[0].sequence))
 }
 
-// promoteOldSlots promotes the slots above their maximum age, within the budget. It reports whether such slots remain.
+// promoteOldSlots promotes the slots above their maximum age, and the first of sparse queues, within the budget.
+// It reports whether such slots remain.
 func (l *Leader) promoteOldSlots() (hasMore bool) {
 	horizon := l.env.Clock.GetNow().Add(-l.getMaxSlotAge())
 	for _, o := range l.originList {
-		for o.slots.transactionCount > 0 && o.slots.slots.GetElements()[0].grantedAt <= horizon {
+		for o.slots.transactionCount > 0 && (o.slots.slots.GetElements()[0].grantedAt <= horizon || o.slots.isSparse()) {
 			if !l.table.Budget.CanAfford(1) {
 				return true
 			}

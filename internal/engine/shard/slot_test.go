@@ -284,6 +284,19 @@ func TestReadOfHotRecordWaitsOnlyBrieflyForCoordinatorWithoutWriter(t *testing.T
 	}
 }
 
+func TestLongSlotKeepsFewEndedSlots(t *testing.T) {
+	r := newServingReplica(t)
+	r.grantSlot(1, newIncrement(0, 1))
+	for sequence := range uint64(4 * minSparseSlots) {
+		r.grantSlot(sequence+2, newIncrement(1, 1))
+		r.deliverOutcomes(protocol.Outcomes{Releases: []uint64{sequence + 2}})
+	}
+	if actual := r.leader.getOrigin(testID.Coordinator).slots.slots.GetLength(); actual > 0 {
+		t.Errorf("the queue has %d slots, expected none", actual)
+	}
+	r.commitAfterFailover()
+}
+
 func TestSlotQueueFindsNoRecordAcrossTwoReferences(t *testing.T) {
 	var q slotQueue
 	for _, reference := range []uint32{7 << 24, 0, 7 << 24, 7, 7} {

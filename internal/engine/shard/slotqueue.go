@@ -15,6 +15,8 @@ const (
 	maxQueuedSlots = 8192
 	// maxTransactionSlots bounds the slots of one transaction.
 	maxTransactionSlots = 16
+	// minSparseSlots is the number of ended slots that a queue may keep in any case.
+	minSparseSlots = 128
 	// bucketsPerSlot makes collisions rare if a shard gets a quarter of a coordinator's transactions.
 	bucketsPerSlot = 4
 )
@@ -45,9 +47,10 @@ type slotQueue struct {
 	// stale may name a slot of another bucket, which only lengthens a search.
 	buckets []uint16
 	// firstNumber is the number of the first slot. It wraps.
-	firstNumber      uint16
-	term             uint32
-	transactionCount int
+	firstNumber uint16
+	term        uint32
+	// These count the transactions and the slots that have not ended.
+	transactionCount, openCount int
 }
 
 // slotIndexes has room for the result of findSlots.
@@ -100,6 +103,7 @@ func (q *slotQueue) findRecord(reference uint32, start int) int {
 
 func (q *slotQueue) pushSlot(s slot, record uint32) {
 	q.slots.Push(s)
+	q.openCount++
 	q.records.Push(record)
 	length := q.slots.GetLength()
 	if length*bucketsPerSlot <= len(q.buckets) {
@@ -132,4 +136,8 @@ func (q *slotQueue) endSlots(indexes []uint16) {
 	q.records.Drop(count)
 	q.firstNumber += uint16(count)
 	q.transactionCount--
+	q.openCount -= len(indexes)
 }
+
+// isSparse reports whether the first slot has outlasted most later ones, which it keeps in the queue and in the slot log.
+func (q *slotQueue) isSparse() bool { return q.slots.GetLength() > 3*q.openCount+minSparseSlots }
