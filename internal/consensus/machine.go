@@ -27,7 +27,7 @@ type Machine interface {
 	CancelHandover()
 	// BeginCheckpoint returns the state as of the last Apply, apart from the records, and the records
 	// that changed since the previous checkpoint. The state is the concatenation of its parts, which
-	// must not change any more. changes may be nil, and is iterated on another goroutine.
+	// must not change any more. changes may be nil, and is used on another goroutine until EndCheckpoint.
 	// At most one checkpoint is in progress.
 	BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Write])
 	// EndCheckpoint reports that Records now returns the changes of the last BeginCheckpoint. A Restore

@@ -30,10 +30,9 @@ func (e *event) recycleBuffer() {
 }
 
 // retainFields replaces each field of a decoded message that aliases its buffer, so that handlers may keep any.
+// The runtime does that for a Call, unless it is a direct one.
 func retainFields(retainer *wire.Retainer, message protocol.Message) {
 	switch m := message.(type) {
-	case *protocol.Call:
-		m.ProcedureBytes, m.Arguments = retainer.Retain(m.ProcedureBytes), retainer.Retain(m.Arguments)
 	case *protocol.Reply:
 		m.Result = retainer.Retain(m.Result)
 		if m.Events != nil {

@@ -17,7 +17,6 @@ func TestRetainedMessagesSurviveTheReuseOfTheirBuffer(t *testing.T) {
 		value := protocol.Value{Kind: protocol.ValueBytes, Bytes: bytes.Repeat([]byte{'v'}, byteCount)}
 		operation := protocol.Operation{Kind: protocol.OperationPut, Key: protocol.Key{Name: "key"}, Value: value}
 		for _, sent := range []protocol.Message{
-			&protocol.Call{Activity: activity, Procedure: "procedure", Arguments: payload},
 			&protocol.Reply{Activity: activity, Result: payload},
 			&protocol.Forward{Request: &protocol.Request{Kind: protocol.RequestCall, Arguments: payload, Operation: operation}},
 			&protocol.ForwardResult{Response: protocol.Response{Result: payload, Value: value}},
@@ -28,9 +27,6 @@ func TestRetainedMessagesSurviveTheReuseOfTheirBuffer(t *testing.T) {
 			received.Decode(&wire.Reader{Data: buffer})
 			retainFields(&retainer, received)
 			clear(buffer)
-			if call, isCall := received.(*protocol.Call); isCall {
-				call.Procedure = string(call.ProcedureBytes)
-			}
 			received.Encode(&actual)
 			if !bytes.Equal(actual.Data, expected.Data) {
 				t.Errorf("a %T with fields of %d bytes changed when its buffer was cleared", sent, byteCount)

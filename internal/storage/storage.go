@@ -43,7 +43,7 @@ type Batch struct {
 	// SalvageRanges become readable again if they are damaged. Their keys may then be absent or have earlier values.
 	SalvageRanges []KeyRange
 	Writes        []Write
-	// DeferredWrites may be nil. The store iterates it once, on any goroutine, and keeps what it yields.
+	// DeferredWrites may be nil. The store iterates it once, on any goroutine, and keeps what it yields until the batch is durable.
 	DeferredWrites iter.Seq[Write]
 }
 

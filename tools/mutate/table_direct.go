@@ -12,6 +12,7 @@ func listDirectCallMutants() []mutant {
 		newMutant("direct-read-skips-read-index", removeDirectReadIndex),
 		newMutant("direct-read-omits-writers", replaceText(readFile, "reply.Writers = l.direct.reads.writers", "")),
 		newMutant("direct-read-skips-fence-after-wait", replaceText(readFile, "case !l.IsServing():", "case false:")),
+		newMutant("scan-reads-reused-block", replaceText("engine/shard/replica.go", "len(s.leader.views) == 0", "true")),
 		newMutant("late-load-overwrites-commit", replaceText(loadFile, "if load.record.IsUnloaded {", "if true {")),
 		newMutant("failed-load-reads-as-absent", replaceText(loadFile, " || load.read.Err != nil", "")),
 	}

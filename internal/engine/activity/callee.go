@@ -30,6 +30,8 @@ func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *prot
 
 // initializeCallee makes the zero tree t that of call.
 func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Call) {
+	// These alias the frame.
+	call.ProcedureBytes, call.Arguments = r.retainer.Retain(call.ProcedureBytes), r.retainer.Retain(call.Arguments)
 	t.runtime, t.id, t.caller, t.shard, t.flags = r, call.Activity.Transaction, from, call.Shard, call.Flags
 	t.age, t.quiesce, t.release, t.busyTime = call.Age, call.Quiesce, call.Release, -r.env.Clock.GetElapsed()
 	t.knowledge, t.ancestors, t.timeoutAt = call.Facts, call.Ancestors, call.TimeoutAt

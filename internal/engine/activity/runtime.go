@@ -20,6 +20,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -63,6 +64,7 @@ type Runtime struct {
 
 	// These messages and lists are reused, because each is encoded as soon as it is filled.
 	call       protocol.Call
+	retainer   wire.Retainer
 	reply      protocol.Reply
 	writers    []ident.GroupID
 	stepOutput [64]byte

@@ -49,7 +49,8 @@ type directCalls struct {
 
 // TryDirectCall executes an operation or a sequence without an activity, and sends its reply when that is due. It accepts
 // only the common case, in which nothing fences, delays or fails the operation. If it returns false, the caller must
-// pass the call to Admit in the same step. The call has then left no write, and at most a lock that its repeat takes too.
+// pass the call to Admit in the same step. It keeps no alias of call.Arguments.
+// A refused call has left no write, and at most a lock that its repeat takes too.
 func (l *Leader) TryDirectCall(from ident.NodeID, call *protocol.Call) (isAccepted bool) {
 	if call.Flags&^directFlags != 0 || !l.canStartCalls() {
 		return false

@@ -247,7 +247,7 @@ func (p *Pin) openStore() *txerror.Error {
 		v.leader.reportFailure(fmt.Errorf("open the snapshot at timestamp %d: %w", v.id.Timestamp, err))
 		return txerror.New(txerror.Unavailable, "shard %s cannot read its store: %v", v.leader.getName(), err)
 	}
-	// A block is never reused, so it stays readable after its checkpoint has ended.
+	// A block is not reused while a view exists, so it stays readable after its checkpoint has ended.
 	isOrdered := p.isOrdered && store.extendOrders()
 	if isOrdered {
 		p.orders = []*cellOrder{store.dirty.order, store.flushing.order}

@@ -201,6 +201,29 @@ func TestViewMatchesModelAcrossCommitsCheckpointsAndEvictions(t *testing.T) {
 	}
 }
 
+func TestScanReadsReusedBlock(t *testing.T) {
+	f := newPinFixture(t, 1)
+	commitWrites := func() {
+		for range 20 {
+			f.prepareRandomWrite()
+			f.installNextWrite()
+		}
+		f.commitProposals()
+	}
+	commitWrites()
+	pin, _ := f.leader.BeginPin(protocol.ViewID{Timestamp: f.node.Clock.Tick()}, "", time.Second, nil)
+	if _, err := pin.Step(math.MaxInt); err != nil || len(pin.blocks) == 0 {
+		t.Fatalf("setup: the scan has %d blocks to copy and the error %v", len(pin.blocks), err)
+	}
+	expected := slices.Concat(pin.blocks...)
+	f.BeginCheckpoint()
+	f.EndCheckpoint()
+	commitWrites()
+	if !slices.Equal(slices.Concat(pin.blocks...), expected) {
+		t.Error("writes after a checkpoint changed the blocks that the scan has yet to copy")
+	}
+}
+
 func TestPinRefusesTimestampOutsideRetainedVersions(t *testing.T) {
 	f := newPinFixture(t, 1)
 	f.runRandomEvents(1000, 10*time.Millisecond)

@@ -207,7 +207,8 @@ func (s *Replica) EndCheckpoint() {
 	if s.leader != nil {
 		maxBytes = s.env.Settings.CacheBytes / 2
 	}
-	s.store.endCheckpoint(maxBytes)
+	// A Pin reads the blocks of the write sets in several steps.
+	s.store.endCheckpoint(maxBytes, s.leader == nil || len(s.leader.views) == 0)
 }
 
 // BecomeLeader implements consensus.Machine.

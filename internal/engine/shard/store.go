@@ -136,15 +136,18 @@ func (s *recordStore) beginCheckpoint() iter.Seq[storage.Write] {
 	return s.flushing.iterateWrites()
 }
 
-// endCheckpoint keeps at most maxBytes of flushed write sets.
-func (s *recordStore) endCheckpoint(maxBytes int) {
-	s.flushing.order = nil
+// endCheckpoint keeps at most maxBytes of flushed write sets. With isUnaliased it may reuse the memory of the others.
+func (s *recordStore) endCheckpoint(maxBytes int, isUnaliased bool) {
+	s.flushing.order, s.flushing.spareBlocks = nil, nil
 	if s.flushing.byteCount > 0 {
 		s.flushed, s.flushedBytes = slices.Insert(s.flushed, 0, s.flushing), s.flushedBytes+s.flushing.getMemoryBytes()
 	}
 	s.flushing = writeSet{}
 	for last := len(s.flushed) - 1; last >= maxFlushedSets || s.flushedBytes > maxBytes; last-- {
 		s.flushedBytes -= s.flushed[last].getMemoryBytes()
+		if isUnaliased {
+			s.dirty.spareBlocks = s.flushed[last].blocks
+		}
 		s.flushed = slices.Delete(s.flushed, last, last+1)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/hashindex"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -51,6 +52,8 @@ type writeSet struct {
 	index     hashindex.Index
 	blocks    [][]byte
 	byteCount int
+	// spareBlocks has blocks of an earlier set, which this one reuses.
+	spareBlocks [][]byte
 	// order is nil unless a leader has called extendOrder.
 	order *cellOrder
 }
@@ -105,7 +108,7 @@ func (s *writeSet) putWrite(w *write) {
 	size := (cellHeaderBytes + len(w.key) + len(w.value) + cellAlignment - 1) / cellAlignment * cellAlignment
 	last := len(s.blocks) - 1
 	if last < 0 || len(s.blocks[last])+size > blockBytes {
-		last, s.blocks = last+1, append(s.blocks, make([]byte, 0, max(size, blockBytes)))
+		last, s.blocks = last+1, append(s.blocks, s.allocateBlock(size))
 	}
 	s.byteCount += size
 	offset := len(s.blocks[last])
@@ -115,6 +118,18 @@ func (s *writeSet) putWrite(w *write) {
 	added.setLength(2, size-cellHeaderBytes-len(w.key))
 	added.setValue(w.value)
 	s.index.Insert(w.hash, uint32(last*cellsPerBlock+offset/cellAlignment+1))
+}
+
+func (s *writeSet) allocateBlock(size int) []byte {
+	for len(s.spareBlocks) > 0 && size <= blockBytes {
+		block := s.spareBlocks[0]
+		s.spareBlocks[0], s.spareBlocks = nil, s.spareBlocks[1:]
+		if cap(block) == blockBytes {
+			container.PoisonBytes(block)
+			return block[:0]
+		}
+	}
+	return make([]byte, 0, max(size, blockBytes))
 }
 
 // iterateWrites yields the set's content, which aliases its blocks. No write to the set may follow.

@@ -122,7 +122,7 @@ func (c contents) applyBatch(batch storage.Batch) contents {
 		}
 		c = c[index:]
 		if write.Value != nil {
-			merged = append(merged, write)
+			merged = append(merged, storage.Write{Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value)})
 		}
 	}
 	return append(merged, c...)
