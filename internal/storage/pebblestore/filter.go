@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -22,6 +23,7 @@ const (
 	keysPerScanStep = 16 << 10
 	// maxStagedKeys is the number of additions whose cache misses are overlapped.
 	maxStagedKeys = 512
+	wordsPerPage  = 512
 )
 
 // keyFilter is a Bloom filter of all keys in the store, with each key's bits in one word. Pebble has a filter
@@ -105,6 +107,11 @@ func (s *Store) growFilterIfFull(f *keyFilter) bool {
 		return false
 	}
 	s.startFilterScan(filterGrowthFactor * len(f.words))
+	// The first keys would touch every page within one slice, and on a virtual machine each huge page takes milliseconds.
+	for page := range slices.Chunk(s.scan.filter.words, wordsPerPage) {
+		page[0].Store(0)
+		s.paceWriter(rescanPause)
+	}
 	return true
 }
 
