@@ -40,6 +40,8 @@ type Config struct {
 	// Send copies payload and delivers it to Host.Step on the node to. It may lose, duplicate and
 	// reorder payloads. An urgent payload is on the commit latency path; others may wait about 10 ms.
 	Send func(to ident.NodeID, payload []byte, isUrgent bool)
+	// DataSender may be nil. Send then takes all payloads.
+	DataSender DataSender
 	// HeartbeatInterval is the longest time for which a leader sends nothing to a follower.
 	HeartbeatInterval time.Duration
 	// ElectionTimeout is the shortest time without a leader's message after which a follower campaigns.

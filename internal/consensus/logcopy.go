@@ -111,7 +111,7 @@ func (g *group) handleLogRequest(m *member, r *wire.Reader) {
 	// advanceLogCopies sends a snapshot if the entry after previous is no longer in memory.
 	m.isCopyingLog, m.matchIndex, m.nextIndex, m.heardAt = true, committed.index, previous.index+1, g.host.now
 	isRepeat := previous == m.copiedAfter && g.host.now-m.sentAt < g.host.config.ElectionTimeout
-	if isRepeat || !g.log.containsEntry(previous) {
+	if isRepeat || g.getUnsentBytes(m) > 0 || !g.log.containsEntry(previous) {
 		return
 	}
 	entries, err := raftStorage{g}.Entries(previous.index+1, g.log.getLastIndex()+1, maxAppendBytes)
@@ -124,7 +124,7 @@ func (g *group) handleLogRequest(m *member, r *wire.Reader) {
 	putEntryID(w, previous)
 	w.PutUint(g.commitIndex)
 	encodeEntries(w, entries)
-	g.sendMessage(m, false)
+	g.sendData(m, false, false)
 }
 
 // maySendCopySnapshot is false for a voter, whose snapshot would pass for that of a leader.

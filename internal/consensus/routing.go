@@ -71,8 +71,8 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		}
 		if message.GetTerm() == g.term && messageType == raftpb.MsgHeartbeatResp {
 			// The library may answer each response with a full append, and a resumed follower sends one for
-			// every heartbeat in its socket buffer.
-			if !m.hasUnansweredHeartbeat {
+			// every heartbeat in its socket buffer. Heartbeats also overtake a large append.
+			if !m.hasUnansweredHeartbeat || g.getUnsentBytes(m) > 0 {
 				return
 			}
 			m.hasUnansweredHeartbeat, m.isProbeAllowed = false, true
@@ -169,7 +169,11 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 		flags |= flagEligible
 	}
 	encodeRaftMessage(g.beginMessage(m, kindRaft), message, flags)
-	g.sendMessage(m, isUrgent)
+	if message.GetType() == raftpb.MsgApp {
+		g.sendData(m, isUrgent, message.GetIndex() < g.commitIndex)
+	} else {
+		g.sendMessage(m, isUrgent)
+	}
 }
 
 func (g *group) discardDeferred(m *member) {

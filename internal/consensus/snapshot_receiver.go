@@ -188,7 +188,16 @@ func (g *group) completeSnapshotWrites() {
 }
 
 func (g *group) expireInboundSnapshot() {
-	if s := g.inbound; s != nil && s.installed == nil && g.host.now-s.heardAt > snapshotIdleTimeouts*g.host.config.ElectionTimeout {
+	s, timeout := g.inbound, snapshotIdleTimeouts*g.host.config.ElectionTimeout
+	if s == nil || s.installed != nil {
+		return
+	}
+	if g.leader == s.sender.peer.id && s.id.term == g.term {
+		// The sender's heartbeats overtake a chunk, which may take seconds on a congested link.
+		const congestionFactor = 20
+		timeout *= congestionFactor
+	}
+	if g.host.now-s.heardAt > timeout {
 		g.discardInboundSnapshot()
 	}
 }

@@ -75,6 +75,13 @@ func (g *group) advanceTransfer(m *member) {
 	if t == nil {
 		return
 	}
+	unsentBytes := g.getUnsentBytes(m)
+	if unsentBytes > 0 && g.isReachable(m) {
+		t.heardAt, t.retransmitAt = h.now, h.now+h.config.ElectionTimeout
+	}
+	if unsentBytes > snapshotBytesPerTick {
+		return
+	}
 	t.byteBudget = min(t.byteBudget, 0) + snapshotBytesPerTick
 	for range max(snapshotBytesPerTick/h.config.SnapshotChunkBytes, 1) {
 		if t.byteBudget <= 0 || !g.sendChunk(m) {
@@ -147,7 +154,7 @@ func (g *group) sendChunk(m *member) (isSent bool) {
 	w.PutUint(t.nextNumber)
 	w.PutBool(t.iterator == nil && t.nextNumber+1 == t.getReadCount())
 	w.Data = append(w.Data, t.chunks[t.nextNumber-t.durableCount]...)
-	g.sendMessage(m, false)
+	g.sendData(m, false, true)
 	t.byteBudget -= len(t.chunks[t.nextNumber-t.durableCount])
 	t.nextNumber++
 	return true

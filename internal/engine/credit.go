@@ -12,7 +12,7 @@ import (
 func (e *Executor) newGate() *admission.Gate {
 	env := &e.env
 	return admission.NewGate(admission.Config{NodeCount: len(env.Topology.Nodes), Random: rand.New(env.Random),
-		GetLeader: env.Routes.GetLeader, SendProbe: e.sendCreditProbe})
+		GetLeader: env.Routes.GetLeader, GetUnsentCount: env.Routes.GetUnsentCount, SendProbe: e.sendCreditProbe})
 }
 
 func (e *Executor) sendCreditProbe(node ident.NodeID, sequence uint32) {

@@ -180,8 +180,9 @@ func New(config Config) (*Engine, error) {
 	e.getBusyTime = config.GetBusyTime
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
 		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
-		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval,
-		Instance: config.Instance, OnInstance: e.handleInstance, Section: (*frameSections)(e),
+		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval, BulkBytes: settings.BulkMessageBytes,
+		GetBaseRoundTrip: e.health.GetBaseRoundTrip,
+		Instance:         config.Instance, OnInstance: e.handleInstance, Section: (*frameSections)(e),
 		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send,
 		GetQueuedBytes: e.router.GetQueuedBytes})
 	e.ports[shardIndex] = &port{executor: e.newExecutor(&config, topology.RoleShard, link.ReceiverShards, config.Schedulers[shardIndex])}
@@ -197,7 +198,7 @@ func New(config Config) (*Engine, error) {
 		groups = append(groups, consensus.GroupConfig{ID: group.ID, Descriptor: group.Initial})
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
-		OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow,
+		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
 		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,
@@ -267,15 +268,6 @@ func (e *Engine) getFrameInterval(peer ident.NodeID) time.Duration {
 
 func (e *Engine) newIncarnation() link.Incarnation {
 	return link.Incarnation(e.random.Uint64() | 1)
-}
-
-func (e *Engine) sendRaft(to ident.NodeID, payload []byte, isUrgent bool) {
-	// A descriptor may be durable although the change that adds one of its members is not.
-	if e.topology.GetNode(to) == nil {
-		return
-	}
-	e.raft = protocol.Raft{Payload: payload, IsUrgent: isUrgent}
-	e.links.SendRaft(to, &e.raft)
 }
 
 // Distribute runs Raft's timers, and passes the frames, the committed entries and the requests so far to the executors.

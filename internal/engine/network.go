@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -99,4 +100,26 @@ func (l *linkListener) queueEvent(kind eventKind, peer ident.NodeID) {
 	for _, p := range l.ports {
 		p.events = append(p.events, event{kind: kind, peer: peer, peerState: l.links.GetPeerState(peer)})
 	}
+}
+
+func (e *Engine) sendRaft(to ident.NodeID, payload []byte, isUrgent bool) {
+	(*raftDataSender)(e).SendData(to, consensus.Data{Payload: payload, IsUrgent: isUrgent})
+}
+
+// raftDataSender implements consensus.DataSender. A descriptor may be durable although the change that adds one of
+// its members is not, so a node may be unknown.
+type raftDataSender Engine
+
+func (s *raftDataSender) SendData(to ident.NodeID, data consensus.Data) {
+	if s.topology.GetNode(to) != nil {
+		s.raft = protocol.Raft{Payload: data.Payload, IsUrgent: data.IsUrgent, Group: data.Group, IsCatchUp: data.IsCommitted}
+		s.links.SendRaft(to, &s.raft)
+	}
+}
+
+func (s *raftDataSender) GetUnsentBytes(to ident.NodeID, group ident.GroupID) int {
+	if s.topology.GetNode(to) == nil {
+		return 0
+	}
+	return s.links.GetUnsentRaftBytes(to, group)
 }

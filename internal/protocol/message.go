@@ -48,6 +48,9 @@ type Raft struct {
 	Payload []byte
 	// IsUrgent exempts the frame from pacing. It is not encoded.
 	IsUrgent bool
+	// Group is 0 unless Payload has log data of that group. IsCatchUp reports that the data is committed. Neither is encoded.
+	Group     ident.GroupID
+	IsCatchUp bool
 }
 
 // GetKind implements Message.

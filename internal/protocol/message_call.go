@@ -175,6 +175,8 @@ type Reply struct {
 	Err      *txerror.Error
 	// Writers is SnapshotReads.Writers of the subtree.
 	Writers ident.GroupSet
+	// TimeoutAt is that of the call, or 0. A link may drop the reply from then on. It is not encoded.
+	TimeoutAt clock.Timestamp
 	// Events has the encoded events of a subtree that has succeeded.
 	Events []byte
 }

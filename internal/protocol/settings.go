@@ -104,6 +104,8 @@ type Settings struct {
 	ShardLimits  ShardLimits
 	// MaxBulkBytes bounds the large inputs and outputs that wait for one link, and the outputs that wait for one caller.
 	MaxBulkBytes int
+	// BulkMessageBytes is the size above which a message between nodes is paced, and overtaken by others.
+	BulkMessageBytes int
 	// StepBudget is the number of locks that a shard leader restores, commits or releases in one step of its executor.
 	// The steps of an extension round and of a coordinator's step-down are in proportion.
 	StepBudget int
@@ -143,6 +145,7 @@ func NewSettings() Settings {
 		VersionBytes:           128 << 20,
 		ShardLimits:            ShardLimits{MaxBytes: 4 * MaxShardBytes, MaxLocks: 2_000_000},
 		MaxBulkBytes:           512 << 20,
+		BulkMessageBytes:       8 << 10,
 		StepBudget:             8192,
 		MaxRunningTransactions: 100_000,
 		MaxOpenTransactions:    150_000,

@@ -117,6 +117,8 @@ func drawConfig(seed uint64) config {
 	}
 	// A small budget makes ordinary transactions take the steps of large ones.
 	c.Settings.StepBudget = drawElement(g, 1, 2, 5, c.Settings.StepBudget, c.Settings.StepBudget)
+	// A small size makes ordinary messages bulk, so that they are fragmented and overtaken.
+	c.Settings.BulkMessageBytes = drawElement(g, 48, 64, 256, c.Settings.BulkMessageBytes, c.Settings.BulkMessageBytes)
 	return c
 }
 

@@ -32,6 +32,8 @@ type fixture struct {
 	t      *testing.T
 	layout *topology.Topology
 	bodies map[string]func(*activity.Activity) ([]byte, error)
+	// closedNode, unless nil, is one to which the clients have closed their connections.
+	closedNode *harness.Node
 }
 
 // startFixture gives each site a shard and a coordinator, on one node or, with hasRelays, on three nodes behind a relay.
@@ -160,6 +162,9 @@ func (f *fixture) runFanOut(site int, principal string, calls []activity.Call) *
 }
 
 func (f *fixture) runTransaction(site int, principal string, body func(*activity.Activity) ([]byte, error)) *txerror.Error {
+	if f.getHomeNode(site) == f.closedNode {
+		return txerror.New(txerror.Unavailable, "the connection to site %d is closed", site)
+	}
 	deadline, arguments := f.GetTime()+clientTimeout, f.registerBody(body)
 	var response protocol.Response
 	for backoff := 10 * time.Millisecond; f.GetTime() < deadline; backoff = min(2*backoff, 320*time.Millisecond) {

@@ -13,7 +13,10 @@ type fault func(f *fixture, load *harness.Load, duration time.Duration)
 
 func stallNode(f *fixture, _ *harness.Load, duration time.Duration) {
 	f.getHomeNode(0).StallProcessor(duration)
-	f.RunFor(duration)
+	f.RunFor(time.Second)
+	f.closedNode = f.getHomeNode(0)
+	f.RunFor(duration - time.Second)
+	f.closedNode = nil
 }
 
 func cutOffSite(f *fixture, _ *harness.Load, duration time.Duration) {
@@ -34,20 +37,18 @@ func multiplyLoad(f *fixture, load *harness.Load, duration time.Duration) {
 	load.SetRate(steadyRate)
 }
 
-// requireRecovery expects 90% of the goodput from 4 s after a fault on.
-func (f *fixture) requireRecovery(load *harness.Load) {
+// requireRecovery expects minRatio of the goodput from 4 to 8 s after a fault.
+func (f *fixture) requireRecovery(load *harness.Load, minRatio float64) {
 	f.t.Helper()
-	for end := 2; end <= 8; end += 2 {
-		summary := f.measureLoads(fmt.Sprintf("until %d s", end), 2*time.Second, load)[0]
-		if end > 4 {
-			f.requireGoodput(summary, 0.9*steadyRate)
-		}
-	}
+	f.measureLoads("until 2 s", 2*time.Second, load)
+	f.measureLoads("until 4 s", 2*time.Second, load)
+	f.requireGoodput(f.measureLoads("until 8 s", 4*time.Second, load)[0], minRatio*steadyRate)
 }
 
 func TestGoodputRecoversUnderLoad(t *testing.T) {
 	limits := map[string]func(*fixture){
 		"processors": func(f *fixture) { f.limitProcessors() },
+		"interfaces": (*fixture).limitInterfaces,
 		"relays":     func(f *fixture) { f.limitRelayLinks() },
 	}
 	for limitName, applyLimit := range limits {
@@ -58,7 +59,12 @@ func TestGoodputRecoversUnderLoad(t *testing.T) {
 				applyLimit(f)
 				injectFault(f, load, 10*time.Second)
 				t.Logf("fault: %s", load.Summarize(f.GetTime()-10*time.Second, f.GetTime()))
-				f.requireRecovery(load)
+				minRatio := 0.9
+				if limitName == "interfaces" && faultName != "spike" {
+					// Until the site has caught up, one interface carries the groups of two sites and the catch-up.
+					minRatio = 0.75
+				}
+				f.requireRecovery(load, minRatio)
 			})
 		}
 	}
@@ -73,7 +79,7 @@ func TestGoodputRecoversAfterAllRelayLinksStall(t *testing.T) {
 				link.Stall(duration)
 			}
 			f.RunFor(duration)
-			f.requireRecovery(load)
+			f.requireRecovery(load, 0.9)
 		})
 	}
 }

@@ -187,7 +187,7 @@ func (t *tree) sendReply() {
 	reply := &r.reply
 	reply.Activity, reply.Status, reply.HasWrites, reply.BusyTime = a.getID(), protocol.ReplySucceeded, a.hasWrites, t.busyTime
 	reply.Participants, reply.Failures, reply.Result, reply.Err = reply.Participants[:0], nil, a.payload, a.err
-	reply.Writers, reply.Events = nil, nil
+	reply.Writers, reply.Events, reply.TimeoutAt = nil, nil, t.timeoutAt
 	if t.isFresh() {
 		// Admission control would take the wait for the read index for queueing, because other reads have none.
 		reply.BusyTime += r.env.Clock.GetElapsed()

@@ -74,6 +74,9 @@ func (c *Child) dispatchToLeader() {
 	t := c.parent.tree
 	t.hasDispatched = true
 	t.runtime.env.Routes.Dispatch(&c.delivery, c.shard, (*callEvents)(c))
+	if !c.isSent {
+		t.runtime.env.Gate.ReportUnsentCall()
+	}
 }
 
 func (c *Child) waitForCredit() {
@@ -159,7 +162,12 @@ func (w *creditWait) HandleAdmission(delay time.Duration, refusal admission.Refu
 
 // RefuseCalls counts a refusal for lack of credit, and returns its error.
 func (r *Runtime) RefuseCalls(refusal admission.Refusal) *txerror.Error {
-	return r.refuseForNode(refusal.Node, refusal.RetryAfter, "does not keep up with the calls of node "+r.env.Topology.GetNode(r.env.Self).Name)
+	self := r.env.Topology.GetNode(r.env.Self).Name
+	err := r.refuseForNode(refusal.Node, refusal.RetryAfter, "does not keep up with the calls of node "+self)
+	if refusal.IsSilent {
+		err.Code, err.Message = txerror.Unavailable, "node "+r.env.Topology.GetNode(refusal.Node).Name+" answers no call of node "+self
+	}
+	return err
 }
 
 // AdvanceAdmission starts or refuses the requests and calls that wait. hasInput reports that the executor has unhandled input.

@@ -34,6 +34,8 @@ type Config struct {
 	Random    *rand.Rand
 	// GetLeader returns the node to which a call for group would go.
 	GetLeader func(group ident.GroupID) ident.NodeID
+	// GetUnsentCount returns the number of admitted calls that wait for a leader of group. They would reach it all at once.
+	GetUnsentCount func(group ident.GroupID) int
 	// SendProbe asks node for an answer, which the caller passes to Acknowledge with sequence.
 	SendProbe func(node ident.NodeID, sequence uint32)
 }
@@ -52,6 +54,8 @@ type Gate struct {
 	hasFullWindow, isLimiting bool
 	// refusedUntil is overloadMemory after the last refusal.
 	refusedUntil time.Duration
+	// Until unsentUntil, calls may wait for a leader.
+	unsentUntil time.Duration
 	// blocked has the waiters that lacked credit at their last check, and arrived those without a check.
 	blocked, arrived container.List[*Waiter]
 
@@ -105,6 +109,12 @@ func (g *Gate) ChargeCall(node ident.NodeID, byteCount int) (sequence uint32) {
 	return w.sent
 }
 
+// ReportUnsentCall follows the admission of a call that waits for a leader.
+func (g *Gate) ReportUnsentCall() { g.hasFullWindow, g.unsentUntil = true, g.now+idleTimeout/2 }
+
+// HasFullWindow is IsLimiting for a single message, and changes at once.
+func (g *Gate) HasFullWindow() bool { return g.hasFullWindow }
+
 // Acknowledge returns the credit of all calls to node up to sequence. A call that still waits there, as for a lock,
 // has been received and loads nothing.
 func (g *Gate) Acknowledge(node ident.NodeID, sequence uint32) {
@@ -143,7 +153,7 @@ func (g *Gate) Advance(now time.Duration, clusterTime clock.Timestamp, hasBacklo
 
 func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 	period, isDraining := int64(clusterTime)/int64(baselinePeriod), (time.Duration(clusterTime)%baselinePeriod).Abs() < drainDuration
-	g.hasFullWindow = false
+	g.hasFullWindow = g.now < g.unsentUntil
 	for w := range g.active.Iterate() {
 		if g.now-w.usedAt > idleTimeout {
 			w.link.Remove()
@@ -176,6 +186,8 @@ type Refusal struct {
 	RetryAfter time.Duration
 	// Node is the destination without credit, or 0 for the executor's own backlog.
 	Node ident.NodeID
+	// IsSilent reports that Node answers no call at all.
+	IsSilent bool
 }
 
 // Owner is the work for which a Waiter waits.
@@ -238,7 +250,8 @@ func (g *Gate) DecideCalls() iter.Seq2[*Waiter, Refusal] {
 func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
 	for index, group := range waiter.Groups {
 		w := g.activateWindow(g.config.GetLeader(group))
-		if w.hasCredit(waiter.Priority) {
+		unsentCount := g.config.GetUnsentCount(group)
+		if w.hasCredit(waiter.Priority, unsentCount) {
 			continue
 		}
 		// The next check then usually ends at its first group.
@@ -247,8 +260,8 @@ func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
 			return Refusal{}, false
 		}
 		g.refusedUntil = g.now + overloadMemory
-		retryAfter := w.overload.recordRefusal(g.now, waiter.Priority, w.getSilence(g.now) > burstTimeout)
-		return Refusal{RetryAfter: retryAfter, Node: w.node}, true
+		isSilent := unsentCount > 0 || w.getSilence(g.now) > burstTimeout
+		return Refusal{RetryAfter: w.overload.recordRefusal(g.now, waiter.Priority, isSilent), Node: w.node, IsSilent: isSilent}, true
 	}
 	return Refusal{}, true
 }

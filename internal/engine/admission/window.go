@@ -57,8 +57,8 @@ func (w *window) getLimit(priority Priority) float64 {
 	return max(w.baseLimit+float64(w.limitSlope*float64(priority)), 1)
 }
 
-func (w *window) hasCredit(priority Priority) bool {
-	return float64(w.sent-w.acknowledged) < w.getLimit(priority)
+func (w *window) hasCredit(priority Priority, unsentCount int) bool {
+	return float64(int(w.sent-w.acknowledged)+unsentCount) < w.getLimit(priority)
 }
 
 func (w *window) isFull() bool { return w.sent-w.acknowledged >= w.lowestLimit }

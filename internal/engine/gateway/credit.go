@@ -12,7 +12,7 @@ import (
 func (f *forward) dispatchWithCredit() {
 	gate, request := f.gateway.env.Gate, f.message.Request
 	isNew := request.Kind == protocol.RequestRun || request.Kind == protocol.RequestRunSnapshot || request.Kind == protocol.RequestBegin
-	if !isNew || !gate.IsLimiting() {
+	if !isNew || !gate.HasFullWindow() {
 		f.HandleAdmission(0, admission.Refusal{})
 		return
 	}
@@ -28,4 +28,7 @@ func (f *forward) HandleAdmission(_ time.Duration, refusal admission.Refusal) {
 		return
 	}
 	f.gateway.env.Routes.Dispatch(&f.delivery, f.message.Coordinator, f)
+	if f.delivery.Node == 0 {
+		f.gateway.env.Gate.ReportUnsentCall()
+	}
 }

@@ -93,6 +93,10 @@ func (m *Monitor) recordNormalWindow() {
 	}
 	if report.SlowCause != CauseNone && m.now-d.lastOutlierAt >= d.holdTime {
 		m.config.Logger.Info("node is no longer slow", "cause", report.SlowCause.String())
+		if report.SlowCause == CauseNetwork {
+			// The returning work cannot bring that delay back, but the forwarded work can.
+			report.OffloadRatio = 0
+		}
 		report.SlowCause, d.recoveredAt, d.movedShards = CauseNone, m.now, nil
 	}
 }

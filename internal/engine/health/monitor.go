@@ -62,6 +62,7 @@ type Monitor struct {
 	load        Load
 	report      Report
 	detector    detector
+	queueFilter queueFilter
 	// peers is indexed by node ID. neighbours has those with which the node is compared, nearest first.
 	peers      []peer
 	neighbours []neighbour
@@ -109,7 +110,7 @@ func (m *Monitor) EndWindow(load Load) {
 	for cause, delay := range measured {
 		report.Delays[cause] = max(delay, time.Duration(peakDecay*float64(report.Delays[cause])))
 	}
-	stepDelay := min(meanDelay+measured[CauseDisk]+rootWait, maxStepDelay)
+	stepDelay := min(m.queueFilter.omitQueueing(meanDelay, lowestDelay, m.window.length)+measured[CauseDisk]+rootWait, maxStepDelay)
 	report.StepDelay += time.Duration(loadSmoothing * float64(stepDelay-report.StepDelay))
 	utilization := min(float64(load.ShardBusyTime-m.load.ShardBusyTime)/length, 1)
 	messageRate := float64(load.ShardMessageCount-m.load.ShardMessageCount) / m.window.length.Seconds()
@@ -121,6 +122,7 @@ func (m *Monitor) EndWindow(load Load) {
 		typical[cause] = m.computeTypicalDelay(func(r *Report) time.Duration { return r.Delays[cause] })
 	}
 	m.updateOffloadRatio(measured[CauseProcessor]+rootWait, &typical)
+	m.discountQueueing(&measured)
 	m.updateSlowCause(&measured, &typical)
 	m.load, m.window = load, window{}
 	m.windowCount++

@@ -42,6 +42,8 @@ type neighbour struct {
 	id ident.NodeID
 	// coordinator is one that prefers the node as its leader, or 0.
 	coordinator ident.GroupID
+	// isRemote reports that the node is at another site.
+	isRemote bool
 }
 
 // SetTopology selects the neighbours.
@@ -69,7 +71,7 @@ func (m *Monitor) SetTopology(layout *topology.Topology) {
 	m.neighbours = nil
 	for _, node := range nodes {
 		if node.ID != self.ID && !node.IsRemoved && (len(m.neighbours) < nearestCount || isRaftPeer[node.ID]) {
-			m.neighbours = append(m.neighbours, neighbour{id: node.ID, coordinator: coordinators[node.ID]})
+			m.neighbours = append(m.neighbours, neighbour{id: node.ID, coordinator: coordinators[node.ID], isRemote: node.Site != self.Site})
 		}
 	}
 }

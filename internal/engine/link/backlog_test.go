@@ -1,7 +1,6 @@
 package link_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -17,30 +16,30 @@ func newReply(sequence int, result []byte) *protocol.Reply {
 }
 
 func TestBacklogKeepsItsOrderWaitsForTransportAndYieldsToRaft(t *testing.T) {
-	const replyCount = 300
+	const messageCount = 30
 	sender, receiver := newConnectedPair(t)
-	results := [][]byte{bytes.Repeat([]byte{7}, protocol.MaxValueBytes), {1}, bytes.Repeat([]byte{3}, 5000)}
-	for sequence := range replyCount {
-		sender.Links.Send(2, newReply(sequence, results[sequence%len(results)]))
+	releases := make([]uint64, 1<<20)
+	for number := range messageCount {
+		sender.Links.Send(2, &protocol.Outcomes{Term: uint32(number + 1), Releases: releases})
 	}
 	receivedCount := 0
 	deliverStep := func() (kinds []protocol.MessageKind) {
 		for r := (wire.Reader{Data: sender.DeliverTo(receiver)}); r.HasMore(); {
 			_, kind, fields := link.GetMessage(&r)
 			kinds = append(kinds, kind)
-			if kind == protocol.MessageReply {
-				var reply protocol.Reply
-				reply.Decode(&wire.Reader{Data: fields})
-				if reply.Activity.Transaction.Sequence != uint64(receivedCount) || !bytes.Equal(reply.Result, results[receivedCount%len(results)]) {
-					t.Fatalf("reply %d is %s with %d bytes", receivedCount, reply.Activity, len(reply.Result))
-				}
+			if kind == protocol.MessageOutcomes {
+				var outcomes protocol.Outcomes
+				outcomes.Decode(&wire.Reader{Data: fields})
 				receivedCount++
+				if outcomes.Term != uint32(receivedCount) || len(outcomes.Releases) != len(releases) {
+					t.Fatalf("message %d has term %d and %d releases", receivedCount, outcomes.Term, len(outcomes.Releases))
+				}
 			}
 		}
 		return kinds
 	}
 	if count := len(deliverStep()); count == 0 || count > 6 {
-		t.Fatalf("the first step delivered %d replies, expected 1 to 6", count)
+		t.Fatalf("the first step delivered %d messages, expected 1 to 6", count)
 	}
 	sender.QueuedBytes = 64 << 20
 	sender.LinkSet.SendRaft(2, &protocol.Raft{Payload: []byte{1}})
@@ -48,11 +47,11 @@ func TestBacklogKeepsItsOrderWaitsForTransportAndYieldsToRaft(t *testing.T) {
 		t.Fatalf("a full transport got messages of the kinds %v, expected only the Raft message", kinds)
 	}
 	sender.QueuedBytes = 0
-	for range replyCount {
+	for range messageCount {
 		deliverStep()
 	}
-	if receivedCount != replyCount || len(sender.Losses)+len(receiver.Losses) > 0 {
-		t.Errorf("%d of %d replies arrived, with losses %v and %v", receivedCount, replyCount, sender.Losses, receiver.Losses)
+	if receivedCount != messageCount || len(sender.Losses)+len(receiver.Losses) > 0 {
+		t.Errorf("%d of %d messages arrived, with losses %v and %v", receivedCount, messageCount, sender.Losses, receiver.Losses)
 	}
 }
 
@@ -63,29 +62,12 @@ func TestFullBacklogRefusesOnlyLargePayloadsUntilItShrinks(t *testing.T) {
 	for sequence := range limit/len(result) + 2 {
 		sender.Links.Send(2, newReply(sequence, result))
 	}
-	// The third frame takes the backlog below the limit, because the other fields of the replies count too.
-	for frameCount := range 4 {
-		if actual := sender.Links.CanSend(2, result, limit); actual != (frameCount == 3) || !sender.Links.CanSend(2, result[:link.MaxUnlimitedBytes], limit) {
-			t.Fatalf("after %d frames CanSend is %t for a large result, or false for a small one", frameCount, actual)
+	// The third reply takes the backlog below the limit, because the other fields of the replies count too.
+	for replyCount := 0; replyCount < 4; {
+		if actual := sender.Links.CanSend(2, result, limit); actual != (replyCount >= 3) || !sender.Links.CanSend(2, result[:link.MaxUnlimitedBytes], limit) {
+			t.Fatalf("after %d replies CanSend is %t for a large result, or false for a small one", replyCount, actual)
 		}
-		sender.DeliverTo(receiver)
-		receiver.LinkSet.SendHello(1)
+		replyCount += len(sender.DeliverTo(receiver)) / len(result)
 		receiver.DeliverTo(sender)
-	}
-}
-
-func TestRaftMessagesKeepTheirOrderAcrossAFullFrame(t *testing.T) {
-	sender, receiver := newConnectedPair(t)
-	expected := []byte{1, 2, 3}
-	for _, number := range expected {
-		sender.LinkSet.SendRaft(2, &protocol.Raft{Payload: bytes.Repeat([]byte{number}, protocol.MaxValueBytes)})
-	}
-	var actual []byte
-	for r := (wire.Reader{Data: sender.DeliverTo(receiver)}); r.HasMore(); {
-		_, _, fields := link.GetMessage(&r)
-		actual = append(actual, fields[len(fields)/2])
-	}
-	if !bytes.Equal(actual, expected) {
-		t.Errorf("the messages arrived in the order %v, expected %v", actual, expected)
 	}
 }

@@ -49,6 +49,7 @@ func decodeTrailer(r *wire.Reader) trailer {
 func (s *Set) Flush(limit time.Duration) time.Duration {
 	now := s.config.Clock.GetElapsed()
 	isLoaded := s.isLoaded(now)
+	s.expediteBeforeBulk()
 	for l := range s.pending.Iterate() {
 		if !l.isConnected() {
 			if s.helloThrottle.Fire(&l.helloTicker, now, helloInterval) {
@@ -73,7 +74,7 @@ func (s *Set) Flush(limit time.Duration) time.Duration {
 		}
 	}
 	s.hasNewCommit = false
-	return limit
+	return s.flushBulk(now, limit)
 }
 
 func (s *Set) transmitFrame(l *link, body []byte) (frame []byte) {
@@ -108,11 +109,12 @@ func (s *Set) transmitFrame(l *link, body []byte) (frame []byte) {
 // Receive merges the clock and the revocations of frame and returns its messages. It returns none
 // for a frame that is malformed, repeated, late, from another instance, addressed to another incarnation or far ahead.
 func (s *Set) Receive(peer ident.NodeID, frame []byte) []byte {
-	body, isAccepted := s.acceptFrame(s.getLink(peer), frame)
+	l := s.getLink(peer)
+	body, isAccepted := s.acceptFrame(l, frame)
 	if !isAccepted {
 		s.config.Counters.DroppedFrames++
 	}
-	return body
+	return s.receiveBulk(l, body)
 }
 
 func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) {

@@ -4,6 +4,9 @@
 // addressed to, and only after the receiver has merged the sender's clock (rule F1), every
 // revocation that the sender knew (rule F6) and the sender's topology. This holds on a network that loses, duplicates and
 // reorders frames. Both ends tell their Listener of a loss, once a later frame reveals it.
+//
+// The one exception from the order is a bulk message. It leaves in fragments at the rate that its path delivers, and
+// the messages of other streams overtake it.
 package link
 
 import (
@@ -58,6 +61,10 @@ type Config struct {
 	HasNoRaftPeer bool
 	// GetFrameInterval returns the mean interval between frames to peer under load. It may be nil.
 	GetFrameInterval func(peer ident.NodeID) time.Duration
+	// BulkBytes is the size above which a message is bulk. It is at least 8.
+	BulkBytes int
+	// GetBaseRoundTrip returns the round trip to peer without queues, or 0. It may be nil.
+	GetBaseRoundTrip func(peer ident.NodeID) time.Duration
 	// CommitInterval is the mean interval between the commits of a loaded leader.
 	CommitInterval time.Duration
 	Clock          *clock.Clock
@@ -102,21 +109,24 @@ type link struct {
 	hasLeadingRaft bool
 	// overtaking has the Raft messages that were sent while unsent had a backlog. Behind it they would cause elections.
 	unsent, overtaking messageQueue
-	isUrgent           bool
-	hasForwarded       bool
-	needsInstance      bool
-	needsHello         bool
-	interval, sentAt   time.Duration
-	pacer              timer.Pacer
-	helloTicker        timer.Ticker
-	pending            container.Link[*link]
+	// bulk is nil until the link has carried a bulk message.
+	bulk             *bulkState
+	isUrgent         bool
+	hasForwarded     bool
+	needsInstance    bool
+	needsHello       bool
+	interval, sentAt time.Duration
+	pacer            timer.Pacer
+	helloTicker      timer.Ticker
+	pending          container.Link[*link]
 }
 
 func (l *link) isConnected() bool { return l.incarnation != 0 && !l.isBroken }
 
 // discardUnsent drops the unsent messages, and leaves a gap in the sequence numbers to tell the peer.
 func (l *link) discardUnsent() {
-	if !l.unsent.isEmpty() {
+	hadBulk := l.discardBulk()
+	if hadBulk || !l.unsent.isEmpty() {
 		l.sequence++
 	}
 	l.unsent, l.overtaking = messageQueue{}, messageQueue{}
@@ -124,11 +134,13 @@ func (l *link) discardUnsent() {
 
 // Set is a node's links to all peers and to itself.
 type Set struct {
-	config   Config
-	links    []*link
-	pending  container.List[*link]
-	loopback messageQueue
-	// frameBuffer assembles the frames of a backlog.
+	config  Config
+	links   []*link
+	pending container.List[*link]
+	// pendingBulk has the links with a bulk message, or with an acknowledgement to send.
+	pendingBulk container.List[*link]
+	loopback    messageQueue
+	// frameBuffer assembles fragments and the frames of a backlog.
 	frameBuffer []byte
 	// loopbackBuffer is the memory of the result of TakeLoopback.
 	loopbackBuffer []byte
@@ -181,6 +193,17 @@ func (s *Set) SendRaft(to ident.NodeID, message *protocol.Raft) {
 	if !isAccepted {
 		return
 	}
+	stream, preferred := getRaftStream(message.Group), laneEntries
+	if message.IsCatchUp {
+		preferred = laneCatchUp
+	}
+	if index, isBulk := s.selectLane(l, stream, len(message.Payload), preferred); isBulk {
+		w := wire.Writer{Data: s.frameBuffer[:0]}
+		PutMessage(&w, message)
+		s.countMessage(w.Data, nil)
+		s.pushBulk(l, index, bulkMessage{data: w.Data, stream: stream})
+		return
+	}
 	q := &l.unsent
 	if q.hasBacklog() && l.isConnected() {
 		q = &l.overtaking
@@ -202,7 +225,7 @@ func (s *Set) beginMessage(l *link, addressee Incarnation) bool {
 		l.sequence++
 		return false
 	}
-	if l.unsent.copiedBytes > maxQueuedCopyBytes || !l.isConnected() && l.unsent.getBacklogBytes() > maxUnconnectedBytes {
+	if byteCount, copiedBytes := l.getBacklogBytes(); copiedBytes > maxQueuedCopyBytes || !l.isConnected() && byteCount > maxUnconnectedBytes {
 		wasConnected := l.isConnected()
 		l.discardUnsent()
 		l.isBroken = true
@@ -243,7 +266,9 @@ func (s *Set) GetPeerState(peer ident.NodeID) PeerState {
 	if !l.isConnected() {
 		return PeerState{LastHeard: l.lastHeard}
 	}
-	return PeerState{Incarnation: l.incarnation, LastHeard: l.lastHeard, BacklogBytes: l.unsent.getBacklogBytes()}
+	state := PeerState{Incarnation: l.incarnation, LastHeard: l.lastHeard, IsCongested: l.isCongested(s.config.Clock.GetElapsed())}
+	state.BacklogBytes, _ = l.getBacklogBytes()
+	return state
 }
 
 // HasHeardPeer reports whether the clock of any peer has been merged.

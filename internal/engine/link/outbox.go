@@ -16,8 +16,10 @@ type PeerState struct {
 	Incarnation Incarnation
 	// LastHeard is the local time of the last frame.
 	LastHeard time.Duration
-	// BacklogBytes is the size of the full frames that wait for the link.
+	// BacklogBytes is the size of the full frames and the bulk messages that wait for the link.
 	BacklogBytes int
+	// IsCongested reports that a further bulk message would probably expire before it arrives.
+	IsCongested bool
 }
 
 // envelope addresses the bytes of Output.data up to end. With no bytes it asks for a connection.
@@ -28,6 +30,8 @@ type envelope struct {
 	hasPayload  bool
 	incarnation Incarnation
 	end         int
+	stream      streamID
+	expiry      clock.Timestamp
 }
 
 // Output is a sequence of messages on their way from an Outbox to a Set.
@@ -104,12 +108,13 @@ func (o *Outbox) getPeerState(peer ident.NodeID) PeerState {
 }
 
 // Send encodes message before it returns, except a payload above MaxCopiedBytes. The messages to one executor of one
-// process are delivered at most once and in order, and may be lost.
+// process are delivered at most once and, but for a bulk message, in order. They may be lost.
 func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
 	state := o.getPeerState(to)
 	payload := putMessagePrefix(&o.data, message, findLargePayload(message))
-	o.envelopes = append(o.envelopes,
-		envelope{peer: to, hints: getPacingHints(message), hasPayload: payload != nil, incarnation: state.Incarnation, end: len(o.data.Data)})
+	stream, expiry := getStream(message)
+	o.envelopes = append(o.envelopes, envelope{peer: to, stream: stream, expiry: expiry,
+		hints: getPacingHints(message), hasPayload: payload != nil, incarnation: state.Incarnation, end: len(o.data.Data)})
 	if payload != nil {
 		o.payloads = append(o.payloads, payload)
 		state.BacklogBytes += len(payload)
@@ -128,7 +133,11 @@ func (o *Outbox) SendToRecentPeers(maxSilence time.Duration, message protocol.Me
 
 // CanSend reports whether the backlog of the link to peer admits a call's arguments or a reply's result.
 func (o *Outbox) CanSend(peer ident.NodeID, payload []byte, maxBacklogBytes int) bool {
-	return len(payload) <= MaxUnlimitedBytes || o.getPeerState(peer).BacklogBytes <= maxBacklogBytes
+	if len(payload) <= MaxUnlimitedBytes {
+		return true
+	}
+	state := o.getPeerState(peer)
+	return state.BacklogBytes <= maxBacklogBytes && !state.IsCongested
 }
 
 // Connect returns the incarnation to which Send addresses messages for peer. If the link is not
@@ -167,11 +176,19 @@ func (s *Set) SendOutput(output *Output) {
 		} else if l := s.getLink(e.peer); len(message) == 0 {
 			s.Connect(e.peer)
 		} else if s.beginMessage(l, e.incarnation) {
-			l.unsent.pushMessage(message, payload)
-			s.countMessage(message, payload)
-			s.applyPacingHints(l, e.hints)
+			s.queueMessage(l, &e, message, payload)
 		}
 		start = e.end
 	}
 	output.removeAll()
+}
+
+func (s *Set) queueMessage(l *link, e *envelope, message, payload []byte) {
+	s.countMessage(message, payload)
+	if index, isBulk := s.selectLane(l, e.stream, len(message)+len(payload), laneExecutors); isBulk {
+		s.pushBulk(l, index, bulkMessage{data: message, payload: payload, stream: e.stream, expiry: e.expiry})
+		return
+	}
+	l.unsent.pushMessage(message, payload)
+	s.applyPacingHints(l, e.hints)
 }

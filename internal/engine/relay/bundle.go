@@ -39,8 +39,9 @@ func decodeEnvelope(r *wire.Reader) envelope {
 	return envelope{source: ident.NodeID(r.GetUint32()), destination: ident.NodeID(r.GetUint32()), hopCount: r.GetByte(), frame: r.GetBytes()}
 }
 
-// maxBundleBytes is the size above which the next envelope starts a new bundle.
-const maxBundleBytes = 256 << 10
+// maxBundleBytes is the size above which the next envelope starts a new bundle. Each hop forwards a bundle only once it
+// has all of it.
+const maxBundleBytes = 32 << 10
 
 // queueEnvelope discards e if next is 0.
 func (r *Router) queueEnvelope(next ident.NodeID, e envelope) {
@@ -72,7 +73,7 @@ func (r *Router) Flush(limit time.Duration) time.Duration {
 		for _, data := range n.fullBundles {
 			r.transmitBundle(n, data)
 		}
-		if n.bundle.Data = r.transmitBundle(n, n.bundle.Data)[:0]; cap(n.bundle.Data) > maxBundleBytes {
+		if n.bundle.Data = r.transmitBundle(n, n.bundle.Data)[:0]; cap(n.bundle.Data) > 8*maxBundleBytes {
 			n.bundle.Data = nil
 		}
 		n.fullBundles, n.flags = nil, 0

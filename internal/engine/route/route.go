@@ -18,6 +18,8 @@ import (
 const (
 	// probeInterval separates the queries for one group's leader.
 	probeInterval = 50 * time.Millisecond
+	// unreachableProbeInterval replaces it once an election is overdue, because the queries may pile up in a stalled link.
+	unreachableProbeInterval = 200 * time.Millisecond
 	// silenceTimeout is how long a leader that owes an answer may be silent before its group is probed.
 	silenceTimeout = 250 * time.Millisecond
 	// supersededTimeout is how long a former leader that is not silent has to answer.
@@ -105,6 +107,9 @@ func (t *Table) getRoute(group ident.GroupID) *route {
 
 // GetLeader returns the last known leader of group.
 func (t *Table) GetLeader(group ident.GroupID) ident.NodeID { return t.getRoute(group).leader }
+
+// GetUnsentCount returns the number of messages that wait for a leader of group.
+func (t *Table) GetUnsentCount(group ident.GroupID) int { return t.getRoute(group).unsent.GetLength() }
 
 // Dispatch transmits a message to the leader of group, now or once one is known and connected.
 func (t *Table) Dispatch(delivery *Delivery, group ident.GroupID, owner Owner) {
@@ -196,7 +201,12 @@ func (t *Table) IsUnreachable(group ident.GroupID) bool {
 // Probe asks the replicas of group for its leader, at most once per probeInterval.
 func (t *Table) Probe(group ident.GroupID) {
 	r := t.getRoute(group)
-	if t.probeThrottle.Fire(&r.probeTicker, t.clock.GetElapsed(), probeInterval) {
+	now, interval := t.clock.GetElapsed(), probeInterval
+	if r.unreachableAt != 0 && t.links.GetLastHeard(r.leader) < r.unreachableAt {
+		interval = unreachableProbeInterval
+	}
+	isDue := t.probeThrottle.Fire(&r.probeTicker, now, interval)
+	if isDue {
 		for _, replica := range r.group.Replicas {
 			t.links.Send(replica, &protocol.RouteQuery{Group: group})
 		}

@@ -94,7 +94,7 @@ func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation l
 	n.Clock = clock.New(&n.Source, false)
 	n.Revocations = revocation.NewSet(n.Clock, len(n.Topology.Groups), func(revocation.Revocation) {})
 	n.Links = link.NewOutbox(self, incarnation, n.Clock)
-	n.LinkSet = link.NewSet(link.Config{Self: self, Incarnation: incarnation, Instance: instance.Legacy,
+	n.LinkSet = link.NewSet(link.Config{BulkBytes: protocol.NewSettings().BulkMessageBytes, Self: self, Incarnation: incarnation, Instance: instance.Legacy,
 		NodeCount: len(n.Topology.Nodes), Clock: n.Clock, Revocations: n.Revocations,
 		Counters: &n.Counters, Listener: n, GetQueuedBytes: func(ident.NodeID) int { return n.QueuedBytes },
 		Transmit: func(peer ident.NodeID, frame []byte) {
