@@ -24,8 +24,9 @@ import (
 	"github.com/galloway-freight/fencetx/node"
 )
 
-// operationTimeout bounds each method, generously enough for the race detector on a busy machine.
-const operationTimeout = time.Minute
+// operationTimeout bounds each method, generously enough for the race detector on a busy machine, where a
+// node may count as slow for two minutes.
+const operationTimeout = 3 * time.Minute
 
 // Options describe a cluster. The zero value selects three sites with one node each.
 type Options struct {

@@ -82,9 +82,6 @@ func (f *fixture) requireError(err, expected error) {
 }
 
 func startCluster(t *testing.T) *fixture {
-	if !*isFull {
-		t.Parallel()
-	}
 	f := &fixture{T: t}
 	ctx, cancel := context.WithTimeout(t.Context(), caseTimeout)
 	defer cancel()
@@ -163,6 +160,19 @@ func (f *fixture) measureWrites(stop <-chan struct{}) (longest time.Duration) {
 type limitCase struct {
 	name string
 	run  func(*fixture)
+}
+
+// runLimitCases uses one cluster with -full. Otherwise it starts one for every two cases, because each failover
+// doubles the delay before the leaders return.
+func runLimitCases(t *testing.T, cases []limitCase) {
+	if *isFull {
+		startCluster(t).runCases(cases)
+		return
+	}
+	t.Parallel()
+	for pair := range slices.Chunk(cases, 2) {
+		t.Run("cluster", func(t *testing.T) { startCluster(t).runCases(pair) })
+	}
 }
 
 func (f *fixture) runCases(cases []limitCase) {

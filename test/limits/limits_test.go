@@ -21,7 +21,7 @@ import (
 const recordsPerCall = 5000
 
 func TestTransactionsAtTheirLimits(t *testing.T) {
-	startCluster(t).runCases([]limitCase{
+	runLimitCases(t, []limitCase{
 		{"locks at one shard", checkManyLocks}, {"writes at one shard", checkLargeWrites}, {"locks of all transactions", checkShardTotal},
 		{"depth and failed children", checkNesting}, {"fan-out", checkFanOuts}, {"subtransactions", checkSubtransactions},
 		{"freight requests", checkFreightRequests}, {"open transactions", checkOpenTransactions},

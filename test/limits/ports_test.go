@@ -18,7 +18,7 @@ import (
 )
 
 func TestClientPortsAtTheirLimits(t *testing.T) {
-	startCluster(t).runCases([]limitCase{
+	runLimitCases(t, []limitCase{
 		{"connections", checkConnections}, {"streams", checkStreams}, {"requests of one stream", checkPendingRequests},
 		{"requests of one connection", checkHTTP2Requests},
 	})
