@@ -34,7 +34,7 @@ func TestClientLeavesSlowNodeAndReturns(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.Close()
+	defer func() { _ = client.Close() }()
 	runRequest := func() (index byte) {
 		result, err := fencetx.NewProcedure[[]byte, []byte]("benchmark").Run(ctx, client, nil)
 		if err != nil {
