@@ -82,7 +82,7 @@ func startEngineCluster(b *testing.B, sites []string) *engineCluster {
 		}
 		node.engine, err = engine.New(engine.Config{Topology: layout, Self: self.ID, Settings: protocol.NewSettings(), Clock: c, Log: node.disk.GetLog(),
 			Instance: node.disk.GetInstance(), SaveInstance: node.disk.SaveInstance,
-			Store: node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: [...]activity.Scheduler{node, node}, Procedures: host.BindProcedures(registry, func() *topology.Topology { return layout }), Seed: [32]byte{byte(self.ID)}})
+			Store: node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: []activity.Scheduler{node, node}, Procedures: host.BindProcedures(registry, func() *topology.Topology { return layout }), Seed: [32]byte{byte(self.ID)}})
 		if err != nil {
 			b.Fatal(err)
 		}

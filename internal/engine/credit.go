@@ -3,7 +3,6 @@ package engine
 import (
 	"math/rand/v2"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -16,5 +15,5 @@ func (e *Executor) newGate() *admission.Gate {
 }
 
 func (e *Executor) sendCreditProbe(node ident.NodeID, sequence uint32) {
-	e.env.Links.Send(node, &protocol.CreditProbe{Sequence: sequence, SentAt: e.env.Clock.GetElapsed(), IsFromShards: e.role == topology.RoleShard})
+	e.env.Links.Send(node, &protocol.CreditProbe{Sequence: sequence, SentAt: e.env.Clock.GetElapsed(), ExecutorIndex: uint8(e.index)})
 }

@@ -31,10 +31,7 @@ func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
 	readAhead := prefetch.NewReadAhead(body)
 	for frame := (wire.Reader{Data: body}); frame.HasMore(); {
 		readAhead.AdvanceWindow(len(frame.Data))
-		receivers, kind, fields := link.GetMessage(&frame)
-		if receivers&e.receiver == 0 {
-			continue
-		}
+		_, kind, fields := link.GetMessage(&frame)
 		e.budget--
 		e.messageCount++
 		*r = wire.Reader{Data: fields}
@@ -144,9 +141,7 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 	case *protocol.Inquiry:
 		e.handleInquiry(from, m)
 	case *protocol.RouteQuery:
-		if e.env.HasRole(m.Group, e.role) {
-			e.sendRouteInfo(from, m.Group)
-		}
+		e.sendRouteInfo(from, m.Group)
 	case *protocol.RouteInfo:
 		e.env.Routes.Update(m)
 	case *protocol.Forward:

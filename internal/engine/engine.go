@@ -1,6 +1,5 @@
-// Package engine is the whole protocol of one node, as three deterministic state machines with a mutex each:
-// the Engine has the links, Raft and the shards' followers, one Executor has the shards' leaders, and another has the
-// coordinators.
+// Package engine is the whole protocol of one node, as deterministic state machines with a mutex each: the Engine
+// has the links, Raft and the shards' followers, and each Executor has shards' leaders, coordinators or snapshots.
 //
 // It has no goroutine and no I/O of its own. Its driver, the node runtime or the simulator, supplies
 // the clock, the disk, the network and the schedulers of user code, and passes it frames and requests. After each
@@ -48,14 +47,6 @@ const (
 	overlayInterval = 500 * time.Millisecond
 )
 
-// The indexes of a node's executors.
-const (
-	shardIndex = iota
-	coordinatorIndex
-	// ExecutorCount is the number of a node's executors.
-	ExecutorCount
-)
-
 // Config configures an Engine.
 type Config struct {
 	// Topology is any committed version. The node uses the later of it and the one on its disk.
@@ -82,8 +73,8 @@ type Config struct {
 	ProcessorCount int
 	// Wake asks for an iteration. It is called from any goroutine, under a mutex.
 	Wake func()
-	// Schedulers has the scheduler of each element of GetExecutors.
-	Schedulers [ExecutorCount]activity.Scheduler
+	// Schedulers has the scheduler of each element of GetExecutors, and so sets their number.
+	Schedulers []activity.Scheduler
 	Procedures map[string]activity.Procedure
 	// Seed must be secret and must differ in each run of the node.
 	Seed   [32]byte
@@ -112,10 +103,10 @@ type Engine struct {
 	random      *rand.ChaCha8
 	counters    protocol.Counters
 
-	links    *link.Set
-	router   *relay.Router
-	host     *consensus.Host
-	ports    [ExecutorCount]*port
+	links  *link.Set
+	router *relay.Router
+	host   *consensus.Host
+	assignment
 	machines []*machine
 	rounds   proposalRounds
 	messages link.Output
@@ -175,7 +166,7 @@ func New(config Config) (*Engine, error) {
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers})
 	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,
-		HasSpareProcessors: config.ProcessorCount > ExecutorCount+1})
+		HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1})
 	e.health.SetTopology(config.Topology)
 	e.getBusyTime = config.GetBusyTime
 	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
@@ -185,11 +176,7 @@ func New(config Config) (*Engine, error) {
 		Instance:         config.Instance, OnInstance: e.handleInstance, Section: (*frameSections)(e),
 		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send,
 		GetQueuedBytes: e.router.GetQueuedBytes})
-	e.ports[shardIndex] = &port{executor: e.newExecutor(&config, topology.RoleShard, link.ReceiverShards, config.Schedulers[shardIndex])}
-	e.ports[coordinatorIndex] = &port{executor: e.newExecutor(&config, topology.RoleCoordinator, link.ReceiverCoordinators, config.Schedulers[coordinatorIndex])}
-	for _, p := range e.ports {
-		p.receiver = p.executor.receiver
-	}
+	e.addExecutors(&config)
 
 	e.overlayPeers = config.Topology.ListOverlayPeers(config.Self)
 	e.setTopology(newest)
@@ -228,15 +215,12 @@ func New(config Config) (*Engine, error) {
 }
 
 // GetExecutors returns the executors, which the driver must run.
-func (e *Engine) GetExecutors() (executors [ExecutorCount]*Executor) {
-	for index, p := range e.ports {
-		executors[index] = p.executor
-	}
-	return executors
+func (e *Engine) GetExecutors() []*Executor {
+	return e.executors
 }
 
 // lockExecutors returns the executors with their mutexes held, once they have handled all input and the engine has all their output.
-func (e *Engine) lockExecutors() [ExecutorCount]*Executor {
+func (e *Engine) lockExecutors() []*Executor {
 	for _, p := range e.ports {
 		e.lockExecutor(p).publishOutput()
 	}
@@ -294,14 +278,13 @@ func (e *Engine) Distribute() {
 	}
 	e.takeClientEvents()
 	e.startDueRound()
-	var backlogs [ExecutorCount]time.Duration
-	for index, p := range e.ports {
-		backlogs[index] = e.postInput(p)
-		if p.isBlocked(backlogs[index]) {
+	for _, p := range e.ports {
+		p.backlog = e.postInput(p)
+		if p.isBlocked(p.backlog) {
 			e.lockExecutor(p).mutex.Unlock()
 		}
 	}
-	e.monitorHealth(backlogs)
+	e.monitorHealth()
 }
 
 // Flush proposes the executors' entries and sends frames. It returns the interval after which the
@@ -321,7 +304,7 @@ func (e *Engine) Flush() (next time.Duration, err error) {
 		return 0, e.err
 	}
 	next = e.router.Flush(e.links.Flush(e.host.GetSyncDelay(e.getRoundDelay(next))))
-	if e.links.HasLoopback() || slices.ContainsFunc(e.ports[:], func(p *port) bool { return !p.isEmpty() }) {
+	if e.links.HasLoopback() || slices.ContainsFunc(e.ports, func(p *port) bool { return !p.isEmpty() }) {
 		next = 0
 	}
 	return next, nil
@@ -342,7 +325,7 @@ func (e *Engine) advanceHost(elapsed time.Duration) {
 // hasClockCaughtUp reports that the clock has merged every Raft peer, and that the log has every commit of the node's
 // coordinators. It does not wait for the shards' data, whose copy may take minutes.
 func (e *Engine) hasClockCaughtUp() bool {
-	isRecovering := func(m *machine) bool { return m.port == e.ports[coordinatorIndex] && e.host.IsRecoveringVoter(m.group) }
+	isRecovering := func(m *machine) bool { return m.shard == nil && e.host.IsRecoveringVoter(m.group) }
 	isSoleVoter := len(e.machines) > 0 && !hasRaftPeer(e.topology, e.self)
 	return (e.links.HasHeardPeer() || isSoleVoter) && e.host.HasJoinedAll() && !slices.ContainsFunc(e.machines, isRecovering)
 }
@@ -404,7 +387,7 @@ func (e *Engine) DeclareCurrent(group ident.GroupID) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isClosed {
-		return e.ports[coordinatorIndex].executor.newStopped()
+		return e.executors[0].newStopped()
 	}
 	defer e.wakeDriver()
 	return e.host.DeclareCurrent(group)
@@ -414,13 +397,16 @@ func (e *Engine) DeclareCurrent(group ident.GroupID) error {
 func (e *Engine) Drain() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	executor := e.lockExecutor(e.ports[coordinatorIndex])
-	defer executor.mutex.Unlock()
-	if !e.isClosed && executor.env.DrainDeadline == 0 {
-		executor.env.DrainDeadline = e.clock.GetElapsed() + e.settings.DrainTimeout
-		e.host.Drain()
-		e.wakeDriver()
+	executors := e.lockExecutors()
+	defer e.unlockExecutors()
+	if e.isClosed || executors[0].env.DrainDeadline != 0 {
+		return
 	}
+	for _, executor := range executors {
+		executor.env.DrainDeadline = e.clock.GetElapsed() + e.settings.DrainTimeout
+	}
+	e.host.Drain()
+	e.wakeDriver()
 }
 
 // Close fences every activity and answers every request. The engine then uses neither disk nor network.

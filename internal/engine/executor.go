@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
@@ -30,8 +29,8 @@ const timerBudget = 2048
 // Each bulkBytes of a frame or an entry count as bulkUnits messages in the budget of Receive.
 const bulkBytes, bulkUnits = 128 << 10, 256
 
-// Executor runs the state machines of one role, and the activities that they host: the shards with the
-// called activities, or the coordinators with the roots. Its methods may be called from any goroutine.
+// Executor runs some of a node's shards with the called activities, or some of its coordinators with their
+// roots, or the roots of snapshots. Its methods may be called from any goroutine.
 //
 // It has its own clock and revocations, and exchanges them with the engine as a node does with a peer. So
 // it may lag behind the engine for any time. The engine waits for it only at the rare events that must
@@ -39,11 +38,11 @@ const bulkBytes, bulkUnits = 128 << 10, 256
 type Executor struct {
 	mutex sync.Mutex
 	fenceState
-	role     topology.Role
-	receiver link.Receivers
-	env      environment.Environment
-	runtime  *activity.Runtime
-	gateway  *gateway.Gateway
+	index   int
+	name    string
+	env     environment.Environment
+	runtime *activity.Runtime
+	gateway *gateway.Gateway
 
 	// The engine changes the next three fields, and holds both mutexes.
 	machines     map[ident.GroupID]*machine
@@ -75,8 +74,8 @@ type Executor struct {
 	mailbox mailbox
 }
 
-func (e *Engine) newExecutor(config *Config, role topology.Role, receiver link.Receivers, scheduler activity.Scheduler) *Executor {
-	executor := &Executor{role: role, receiver: receiver, machines: map[ident.GroupID]*machine{}, messages: newMessages(), wakeDriver: config.Wake}
+func (e *Engine) newExecutor(config *Config, index int, scheduler activity.Scheduler) *Executor {
+	executor := &Executor{index: index, machines: map[ident.GroupID]*machine{}, messages: newMessages(), wakeDriver: config.Wake}
 	env, groupCount := &executor.env, len(config.Topology.Groups)
 	var seed [32]byte
 	_, _ = e.random.Read(seed[:]) // It never returns an error.
@@ -89,7 +88,7 @@ func (e *Engine) newExecutor(config *Config, role topology.Role, receiver link.R
 	env.Gate = executor.newGate()
 	executor.fenceState = fenceState{clock: env.Clock, revocations: env.Revocations}
 	executor.runtime = activity.NewRuntime(activity.Config{Environment: env, Mutex: &executor.mutex, Wake: executor.wakeLoop, Scheduler: scheduler,
-		Procedures: config.Procedures, Tracer: config.Tracer})
+		ExecutorIndex: index, Procedures: config.Procedures, Tracer: config.Tracer})
 	executor.gateway = gateway.New(env, executor.runtime)
 	return executor
 }

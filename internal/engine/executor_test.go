@@ -13,6 +13,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
+// The indexes of the first executor of each kind.
+const shardIndex, coordinatorIndex = 0, 1
+
 // These are the hazard tests (docs/hazards.md) that must stop between the steps of one iteration.
 
 // clockLead exceeds what a few steps add to a clock, and is within a lease.

@@ -28,17 +28,23 @@ func (s *frameSections) MergeSection(r *wire.Reader, from ident.NodeID) {
 	s.health.MergeSection(r, from)
 }
 
-// monitorHealth accounts for one iteration. backlogs has the result of postInput for each executor.
-func (e *Engine) monitorHealth(backlogs [ExecutorCount]time.Duration) {
+// monitorHealth accounts for one iteration.
+func (e *Engine) monitorHealth() {
 	// An executor takes all its input at once, so the mean backlog is half of the wait.
-	coordinatorWait := max(2*backlogs[coordinatorIndex], e.ports[coordinatorIndex].load.startDelay)
-	isWindowFull := e.health.RecordIteration(2*backlogs[shardIndex], coordinatorWait)
+	shardWait, rootWait := 2*findLongestBacklog(e.portsByKind[kindShard]).backlog, time.Duration(0)
+	for _, p := range e.rootPorts {
+		rootWait = max(rootWait, 2*p.backlog, p.load.startDelay)
+	}
+	isWindowFull := e.health.RecordIteration(shardWait, rootWait)
 	if !isWindowFull {
 		return
 	}
-	load := health.Load{SyncDuration: e.host.GetSyncDuration(), ShardMessageCount: e.ports[shardIndex].load.messageCount}
-	if e.getBusyTime != nil {
-		load.ShardBusyTime = e.getBusyTime(shardIndex)
+	load := health.Load{SyncDuration: e.host.GetSyncDuration()}
+	for _, p := range e.portsByKind[kindShard] {
+		load.ShardMessageCount += p.load.messageCount
+		if e.getBusyTime != nil {
+			load.ShardBusyTime += e.getBusyTime(p.index)
+		}
 	}
 	e.health.EndWindow(load)
 	if !e.settings.IsPlacementFixed {

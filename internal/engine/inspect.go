@@ -30,7 +30,13 @@ func (e *Executor) getShardLeaders() (leaders []*shard.Leader) {
 // ListRoots returns the limit read-write transactions that have been open longest at each coordinator
 // that the node leads.
 func (e *Engine) ListRoots(limit int) (roots []inspection.Root) {
-	executor := e.ports[coordinatorIndex].executor
+	for _, executor := range e.executors {
+		roots = appendRoots(roots, executor, limit)
+	}
+	return roots
+}
+
+func appendRoots(roots []inspection.Root, executor *Executor, limit int) []inspection.Root {
 	executor.mutex.Lock()
 	replicas := slices.Clone(executor.coordinators)
 	executor.mutex.Unlock()
@@ -51,11 +57,12 @@ func (e *Engine) ListRoots(limit int) (roots []inspection.Root) {
 
 // ListOrphans returns at most limit lock holders that are in doubt or of a term that isOrphaned selects.
 func (e *Engine) ListOrphans(isOrphaned func(coordinator ident.GroupID, term uint32) bool, limit int) (holders []inspection.Holder) {
-	executor := e.ports[shardIndex].executor
-	executor.mutex.Lock()
-	defer executor.mutex.Unlock()
-	for _, leader := range executor.getShardLeaders() {
-		leader.AppendOrphans(&holders, isOrphaned, limit)
+	for _, executor := range e.executors {
+		executor.mutex.Lock()
+		for _, leader := range executor.getShardLeaders() {
+			leader.AppendOrphans(&holders, isOrphaned, limit)
+		}
+		executor.mutex.Unlock()
 	}
 	return holders
 }
@@ -63,8 +70,8 @@ func (e *Engine) ListOrphans(isOrphaned func(coordinator ident.GroupID, term uin
 // DescribeTransaction returns what the node has of a read-write transaction, with at most limit
 // activities and limit locks.
 func (e *Engine) DescribeTransaction(id ident.TransactionID, limit int) (result inspection.Transaction) {
-	for _, index := range []int{coordinatorIndex, shardIndex} {
-		executor := e.ports[index].executor
+	for _, p := range slices.Concat(e.portsByKind[kindCoordinator], e.portsByKind[kindShard]) {
+		executor := p.executor
 		executor.mutex.Lock()
 		executor.runtime.DescribeTransaction(id, executor.getShardLeaders(), &result, limit)
 		executor.mutex.Unlock()
@@ -85,7 +92,7 @@ type RecordQuery struct {
 // FindLockedRecords returns the records that query selects, sorted by name. isLeader is false if the
 // node does not lead the shard. A search by prefix releases the mutex regularly, and so does not see one instant.
 func (e *Engine) FindLockedRecords(ctx context.Context, query RecordQuery) (records []inspection.Record, isLeader bool) {
-	executor := e.ports[shardIndex].executor
+	executor := e.findExecutor(query.Shard)
 	executor.mutex.Lock()
 	defer executor.mutex.Unlock()
 	leader := executor.findShardLeader(query.Shard)
@@ -120,19 +127,21 @@ func (e *Engine) FindLockedRecords(ctx context.Context, query RecordQuery) (reco
 }
 
 // FindHotRecords returns the limit records with the highest inspection.GetScore in the last seconds.
-func (e *Engine) FindHotRecords(limit int) []inspection.HotRecord {
-	executor := e.ports[shardIndex].executor
+func (e *Engine) FindHotRecords(limit int) (records []inspection.HotRecord) {
 	accesses := new(inspection.AccessLog)
-	executor.mutex.Lock()
-	*accesses = executor.env.Accesses
-	now := executor.env.Clock.GetElapsed()
-	executor.mutex.Unlock()
-	return accesses.FindHotRecords(now, limit)
+	for _, p := range e.portsByKind[kindShard] {
+		p.executor.mutex.Lock()
+		*accesses = p.executor.env.Accesses
+		now := p.executor.env.Clock.GetElapsed()
+		p.executor.mutex.Unlock()
+		records = append(records, accesses.FindHotRecords(now, limit)...)
+	}
+	return inspection.SelectHottest(records, limit)
 }
 
 // AbortTransaction aborts a transaction whose root the node hosts. See activity.Runtime.AbortTransaction.
 func (e *Engine) AbortTransaction(id ident.TransactionID) *txerror.Error {
-	executor := e.ports[coordinatorIndex].executor
+	executor := e.findExecutor(id.Coordinator)
 	executor.mutex.Lock()
 	defer executor.mutex.Unlock()
 	if executor.isClosed {

@@ -143,8 +143,11 @@ func clearElements[T any](slice *[]T) {
 // port is the loop's end of an executor's mailbox. The engine's mutex protects it.
 type port struct {
 	executor *Executor
-	// receiver is that of executor, whose cache line another thread writes.
-	receiver link.Receivers
+	// index is that of executor, whose cache line another thread writes.
+	index int
+	kind  executorKind
+	// backlog is the last result of postInput in Distribute.
+	backlog time.Duration
 	// input is not in the mailbox yet.
 	input
 	revocationVersion uint64

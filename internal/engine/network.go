@@ -31,29 +31,22 @@ func (e *Engine) deliverFrame(source ident.NodeID, frame []byte) {
 }
 
 // distributeMessages passes the Raft messages of body to the host, and queues the others for their executors. It keeps
-// body only if that exceeds wire.MaxBorrowedBytes.
+// only a message that exceeds wire.MaxBorrowedBytes.
 func (e *Engine) distributeMessages(from ident.NodeID, state link.PeerState, body []byte) {
-	var inputs [len(e.ports)]event
+	frame := event{kind: eventFrame, peer: from, peerState: state}
+	for _, p := range e.ports {
+		p.events = append(p.events, frame)
+	}
 	for r := (wire.Reader{Data: body}); r.HasMore(); {
 		remainder := r.Data
-		receivers, kind, fields := link.GetMessage(&r)
+		address, kind, fields := link.GetMessage(&r)
 		if kind == protocol.MessageRaft {
 			e.host.Step(from, fields)
+			continue
 		}
-		for index, p := range e.ports {
-			switch {
-			case receivers&p.receiver == 0:
-			case len(body) > wire.MaxBorrowedBytes:
-				inputs[index].data = body
-			default:
-				inputs[index].appendMessage(remainder[:len(remainder)-len(r.Data)])
-			}
+		for _, p := range e.resolveAddress(address, kind) {
+			p.appendMessage(&frame, remainder[:len(remainder)-len(r.Data)])
 		}
-	}
-	for index, p := range e.ports {
-		input := &inputs[index]
-		input.kind, input.peer, input.peerState = eventFrame, from, state
-		p.events = append(p.events, *input)
 	}
 }
 

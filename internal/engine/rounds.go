@@ -57,8 +57,8 @@ func (e *Engine) proposeEntries(limit time.Duration) time.Duration {
 	if len(r.proposals) == 0 {
 		return limit
 	}
-	isLate := func(p *port) bool { return p.advancedRound < r.number }
-	if delay := r.startedAt + e.settings.ProposalInterval/4 - e.clock.GetElapsed(); delay > 0 && slices.ContainsFunc(e.ports[:], isLate) {
+	isLate := func(p *port) bool { return p.kind != kindSnapshot && p.advancedRound < r.number }
+	if delay := r.startedAt + e.settings.ProposalInterval/4 - e.clock.GetElapsed(); delay > 0 && slices.ContainsFunc(e.ports, isLate) {
 		return min(limit, delay)
 	}
 	for _, entry := range r.proposals {

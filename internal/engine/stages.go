@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
 )
 
@@ -15,9 +14,4 @@ func (e *Engine) VisitStages(visit func(name string, procedure *stage.Procedure)
 }
 
 // GetName identifies the executor among those of its node.
-func (e *Executor) GetName() string {
-	if e.role == topology.RoleShard {
-		return "shard"
-	}
-	return "coordinator"
-}
+func (e *Executor) GetName() string { return e.name }

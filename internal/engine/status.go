@@ -72,7 +72,9 @@ func (e *Engine) GetStatus() Status {
 	}
 	status.DetouredPeers = e.router.ListDetouredPeers()
 	e.addDataStatus(&status)
-	e.ports[shardIndex].executor.addRestoreStatus(&status)
+	for _, p := range e.portsByKind[kindShard] {
+		p.executor.addRestoreStatus(&status)
+	}
 	var exemptGroups []ident.GroupID
 	for _, m := range e.machines {
 		if e.isNodeSlow(e.topology.GetGroup(m.group).Replicas[0]) {
@@ -100,8 +102,8 @@ func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*pro
 	defer e.mutex.Unlock()
 	status.Counters.Add(&e.env.Counters)
 	status.RemoteActivities += e.runtime.GetRemoteCount()
-	if e.role == topology.RoleCoordinator {
-		status.AdmissionLimit, status.QueueingDelay = e.env.Gate.GetState()
+	if limit, delay := e.env.Gate.GetState(); status.AdmissionLimit == 0 || delay > status.QueueingDelay {
+		status.AdmissionLimit, status.QueueingDelay = limit, delay
 	}
 	for group := range e.machines {
 		shardLeader := e.findShardLeader(group)

@@ -12,15 +12,18 @@ import (
 // Ticket identifies a submitted request, for Cancel. The zero value identifies none.
 type Ticket struct{ submission *submission }
 
-// submission is a client's request. Once queued, it belongs to the coordinators' executor.
+// submission is a client's request.
 type submission struct {
+	// port belongs to the loop. Once the request is posted, the other fields belong to that executor.
+	port    *port
 	request *protocol.Request
 	done    func(protocol.Response)
 	ticket  activity.Ticket
 }
 
 func (s *submission) startRequest(g *gateway.Gateway) {
-	*s = submission{ticket: g.Submit(s.request, s.done)}
+	s.ticket = g.Submit(s.request, s.done)
+	s.request, s.done = nil, nil
 }
 
 func (s *submission) refuseRequest(cause *txerror.Error) {
@@ -58,7 +61,14 @@ func (e *Engine) takeClientEvents() {
 	q := &e.submissions
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	moveElements(&e.ports[coordinatorIndex].events, &q.events)
+	for index := range q.events {
+		s := q.events[index].submission
+		if s.port == nil {
+			s.port = e.selectRequestPort(s.request)
+		}
+		s.port.events = append(s.port.events, q.events[index])
+	}
+	clearElements(&q.events)
 	q.isClosed = e.isClosed
 }
 
@@ -67,7 +77,7 @@ func (e *Engine) takeClientEvents() {
 func (e *Engine) Submit(request *protocol.Request, done func(protocol.Response)) Ticket {
 	s := &submission{request: request, done: done}
 	if !e.queueClientEvent(eventSubmit, s) {
-		executor := e.ports[coordinatorIndex].executor
+		executor := e.rootPorts[0].executor
 		executor.mutex.Lock()
 		defer executor.mutex.Unlock()
 		s.refuseRequest(executor.newStopped())

@@ -131,14 +131,13 @@ func (e *Executor) setTopology(next *topology.Topology) {
 // readCommittedTopology adopts the version that a local replica of the topology's shard has applied.
 // Links take it to the other nodes.
 func (e *Engine) readCommittedTopology() {
-	// The engine's mutex suffices to read the list of replicas.
-	executor := e.ports[shardIndex].executor
-	index := slices.IndexFunc(executor.shards, func(replica *shard.Replica) bool { return replica.GetGroup() == topologyrecord.Shard })
+	index := slices.IndexFunc(e.machines, func(m *machine) bool { return m.group == topologyrecord.Shard && m.shard != nil })
 	if index < 0 {
 		return
 	}
+	executor := e.machines[index].port.executor
 	executor.mutex.Lock()
-	value, err := executor.shards[index].GetCommitted(topologyrecord.Key)
+	value, err := e.machines[index].shard.GetCommitted(topologyrecord.Key)
 	executor.mutex.Unlock()
 	if storage.IsFatal(err) {
 		e.reportFailure(fmt.Errorf("read the committed topology: %w", err))
@@ -158,10 +157,7 @@ func (e *Engine) readCommittedTopology() {
 // openMachine is consensus.Config.OpenMachine.
 func (e *Engine) openMachine(id ident.GroupID) (consensus.Machine, func() error) {
 	group := e.topology.GetGroup(id)
-	m := &machine{engine: e, port: e.ports[coordinatorIndex], group: group.ID}
-	if group.Role == topology.RoleShard {
-		m.port = e.ports[shardIndex]
-	}
+	m := &machine{engine: e, port: e.getGroupPort(id), group: id}
 	executor := e.lockExecutor(m.port)
 	defer executor.mutex.Unlock()
 	if group.Role == topology.RoleShard {

@@ -62,7 +62,7 @@ func newSampleMessages() []Message {
 		&ExtendAck{Pair: samplePair, Term: 4, Round: 5, Release: 6, HasGap: true, Callees: []MemberCallees{{Sequence: 7, Shards: []ident.GroupID{8}}}},
 		&ReleaseQuery{Transaction: sampleID, Shard: 3},
 		&ReleaseAck{ReleaseQuery{Transaction: sampleID, Shard: 3}},
-		&CreditProbe{Sequence: 1 << 31, IsFromShards: true, IsAnswer: true},
+		&CreditProbe{Sequence: 1 << 31, ExecutorIndex: 3, IsAnswer: true},
 		&RouteQuery{Group: 3},
 		&RouteInfo{Group: 3, Leader: 4, Term: 5, IsAccepting: true},
 		&Forward{ID: 1, Coordinator: 2},

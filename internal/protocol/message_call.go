@@ -234,6 +234,8 @@ func (m *Reply) Decode(r *wire.Reader) {
 // Quiesce is phase 1 of a revoke (rule F5). It is sent only to the process that received the call,
 // and answered with a Reply.
 type Quiesce struct {
+	// Shard is that of the call. It is only in the message's address.
+	Shard         ident.GroupID
 	Activity      ActivityID
 	IsLongRunning bool
 }

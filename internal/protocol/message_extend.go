@@ -15,6 +15,8 @@ type MemberFailures struct {
 
 // RaiseQuiesce is phase 2 of an extension, which a caller sends to the process that runs its call.
 type RaiseQuiesce struct {
+	// Shard is that of the call. It is only in the message's address.
+	Shard    ident.GroupID
 	Activity ActivityID
 	Quiesce  clock.Timestamp
 }

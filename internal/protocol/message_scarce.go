@@ -15,7 +15,11 @@ func (s *Settings) GetEpochPeriod() time.Duration { return min(maxEpochPeriod, s
 
 // Withdraw tells a running call that its transaction cannot commit, so that its required operations stop waiting.
 // It is sent only to the process that received the call, and has no answer. Its loss costs only time.
-type Withdraw struct{ Activity ActivityID }
+type Withdraw struct {
+	// Shard is that of the call. It is only in the message's address.
+	Shard    ident.GroupID
+	Activity ActivityID
+}
 
 // GetKind implements Message.
 func (*Withdraw) GetKind() MessageKind { return MessageWithdraw }

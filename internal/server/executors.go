@@ -24,18 +24,21 @@ const (
 	// utilizationInterval is the period over which the executors' utilization is measured.
 	utilizationInterval  = 50 * time.Millisecond
 	saturatedUtilization = 0.9
+	// An executor below parallelUtilization/idleDivisor stays on the loop, because a wake-up would cost more than its steps.
+	idleDivisor = 8
 )
 
 // executorPool runs the engine's executors. Under light load the loop's goroutine runs them in turn, which wakes no
 // other thread. Under heavy load each runs on its scheduler's workers, in parallel with the loop.
 type executorPool struct {
-	runners [engine.ExecutorCount]*executorRunner
+	runners []*executorRunner
 	// parallelUtilization is config.Tuning.ParallelUtilization.
 	parallelUtilization float64
 	// isMultiprocessor ignores the processor that a garbage collection adds.
 	isMultiprocessor bool
-	isParallel       bool
-	measuredAt       time.Duration
+	// parallelMask has the mask of each runner that does not run on the loop.
+	parallelMask uint32
+	measuredAt   time.Duration
 	// loop has the loop's iterations without the steps of executors.
 	loop utilization
 	join *stepJoin
@@ -71,17 +74,18 @@ func (u *utilization) endInterval(interval time.Duration) int64 {
 	return busyTime
 }
 
-func newExecutorPool(parallelUtilization float64) (pool *executorPool, schedulers [engine.ExecutorCount]activity.Scheduler) {
+func newExecutorPool(executorCount int, parallelUtilization float64) (pool *executorPool, schedulers []activity.Scheduler) {
 	pool = &executorPool{parallelUtilization: parallelUtilization, isMultiprocessor: runtime.GOMAXPROCS(0) > 1, join: newStepJoin()}
-	for index := range pool.runners {
-		pool.runners[index] = &executorRunner{scheduler: scheduler.New(), join: pool.join, mask: 1 << index}
-		schedulers[index] = pool.runners[index].scheduler
+	for index := range executorCount {
+		r := &executorRunner{scheduler: scheduler.New(), join: pool.join, mask: 1 << index}
+		pool.runners = append(pool.runners, r)
+		schedulers = append(schedulers, r.scheduler)
 	}
 	return pool, schedulers
 }
 
 // setExecutors precedes the first runExecutors. wakeLoop asks for an iteration of the loop.
-func (p *executorPool) setExecutors(executors [engine.ExecutorCount]*engine.Executor, wakeLoop func()) {
+func (p *executorPool) setExecutors(executors []*engine.Executor, wakeLoop func()) {
 	for index, r := range p.runners {
 		r.executor, r.wakeLoop = executors[index], wakeLoop
 	}
@@ -100,11 +104,11 @@ func (p *executorPool) runExecutors(now time.Duration) (timeout time.Duration) {
 	p.updateMode(now)
 	timeout = math.MaxInt64
 	// An executor that is behind publishes output all the time, and its node has no processor to spare.
-	if p.isParallel && !slices.ContainsFunc(p.runners[:], func(r *executorRunner) bool { return r.scheduler.IsStepping() }) {
-		p.join.expectSteps()
+	if p.parallelMask != 0 && !slices.ContainsFunc(p.runners[:], func(r *executorRunner) bool { return r.scheduler.IsStepping() }) {
+		p.join.expectSteps(p.parallelMask)
 	}
 	for _, r := range p.runners {
-		if p.isParallel || r.scheduler.IsStepping() {
+		if p.parallelMask&r.mask != 0 || r.scheduler.IsStepping() {
 			r.scheduler.RequestStep(r)
 			timeout = min(timeout, scheduler.ProgressInterval)
 			continue
@@ -126,11 +130,19 @@ func (p *executorPool) updateMode(now time.Duration) {
 		return
 	}
 	p.loop.endInterval(interval)
-	var busyTime int64
+	var totalBusyTime int64
+	p.measuredAt, p.parallelMask = now, 0
+	threshold := p.parallelUtilization * float64(interval)
 	for _, r := range p.runners {
-		busyTime += r.endInterval(interval)
+		busyTime := r.endInterval(interval)
+		totalBusyTime += busyTime
+		if float64(busyTime) >= threshold/idleDivisor {
+			p.parallelMask |= r.mask
+		}
 	}
-	p.measuredAt, p.isParallel = now, float64(busyTime) > p.parallelUtilization*float64(interval) && p.isMultiprocessor
+	if float64(totalBusyTime) <= threshold || !p.isMultiprocessor {
+		p.parallelMask = 0
+	}
 }
 
 // BeginStep implements scheduler.Driver.

@@ -3,8 +3,6 @@ package server
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/galloway-freight/fencetx/internal/engine"
 )
 
 // joinTimeout is the default tick-interval, after which the loop's next iteration is due.
@@ -23,9 +21,9 @@ type stepJoin struct {
 func newStepJoin() *stepJoin { return &stepJoin{done: make(chan struct{}, 1), timer: time.NewTimer(0)} }
 
 // expectSteps precedes the requests.
-func (j *stepJoin) expectSteps() {
+func (j *stepJoin) expectSteps(mask uint32) {
 	j.isExpecting = true
-	j.pendingMask.Store(1<<engine.ExecutorCount - 1)
+	j.pendingMask.Store(mask)
 }
 
 func (j *stepJoin) reportIdle(mask uint32) {

@@ -13,7 +13,7 @@ func TestJoinWaitsForEveryExecutorUpToItsTimeout(t *testing.T) {
 		// A step that ends at or after the timeout must not end the next wait.
 		for _, durations := range [][]time.Duration{{0, 0}, {short, 2 * joinTimeout}, {long, short}, {joinTimeout, 0}, {short, long}} {
 			start := time.Now()
-			join.expectSteps()
+			join.expectSteps(0b11)
 			for index, duration := range durations {
 				time.AfterFunc(duration, func() {
 					join.reportIdle(1 << index)

@@ -179,7 +179,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
 	}
-	s.executors, engineConfig.Schedulers = newExecutorPool(s.config.Tuning.ParallelUtilization)
+	s.executors, engineConfig.Schedulers = newExecutorPool(s.config.Tuning.ExecutorCount, s.config.Tuning.ParallelUtilization)
 	engineConfig.GetBusyTime, engineConfig.ProcessorCount = s.executors.getBusyTime, runtime.GOMAXPROCS(0)
 	_, _ = rand.Read(engineConfig.Seed[:]) // It never returns an error.
 	if s.engine, err = engine.New(engineConfig); err != nil {

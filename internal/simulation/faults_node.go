@@ -6,7 +6,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
-	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -153,7 +152,7 @@ func (i *injector) stallExecutor(target faultTarget) func() {
 		return nil
 	}
 	random := i.cluster.GetRandom()
-	return i.recordPause(target.ThrottleExecutor(random.IntN(engine.ExecutorCount), 4*time.Millisecond<<random.IntN(11)))
+	return i.recordPause(target.ThrottleExecutor(random.IntN(len(target.GetEngine().GetExecutors())), 4*time.Millisecond<<random.IntN(11)))
 }
 
 // recordPause suspends the cleanup bound until the result is called, which calls resume.

@@ -8,6 +8,7 @@ package simulation
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -78,7 +79,8 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 			membership.ProcedureName: w.runTopologyProcedure, protocol.RestoreProcedure: w.runRestoreProcedure,
 			scriptProcedureName: w.runScriptProcedure},
 		GetRoundTrip: c.getRoundTrip, DiskLatency: c.DiskLatency, TaskLatency: c.TaskLatency, OnCommit: w.recordLoggedCommit, Trace: trace,
-		OnTopology: func(node ident.NodeID, adopted *topology.Topology) { s.faults.mergeTopology(node, adopted) },
+		DrawExecutorCount: func(random *rand.Rand) int { return max(random.IntN(10), ident.MinExecutorCount) },
+		OnTopology:        func(node ident.NodeID, adopted *topology.Topology) { s.faults.mergeTopology(node, adopted) },
 	})
 	s.cluster.Tracef("config %+v\ngroups %+v", *c, layout.Groups)
 	s.faults, s.workload = newInjector(c.Faults, s.cluster, layout), w

@@ -1,10 +1,13 @@
 package hazards
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
 // Rule F5: the two phases of an abort, at-most-once calls and the shortcut.
@@ -57,6 +60,17 @@ func TestSuccessorAcknowledgesQuiesce(t *testing.T) {
 	root := s.beginRoot(nodeA)
 	first, reader := root.readRecord(x), root.callShard(shardZ).callShard(shardY)
 	s.restartNode(nodeZ)
+	root.abortTransaction()
+	s.commitWriter(x, y)
+	s.requireConsistentView(first, reader.tryRead(y))
+}
+
+func TestOtherExecutorAcknowledgesQuiesce(t *testing.T) {
+	s := newScenario(t, func(config *harness.Config) {
+		config.DrawExecutorCount = func(*rand.Rand) int { return ident.MaxExecutorCount }
+	})
+	root := s.beginRoot(nodeA)
+	first, reader := root.readRecord(x), root.callShard(shardZ).callShard(shardY)
 	root.abortTransaction()
 	s.commitWriter(x, y)
 	s.requireConsistentView(first, reader.tryRead(y))

@@ -63,6 +63,7 @@ func listRevokeMutants() []mutant {
 		newMutant("quiesce-skips-nested-calls",
 			replaceText("engine/activity/quiesce.go", "if c.parent.IsSnapshot() {", "if c.parent.IsSnapshot() || c.parent.tree.root == nil {")),
 		newMutant("late-call-not-refused", removeSequenceCheck),
+		newMutant("other-executor-acknowledges-quiesce", replaceText("engine/activity/quiesce.go", "Quiesce{Shard: c.shard,", "Quiesce{Shard: 1,")),
 		newMutant("successor-acknowledges-quiesce", insertAfter("engine/activity/quiesce.go", "func (c *Child) isReachable() bool {", " return true;")),
 		newMutant("duplicate-call-after-release", removeSequenceCheck),
 		newMutant("call-retried-after-failover", insertAfter("engine/activity/call.go", "func (e *callEvents) HandleLoss() {", `
@@ -170,7 +171,7 @@ func listExtensionMutants() []mutant {
 		newMutant("extension-overtakes-call",
 			insertBefore("engine/shard/cohort.go", "t := l.getTransaction(id, release)", "if l.transactions.Get(id) == nil { return }; ")),
 		newMutant("extension-raises-call-timeout", insertBefore("engine/activity/raise.go", "quiesce := min(t.quiesce, c.timeoutAt)",
-			"c.sendToCallee(&protocol.RaiseQuiesce{Activity: c.getID(), Quiesce: t.quiesce}); "),
+			"c.sendToCallee(&protocol.RaiseQuiesce{Shard: c.shard, Activity: c.getID(), Quiesce: t.quiesce}); "),
 			replaceText("engine/activity/callee.go", "call.TimeoutAt", "1 << 62")),
 		newMutant("cohort-delta-lost", disableCondition("engine/shard/cohort.go", "message.Round != c.round+1")),
 		// A quiesce time that any member has earned applies to all.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 const (
@@ -38,4 +39,10 @@ func (t *Tuning) fitMemory(limitBytes uint64, replicaCount int) {
 	t.MaxShardLocks = cmp.Or(t.MaxShardLocks, uint32(scaleSize(defaults.ShardLimits.MaxLocks, replicaScale)))
 	t.MaxShardBytes = cmp.Or(t.MaxShardBytes, max(uint32(scaleSize(defaults.ShardLimits.MaxBytes, replicaScale)), minShardBytes))
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, uint32(scaleSize(defaults.CheckpointBytes, replicaScale)))
+}
+
+// getDefaultExecutorCount leaves one processor to the loop. Each executor has limits of its own, so memory bounds the count too.
+func getDefaultExecutorCount(processorCount int, limitBytes uint64) int {
+	affordableCount := int(min(limitBytes/(referenceMemoryBytes/ident.MinExecutorCount), ident.MaxExecutorCount))
+	return max(min(processorCount-1, affordableCount), ident.MinExecutorCount)
 }

@@ -61,6 +61,8 @@ type Node struct {
 type Tuning struct {
 	// TickInterval is the mean interval between iterations of the node's loop under load.
 	TickInterval Duration `toml:"tick-interval,omitzero"`
+	// ExecutorCount is the number of the engine's executors.
+	ExecutorCount int `toml:"executor-count,omitzero"`
 	// ParallelUtilization is the share of one processor above which the engine's executors run on threads of their own.
 	ParallelUtilization float64 `toml:"parallel-utilization,omitzero"`
 	// HedgeAppends, unless nil, sets protocol.Settings.HedgesAppends.
@@ -222,6 +224,7 @@ func (n *Node) IsDevelopment() bool {
 
 func (n *Node) validateTuning() error {
 	n.Tuning.TickInterval = cmp.Or(n.Tuning.TickInterval, Duration{getDefaultTickInterval()})
+	n.Tuning.ExecutorCount = cmp.Or(n.Tuning.ExecutorCount, getDefaultExecutorCount(runtime.GOMAXPROCS(0), resource.GetMemoryLimit()))
 	n.Tuning.ParallelUtilization = cmp.Or(n.Tuning.ParallelUtilization, defaultParallelUtilization)
 	n.Tuning.MaxClientStreams = cmp.Or(n.Tuning.MaxClientStreams, defaultMaxClientStreams)
 	n.Tuning.ClientIOTimeout = cmp.Or(n.Tuning.ClientIOTimeout, Duration{defaultClientIOTimeout})
@@ -235,6 +238,8 @@ func (n *Node) validateTuning() error {
 		return fmt.Errorf("tuning.feed-retention-bytes %d is above the maximum %d", n.Tuning.FeedRetentionBytes, maxFeedRetentionBytes)
 	case settings.FeedRetention > maxFeedRetention:
 		return fmt.Errorf("tuning.feed-retention %s is above the maximum %s", settings.FeedRetention, maxFeedRetention)
+	case n.Tuning.ExecutorCount < ident.MinExecutorCount || n.Tuning.ExecutorCount > ident.MaxExecutorCount:
+		return fmt.Errorf("tuning.executor-count %d is outside the range %d to %d", n.Tuning.ExecutorCount, ident.MinExecutorCount, ident.MaxExecutorCount)
 	case n.Tuning.ParallelUtilization < 0 || math.IsNaN(n.Tuning.ParallelUtilization):
 		return fmt.Errorf("tuning.parallel-utilization %g is not positive", n.Tuning.ParallelUtilization)
 	case n.Tuning.TickInterval.Duration > settings.HeartbeatInterval:

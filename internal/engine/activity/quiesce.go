@@ -49,7 +49,7 @@ func (c *Child) sendToCallee(message protocol.Message) {
 }
 
 func (c *Child) sendQuiesce() {
-	c.sendToCallee(&protocol.Quiesce{Activity: c.getID()})
+	c.sendToCallee(&protocol.Quiesce{Shard: c.shard, Activity: c.getID()})
 	c.setTimer()
 }
 

@@ -19,7 +19,7 @@ func (c *Child) raiseQuiesce() {
 	isComplete := !c.mayFail && c.timeoutAt.Sub(c.quiesce) < env.Settings.CohortPeriod/urgentDivisor
 	if quiesce > c.quiesce && !isComplete && env.Clock.GetNow() < c.quiesce {
 		c.quiesce = quiesce
-		c.sendToCallee(&protocol.RaiseQuiesce{Activity: c.getID(), Quiesce: quiesce})
+		c.sendToCallee(&protocol.RaiseQuiesce{Shard: c.shard, Activity: c.getID(), Quiesce: quiesce})
 	}
 	c.setTimer()
 }

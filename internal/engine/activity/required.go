@@ -49,7 +49,7 @@ func (a *Activity) withdrawWaits() {
 		case c.flags&protocol.CallRequiredFailed == 0:
 			// The flag reaches a call that has not been sent yet.
 			c.flags |= protocol.CallRequiredFailed
-			c.sendToCallee(&protocol.Withdraw{Activity: c.getID()})
+			c.sendToCallee(&protocol.Withdraw{Shard: c.shard, Activity: c.getID()})
 		}
 	}
 }

@@ -29,8 +29,9 @@ type Procedure func(a *Activity, arguments []byte) ([]byte, error)
 
 // Config configures a Runtime.
 type Config struct {
-	Environment *environment.Environment
-	Mutex       *sync.Mutex
+	Environment   *environment.Environment
+	ExecutorIndex int
+	Mutex         *sync.Mutex
 	// Wake reports that user code has left work for the engine.
 	Wake       func()
 	Scheduler  Scheduler
@@ -39,7 +40,7 @@ type Config struct {
 	Tracer Tracer
 }
 
-// Runtime has the activities of one node.
+// Runtime has the activities of one executor.
 type Runtime struct {
 	env        *environment.Environment
 	mutex      taskMutex
@@ -86,8 +87,7 @@ func NewRuntime(config Config) *Runtime {
 	r := &Runtime{env: config.Environment, mutex: taskMutex{executor: config.Mutex, scheduler: config.Scheduler}, wake: config.Wake,
 		scheduler: config.Scheduler, procedures: config.Procedures, tracer: config.Tracer,
 		activities: activityIndex{indexed: map[protocol.ActivityID]*Activity{}}, bodyCounts: make([][]termCount, len(config.Environment.Topology.Groups)+1)}
-	// A random start keeps the IDs of snapshot transactions distinct from those of earlier incarnations.
-	r.snapshotSequence = r.env.Random.Uint64() >> 16
+	r.snapshotSequence = ident.NewSnapshotSequence(config.ExecutorIndex, r.env.Random.Uint64())
 	return r
 }
 

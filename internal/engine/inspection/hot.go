@@ -108,6 +108,11 @@ func (l *AccessLog) FindHotRecords(now time.Duration, limit int) []HotRecord {
 		rate := float64(count) / contentionSeconds
 		records = append(records, HotRecord{location, max(float64(samples[location]*SampleInterval)/sampleSeconds, rate), rate})
 	}
+	return SelectHottest(records, limit)
+}
+
+// SelectHottest sorts records, and returns the limit with the highest GetScore.
+func SelectHottest(records []HotRecord, limit int) []HotRecord {
 	slices.SortFunc(records, func(left, right HotRecord) int {
 		return cmp.Or(cmp.Compare(GetScore(right.AccessRate, right.ContentionRate), GetScore(left.AccessRate, left.ContentionRate)),
 			cmp.Compare(left.Shard, right.Shard), cmp.Compare(left.Key.Name, right.Key.Name))

@@ -8,46 +8,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// Receivers is a set of the executors of a node. A message with none is for its Raft host.
-type Receivers byte
-
-// A message is its Receivers and its kind in one byte, the length of its fields, and the fields.
-const (
-	ReceiverShards       Receivers = 1 << 7
-	ReceiverCoordinators Receivers = 1 << 6
-	allReceivers                   = ReceiverShards | ReceiverCoordinators
-)
-
-// getReceivers returns both executors if the sender cannot tell which has the state. The other one ignores the message.
-func getReceivers(message protocol.Message, kind protocol.MessageKind) Receivers {
-	switch kind {
-	case protocol.MessageRaft:
-		return 0
-	case protocol.MessageFacts:
-		if message.(*protocol.Facts).Shard == 0 {
-			return ReceiverCoordinators
-		}
-		return ReceiverShards
-	case protocol.MessageCreditProbe:
-		if probe := message.(*protocol.CreditProbe); probe.IsAnswer && !probe.IsFromShards {
-			return ReceiverCoordinators
-		}
-		return ReceiverShards
-	case protocol.MessageCall, protocol.MessageQuiesce, protocol.MessageRaiseQuiesce, protocol.MessageOutcomes, protocol.MessageExtend,
-		protocol.MessageReleaseQuery, protocol.MessageWithdraw:
-		return ReceiverShards
-	case protocol.MessageOutcomeAck, protocol.MessageExtendAck, protocol.MessageInquiry, protocol.MessageForward, protocol.MessageForwardResult,
-		protocol.MessageReleaseAck, protocol.MessageScarcity,
-		protocol.MessageLastCommitQuery, protocol.MessageLastCommit:
-		return ReceiverCoordinators
-	}
-	if reply, isReply := message.(*protocol.Reply); isReply && reply.Activity.Path.GetDepth() == 1 {
-		return ReceiverCoordinators
-	}
-	return allReceivers
-}
-
-// PutMessage appends message to a frame's body.
+// PutMessage appends message to a frame's body: its Receivers and its kind in one byte, the target of its Address unless it has
+// Receivers or is for the Raft host, the length of its fields, and the fields.
 func PutMessage(w *wire.Writer, message protocol.Message) { putMessagePrefix(w, message, nil) }
 
 // findLargePayload returns the last field of message if that is longer than MaxCopiedBytes, and otherwise nil.
@@ -66,8 +28,8 @@ func findLargePayload(message protocol.Message) (field *[]byte) {
 
 // putMessagePrefix is PutMessage without the content of field, a result of findLargePayload, which it returns.
 func putMessagePrefix(w *wire.Writer, message protocol.Message, field *[]byte) (payload []byte) {
-	kind := message.GetKind()
-	w.Data = append(w.Data, byte(getReceivers(message, kind))|byte(kind), 0)
+	putHeader(w, message)
+	w.PutByte(0)
 	start := len(w.Data)
 	if field == nil {
 		message.Encode(w)
@@ -88,9 +50,26 @@ func putMessagePrefix(w *wire.Writer, message protocol.Message, field *[]byte) (
 }
 
 // GetMessage reads the next message of a frame's body, without decoding its fields.
-func GetMessage(r *wire.Reader) (receivers Receivers, kind protocol.MessageKind, fields []byte) {
+func GetMessage(r *wire.Reader) (address Address, kind protocol.MessageKind, fields []byte) {
 	header := r.GetByte()
-	return Receivers(header) & allReceivers, getKind(header), r.GetBytes()
+	address.Receivers, kind = Receivers(header)&allReceivers, getKind(header)
+	if address.Receivers == 0 && kind != protocol.MessageRaft {
+		address.target = r.GetUint32()
+	}
+	return address, kind, r.GetBytes()
+}
+
+func putHeader(w *wire.Writer, message protocol.Message) {
+	kind := message.GetKind()
+	if kind == protocol.MessageRaft {
+		w.PutByte(byte(kind))
+		return
+	}
+	address := getAddress(message)
+	w.PutByte(byte(address.Receivers) | byte(kind))
+	if address.Receivers == 0 {
+		w.PutUint32(address.target)
+	}
 }
 
 func getKind(header byte) protocol.MessageKind {

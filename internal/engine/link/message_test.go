@@ -15,10 +15,10 @@ func TestMessageOfAnyLengthRoundTripsAndRefusesTruncation(t *testing.T) {
 		payload := bytes.Repeat([]byte{7}, length)
 		link.PutMessage(&w, &protocol.Raft{Payload: payload})
 		r := wire.Reader{Data: w.Data}
-		receivers, kind, fields := link.GetMessage(&r)
+		address, kind, fields := link.GetMessage(&r)
 		var decoded protocol.Raft
-		if decoded.Decode(&wire.Reader{Data: fields}); receivers != 0 || kind != protocol.MessageRaft || !bytes.Equal(decoded.Payload, payload) || r.HasMore() {
-			t.Errorf("length %d: receivers=%d kind=%d, and the payload has %d bytes", length, receivers, kind, len(decoded.Payload))
+		if decoded.Decode(&wire.Reader{Data: fields}); (address != link.Address{}) || kind != protocol.MessageRaft || !bytes.Equal(decoded.Payload, payload) || r.HasMore() {
+			t.Errorf("length %d: address=%v kind=%d, and the payload has %d bytes", length, address, kind, len(decoded.Payload))
 		}
 		r = wire.Reader{Data: w.Data[:len(w.Data)-1]}
 		if link.GetMessage(&r); r.Err == nil {

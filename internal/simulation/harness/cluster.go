@@ -39,6 +39,8 @@ type Config struct {
 	GetRoundTrip func(from, to int) time.Duration
 	// DiskLatency is the maximum duration of a log sync. A store batch takes up to 20 times as long.
 	DiskLatency time.Duration
+	// DrawExecutorCount returns the number of executors of a new process. With nil, each has two.
+	DrawExecutorCount func(*rand.Rand) int
 	// TaskLatency is the maximum delay before a runnable task or node loop runs.
 	TaskLatency time.Duration
 	// OnCommit is the engines' engine.Config.OnCommit. It may be nil.

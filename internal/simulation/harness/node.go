@@ -44,7 +44,7 @@ type Node struct {
 	processor             Processor
 	processorStalledUntil time.Duration
 	loopBusyTime          time.Duration
-	executorBusyTimes     [engine.ExecutorCount]time.Duration
+	executorBusyTimes     [ident.MaxExecutorCount]time.Duration
 	// shaper is the node's network interface.
 	shaper shaper
 }
@@ -67,8 +67,8 @@ type process struct {
 	pausedTasks             []*task
 	callCount               int
 	hasParallelExecutors    bool
-	isExecutorDelayed       [engine.ExecutorCount]bool
-	throttles               [engine.ExecutorCount]throttle
+	isExecutorDelayed       [ident.MaxExecutorCount]bool
+	throttles               [ident.MaxExecutorCount]throttle
 	threads
 }
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 const (
@@ -39,7 +39,7 @@ func (n *Node) StallProcessor(duration time.Duration) {
 }
 
 // GetBusyTimes returns the processor time so far of the node's loop and of each executor.
-func (n *Node) GetBusyTimes() (loop time.Duration, executors [engine.ExecutorCount]time.Duration) {
+func (n *Node) GetBusyTimes() (loop time.Duration, executors [ident.MaxExecutorCount]time.Duration) {
 	return n.loopBusyTime, n.executorBusyTimes
 }
 
@@ -47,10 +47,10 @@ func (n *Node) GetBusyTimes() (loop time.Duration, executors [engine.ExecutorCou
 type threads struct {
 	// loopFreeAt and executorFreeAt are the simulated times at which the work so far ends.
 	loopFreeAt     time.Duration
-	executorFreeAt [engine.ExecutorCount]time.Duration
+	executorFreeAt [ident.MaxExecutorCount]time.Duration
 	// messageCounts and callCounts have the last results of Executor.GetMessageCounts.
-	messageCounts, callCounts [engine.ExecutorCount]uint64
-	queuedTasks               [engine.ExecutorCount][]activity.Task
+	messageCounts, callCounts [ident.MaxExecutorCount]uint64
+	queuedTasks               [ident.MaxExecutorCount][]activity.Task
 }
 
 // hasFiniteProcessor stays true until the tasks that queued for an earlier processor have started.
@@ -98,14 +98,14 @@ func (p *process) chargeExecutor(index, maxTaskCount int, isOnLoop bool) {
 
 // chargeBacklogs charges for the input that the engine has made its executors handle.
 func (p *process) chargeBacklogs() {
-	for index := range engine.ExecutorCount {
+	for index := range p.engine.GetExecutors() {
 		p.chargeExecutor(index, 0, true)
 	}
 }
 
 // startExecutorSteps starts a step of each idle executor on a finite processor. Its output appears at its end.
 func (p *process) startExecutorSteps() (hasMore bool) {
-	for index := range engine.ExecutorCount {
+	for index := range p.engine.GetExecutors() {
 		if !p.isExecutorDelayed[index] {
 			hasMore = p.startExecutorStep(index) || hasMore
 		}

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // task is a coroutine. process is nil for a client.
@@ -149,7 +149,12 @@ type scheduler struct {
 	index int
 }
 
-func (p *process) listSchedulers() (schedulers [engine.ExecutorCount]activity.Scheduler) {
+func (p *process) listSchedulers() []activity.Scheduler {
+	c, count := p.node.cluster, ident.MinExecutorCount
+	if c.config.DrawExecutorCount != nil {
+		count = c.config.DrawExecutorCount(c.random)
+	}
+	schedulers := make([]activity.Scheduler, count)
 	for index := range schedulers {
 		schedulers[index] = scheduler{process: p, index: index}
 	}
