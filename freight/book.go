@@ -60,7 +60,7 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest) (book
 	}
 	state := newBookingState(&stored, string(choices))
 	if err == nil {
-		err = emitChange(ctx, tx, booking.ID, plan.id.record, state.choices)
+		err = emitChange(ctx, tx, &stored, state.choices)
 	}
 	return state, err
 }

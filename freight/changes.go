@@ -10,6 +10,10 @@ import (
 // ChangeTopic is the topic of the event that each new status or content of a booking emits. Its key is the booking ID.
 const ChangeTopic = "freight"
 
+// A page of several transactions fits the 4 MiB that a gRPC client accepts by default. Typical bookings reach
+// maxPageChanges first, which keeps the node's unread changes usable for the next page.
+const maxPageChanges, maxPageBytes = 3000, 7 << 19
+
 var changeTopic = fencetx.NewTopic[changeEvent](ChangeTopic)
 
 // Change is the state of a booking after one committed step: Book, CommitHold, Reserve, Confirm, Amend, Cancel or an expiry.
@@ -32,21 +36,49 @@ type ChangePage struct {
 
 // ReadChanges returns the next changes of bookings. A rejection or a repeat is no change. See fencetx.Client.ReadFeed.
 func (c *Client) ReadChanges(ctx context.Context, request fencetx.FeedRequest) (ChangePage, error) {
+	request.Limit = min(request.Limit, maxPageChanges)
 	page, err := c.cluster.ReadFeed(ctx, request, ChangeTopic)
 	if err != nil {
 		return ChangePage{}, err
 	}
-	changes := make([]Change, 0, len(page.Changes))
-	for _, transaction := range page.Changes {
+	changes, byteCount := make([]Change, 0, len(page.Changes)), 0
+	for transactionIndex, transaction := range page.Changes {
 		for index, event := range transaction.Events {
 			stored, err := DecodeEvent(event)
 			if err != nil {
 				return ChangePage{}, err
 			}
 			changes = append(changes, Change{StoredBooking: stored, Timestamp: transaction.Timestamp, Time: transaction.Time, IndexInTransaction: index})
+			byteCount += estimateChangeBytes(&stored)
+		}
+		if byteCount > maxPageBytes && transactionIndex > 0 {
+			return ChangePage{Changes: changes[:len(changes)-len(transaction.Events)], Cursor: page.GetCursorAfter(transactionIndex - 1), HasMore: true}, nil
 		}
 	}
 	return ChangePage{Changes: changes, Cursor: page.Cursor, HasMore: page.HasMore}, nil
+}
+
+// estimateChangeBytes returns an upper bound of the size of a change's protobuf message.
+func estimateChangeBytes(stored *StoredBooking) int {
+	const changeOverhead, entryOverhead = 100, 20
+	booking := &stored.Booking
+	byteCount := changeOverhead + 2*len(booking.ID) + len(booking.Payment.Site) + len(booking.Payment.Account)
+	for _, slot := range booking.Slots {
+		byteCount += entryOverhead + len(slot.Site) + len(slot.Voyage)
+	}
+	addWindows := func(windows []BerthWindow) {
+		for _, window := range windows {
+			byteCount += entryOverhead + len(window.Site) + len(window.Berth)
+		}
+	}
+	addWindows(stored.Berths)
+	for _, request := range booking.Berths {
+		addWindows(request.Choices)
+	}
+	for key, value := range booking.Metadata {
+		byteCount += entryOverhead + len(key) + len(value)
+	}
+	return byteCount
 }
 
 // DecodeEvent decodes an event of ChangeTopic, for a consumer that reads it together with other topics.
@@ -55,26 +87,11 @@ func DecodeEvent(event fencetx.Event) (StoredBooking, error) {
 	if err != nil {
 		return StoredBooking{}, err
 	}
-	return decodeStoredBooking(event.Key, string(value.record), value.choices)
+	stored := value.stored
+	stored.Booking.ID, stored.Berths = event.Key, selectWindows(stored.Booking.Berths, value.choices)
+	return stored, nil
 }
 
-// changeEvent is a booking's record, and the index of the choice taken for each berth request.
-type changeEvent struct {
-	choices string
-	record  []byte
-}
-
-func emitChange(ctx context.Context, tx *fencetx.Tx, bookingID string, record []byte, choices string) error {
-	return changeTopic.Emit(ctx, tx, bookingID, changeEvent{choices: choices, record: record})
-}
-
-func (e *changeEvent) AppendBinary(data []byte) ([]byte, error) {
-	return append(appendString(data, e.choices), e.record...), nil
-}
-
-func (e *changeEvent) UnmarshalBinary(data []byte) error {
-	d := decoder{data: string(data)}
-	e.choices = d.readString()
-	e.record, d.data = []byte(d.data), ""
-	return d.finishDecoding("change")
+func emitChange(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, choices string) error {
+	return changeTopic.Emit(ctx, tx, stored.Booking.ID, changeEvent{stored: *stored, choices: choices})
 }

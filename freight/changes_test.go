@@ -2,6 +2,9 @@ package freight_test
 
 import (
 	"reflect"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx"
@@ -52,5 +55,32 @@ func TestEachCommittedStepIsOneChange(t *testing.T) {
 	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("changes are\n%+v\nexpected\n%+v", actual, expected)
+	}
+}
+
+// Repeated names take two bytes in an event, so the limit on a page's events does not bound its response.
+func TestPageOfLargeBookingsIsShortened(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test books 90,000 slots")
+	}
+	t.Parallel()
+	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
+	const bookingCount = 90
+	voyage := strings.Repeat("V", 15) + "1"
+	f.loadItems(freight.Item{Kind: freight.KindVoyage, Site: siteA, ID: voyage, Quantity: bookingCount * freight.MaxSlotRequests})
+	slots := slices.Repeat([]freight.SlotRequest{{Site: siteA, Voyage: voyage, Count: 1}}, freight.MaxSlotRequests)
+	for index := range bookingCount {
+		f.commitBooking(freight.Booking{ID: strconv.Itoa(index), Slots: slots})
+	}
+	changeCount := 0
+	for page := (freight.ChangePage{HasMore: true}); page.HasMore; changeCount += len(page.Changes) {
+		var err error
+		page, err = f.client.ReadChanges(f.ctx, fencetx.FeedRequest{Cursor: page.Cursor})
+		if err != nil || len(page.Changes) == bookingCount {
+			t.Fatalf("a page has %d changes and the error %v, expected fewer than %d", len(page.Changes), err, bookingCount)
+		}
+	}
+	if changeCount != bookingCount {
+		t.Errorf("the pages have %d changes, expected %d", changeCount, bookingCount)
 	}
 }

@@ -31,12 +31,24 @@ func appendBookingRecord(data []byte, stored *StoredBooking) []byte {
 		return appendRequests(append(data, recordVersion, byte(stored.Status)), booking)
 	}
 	data = appendContent(append(data, extendedRecordVersion, byte(stored.Status)), booking)
+	return appendString(appendLifecycle(data, stored), stored.originalDigest)
+}
+
+// appendLifecycle encodes ExpiresAt and Revision.
+func appendLifecycle(data []byte, stored *StoredBooking) []byte {
 	var expiresAt int64
 	if !stored.ExpiresAt.IsZero() {
 		expiresAt = stored.ExpiresAt.UnixMilli()
 	}
-	data = binary.AppendVarint(binary.AppendVarint(data, expiresAt), stored.Revision)
-	return appendString(data, stored.originalDigest)
+	return binary.AppendVarint(binary.AppendVarint(data, expiresAt), stored.Revision)
+}
+
+func (d *decoder) readLifecycle(stored *StoredBooking) {
+	expiresAt := d.readInt()
+	if expiresAt != 0 {
+		stored.ExpiresAt = time.UnixMilli(expiresAt).UTC()
+	}
+	stored.Revision = d.readInt()
 }
 
 // isPlain reports whether a repeat of the booking's request has all that its answer needs, apart from the status.
@@ -76,11 +88,8 @@ func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
 	d.readRequests(&stored.Booking)
 	if version == extendedRecordVersion {
 		stored.Booking.Metadata = d.readMetadata()
-		expiresAt := d.readInt()
-		if expiresAt != 0 {
-			stored.ExpiresAt = time.UnixMilli(expiresAt).UTC()
-		}
-		stored.Revision, stored.originalDigest = d.readInt(), d.readString()
+		d.readLifecycle(&stored)
+		stored.originalDigest = d.readString()
 	}
 	return stored, d.finishDecoding("booking record")
 }
@@ -132,5 +141,5 @@ func putBookingWithChoices(ctx context.Context, tx *fencetx.Tx, stored *StoredBo
 	if err := tx.Put(ctx, GetBookingKey(stored.Booking.ID), record); err != nil {
 		return err
 	}
-	return emitChange(ctx, tx, stored.Booking.ID, record, choices)
+	return emitChange(ctx, tx, stored, choices)
 }

@@ -15,12 +15,31 @@ Only the last option was built. The others were rejected by counting their work.
 | Decode the shards' logs | None until somebody reads | A booking is 20 deltas in 18 logs, which would have to be retained, read and joined. |
 | A record for each change at the coordinator | A key, a filter probe and a table entry on three replicas | |
 | A record for each log entry | A fifteenth of that at 1,500 bookings a second, and all of it under a light load | |
-| **Events in the decision's entry, stored in segments of 128 KiB** | One copy on each replica; no message | One key for about 330 bookings. Snapshots, repair and digests need no new code. |
+| **Events in the decision's entry, stored in segments of 128 KiB** | One copy on each replica; no message | One key for about 900 bookings. Snapshots, repair and digests need no new code. |
 
 Digests compare the replicas' stores, so segments end and are deleted only by records of the log. A leader's own retention settings therefore apply to all.
 
 The feed has events and not writes. The coordinator never sees the writes of a remote procedure, and a consumer needs the booking, not its deltas. A freight
-event repeats the booking's record. An event with only the ID would be a tenth of the size, but a reader would find later content after an amendment.
+event repeats the booking's content. An event with only the ID would be smaller, but a reader would find later content after an amendment.
+
+## Cost
+
+`mix` at 40,000/s on 40 sites and one 32-core machine, 15 s, alternately without and with freight's events, which were then copies of the booking's record.
+The host withheld processors in one run of each, for over 290 s in total.
+
+| for each booking | without | with |
+| --- | --- | --- |
+| Node CPU, ms | 0.479, 0.464, 0.679 | 1.880, 0.474, 0.491 |
+| Bytes between nodes | 5,066, 5,090, 5,413 | 8,590, 5,660, 5,567 |
+| Bytes to disks | 3,938, 3,951, 4,022 | 7,086, 5,199, 5,196 |
+
+A third more on the disks was too much. The encodings that followed, of which the last is in use; its CPU and disk bytes were not measured again:
+
+| encoding | retained bytes | further bytes between nodes, in `BenchmarkEngines/mix` |
+| --- | --- | --- |
+| The booking's record | 369 | 442 |
+| Sites without the prefix of the previous one | 32% fewer, but only 6% after Snappy | Not built |
+| Names as the number that ends them | 155 | 272 |
 
 ## Who merges
 
