@@ -3,7 +3,7 @@
 ## Problem
 
 On 40 machines of 3 cores, a third of a node's CPU for `mix` was outside the shards and the peer transport: procedures 17%, clients' streams 7%, replies 5%, and the coordinator and
-gateway 3%. The aim was to halve that. **It was not reached**: procedures still had 17.7% after the first five changes below, and the streams 5.2%. No function of theirs has 0.6% by itself,
+gateway 3%. The aim was to halve that. **It was not reached**: procedures still had 17.7% after the first six changes below, and the streams 5.2%. No function of theirs has 0.6% by itself,
 apart from prefetching. The one large cost was outside every profile: [the monitor thread](monitor-thread.md).
 
 ## Changes
@@ -17,6 +17,11 @@ apart from prefetching. The one large cost was outside every profile: [the monit
 | A binary value is encoded in a scratch buffer. | One allocation in place of about four. Not timed by itself. |
 | A request prefetches its stack when it resumes. | No change of the generator's CPU: 0.063 ms a booking. Not timed by itself on nodes. |
 | `Procedure.Run` reuses its input and arguments. | See [long runs](long-runs.md). |
+
+## `application` against `plain`
+
+The aim of 60% of `plain`'s goodput **is missed**. On 40 sites and 32 cores, in one run of 5 s each, `plain` kept up with 70,000 bookings a second, at 0.27 ms of node CPU; a late generator made that run void.
+`application` was overloaded by 42,000, and committed 26,229 at 1.04 ms, with 69% of its bookings retried. In the engines alone it takes 2.1 times the CPU, as it did before these changes, while `plain` gained lock slots.
 
 ## What failed, or was not built
 
