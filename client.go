@@ -25,6 +25,7 @@ type Client struct {
 	copiesArguments bool
 	// latestTimestamp is the highest commit or snapshot timestamp that the Client has returned.
 	latestTimestamp atomic.Int64
+	retryBudget     retryBudget
 }
 
 // GetSites returns the names of the cluster's sites. A connected Client learns of a new site as soon as its node does.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/galloway-freight/fencetx/txerror"
@@ -16,12 +17,33 @@ const (
 	maxBackoff = 320 * time.Millisecond
 )
 
+// A Client's retries after outages and refusals are budgetInterval apart on average, unless that delays one by over
+// maxBudgetBackoff. Requests that pile up in a fault then add a bounded load, during it and after it.
+const (
+	budgetInterval   = 500 * time.Microsecond
+	maxBudgetBackoff = 4 * time.Second
+	// freeRetryCount retries of each request are exempt. They cover a failover.
+	freeRetryCount = 3
+)
+
+// retryBudget counts the retries that wait after an outage or a refusal.
+type retryBudget struct{ waiterCount atomic.Int64 }
+
+// addWaiter returns the upper bound of the random delay that keeps the waiters within the budget.
+func (b *retryBudget) addWaiter() time.Duration {
+	return min(2*budgetInterval*time.Duration(b.waiterCount.Add(1)), maxBudgetBackoff)
+}
+
+func (b *retryBudget) removeWaiter() { b.waiterCount.Add(-1) }
+
 // retrier decides whether a failed attempt is repeated, and which error ends the attempts.
 type retrier struct {
 	// maxAttempts, conflictTimeout and maxRetryAfter are 0 for no limit.
 	maxAttempts                    int
 	conflictTimeout, maxRetryAfter time.Duration
 	isIdempotent                   bool
+	// budget is nil for a request of an open transaction.
+	budget *retryBudget
 
 	failureCount      int
 	firstConflictTime time.Time
@@ -29,8 +51,9 @@ type retrier struct {
 	lastErr, unknownErr error
 }
 
-func newRetrier(settings *runSettings) retrier {
-	return retrier{maxAttempts: settings.maxAttempts, conflictTimeout: settings.conflictTimeout, maxRetryAfter: settings.maxRetryAfter, isIdempotent: settings.isIdempotent}
+func (c *Client) newRetrier(settings *runSettings) retrier {
+	return retrier{maxAttempts: settings.maxAttempts, conflictTimeout: settings.conflictTimeout,
+		maxRetryAfter: settings.maxRetryAfter, budget: &c.retryBudget, isIdempotent: settings.isIdempotent}
 }
 
 // awaitRetry returns nil, after a backoff, if the attempt that failed with err should be repeated.
@@ -50,7 +73,7 @@ func (r *retrier) awaitRetry(ctx context.Context, err error) error {
 	}
 	r.lastErr = err
 	retryAfter := txerror.Convert(err).RetryAfter
-	if r.failureCount == r.maxAttempts || r.isConflictFinal(err) || (r.maxRetryAfter > 0 && retryAfter > r.maxRetryAfter) || !r.waitForBackoff(ctx, retryAfter) {
+	if r.failureCount == r.maxAttempts || r.isConflictFinal(err) || (r.maxRetryAfter > 0 && retryAfter > r.maxRetryAfter) || !r.waitForBackoff(ctx, err) {
 		return r.getFinalError(ctx, err)
 	}
 	return nil
@@ -67,10 +90,14 @@ func (r *retrier) isConflictFinal(err error) bool {
 	return time.Since(r.firstConflictTime) >= r.conflictTimeout
 }
 
-// waitForBackoff reports whether the delay passed before ctx ended.
-func (r *retrier) waitForBackoff(ctx context.Context, retryAfter time.Duration) bool {
+// waitForBackoff reports whether the delay after err passed before ctx ended.
+func (r *retrier) waitForBackoff(ctx context.Context, err error) bool {
 	limit := min(minBackoff<<min(r.failureCount-1, 16), maxBackoff)
-	timer := time.NewTimer(retryAfter + rand.N(limit))
+	if r.budget != nil && r.failureCount > freeRetryCount && !errors.Is(err, ErrConflict) {
+		limit = max(limit, r.budget.addWaiter())
+		defer r.budget.removeWaiter()
+	}
+	timer := time.NewTimer(txerror.Convert(err).RetryAfter + rand.N(limit))
 	defer timer.Stop()
 	select {
 	case <-timer.C:

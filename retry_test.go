@@ -3,6 +3,8 @@ package fencetx
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -170,6 +172,38 @@ func TestLostChildCommitPreventsParentCommit(t *testing.T) {
 		d.responses, d.requests = []protocol.Response{{Outcome: protocol.OutcomeAborted}}, nil
 		if _, err := parent.Commit(t.Context()); getCode(err) != CodeUnavailable || len(d.requests) != 1 || d.requests[0].Kind != protocol.RequestAbort {
 			t.Errorf("parent Commit: %v with requests %v; expected CodeUnavailable and one abort", err, d.requests)
+		}
+	})
+}
+
+// unavailableDispatcher counts and fails each request.
+type unavailableDispatcher struct{ requestCount atomic.Int64 }
+
+func (d *unavailableDispatcher) Dispatch(context.Context, protocol.Request) protocol.Response {
+	d.requestCount.Add(1)
+	return protocol.Response{Err: &Error{Code: CodeUnavailable}}
+}
+
+func TestRetriesInAnOutageStayWithinTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, duration = 2000, 10 * time.Second
+		client, _ := newScriptedClient()
+		d := &unavailableDispatcher{}
+		client.dispatcher = d
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var requests sync.WaitGroup
+		for range requestCount {
+			requests.Go(func() {
+				if _, err := emptyProcedure.Run(ctx, client, struct{}{}); !errors.Is(err, context.DeadlineExceeded) {
+					t.Errorf("a request ended with %v before its context", err)
+				}
+			})
+		}
+		requests.Wait()
+		budget := int64(duration / budgetInterval)
+		if count := d.requestCount.Load() - (1+freeRetryCount)*requestCount; count < budget/2 || count > budget*5/4 {
+			t.Errorf("%d retries in %s, expected about %d", count, duration, budget)
 		}
 	})
 }

@@ -98,7 +98,7 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 			return nil, err
 		}
 	}
-	retries := newRetrier(settings)
+	retries := c.newRetrier(settings)
 	for {
 		if deadline, ok := ctx.Deadline(); ok && settings.timeout == 0 {
 			request.Timeout = max(time.Until(deadline), 0) + timeoutMargin
@@ -138,7 +138,7 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 	if err := settings.checkInteractive(); err != nil {
 		return err
 	}
-	retries := newRetrier(&settings)
+	retries := c.newRetrier(&settings)
 	var age clock.Timestamp
 	for {
 		var timestamp Timestamp

@@ -76,7 +76,7 @@ func (c *Client) Begin(ctx context.Context, options ...RunOption) (*Session, err
 	if err := settings.checkInteractive(); err != nil {
 		return nil, err
 	}
-	retries := newRetrier(&settings)
+	retries := c.newRetrier(&settings)
 	var age clock.Timestamp
 	for {
 		session, err := c.beginSession(ctx, &settings, &age)

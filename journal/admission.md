@@ -1,5 +1,7 @@
 # Admission control
 
+The single gate of this entry was replaced: see [flow control](flow-control.md).
+
 ## Problem
 
 With 20,000 `plain` bookings a second offered to a machine that other work had left too little CPU, goodput fell to 655 a second. Queues

@@ -21,8 +21,8 @@ type creditState struct {
 	// principalShare is the result of admission.Gate.CountTransaction in a root.
 	principalShare float32
 	// isKeySampled is the result of admission.KeySketch.SampleTransaction in a root.
-	isKeySampled  bool
-	hasDispatched bool
+	isKeySampled           bool
+	isRetry, hasDispatched bool
 }
 
 // creditWait has calls that start together or not at all.
@@ -37,9 +37,9 @@ type creditWait struct {
 }
 
 // countTransaction tells flow control of a new root.
-func (t *root) countTransaction(principal string) {
+func (t *root) countTransaction(request *protocol.Request) {
 	gate := t.runtime.env.Gate
-	t.principalShare = gate.CountTransaction(principal)
+	t.principalShare, t.isRetry = gate.CountTransaction(request.Principal), request.Age > 0
 	t.isKeySampled = gate.GetKeySketch(t.isSnapshot()).SampleTransaction()
 }
 
@@ -100,7 +100,7 @@ func (c *Child) waitForCredit() {
 
 func (t *tree) startCreditWait() *creditWait {
 	w, gate := t.runtime.creditWaitPool.Get(), t.runtime.env.Gate
-	w.Owner, w.tree = w, t
+	w.Owner, w.tree, w.IsRetry = w, t, t.isRetry
 	w.basePriority = gate.DrawPriority(cmp.Or(t.principalShare, 1))
 	if t.root == nil || t.hasDispatched {
 		w.basePriority += admission.ContinuationBonus

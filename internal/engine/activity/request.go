@@ -138,7 +138,7 @@ func (r *Runtime) beginSnapshot(request *protocol.Request, timeout time.Duration
 		t.flags |= protocol.CallFresh
 		t.writers, reads.Timestamp = &reads.Writers, timestamp
 	}
-	t.countTransaction(request.Principal)
+	t.countTransaction(request)
 	r.snapshotSequence++
 	t.id = ident.TransactionID{Term: uint32(r.env.Self), Sequence: r.snapshotSequence}
 	t.top.registerInTree(&t.tree, "")

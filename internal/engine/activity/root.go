@@ -98,7 +98,7 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 	}
 	t := r.newRoot(age, timeout, flags)
 	t.leader = leader
-	t.countTransaction(request.Principal)
+	t.countTransaction(request)
 	leader.Begin(&t.entry, t, flags&protocol.CallInteractive != 0)
 	t.id = t.entry.ID
 	t.top.registerInTree(&t.tree, "")

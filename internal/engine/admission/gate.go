@@ -202,6 +202,8 @@ type Waiter struct {
 	// Groups has the destination of each call.
 	Groups   []ident.GroupID
 	Priority Priority
+	// IsRetry reports that an earlier attempt of the transaction has failed.
+	IsRetry bool
 	// MinTimeout is the shortest wait before a refusal.
 	MinTimeout time.Duration
 	// QueuedAt is the time of the last Advance before the wait.
@@ -261,7 +263,7 @@ func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
 		}
 		g.refusedUntil = g.now + overloadMemory
 		isSilent := unsentCount > 0 || w.getSilence(g.now) > burstTimeout
-		return Refusal{RetryAfter: w.overload.recordRefusal(g.now, waiter.Priority, isSilent), Node: w.node, IsSilent: isSilent}, true
+		return Refusal{RetryAfter: w.overload.recordRefusal(g.now, waiter, isSilent), Node: w.node, IsSilent: isSilent}, true
 	}
 	return Refusal{}, true
 }

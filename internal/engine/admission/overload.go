@@ -17,6 +17,8 @@ const (
 // overload is the latest period of refusals for one resource.
 type overload struct {
 	start, end time.Duration
+	// arrivalDuration is the time from start to the last refusal of a first attempt. Retries alone end by themselves.
+	arrivalDuration time.Duration
 	// refusedPriority is the mean of the latest refusals.
 	refusedPriority Priority
 }
@@ -41,16 +43,19 @@ func (o *overload) getTimeout(now time.Duration, priority Priority) time.Duratio
 }
 
 // recordRefusal returns the retry hint.
-func (o *overload) recordRefusal(now time.Duration, priority Priority, isSilent bool) time.Duration {
+func (o *overload) recordRefusal(now time.Duration, waiter *Waiter, isSilent bool) time.Duration {
 	if now >= o.end {
-		o.start, o.refusedPriority = now, priority
+		*o = overload{start: now, refusedPriority: waiter.Priority}
 	}
 	const refusalWeight = 0.1
-	o.refusedPriority += refusalWeight * (priority - o.refusedPriority)
+	o.refusedPriority += refusalWeight * (waiter.Priority - o.refusedPriority)
 	o.end = now + overloadMemory
-	duration := now - o.start
+	if !waiter.IsRetry {
+		o.arrivalDuration = now - o.start
+	}
+	duration := o.arrivalDuration
 	if isSilent {
 		duration -= failoverTime
 	}
-	return min(max(duration/2, minRetryAfter), maxRetryAfter)
+	return min(max(duration/3, minRetryAfter), maxRetryAfter)
 }
