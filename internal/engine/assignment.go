@@ -99,7 +99,7 @@ func (e *Engine) findExecutor(group ident.GroupID) *Executor {
 }
 
 // resolveAddress returns the ports that get a message.
-func (e *Engine) resolveAddress(address link.Address, kind protocol.MessageKind) []*port {
+func (e *Engine) resolveAddress(address link.Address) []*port {
 	switch {
 	case address.Receivers == 0:
 		group, index := address.GetTarget()
@@ -113,10 +113,6 @@ func (e *Engine) resolveAddress(address link.Address, kind protocol.MessageKind)
 		return e.ports[index : index+1]
 	case address.Receivers == link.ReceiverRoots:
 		return e.rootPorts
-	case kind == protocol.MessageCreditProbe:
-		// An idle executor would return the credit of calls that wait for another.
-		index := findLongestBacklog(e.portsByKind[kindShard]).index
-		return e.ports[index : index+1]
 	default:
 		return e.ports
 	}

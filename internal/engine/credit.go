@@ -14,6 +14,7 @@ func (e *Executor) newGate() *admission.Gate {
 		GetLeader: env.Routes.GetLeader, GetUnsentCount: env.Routes.GetUnsentCount, SendProbe: e.sendCreditProbe})
 }
 
-func (e *Executor) sendCreditProbe(node ident.NodeID, sequence uint32) {
-	e.env.Links.Send(node, &protocol.CreditProbe{Sequence: sequence, SentAt: e.env.Clock.GetElapsed(), ExecutorIndex: uint8(e.index)})
+func (e *Executor) sendCreditProbe(group ident.GroupID, node ident.NodeID, sequence uint32) {
+	e.env.Links.Send(node, &protocol.CreditProbe{Group: group, Sequence: sequence,
+		SentAt: e.env.Clock.GetElapsed(), ExecutorIndex: uint8(e.index)})
 }

@@ -44,7 +44,7 @@ func (e *Engine) distributeMessages(from ident.NodeID, state link.PeerState, bod
 			e.host.Step(from, fields)
 			continue
 		}
-		for _, p := range e.resolveAddress(address, kind) {
+		for _, p := range e.resolveAddress(address) {
 			p.appendMessage(&frame, remainder[:len(remainder)-len(r.Data)])
 		}
 	}

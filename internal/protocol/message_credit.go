@@ -3,11 +3,13 @@ package protocol
 import (
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// CreditProbe returns the credit of calls that get no reply soon. An executor of a node's shards answers it with a copy.
+// CreditProbe returns the credit of calls that get no reply soon. The executor of Group answers it with a copy.
 type CreditProbe struct {
+	Group ident.GroupID
 	// Sequence numbers the last call before the probe.
 	Sequence uint32
 	// SentAt is the local time of the caller.
@@ -22,6 +24,7 @@ func (*CreditProbe) GetKind() MessageKind { return MessageCreditProbe }
 
 // Encode implements Message.
 func (m *CreditProbe) Encode(w *wire.Writer) {
+	PutGroup(w, m.Group)
 	w.PutUint32(m.Sequence)
 	w.PutInt(int64(m.SentAt))
 	w.PutByte(m.ExecutorIndex)
@@ -30,5 +33,6 @@ func (m *CreditProbe) Encode(w *wire.Writer) {
 
 // Decode implements Message.
 func (m *CreditProbe) Decode(r *wire.Reader) {
-	*m = CreditProbe{Sequence: r.GetUint32(), SentAt: time.Duration(r.GetInt()), ExecutorIndex: r.GetByte(), IsAnswer: r.GetBool()}
+	*m = CreditProbe{Group: GetGroup(r), Sequence: r.GetUint32(),
+		SentAt: time.Duration(r.GetInt()), ExecutorIndex: r.GetByte(), IsAnswer: r.GetBool()}
 }

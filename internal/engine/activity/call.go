@@ -199,7 +199,7 @@ func (e *callEvents) Transmit(node ident.NodeID) {
 	c, t := (*Child)(e), e.parent.tree
 	invariant.Check(c.quiesce <= t.quiesce, "a child's quiesce time is at most its parent's (rule F2)")
 	c.isSent = true
-	c.creditSequence = t.runtime.env.Gate.ChargeCall(node, len(c.payload))
+	c.creditSequence = t.runtime.env.Gate.ChargeCall(c.shard, node, len(c.payload))
 	message := &t.runtime.call
 	message.Activity, message.Shard, message.Flags = c.getID(), c.shard, c.flags
 	message.Age, message.Quiesce, message.Release, message.TimeoutAt = t.getLockAge(), c.quiesce, c.release, c.timeoutAt

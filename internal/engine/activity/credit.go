@@ -191,16 +191,16 @@ func (c *Child) observeDelay(reply *protocol.Reply) {
 	isLarge := len(c.payload)+len(reply.Result) > link.MaxUnlimitedBytes
 	if reply.Status != protocol.ReplyAborted && !c.isLongRunning() && !isLarge && !env.Clock.HasJumpedSince(sentAt) {
 		class := admission.Class{IsReplicated: len(reply.Participants) > 0, IsProcedure: c.isProcedure()}
-		env.Gate.ObserveCall(c.delivery.Node, class, env.Clock.GetElapsed()-sentAt-reply.BusyTime)
+		env.Gate.ObserveCall(c.shard, c.delivery.Node, class, env.Clock.GetElapsed()-sentAt-reply.BusyTime)
 	}
 }
 
 // HandleCreditProbe answers a probe once the calls before it have started, or takes the credit of an answer.
 func (r *Runtime) HandleCreditProbe(from ident.NodeID, probe *protocol.CreditProbe) {
 	if probe.IsAnswer {
-		r.env.Gate.Acknowledge(from, probe.Sequence)
+		r.env.Gate.Acknowledge(probe.Group, probe.Sequence)
 		if !r.env.Clock.HasJumpedSince(probe.SentAt) {
-			r.env.Gate.ObserveCall(from, admission.Class{}, r.env.Clock.GetElapsed()-probe.SentAt)
+			r.env.Gate.ObserveCall(probe.Group, from, admission.Class{}, r.env.Clock.GetElapsed()-probe.SentAt)
 		}
 		return
 	}

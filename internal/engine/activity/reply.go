@@ -16,7 +16,7 @@ func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
 	if !c.isRunning() || !c.isSent || c.delivery.Node != from || !c.isReachable() {
 		return
 	}
-	r.env.Gate.Acknowledge(from, c.creditSequence)
+	r.env.Gate.Acknowledge(c.shard, c.creditSequence)
 	switch reply.Status {
 	case protocol.ReplyLost:
 		c.handleLoss(reply.Err)

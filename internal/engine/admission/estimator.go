@@ -33,7 +33,7 @@ type path struct{ interval, period, previousPeriod minimum }
 
 func (p *path) getBaseline() time.Duration { return time.Duration(p.period.merge(p.previousPeriod)) }
 
-// estimator measures the throughput and the queueing delay of the calls to one node.
+// estimator measures the throughput and the queueing delay of the calls to one group.
 type estimator struct {
 	// acknowledgedCount counts the credits since startedAt.
 	acknowledgedCount uint32
@@ -42,8 +42,8 @@ type estimator struct {
 	period            int64
 	// roundTrip is the lowest baseline. That of a rare class may include a queue.
 	roundTrip time.Duration
-	// rate is in credits a second.
-	rate float64
+	// rate is in credits a second, and lastActiveRate its value after the last interval with an acknowledgement.
+	rate, lastActiveRate float64
 	// delay is that of each interval's fastest call, so it omits batching and short stalls.
 	delay time.Duration
 }
@@ -60,6 +60,11 @@ func (e *estimator) addSample(class Class, overhead time.Duration) {
 	p.interval = p.interval.merge(minimum(max(overhead, 1)))
 }
 
+func (e *estimator) forgetPath() {
+	clear(e.paths[:])
+	e.delay, e.rate = 0, max(e.rate, e.lastActiveRate)
+}
+
 func (e *estimator) restartInterval(now time.Duration) { e.startedAt, e.acknowledgedCount = now, 0 }
 
 // finishInterval has no effect before estimateInterval has passed. period numbers the current baselinePeriod.
@@ -68,6 +73,9 @@ func (e *estimator) finishInterval(now time.Duration, period int64) {
 		return
 	}
 	e.rate += rateWeight * (float64(e.acknowledgedCount)/(now-e.startedAt).Seconds() - e.rate)
+	if e.acknowledgedCount > 0 {
+		e.lastActiveRate = e.rate
+	}
 	delay, weight := time.Duration(0), idleWeight
 	// The baselines outlast a silence, because the first calls after it have queued.
 	isRotating := period != e.period && slices.ContainsFunc(e.paths[:], func(p path) bool { return p.period != 0 })

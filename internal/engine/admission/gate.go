@@ -1,6 +1,6 @@
 // Package admission limits the work that an executor starts to what its destinations can complete (docs/flow-control.md).
 //
-// Each node that the executor calls has a window of unacknowledged calls. The windows are end to end, so they cover the
+// Each group that the executor calls has a window of unacknowledged calls. The windows are end to end, so they cover the
 // destination's processors and log, and every link and relay on the way. Calls that start together get credit at all their
 // destinations or at none. A new request also waits while the executor itself has a backlog.
 //
@@ -24,7 +24,7 @@ const (
 	tickInterval, scanInterval = 20 * time.Millisecond, 4 * time.Millisecond
 	// idleTimeout is how long a window or a principal is updated after its last use.
 	idleTimeout = 5 * time.Second
-	// All callers together may send an idle node destinationBurst calls at once, and each at least minBurst.
+	// All callers together may send an idle group destinationBurst calls at once, and each at least minBurst.
 	destinationBurst, minBurst = 4096, 16
 )
 
@@ -36,8 +36,8 @@ type Config struct {
 	GetLeader func(group ident.GroupID) ident.NodeID
 	// GetUnsentCount returns the number of admitted calls that wait for a leader of group. They would reach it all at once.
 	GetUnsentCount func(group ident.GroupID) int
-	// SendProbe asks node for an answer, which the caller passes to Acknowledge with sequence.
-	SendProbe func(node ident.NodeID, sequence uint32)
+	// SendProbe asks the executor of group at node for an answer, which the caller passes to Acknowledge with sequence.
+	SendProbe func(group ident.GroupID, node ident.NodeID, sequence uint32)
 }
 
 // Gate is the admission control of one executor.
@@ -47,7 +47,7 @@ type Gate struct {
 	now                time.Duration
 	ticker, scanTicker timer.Ticker
 
-	// windows is indexed by node ID.
+	// windows is indexed by group ID.
 	windows []*window
 	active  container.List[*window]
 	// hasFullWindow reports that a window has no credit for minPriority. isLimiting is its value at the last Advance.
@@ -66,25 +66,32 @@ type Gate struct {
 
 // NewGate returns a gate that expects every destination to be idle.
 func NewGate(config Config) *Gate {
-	g := &Gate{config: config, principalTable: principalTable{byName: map[string]*principal{}}}
-	g.SetNodeCount(config.NodeCount)
-	return g
+	return &Gate{config: config, principalTable: principalTable{byName: map[string]*principal{}}}
 }
 
-// SetNodeCount raises Config.NodeCount.
-func (g *Gate) SetNodeCount(nodeCount int) {
-	g.config.NodeCount = nodeCount
-	g.windows = container.Extend(g.windows, nodeCount+1)
-}
+// SetNodeCount replaces Config.NodeCount.
+func (g *Gate) SetNodeCount(nodeCount int) { g.config.NodeCount = nodeCount }
 
 func (g *Gate) getBurst() float64 { return float64(max(destinationBurst/g.config.NodeCount, minBurst)) }
 
-// activateWindow returns the window of node, which Advance then updates for idleTimeout.
-func (g *Gate) activateWindow(node ident.NodeID) *window {
-	w := g.windows[node]
+// findWindow returns nil for a group that has had no call.
+func (g *Gate) findWindow(group ident.GroupID) *window {
+	if int(group) >= len(g.windows) {
+		return nil
+	}
+	return g.windows[group]
+}
+
+// activateWindow returns the window of group, whose leader is on node. Advance then updates it for idleTimeout.
+func (g *Gate) activateWindow(group ident.GroupID, node ident.NodeID) *window {
+	w := g.findWindow(group)
 	if w == nil {
-		w = &window{node: node}
-		g.windows[node] = w
+		w = &window{group: group}
+		g.windows = container.Extend(g.windows, int(group)+1)
+		g.windows[group] = w
+	}
+	if w.node != node {
+		w.changeNode(node)
 	}
 	w.usedAt = g.now
 	if !w.link.IsLinked() {
@@ -99,8 +106,8 @@ func (g *Gate) activateWindow(node ident.NodeID) *window {
 func (g *Gate) IsLimiting() bool { return g.isLimiting }
 
 // ChargeCall takes the credit of a call with byteCount bytes of arguments, and returns its sequence number.
-func (g *Gate) ChargeCall(node ident.NodeID, byteCount int) (sequence uint32) {
-	w := g.activateWindow(node)
+func (g *Gate) ChargeCall(group ident.GroupID, node ident.NodeID, byteCount int) (sequence uint32) {
+	w := g.activateWindow(group, node)
 	if w.sent == w.acknowledged {
 		w.progressAt = g.now
 	}
@@ -115,10 +122,10 @@ func (g *Gate) ReportUnsentCall() { g.hasFullWindow, g.unsentUntil = true, g.now
 // HasFullWindow is IsLimiting for a single message, and changes at once.
 func (g *Gate) HasFullWindow() bool { return g.hasFullWindow }
 
-// Acknowledge returns the credit of all calls to node up to sequence. A call that still waits there, as for a lock,
+// Acknowledge returns the credit of all calls to group up to sequence. A call that still waits there, as for a lock,
 // has been received and loads nothing.
-func (g *Gate) Acknowledge(node ident.NodeID, sequence uint32) {
-	w := g.windows[node]
+func (g *Gate) Acknowledge(group ident.GroupID, sequence uint32) {
+	w := g.findWindow(group)
 	if w == nil {
 		return
 	}
@@ -130,8 +137,8 @@ func (g *Gate) Acknowledge(node ident.NodeID, sequence uint32) {
 }
 
 // ObserveCall records the overhead of a call or a probe: its duration without the time that it ran or waited for locks.
-func (g *Gate) ObserveCall(node ident.NodeID, class Class, overhead time.Duration) {
-	if w := g.windows[node]; w != nil {
+func (g *Gate) ObserveCall(group ident.GroupID, node ident.NodeID, class Class, overhead time.Duration) {
+	if w := g.findWindow(group); w != nil && w.node == node {
 		w.estimator.addSample(class, overhead)
 	}
 }
@@ -164,7 +171,7 @@ func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 		g.hasFullWindow = g.hasFullWindow || w.isFull()
 		if w.isProbeDue(g.now) {
 			w.probedAt = g.now
-			g.config.SendProbe(w.node, w.sent)
+			g.config.SendProbe(w.group, w.node, w.sent)
 		}
 	}
 }
@@ -251,7 +258,7 @@ func (g *Gate) DecideCalls() iter.Seq2[*Waiter, Refusal] {
 
 func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
 	for index, group := range waiter.Groups {
-		w := g.activateWindow(g.config.GetLeader(group))
+		w := g.activateWindow(group, g.config.GetLeader(group))
 		unsentCount := g.config.GetUnsentCount(group)
 		if w.hasCredit(waiter.Priority, unsentCount) {
 			continue

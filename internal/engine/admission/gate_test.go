@@ -24,7 +24,9 @@ func newTestGate() *testGate {
 	g.Gate = NewGate(Config{NodeCount: 64, Random: rand.New(rand.NewPCG(1, 2)),
 		GetLeader:      func(group ident.GroupID) ident.NodeID { return ident.NodeID(group) },
 		GetUnsentCount: func(ident.GroupID) int { return 0 },
-		SendProbe:      func(_ ident.NodeID, sequence uint32) { g.probeSequences = append(g.probeSequences, sequence) }})
+		SendProbe: func(_ ident.GroupID, _ ident.NodeID, sequence uint32) {
+			g.probeSequences = append(g.probeSequences, sequence)
+		}})
 	return g
 }
 
@@ -47,9 +49,9 @@ func (g *testGate) runFor(duration time.Duration, hasBacklog bool) {
 func TestOnlyAnAnswerReturnsCredit(t *testing.T) {
 	g := newTestGate()
 	// The sequence numbers wrap during the test.
-	w := g.activateWindow(1)
+	w := g.activateWindow(1, 1)
 	w.sent, w.acknowledged = math.MaxUint32-10, math.MaxUint32-10
-	sequence := g.ChargeCall(1, 1000*creditBytes)
+	sequence := g.ChargeCall(1, 1, 1000*creditBytes)
 	g.Acknowledge(1, sequence+1)
 	g.Acknowledge(1, math.MaxUint32-11)
 	for range 10 {
@@ -75,8 +77,8 @@ func TestLongerPathBecomesTheBaseline(t *testing.T) {
 	g := newTestGate()
 	runCalls := func(overhead, duration time.Duration) (delay time.Duration) {
 		for range duration / tickInterval {
-			g.Acknowledge(1, g.ChargeCall(1, 0))
-			g.ObserveCall(1, Class{}, overhead)
+			g.Acknowledge(1, g.ChargeCall(1, 1, 0))
+			g.ObserveCall(1, 1, Class{}, overhead)
 			g.runFor(tickInterval, false)
 		}
 		_, delay = g.GetState()

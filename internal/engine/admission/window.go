@@ -30,10 +30,12 @@ const (
 	minProbeInterval, maxProbeInterval = 40 * time.Millisecond, 500 * time.Millisecond
 )
 
-// window limits the unacknowledged calls to one node.
+// window limits the unacknowledged calls to the leader of one group, which is on node. The groups of a node may
+// have different executors, and so different queues.
 type window struct {
 	// sent and acknowledged count credits, and wrap. lowestLimit is the limit of minPriority.
 	sent, acknowledged, lowestLimit uint32
+	group                           ident.GroupID
 	node                            ident.NodeID
 	// progressAt is the time of the last acknowledgement, or of the first call after all were acknowledged.
 	progressAt, usedAt time.Duration
@@ -48,6 +50,12 @@ type window struct {
 	burstCut float64
 	probedAt time.Duration
 	overload overload
+}
+
+// changeNode forgets the calls and the path to the former leader. It keeps the rate, so that a handover delays no call.
+func (w *window) changeNode(node ident.NodeID) {
+	w.node, w.acknowledged, w.overload = node, w.sent, overload{}
+	w.estimator.forgetPath()
 }
 
 func (w *window) getLimit(priority Priority) float64 {

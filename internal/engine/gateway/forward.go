@@ -76,7 +76,7 @@ func (f *forward) finishRequest(response protocol.Response) {
 
 // Transmit implements route.Owner.
 func (f *forward) Transmit(node ident.NodeID) {
-	f.creditSequence = f.gateway.env.Gate.ChargeCall(node, len(f.message.Request.Arguments))
+	f.creditSequence = f.gateway.env.Gate.ChargeCall(f.message.Coordinator, node, len(f.message.Request.Arguments))
 	f.gateway.env.Links.Send(node, &f.message)
 }
 
@@ -172,7 +172,7 @@ func (g *Gateway) HandleResult(from ident.NodeID, result *protocol.ForwardResult
 	if f == nil || f.delivery.Node != from {
 		return
 	}
-	g.env.Gate.Acknowledge(from, f.creditSequence)
+	g.env.Gate.Acknowledge(f.message.Coordinator, f.creditSequence)
 	switch {
 	case !result.IsRefused:
 		f.finishRequest(result.Response)

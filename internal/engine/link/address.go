@@ -65,7 +65,7 @@ func getAddress(message protocol.Message) Address {
 		if m.IsAnswer {
 			return Address{target: uint32(m.ExecutorIndex)}
 		}
-		return Address{Receivers: ReceiverShards}
+		return newGroupAddress(m.Group)
 	case *protocol.ForwardResult, *protocol.Scarcity:
 		return Address{Receivers: ReceiverRoots}
 	}
