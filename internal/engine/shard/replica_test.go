@@ -211,6 +211,11 @@ func FuzzApply(f *testing.F) {
 	seed.deliverCommit()
 	f.Add(prepared)
 	f.Add(seed.commitProposals()[0])
+	for sequence := range uint64(2) {
+		seed.trySlot(sequence+1, protocol.Operation{Kind: protocol.OperationPut, Key: getCounterKey(int(sequence))})
+	}
+	seed.deliverCommit()
+	f.Add(seed.commitProposals()[0])
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		r := newTestReplica(t, nil)
 		if r.Apply(1, entry) != nil {

@@ -284,6 +284,27 @@ func TestReadOfHotRecordWaitsOnlyBrieflyForCoordinatorWithoutWriter(t *testing.T
 	}
 }
 
+// The calls fill several runs and then the queue, and one message commits more than a run of ends can hold.
+func TestBurstAboveLimitsOfSlotsSurvivesFailover(t *testing.T) {
+	r, outcomes := newServingReplica(t), protocol.Outcomes{}
+	for sequence := range uint64(maxQueuedSlots + 100) {
+		call := r.newCall(newIncrement(0, 1))
+		call.Activity.Transaction.Sequence = sequence + 1
+		r.callDirectly(call)
+		outcomes.Commits = append(outcomes.Commits, protocol.Commit{Term: testID.Term, Sequence: sequence + 1})
+	}
+	r.deliverOutcomes(protocol.Outcomes{Commits: outcomes.Commits[:3*maxUnloggedEnds]})
+	r.requireCommittedDelta(3 * maxUnloggedEnds)
+	r.StepDown()
+	r.BecomeLeader(2)
+	for r.RestoreLocks() {
+	}
+	r.deliverOutcomes(outcomes)
+	for r.leader.Advance() {
+	}
+	r.requireCommittedDelta(int64(len(outcomes.Commits)))
+}
+
 func TestLongSlotKeepsFewEndedSlots(t *testing.T) {
 	r := newServingReplica(t)
 	r.grantSlot(1, newIncrement(0, 1))
