@@ -40,7 +40,7 @@ func (c *Client) GetSites() []string {
 
 // Locate returns the shard that owns key. It fails with CodeInvalidArgument for an unknown site.
 func (c *Client) Locate(key Key) (ShardID, error) {
-	shard, err := keyspace.LocateShard(c.getLayout(), key.Site, key.Name)
+	shard, err := keyspace.LocateShard(c.getLayout(), key.Site, key.Affinity, key.Name)
 	return ShardID(shard), err
 }
 

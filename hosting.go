@@ -2,6 +2,7 @@ package fencetx
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/hosting"
@@ -26,5 +27,6 @@ func copyRegistry(registry *Registry) (map[string]hosting.Procedure[Tx], hosting
 	}
 	policy := registry.policy
 	policy.IsPublic, policy.Topics = maps.Clone(policy.IsPublic), maps.Clone(policy.Topics)
+	policy.Indexes = slices.Clone(policy.Indexes)
 	return maps.Clone(registry.handlers), policy
 }

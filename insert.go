@@ -102,7 +102,7 @@ func (tx *Tx) applyRecordedError(err error) error {
 	}
 	var replacement *protocol.Replacement
 	if insertion := &recorded.insertion; !insertion.Exists {
-		shard, key, err := keyspace.LocateRecord(tx.layout, insertion.key.Site, insertion.key.Name)
+		shard, key, err := keyspace.LocateRecord(tx.layout, insertion.key.Site, insertion.key.Affinity, insertion.key.Name)
 		if err != nil {
 			return err
 		}

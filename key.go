@@ -4,12 +4,15 @@ import (
 	"strconv"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 )
 
 // Limits. An operation past a limit fails with CodeInvalidArgument and changes nothing.
 const (
 	// MaxKeyBytes is the maximum length of Key.Name, a procedure name and an idempotency key.
 	MaxKeyBytes = protocol.MaxKeyBytes
+	// MaxAffinityBytes is the maximum length of Key.Affinity. With Key.Name it must be below MaxKeyBytes.
+	MaxAffinityBytes = keyspace.MaxAffinityBytes
 	// MaxValueBytes is the maximum length of a record's value.
 	MaxValueBytes = protocol.MaxValueBytes
 	// MaxPayloadBytes is the maximum length of a procedure's encoded input or output.
@@ -26,13 +29,20 @@ type Key struct {
 	// Site owns the record. A record without a Site is global: the hash of Name places it.
 	Site string
 	Name string
+	// Affinity, if not empty, is hashed in place of Name. The records of a Site that share an Affinity are always
+	// on one shard, with the record whose Name equals it. It is part of the record's identity.
+	Affinity string
 }
 
 // String formats the key for messages.
 func (k Key) String() string { return string(k.appendText(nil)) }
 
 func (k Key) appendText(text []byte) []byte {
-	if text = appendQuoted(text, k.Name); k.Site == "" {
+	text = appendQuoted(text, k.Name)
+	if k.Affinity != "" {
+		text = appendQuoted(append(text, " with affinity "...), k.Affinity)
+	}
+	if k.Site == "" {
 		return text
 	}
 	return appendQuoted(append(text, " at site "...), k.Site)

@@ -58,6 +58,7 @@ func newApplication() fencetx.Application {
 		return value + input.Delta, tx.PutCounter(ctx, input.Key, value+input.Delta)
 	})
 	echoProcedure.RegisterPublic(registry, func(_ context.Context, _ *fencetx.Tx, input []byte) ([]byte, error) { return input, nil })
+	wordIndex.Register(registry, "text/", extractWords)
 	return fencetx.Application{Registry: registry}
 }
 

@@ -152,7 +152,7 @@ func (p *Procedure[In, Out]) encodeCall(tx *Tx, at Key, input *In, settings call
 	if settings.timeout < 0 {
 		return hosting.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s is negative", settings.timeout)
 	}
-	shard, err := keyspace.LocateCall(tx.layout, at.Site, at.Name)
+	shard, err := keyspace.LocateCall(tx.layout, at.Site, at.Affinity, at.Name)
 	if err != nil {
 		return hosting.Call{}, err
 	}

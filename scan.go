@@ -1,7 +1,6 @@
 package fencetx
 
 import (
-	"bytes"
 	"context"
 	"iter"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -21,7 +21,7 @@ const operatorTimeout = time.Minute
 // What was read before is valid. Open a new Snapshot and start again.
 var ErrSnapshotLost error = protocol.ErrViewLost
 
-// Record is one element of a scan.
+// Record is one element of a scan or of a Page.
 type Record struct {
 	Key Key
 	// IsCounter selects Counter, which GetCounter returns, or Value, which Get returns.
@@ -30,16 +30,18 @@ type Record struct {
 	Value     []byte
 }
 
-// Scan yields the records of prefix.Site whose names start with prefix.Name, in the byte order of their
-// names. An empty Site selects the global records. An error is the last element.
+// Scan yields the records of prefix.Site and prefix.Affinity whose names start with prefix.Name, in the byte order of
+// their names. An empty Site selects the global records. An error is the last element.
 //
-// tx must belong to a snapshot transaction, which lasts at most one deadline. Client.Scan has no time limit.
+// Outside a snapshot it locks what it reads, like ReadRange. A snapshot lasts at most one deadline, and Client.Scan
+// has no time limit.
 func (tx *Tx) Scan(ctx context.Context, prefix Key) iter.Seq2[Record, error] {
+	e, isProcedure := tx.executor.(hosting.ProcedureExecutor)
+	if !isProcedure || e.GetSnapshotActivity() == nil {
+		return tx.iteratePages(ctx, prefix)
+	}
 	return iterateRecords(ctx, tx.layout, prefix, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
-		if e, isProcedure := tx.executor.(hosting.ProcedureExecutor); isProcedure && e.GetSnapshotActivity() != nil {
-			return scan.IterateInActivity(e.GetSnapshotActivity(), keyRange)
-		}
-		return yieldError(txerror.New(CodeInvalidArgument, "a scan of prefix %s needs a snapshot transaction; run the procedure with WithSnapshot", prefix))
+		return scan.IterateInActivity(e.GetSnapshotActivity(), keyRange)
 	})
 }
 
@@ -113,10 +115,10 @@ func convertScanContext(ctx context.Context) error {
 // iterateRecords validates prefix, and converts the records that start returns. It calls start once for each iteration.
 func iterateRecords(ctx context.Context, layout *topology.Topology, prefix Key, start func(scan.Range) iter.Seq2[protocol.Record, error]) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		keyRange := scan.Range{Shards: layout.GetShards(prefix.Site), Prefix: protocol.NewPrefix(protocol.SpaceSite, prefix.Name)}
+		shards, err := keyspace.LocateShards(layout, prefix.Site, prefix.Affinity)
 		switch {
-		case len(keyRange.Shards) == 0:
-			yield(Record{}, txerror.New(CodeInvalidArgument, "site %.64q is unknown", prefix.Site))
+		case err != nil:
+			yield(Record{}, err)
 			return
 		case len(prefix.Name) > MaxKeyBytes:
 			yield(Record{}, txerror.New(CodeInvalidArgument, "prefix %.64q has %d bytes, above the limit %d", prefix.Name, len(prefix.Name), MaxKeyBytes))
@@ -124,10 +126,9 @@ func iterateRecords(ctx context.Context, layout *topology.Topology, prefix Key, 
 		case ctx.Err() != nil:
 			yield(Record{}, convertScanContext(ctx))
 			return
-		case prefix.Site == "":
-			keyRange.Prefix = protocol.NewPrefix(protocol.SpaceGlobal, prefix.Name)
 		}
-		for record, err := range start(keyRange) {
+		key := protocol.NewApplicationKey(prefix.Site, prefix.Affinity, prefix.Name)
+		for record, err := range start(scan.Range{Shards: shards, Prefix: protocol.NewPrefix(key.Space, key.Name)}) {
 			if err == nil && ctx.Err() != nil {
 				err = convertScanContext(ctx)
 			}
@@ -135,8 +136,7 @@ func iterateRecords(ctx context.Context, layout *topology.Topology, prefix Key, 
 				yield(Record{}, err)
 				return
 			}
-			value := record.Value
-			if !yield(Record{Key{prefix.Site, record.Key.Name}, value.Kind == protocol.ValueCounter, value.Counter, bytes.Clone(value.Bytes)}, nil) {
+			if !yield(convertRecord(prefix.Site, record), nil) {
 				return
 			}
 		}

@@ -122,7 +122,7 @@ func TestScanRefusesInvalidUse(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	scanAll := func(ctx context.Context, tx *fencetx.Tx) error {
-		_, err := collectRecords(tx.Scan(ctx, fencetx.Key{}))
+		_, err := collectRecords(tx.Scan(ctx, fencetx.Key{Site: "site-09"}))
 		return err
 	}
 	checkError(t, runRoot(ctx, client, scanAll), fencetx.ErrInvalidArgument)

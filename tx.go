@@ -77,7 +77,7 @@ func (tx *Tx) StartChild(ctx context.Context, body func(ctx context.Context, tx 
 
 // Locate returns the shard that owns key. It fails with CodeInvalidArgument for an unknown site.
 func (tx *Tx) Locate(key Key) (ShardID, error) {
-	shard, err := keyspace.LocateShard(tx.layout, key.Site, key.Name)
+	shard, err := keyspace.LocateShard(tx.layout, key.Site, key.Affinity, key.Name)
 	return ShardID(shard), err
 }
 
@@ -129,6 +129,6 @@ func (tx *Tx) completeOperation(key Key, operation *protocol.Operation, options 
 	if settings.isExclusive && operation.Kind == protocol.OperationGet {
 		operation.Kind = protocol.OperationGetForUpdate
 	}
-	shard, operation.Key, err = keyspace.LocateRecord(tx.layout, key.Site, key.Name)
+	shard, operation.Key, err = keyspace.LocateRecord(tx.layout, key.Site, key.Affinity, key.Name)
 	return shard, err
 }

@@ -28,6 +28,7 @@ func newLocksCommand(recordFlags []RecordFlag) *cobra.Command {
 	}
 	remote := AddRemoteFlags(command, adminTimeout)
 	command.Flags().Bool("prefix", false, "show every locked record whose name starts with NAME, which may be empty")
+	command.Flags().String("affinity", "", "the affinity of the record NAME")
 	for _, flag := range recordFlags {
 		command.Flags().String(flag.Name, "", flag.Usage)
 	}
@@ -54,6 +55,7 @@ func buildLocksRequest(command *cobra.Command, arguments []string, recordFlags [
 	var requests []*adminv1.GetLocksRequest
 	if len(arguments) > 0 {
 		key := &adminv1.RecordKey{Site: strings.Join(arguments[:len(arguments)-1], ""), Name: arguments[len(arguments)-1]}
+		key.Affinity = command.Flag("affinity").Value.String()
 		requests = append(requests, &adminv1.GetLocksRequest{Key: key})
 	}
 	for _, flag := range recordFlags {
@@ -62,7 +64,7 @@ func buildLocksRequest(command *cobra.Command, arguments []string, recordFlags [
 			if err != nil {
 				return nil, err
 			}
-			requests = append(requests, &adminv1.GetLocksRequest{Key: &adminv1.RecordKey{Site: key.Site, Name: key.Name}, IsPrefix: isPrefix})
+			requests = append(requests, &adminv1.GetLocksRequest{Key: &adminv1.RecordKey{Site: key.Site, Name: key.Name, Affinity: key.Affinity}, IsPrefix: isPrefix})
 		}
 	}
 	if len(requests) != 1 {
@@ -81,13 +83,17 @@ func formatShards(names []string) string {
 }
 
 func formatKey(key *adminv1.RecordKey) string {
+	name := key.GetName()
+	if key.GetAffinity() != "" {
+		name += " with affinity " + key.Affinity
+	}
 	switch {
 	case key.GetIsSystem():
-		return key.Name + " (system)"
+		return name + " (system)"
 	case key.GetSite() == "":
-		return key.GetName() + " (global)"
+		return name + " (global)"
 	default:
-		return key.Name + " at " + key.Site
+		return name + " at " + key.Site
 	}
 }
 

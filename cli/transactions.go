@@ -231,6 +231,9 @@ func formatActivity(activity *adminv1.Activity) string {
 
 func formatTreeLock(lock *adminv1.Lock) string {
 	text := fmt.Sprintf("%s lock on %s", lock.Mode, formatKey(lock.Key))
+	if lock.RangeEnd != "" {
+		text += " to below " + lock.RangeEnd
+	}
 	if change := formatChange(lock); change != "" {
 		text += ", " + change
 	}

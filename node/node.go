@@ -33,14 +33,15 @@ func Start(ctx context.Context, configPath string, application fencetx.Applicati
 	if err != nil {
 		return nil, err
 	}
-	runtime, err := server.Start(nodeConfig, host.BindProcedures(application.Registry, nodeConfig.Live.GetTopology))
+	policy := host.CopyPolicy(application.Registry)
+	runtime, err := server.Start(nodeConfig, host.BindProcedures(application.Registry, nodeConfig.Live.GetTopology), policy.Indexes...)
 	if err != nil {
 		return nil, err
 	}
 	client, stopRenewals := host.NewClient(dispatch.Local[engine.Ticket]{Submitter: runtime}, runtime.GetTopology)
 	n := &Node{
 		server:  runtime,
-		service: service.New(runtime, nodeConfig, host.CopyPolicy(application.Registry), runtime.GetBudget(), runtime.GetBatchSchedule()),
+		service: service.New(runtime, nodeConfig, policy, runtime.GetBudget(), runtime.GetBatchSchedule()),
 		client:  client,
 		stopped: make(chan struct{}),
 	}

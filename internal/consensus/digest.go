@@ -96,7 +96,7 @@ func (g *group) openDigestScan() {
 		return
 	}
 	var err error
-	if s.iterator, err = g.newRecordReader().NewIterator(storage.KeyRange{}); err != nil {
+	if s.iterator, err = g.newRecordReader().NewIterator(storage.KeyRange{Upper: []byte{storage.DerivedKeyTag}}); err != nil {
 		g.digestScan = nil
 		g.handleReadError("compute digest", err)
 	}

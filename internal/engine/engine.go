@@ -24,6 +24,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
+	"github.com/galloway-freight/fencetx/internal/engine/index"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
@@ -76,6 +77,7 @@ type Config struct {
 	// Schedulers has the scheduler of each element of GetExecutors, and so sets their number.
 	Schedulers []activity.Scheduler
 	Procedures map[string]activity.Procedure
+	Indexes    []protocol.IndexDefinition
 	// Seed must be secret and must differ in each run of the node.
 	Seed   [32]byte
 	Logger *slog.Logger
@@ -157,7 +159,7 @@ func New(config Config) (*Engine, error) {
 	e.incarnation, e.clock = e.newIncarnation(), clock.New(config.Clock, settings.GetPolicy().UsesWallClock)
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
-		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure}
+		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure, Indexes: index.NewSet(config.Indexes, e.logger)}
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})

@@ -100,7 +100,7 @@ func (e *Engine) FindLockedRecords(ctx context.Context, query RecordQuery) (reco
 		return nil, false
 	}
 	if !query.IsPrefix {
-		if record := leader.FindCachedRecord(query.Key); record != nil && record.IsLocked() {
+		if record := leader.FindLockedRecord(query.Key); record != nil {
 			records = append(records, leader.DescribeRecord(record, query.LockLimit))
 		}
 		return records, true

@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/builtin/keyedrun"
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
+	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -49,6 +50,10 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 		},
 		membership.ProcedureName: membership.RunProcedure,
 		scan.ProcedureName:       activity.AdaptBuiltin(scan.RunProcedure),
+		query.ShardProcedureName: activity.AdaptBuiltin(query.RunAtShard),
+		query.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
+			return query.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)
+		},
 		backup.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
 			return nil, backup.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)
 		},

@@ -16,6 +16,7 @@ type Activity interface {
 	GetShard() ident.GroupID
 	Access(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error)
 	StartCalls(calls []Call) []Child
+	ReadPage(query *protocol.Query) (protocol.Page, error)
 	NewViewID() protocol.ViewID
 	PinView(token uint64, prefix protocol.Prefix, idleTimeout time.Duration) error
 	RenewView(id protocol.ViewID) (View, error)

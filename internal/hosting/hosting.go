@@ -52,7 +52,18 @@ type Policy struct {
 	// PublicPrefixes and ReservedPrefixes select records by the start of their names.
 	PublicPrefixes, ReservedPrefixes []string
 	// Topics has an entry for each registered topic.
-	Topics map[string]TopicAccess
+	Topics  map[string]TopicAccess
+	Indexes []protocol.IndexDefinition
+}
+
+// FindIndex returns the index with the given name, or nil.
+func (p *Policy) FindIndex(name string) *protocol.IndexDefinition {
+	for position := range p.Indexes {
+		if p.Indexes[position].Name == name {
+			return &p.Indexes[position]
+		}
+	}
+	return nil
 }
 
 // TopicAccess is fencetx.TopicAccess.

@@ -49,6 +49,21 @@ func GetKey(r *wire.Reader) Key {
 	return Key{Space: key.Space, Name: strings.Clone(key.Name)}
 }
 
+// PutKeyRange encodes keyRange.
+func PutKeyRange(w *wire.Writer, keyRange KeyRange) {
+	PutKey(w, keyRange.Start)
+	PutKey(w, keyRange.End)
+}
+
+// GetKeyRange decodes the result of PutKeyRange. The end may be in the space after the last.
+func GetKeyRange(r *wire.Reader) KeyRange {
+	keyRange := KeyRange{Start: GetKey(r), End: Key{Space: Space(r.GetByte()), Name: r.GetString()}}
+	if keyRange.End.Space > SpaceCount {
+		r.Fail()
+	}
+	return keyRange
+}
+
 func getSharedKey(r *wire.Reader) Key {
 	key := Key{Space: Space(r.GetByte()), Name: r.GetSharedString()}
 	if key.Space >= SpaceCount {

@@ -14,3 +14,11 @@ func NewUnknownProcedureError(name, node string) *txerror.Error {
 
 // ReasonSiblingDeadlock marks the conflict of activities that wait for each other within one transaction.
 const ReasonSiblingDeadlock = "sibling_deadlock"
+
+// ReasonIndexBuilding marks the refusal of a read of an index that lacks too many stored records.
+const ReasonIndexBuilding = "index_building"
+
+// NewUnknownIndexError returns the error of a read of an index that node lacks.
+func NewUnknownIndexError(name, node string) *txerror.Error {
+	return txerror.New(txerror.Unimplemented, "index %.64q is not registered on %s", name, node)
+}

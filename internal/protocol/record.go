@@ -17,8 +17,13 @@ const (
 	SpaceMetadata
 	// SpaceTimer has the durable timers, which are placed like global records. NewTimerKey returns their keys.
 	SpaceTimer
-	// SpaceCount is the number of spaces.
+	// SpaceSiteAffinity and SpaceGlobalAffinity have the records that an affinity places. NewApplicationKey returns their keys.
+	SpaceSiteAffinity
+	SpaceGlobalAffinity
+	// SpaceCount is the number of spaces that have records.
 	SpaceCount
+	// SpaceRange has no records. A lock on one of its keys locks a range of another space.
+	SpaceRange Space = 128
 )
 
 // Key names a record within a shard.

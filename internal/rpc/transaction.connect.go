@@ -45,6 +45,12 @@ const (
 	TransactionServiceBeginChildProcedure = "/fencetx.v1.TransactionService/BeginChild"
 	// TransactionServiceGetProcedure is the fully-qualified name of the TransactionService's Get RPC.
 	TransactionServiceGetProcedure = "/fencetx.v1.TransactionService/Get"
+	// TransactionServiceReadRangeProcedure is the fully-qualified name of the TransactionService's
+	// ReadRange RPC.
+	TransactionServiceReadRangeProcedure = "/fencetx.v1.TransactionService/ReadRange"
+	// TransactionServiceReadIndexProcedure is the fully-qualified name of the TransactionService's
+	// ReadIndex RPC.
+	TransactionServiceReadIndexProcedure = "/fencetx.v1.TransactionService/ReadIndex"
 	// TransactionServicePutProcedure is the fully-qualified name of the TransactionService's Put RPC.
 	TransactionServicePutProcedure = "/fencetx.v1.TransactionService/Put"
 	// TransactionServiceDeleteProcedure is the fully-qualified name of the TransactionService's Delete
@@ -85,6 +91,10 @@ type TransactionServiceClient interface {
 	BeginChild(context.Context, *connect.Request[BeginChildRequest]) (*connect.Response[BeginChildResponse], error)
 	// Get reads a record under a lock.
 	Get(context.Context, *connect.Request[GetRequest]) (*connect.Response[GetResponse], error)
+	// ReadRange reads a page of a range of names: under a lock on that range, or without a handle from a snapshot.
+	ReadRange(context.Context, *connect.Request[ReadRangeRequest]) (*connect.Response[ReadRangeResponse], error)
+	// ReadIndex reads a page of the records that have one term, from a snapshot.
+	ReadIndex(context.Context, *connect.Request[ReadIndexRequest]) (*connect.Response[ReadIndexResponse], error)
 	// Put creates or replaces a record.
 	Put(context.Context, *connect.Request[PutRequest]) (*connect.Response[PutResponse], error)
 	// Delete removes a record, if it exists.
@@ -146,6 +156,18 @@ func NewTransactionServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+TransactionServiceGetProcedure,
 			connect.WithSchema(transactionServiceMethods.ByName("Get")),
+			connect.WithClientOptions(opts...),
+		),
+		readRange: connect.NewClient[ReadRangeRequest, ReadRangeResponse](
+			httpClient,
+			baseURL+TransactionServiceReadRangeProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("ReadRange")),
+			connect.WithClientOptions(opts...),
+		),
+		readIndex: connect.NewClient[ReadIndexRequest, ReadIndexResponse](
+			httpClient,
+			baseURL+TransactionServiceReadIndexProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("ReadIndex")),
 			connect.WithClientOptions(opts...),
 		),
 		put: connect.NewClient[PutRequest, PutResponse](
@@ -218,6 +240,8 @@ type transactionServiceClient struct {
 	begin           *connect.Client[BeginRequest, BeginResponse]
 	beginChild      *connect.Client[BeginChildRequest, BeginChildResponse]
 	get             *connect.Client[GetRequest, GetResponse]
+	readRange       *connect.Client[ReadRangeRequest, ReadRangeResponse]
+	readIndex       *connect.Client[ReadIndexRequest, ReadIndexResponse]
 	put             *connect.Client[PutRequest, PutResponse]
 	delete          *connect.Client[DeleteRequest, DeleteResponse]
 	add             *connect.Client[AddRequest, AddResponse]
@@ -253,6 +277,16 @@ func (c *transactionServiceClient) BeginChild(ctx context.Context, req *connect.
 // Get calls fencetx.v1.TransactionService.Get.
 func (c *transactionServiceClient) Get(ctx context.Context, req *connect.Request[GetRequest]) (*connect.Response[GetResponse], error) {
 	return c.get.CallUnary(ctx, req)
+}
+
+// ReadRange calls fencetx.v1.TransactionService.ReadRange.
+func (c *transactionServiceClient) ReadRange(ctx context.Context, req *connect.Request[ReadRangeRequest]) (*connect.Response[ReadRangeResponse], error) {
+	return c.readRange.CallUnary(ctx, req)
+}
+
+// ReadIndex calls fencetx.v1.TransactionService.ReadIndex.
+func (c *transactionServiceClient) ReadIndex(ctx context.Context, req *connect.Request[ReadIndexRequest]) (*connect.Response[ReadIndexResponse], error) {
+	return c.readIndex.CallUnary(ctx, req)
 }
 
 // Put calls fencetx.v1.TransactionService.Put.
@@ -317,6 +351,10 @@ type TransactionServiceHandler interface {
 	BeginChild(context.Context, *connect.Request[BeginChildRequest]) (*connect.Response[BeginChildResponse], error)
 	// Get reads a record under a lock.
 	Get(context.Context, *connect.Request[GetRequest]) (*connect.Response[GetResponse], error)
+	// ReadRange reads a page of a range of names: under a lock on that range, or without a handle from a snapshot.
+	ReadRange(context.Context, *connect.Request[ReadRangeRequest]) (*connect.Response[ReadRangeResponse], error)
+	// ReadIndex reads a page of the records that have one term, from a snapshot.
+	ReadIndex(context.Context, *connect.Request[ReadIndexRequest]) (*connect.Response[ReadIndexResponse], error)
 	// Put creates or replaces a record.
 	Put(context.Context, *connect.Request[PutRequest]) (*connect.Response[PutResponse], error)
 	// Delete removes a record, if it exists.
@@ -374,6 +412,18 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 		TransactionServiceGetProcedure,
 		svc.Get,
 		connect.WithSchema(transactionServiceMethods.ByName("Get")),
+		connect.WithHandlerOptions(opts...),
+	)
+	transactionServiceReadRangeHandler := connect.NewUnaryHandler(
+		TransactionServiceReadRangeProcedure,
+		svc.ReadRange,
+		connect.WithSchema(transactionServiceMethods.ByName("ReadRange")),
+		connect.WithHandlerOptions(opts...),
+	)
+	transactionServiceReadIndexHandler := connect.NewUnaryHandler(
+		TransactionServiceReadIndexProcedure,
+		svc.ReadIndex,
+		connect.WithSchema(transactionServiceMethods.ByName("ReadIndex")),
 		connect.WithHandlerOptions(opts...),
 	)
 	transactionServicePutHandler := connect.NewUnaryHandler(
@@ -448,6 +498,10 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 			transactionServiceBeginChildHandler.ServeHTTP(w, r)
 		case TransactionServiceGetProcedure:
 			transactionServiceGetHandler.ServeHTTP(w, r)
+		case TransactionServiceReadRangeProcedure:
+			transactionServiceReadRangeHandler.ServeHTTP(w, r)
+		case TransactionServiceReadIndexProcedure:
+			transactionServiceReadIndexHandler.ServeHTTP(w, r)
 		case TransactionServicePutProcedure:
 			transactionServicePutHandler.ServeHTTP(w, r)
 		case TransactionServiceDeleteProcedure:
@@ -495,6 +549,14 @@ func (UnimplementedTransactionServiceHandler) BeginChild(context.Context, *conne
 
 func (UnimplementedTransactionServiceHandler) Get(context.Context, *connect.Request[GetRequest]) (*connect.Response[GetResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.Get is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) ReadRange(context.Context, *connect.Request[ReadRangeRequest]) (*connect.Response[ReadRangeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.ReadRange is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) ReadIndex(context.Context, *connect.Request[ReadIndexRequest]) (*connect.Response[ReadIndexResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.ReadIndex is not implemented"))
 }
 
 func (UnimplementedTransactionServiceHandler) Put(context.Context, *connect.Request[PutRequest]) (*connect.Response[PutResponse], error) {

@@ -83,8 +83,10 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 type Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The site that owns the record. A record without a site is placed by the hash of its name.
-	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The records of a site that share an affinity are on one shard. It is part of the record's identity.
+	Affinity      string `protobuf:"bytes,3,opt,name=affinity,proto3" json:"affinity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *Key) GetSite() string {
 func (x *Key) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *Key) GetAffinity() string {
+	if x != nil {
+		return x.Affinity
 	}
 	return ""
 }
@@ -986,6 +995,392 @@ func (x *GetResponse) GetValue() *Value {
 	return nil
 }
 
+// Record is a key with its value.
+type Record struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         *Value                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Record) Reset() {
+	*x = Record{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Record) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Record) ProtoMessage() {}
+
+func (x *Record) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Record.ProtoReflect.Descriptor instead.
+func (*Record) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Record) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Record) GetValue() *Value {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type ReadRangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without a handle, the request reads a snapshot of its own.
+	Handle string `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	// The site and the affinity of the records. Either may be empty.
+	Site     string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Affinity string `protobuf:"bytes,3,opt,name=affinity,proto3" json:"affinity,omitempty"`
+	// The names start with prefix, are at least start, and are below end unless that is empty.
+	Prefix string `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Start  string `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	End    string `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	// Bounds the records of the page. The default is 100, and the maximum 10,000.
+	Limit uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The cursor of the previous page of the same range.
+	Cursor        string    `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	NoWait        bool      `protobuf:"varint,9,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	Snapshot      *Snapshot `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRangeRequest) Reset() {
+	*x = ReadRangeRequest{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRangeRequest) ProtoMessage() {}
+
+func (x *ReadRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRangeRequest.ProtoReflect.Descriptor instead.
+func (*ReadRangeRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReadRangeRequest) GetHandle() string {
+	if x != nil {
+		return x.Handle
+	}
+	return ""
+}
+
+func (x *ReadRangeRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ReadRangeRequest) GetAffinity() string {
+	if x != nil {
+		return x.Affinity
+	}
+	return ""
+}
+
+func (x *ReadRangeRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ReadRangeRequest) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *ReadRangeRequest) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *ReadRangeRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadRangeRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadRangeRequest) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
+}
+
+func (x *ReadRangeRequest) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+type ReadRangeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the byte order of their names. Any page may have fewer than the limit, or none.
+	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Empty after the last page.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The timestamp of the snapshot, or 0 with a handle.
+	Timestamp     int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRangeResponse) Reset() {
+	*x = ReadRangeResponse{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRangeResponse) ProtoMessage() {}
+
+func (x *ReadRangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRangeResponse.ProtoReflect.Descriptor instead.
+func (*ReadRangeResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReadRangeResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ReadRangeResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadRangeResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type ReadIndexRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index string                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The site that owns the records. Without one, they are the global records.
+	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Term []byte `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Bounds the records of the page. The default is 100, and the maximum 10,000.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The cursor of the previous page of the same term.
+	Cursor        string    `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Snapshot      *Snapshot `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndexRequest) Reset() {
+	*x = ReadIndexRequest{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexRequest) ProtoMessage() {}
+
+func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
+func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReadIndexRequest) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+func (x *ReadIndexRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ReadIndexRequest) GetTerm() []byte {
+	if x != nil {
+		return x.Term
+	}
+	return nil
+}
+
+func (x *ReadIndexRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadIndexRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadIndexRequest) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+type ReadIndexResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of a hash of their names. Any page may have fewer than the limit, or none.
+	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Empty after the last page.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Timestamp     int64  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndexResponse) Reset() {
+	*x = ReadIndexResponse{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexResponse) ProtoMessage() {}
+
+func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
+func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReadIndexResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ReadIndexResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadIndexResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type PutRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handle        string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
@@ -998,7 +1393,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1405,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1418,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutRequest) GetHandle() string {
@@ -1062,7 +1457,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1469,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1482,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 type DeleteRequest struct {
@@ -1101,7 +1496,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1508,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1521,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteRequest) GetHandle() string {
@@ -1158,7 +1553,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1565,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1578,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 type AddRequest struct {
@@ -1202,7 +1597,7 @@ type AddRequest struct {
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1609,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1622,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddRequest) GetHandle() string {
@@ -1280,7 +1675,7 @@ type AddResponse struct {
 
 func (x *AddResponse) Reset() {
 	*x = AddResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1687,7 @@ func (x *AddResponse) String() string {
 func (*AddResponse) ProtoMessage() {}
 
 func (x *AddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1700,7 @@ func (x *AddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
 func (*AddResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 type CallRequest struct {
@@ -1325,7 +1720,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1732,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1745,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CallRequest) GetHandle() string {
@@ -1404,7 +1799,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1811,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1824,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CallResponse) GetResult() []byte {
@@ -1448,7 +1843,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1855,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1868,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitRequest) GetHandle() string {
@@ -1493,7 +1888,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1900,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1913,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitResponse) GetTimestamp() int64 {
@@ -1537,7 +1932,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1944,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1957,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AbortRequest) GetHandle() string {
@@ -1582,7 +1977,7 @@ type AbortResponse struct {
 
 func (x *AbortResponse) Reset() {
 	*x = AbortResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1989,7 @@ func (x *AbortResponse) String() string {
 func (*AbortResponse) ProtoMessage() {}
 
 func (x *AbortResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +2002,7 @@ func (x *AbortResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortResponse.ProtoReflect.Descriptor instead.
 func (*AbortResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AbortResponse) GetOutcome() Outcome {
@@ -1626,7 +2021,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +2033,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +2046,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetOutcomeRequest) GetHandle() string {
@@ -1672,7 +2067,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +2079,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +2092,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1723,7 +2118,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +2130,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +2143,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RenewRequest) GetHandles() []string {
@@ -1769,7 +2164,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2176,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2189,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RenewResponse) GetFailures() []*RenewalFailure {
@@ -1825,7 +2220,7 @@ type RenewalFailure struct {
 
 func (x *RenewalFailure) Reset() {
 	*x = RenewalFailure{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2232,7 @@ func (x *RenewalFailure) String() string {
 func (*RenewalFailure) ProtoMessage() {}
 
 func (x *RenewalFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2245,7 @@ func (x *RenewalFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalFailure.ProtoReflect.Descriptor instead.
 func (*RenewalFailure) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RenewalFailure) GetHandle() string {
@@ -1888,7 +2283,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2295,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2308,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Event) GetTopic() string {
@@ -1947,7 +2342,7 @@ type EmitRequest struct {
 
 func (x *EmitRequest) Reset() {
 	*x = EmitRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2354,7 @@ func (x *EmitRequest) String() string {
 func (*EmitRequest) ProtoMessage() {}
 
 func (x *EmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2367,7 @@ func (x *EmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmitRequest.ProtoReflect.Descriptor instead.
 func (*EmitRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EmitRequest) GetHandle() string {
@@ -1997,7 +2392,7 @@ type EmitResponse struct {
 
 func (x *EmitResponse) Reset() {
 	*x = EmitResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2404,7 @@ func (x *EmitResponse) String() string {
 func (*EmitResponse) ProtoMessage() {}
 
 func (x *EmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2417,7 @@ func (x *EmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmitResponse.ProtoReflect.Descriptor instead.
 func (*EmitResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{39}
 }
 
 type ReadFeedRequest struct {
@@ -2046,7 +2441,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2453,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2466,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadFeedRequest) GetCursor() string {
@@ -2136,7 +2531,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2543,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2556,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadFeedResponse) GetChanges() []*Change {
@@ -2198,7 +2593,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2605,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2618,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Change) GetTimestamp() int64 {
@@ -2252,10 +2647,11 @@ var File_fencetx_v1_transaction_proto protoreflect.FileDescriptor
 const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x1cfencetx/v1/transaction.proto\x12\n" +
-	"fencetx.v1\x1a\x16fencetx/v1/error.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"-\n" +
+	"fencetx.v1\x1a\x16fencetx/v1/error.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"I\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"A\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\baffinity\x18\x03 \x01(\tR\baffinity\"A\n" +
 	"\x05Value\x12\x14\n" +
 	"\x04data\x18\x01 \x01(\fH\x00R\x04data\x12\x1a\n" +
 	"\acounter\x18\x02 \x01(\x03H\x00R\acounterB\x06\n" +
@@ -2316,7 +2712,37 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"for_update\x18\x03 \x01(\bR\tforUpdate\x12\x17\n" +
 	"\ano_wait\x18\x04 \x01(\bR\x06noWait\"6\n" +
 	"\vGetResponse\x12'\n" +
-	"\x05value\x18\x01 \x01(\v2\x11.fencetx.v1.ValueR\x05value\"\x89\x01\n" +
+	"\x05value\x18\x01 \x01(\v2\x11.fencetx.v1.ValueR\x05value\"T\n" +
+	"\x06Record\x12!\n" +
+	"\x03key\x18\x01 \x01(\v2\x0f.fencetx.v1.KeyR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fencetx.v1.ValueR\x05value\"\x93\x02\n" +
+	"\x10ReadRangeRequest\x12\x16\n" +
+	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
+	"\baffinity\x18\x03 \x01(\tR\baffinity\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05start\x18\x05 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\tR\x03end\x12\x14\n" +
+	"\x05limit\x18\a \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\b \x01(\tR\x06cursor\x12\x17\n" +
+	"\ano_wait\x18\t \x01(\bR\x06noWait\x120\n" +
+	"\bsnapshot\x18\n" +
+	" \x01(\v2\x14.fencetx.v1.SnapshotR\bsnapshot\"w\n" +
+	"\x11ReadRangeResponse\x12,\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.fencetx.v1.RecordR\arecords\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\xb0\x01\n" +
+	"\x10ReadIndexRequest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\tR\x05index\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\fR\x04term\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x120\n" +
+	"\bsnapshot\x18\x06 \x01(\v2\x14.fencetx.v1.SnapshotR\bsnapshot\"w\n" +
+	"\x11ReadIndexResponse\x12,\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.fencetx.v1.RecordR\arecords\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\x89\x01\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12!\n" +
@@ -2402,14 +2828,16 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\x01\x12\x10\n" +
 	"\fOUTCOME_OPEN\x10\x02\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x042\xe3\a\n" +
+	"\x0fOUTCOME_ABORTED\x10\x042\xf7\b\n" +
 	"\x12TransactionService\x12Z\n" +
 	"\x0fDescribeCluster\x12\".fencetx.v1.DescribeClusterRequest\x1a#.fencetx.v1.DescribeClusterResponse\x126\n" +
 	"\x03Run\x12\x16.fencetx.v1.RunRequest\x1a\x17.fencetx.v1.RunResponse\x12<\n" +
 	"\x05Begin\x12\x18.fencetx.v1.BeginRequest\x1a\x19.fencetx.v1.BeginResponse\x12K\n" +
 	"\n" +
 	"BeginChild\x12\x1d.fencetx.v1.BeginChildRequest\x1a\x1e.fencetx.v1.BeginChildResponse\x126\n" +
-	"\x03Get\x12\x16.fencetx.v1.GetRequest\x1a\x17.fencetx.v1.GetResponse\x126\n" +
+	"\x03Get\x12\x16.fencetx.v1.GetRequest\x1a\x17.fencetx.v1.GetResponse\x12H\n" +
+	"\tReadRange\x12\x1c.fencetx.v1.ReadRangeRequest\x1a\x1d.fencetx.v1.ReadRangeResponse\x12H\n" +
+	"\tReadIndex\x12\x1c.fencetx.v1.ReadIndexRequest\x1a\x1d.fencetx.v1.ReadIndexResponse\x126\n" +
 	"\x03Put\x12\x16.fencetx.v1.PutRequest\x1a\x17.fencetx.v1.PutResponse\x12?\n" +
 	"\x06Delete\x12\x19.fencetx.v1.DeleteRequest\x1a\x1a.fencetx.v1.DeleteResponse\x126\n" +
 	"\x03Add\x12\x16.fencetx.v1.AddRequest\x1a\x17.fencetx.v1.AddResponse\x129\n" +
@@ -2435,7 +2863,7 @@ func file_fencetx_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                    // 0: fencetx.v1.Outcome
 	(*Key)(nil),                     // 1: fencetx.v1.Key
@@ -2453,31 +2881,36 @@ var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(*BeginChildResponse)(nil),      // 13: fencetx.v1.BeginChildResponse
 	(*GetRequest)(nil),              // 14: fencetx.v1.GetRequest
 	(*GetResponse)(nil),             // 15: fencetx.v1.GetResponse
-	(*PutRequest)(nil),              // 16: fencetx.v1.PutRequest
-	(*PutResponse)(nil),             // 17: fencetx.v1.PutResponse
-	(*DeleteRequest)(nil),           // 18: fencetx.v1.DeleteRequest
-	(*DeleteResponse)(nil),          // 19: fencetx.v1.DeleteResponse
-	(*AddRequest)(nil),              // 20: fencetx.v1.AddRequest
-	(*AddResponse)(nil),             // 21: fencetx.v1.AddResponse
-	(*CallRequest)(nil),             // 22: fencetx.v1.CallRequest
-	(*CallResponse)(nil),            // 23: fencetx.v1.CallResponse
-	(*CommitRequest)(nil),           // 24: fencetx.v1.CommitRequest
-	(*CommitResponse)(nil),          // 25: fencetx.v1.CommitResponse
-	(*AbortRequest)(nil),            // 26: fencetx.v1.AbortRequest
-	(*AbortResponse)(nil),           // 27: fencetx.v1.AbortResponse
-	(*GetOutcomeRequest)(nil),       // 28: fencetx.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 29: fencetx.v1.GetOutcomeResponse
-	(*RenewRequest)(nil),            // 30: fencetx.v1.RenewRequest
-	(*RenewResponse)(nil),           // 31: fencetx.v1.RenewResponse
-	(*RenewalFailure)(nil),          // 32: fencetx.v1.RenewalFailure
-	(*Event)(nil),                   // 33: fencetx.v1.Event
-	(*EmitRequest)(nil),             // 34: fencetx.v1.EmitRequest
-	(*EmitResponse)(nil),            // 35: fencetx.v1.EmitResponse
-	(*ReadFeedRequest)(nil),         // 36: fencetx.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),        // 37: fencetx.v1.ReadFeedResponse
-	(*Change)(nil),                  // 38: fencetx.v1.Change
-	(*Error)(nil),                   // 39: fencetx.v1.Error
-	(*timestamppb.Timestamp)(nil),   // 40: google.protobuf.Timestamp
+	(*Record)(nil),                  // 16: fencetx.v1.Record
+	(*ReadRangeRequest)(nil),        // 17: fencetx.v1.ReadRangeRequest
+	(*ReadRangeResponse)(nil),       // 18: fencetx.v1.ReadRangeResponse
+	(*ReadIndexRequest)(nil),        // 19: fencetx.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil),       // 20: fencetx.v1.ReadIndexResponse
+	(*PutRequest)(nil),              // 21: fencetx.v1.PutRequest
+	(*PutResponse)(nil),             // 22: fencetx.v1.PutResponse
+	(*DeleteRequest)(nil),           // 23: fencetx.v1.DeleteRequest
+	(*DeleteResponse)(nil),          // 24: fencetx.v1.DeleteResponse
+	(*AddRequest)(nil),              // 25: fencetx.v1.AddRequest
+	(*AddResponse)(nil),             // 26: fencetx.v1.AddResponse
+	(*CallRequest)(nil),             // 27: fencetx.v1.CallRequest
+	(*CallResponse)(nil),            // 28: fencetx.v1.CallResponse
+	(*CommitRequest)(nil),           // 29: fencetx.v1.CommitRequest
+	(*CommitResponse)(nil),          // 30: fencetx.v1.CommitResponse
+	(*AbortRequest)(nil),            // 31: fencetx.v1.AbortRequest
+	(*AbortResponse)(nil),           // 32: fencetx.v1.AbortResponse
+	(*GetOutcomeRequest)(nil),       // 33: fencetx.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 34: fencetx.v1.GetOutcomeResponse
+	(*RenewRequest)(nil),            // 35: fencetx.v1.RenewRequest
+	(*RenewResponse)(nil),           // 36: fencetx.v1.RenewResponse
+	(*RenewalFailure)(nil),          // 37: fencetx.v1.RenewalFailure
+	(*Event)(nil),                   // 38: fencetx.v1.Event
+	(*EmitRequest)(nil),             // 39: fencetx.v1.EmitRequest
+	(*EmitResponse)(nil),            // 40: fencetx.v1.EmitResponse
+	(*ReadFeedRequest)(nil),         // 41: fencetx.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 42: fencetx.v1.ReadFeedResponse
+	(*Change)(nil),                  // 43: fencetx.v1.Change
+	(*Error)(nil),                   // 44: fencetx.v1.Error
+	(*timestamppb.Timestamp)(nil),   // 45: google.protobuf.Timestamp
 }
 var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	5,  // 0: fencetx.v1.DescribeClusterResponse.sites:type_name -> fencetx.v1.Site
@@ -2485,55 +2918,65 @@ var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	8,  // 2: fencetx.v1.RunRequest.snapshot:type_name -> fencetx.v1.Snapshot
 	1,  // 3: fencetx.v1.GetRequest.key:type_name -> fencetx.v1.Key
 	2,  // 4: fencetx.v1.GetResponse.value:type_name -> fencetx.v1.Value
-	1,  // 5: fencetx.v1.PutRequest.key:type_name -> fencetx.v1.Key
-	2,  // 6: fencetx.v1.PutRequest.value:type_name -> fencetx.v1.Value
-	1,  // 7: fencetx.v1.DeleteRequest.key:type_name -> fencetx.v1.Key
-	1,  // 8: fencetx.v1.AddRequest.key:type_name -> fencetx.v1.Key
-	1,  // 9: fencetx.v1.CallRequest.at:type_name -> fencetx.v1.Key
-	0,  // 10: fencetx.v1.AbortResponse.outcome:type_name -> fencetx.v1.Outcome
-	0,  // 11: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
-	32, // 12: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
-	0,  // 13: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
-	39, // 14: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
-	33, // 15: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
-	38, // 16: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
-	40, // 17: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
-	33, // 18: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
-	3,  // 19: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
-	7,  // 20: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
-	10, // 21: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
-	12, // 22: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
-	14, // 23: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
-	16, // 24: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
-	18, // 25: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
-	20, // 26: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
-	22, // 27: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
-	24, // 28: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
-	26, // 29: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
-	28, // 30: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
-	30, // 31: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
-	34, // 32: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
-	36, // 33: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
-	4,  // 34: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
-	9,  // 35: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
-	11, // 36: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
-	13, // 37: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
-	15, // 38: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
-	17, // 39: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
-	19, // 40: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
-	21, // 41: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
-	23, // 42: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
-	25, // 43: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
-	27, // 44: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
-	29, // 45: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
-	31, // 46: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
-	35, // 47: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
-	37, // 48: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 5: fencetx.v1.Record.key:type_name -> fencetx.v1.Key
+	2,  // 6: fencetx.v1.Record.value:type_name -> fencetx.v1.Value
+	8,  // 7: fencetx.v1.ReadRangeRequest.snapshot:type_name -> fencetx.v1.Snapshot
+	16, // 8: fencetx.v1.ReadRangeResponse.records:type_name -> fencetx.v1.Record
+	8,  // 9: fencetx.v1.ReadIndexRequest.snapshot:type_name -> fencetx.v1.Snapshot
+	16, // 10: fencetx.v1.ReadIndexResponse.records:type_name -> fencetx.v1.Record
+	1,  // 11: fencetx.v1.PutRequest.key:type_name -> fencetx.v1.Key
+	2,  // 12: fencetx.v1.PutRequest.value:type_name -> fencetx.v1.Value
+	1,  // 13: fencetx.v1.DeleteRequest.key:type_name -> fencetx.v1.Key
+	1,  // 14: fencetx.v1.AddRequest.key:type_name -> fencetx.v1.Key
+	1,  // 15: fencetx.v1.CallRequest.at:type_name -> fencetx.v1.Key
+	0,  // 16: fencetx.v1.AbortResponse.outcome:type_name -> fencetx.v1.Outcome
+	0,  // 17: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
+	37, // 18: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
+	0,  // 19: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
+	44, // 20: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
+	38, // 21: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
+	43, // 22: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
+	45, // 23: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
+	38, // 24: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
+	3,  // 25: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
+	7,  // 26: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
+	10, // 27: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
+	12, // 28: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
+	14, // 29: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
+	17, // 30: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
+	19, // 31: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
+	21, // 32: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
+	23, // 33: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
+	25, // 34: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
+	27, // 35: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
+	29, // 36: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
+	31, // 37: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
+	33, // 38: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
+	35, // 39: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
+	39, // 40: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
+	41, // 41: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
+	4,  // 42: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
+	9,  // 43: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
+	11, // 44: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
+	13, // 45: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
+	15, // 46: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
+	18, // 47: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
+	20, // 48: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
+	22, // 49: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
+	24, // 50: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
+	26, // 51: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
+	28, // 52: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
+	30, // 53: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
+	32, // 54: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
+	34, // 55: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
+	36, // 56: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
+	40, // 57: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
+	42, // 58: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
+	42, // [42:59] is the sub-list for method output_type
+	25, // [25:42] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_v1_transaction_proto_init() }
@@ -2546,14 +2989,14 @@ func file_fencetx_v1_transaction_proto_init() {
 		(*Value_Data)(nil),
 		(*Value_Counter)(nil),
 	}
-	file_fencetx_v1_transaction_proto_msgTypes[19].OneofWrappers = []any{}
+	file_fencetx_v1_transaction_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_v1_transaction_proto_rawDesc), len(file_fencetx_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -105,8 +105,9 @@ func (s *Server) convertHolder(holder inspection.Holder) *adminv1.Holder {
 }
 
 func (s *Server) convertKey(shard ident.GroupID, key protocol.Key) *adminv1.RecordKey {
-	result := &adminv1.RecordKey{Name: formatText(key.Name), IsSystem: key.Space == protocol.SpaceSystem}
-	if layout := s.GetTopology(); key.Space == protocol.SpaceSite {
+	affinity, name := key.SplitName()
+	result := &adminv1.RecordKey{Name: formatText(name), Affinity: formatText(affinity), IsSystem: key.Space == protocol.SpaceSystem}
+	if layout := s.GetTopology(); key.Space.BelongsToSite() {
 		result.Site = layout.Sites[layout.GetGroup(shard).Site].Name
 	}
 	return result
@@ -115,6 +116,8 @@ func (s *Server) convertKey(shard ident.GroupID, key protocol.Key) *adminv1.Reco
 func (s *Server) convertLock(lock inspection.Lock) *adminv1.Lock {
 	result := &adminv1.Lock{Holder: s.convertHolder(lock.Holder), Owner: lock.Owner.String(), Key: s.convertKey(lock.Holder.Shard, lock.Key),
 		Mode: lock.Mode, Delta: lock.Delta, IsWaiting: lock.IsWaiting}
+	_, rangeEnd := lock.RangeEnd.SplitName()
+	result.RangeEnd = formatText(rangeEnd)
 	if lock.Value != nil {
 		result.Value = formatValue(*lock.Value)
 	}

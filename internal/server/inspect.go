@@ -138,19 +138,17 @@ func (s *Server) locateRecords(request *adminv1.GetLocksRequest) (key protocol.K
 	if request.IsPrefix && name == "" {
 		locatedName = "any"
 	}
-	shard, key, err := keyspace.LocateRecord(layout, site, locatedName)
-	if key.Name = name; request.Key.GetIsSystem() {
+	affinity := parseText(request.Key.GetAffinity())
+	shard, _, err := keyspace.LocateRecord(layout, site, affinity, locatedName)
+	key = protocol.NewApplicationKey(site, affinity, name)
+	if request.Key.GetIsSystem() {
 		key.Space = protocol.SpaceSystem
 	}
 	if err != nil || !request.IsPrefix {
 		return key, []ident.GroupID{shard}, err
 	}
-	for _, candidate := range layout.Sites {
-		if site == "" || site == candidate.Name {
-			shards = append(shards, candidate.Shards...)
-		}
-	}
-	return key, shards, nil
+	shards, err = keyspace.LocateShards(layout, site, affinity)
+	return key, shards, err
 }
 
 func (a adminService) AbortTransaction(ctx context.Context, request *connect.Request[adminv1.AbortTransactionRequest]) (*connect.Response[adminv1.AbortTransactionResponse], error) {

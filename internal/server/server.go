@@ -98,7 +98,7 @@ type Server struct {
 
 // Start binds the node's ports, opens its data directory and joins the cluster. It does not wait for
 // readiness. The client port answers once Serve is called.
-func Start(cfg *config.Node, procedures map[string]activity.Procedure) (*Server, error) {
+func Start(cfg *config.Node, procedures map[string]activity.Procedure, indexes ...protocol.IndexDefinition) (*Server, error) {
 	logWriter, err := openLogWriter()
 	if err != nil {
 		return nil, fmt.Errorf("start node %s: %w", cfg.Name, err)
@@ -111,7 +111,7 @@ func Start(cfg *config.Node, procedures map[string]activity.Procedure) (*Server,
 		budget:    limit.NewBudget(cfg.Tuning.MaxPendingBytes),
 		stopped:   make(chan struct{}),
 	}
-	if err := s.openResources(procedures); err != nil {
+	if err := s.openResources(procedures, indexes); err != nil {
 		defer logWriter.Close()
 		return nil, fmt.Errorf("start node %s: %w", cfg.Name, errors.Join(err, s.closeResources()))
 	}
@@ -131,7 +131,7 @@ func Start(cfg *config.Node, procedures map[string]activity.Procedure) (*Server,
 	return s, nil
 }
 
-func (s *Server) openResources(procedures map[string]activity.Procedure) error {
+func (s *Server) openResources(procedures map[string]activity.Procedure, indexes []protocol.IndexDefinition) error {
 	var err error
 	s.certificates, err = s.config.LoadCertificates()
 	if err != nil {
@@ -174,7 +174,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure) error {
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.directory.SaveInstance,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
-		Procedures: allProcedures, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
+		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err

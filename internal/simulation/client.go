@@ -29,7 +29,7 @@ func (w *workload) runClient() {
 			continue
 		}
 		root := w.newTransaction(kind == kindSnapshot)
-		root.transaction.usesScans = kind == kindSnapshot
+		root.transaction.usesScans, root.transaction.usesQueries = kind == kindSnapshot, true
 		if root.body = runRandomTree; kind == kindPairWrite {
 			root.body = writePair
 		} else if kind == kindFinalAnswer {

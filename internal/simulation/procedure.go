@@ -61,15 +61,19 @@ func (s *scope) executeAccess(next access) error {
 	wasFenced := s.isFenced()
 	step := s.startOperation(next)
 	isScan := s.transaction.usesScans && s.drawBool(scanProbability)
-	if next.record.shard != s.activity.GetShard() || isScan {
+	isQuery := !isScan && s.drawsQuery(next)
+	if next.record.shard != s.activity.GetShard() || isScan || isQuery {
 		remote := s.startBoundedSpan(s.transaction)
 		defer func() { remote.end = s.cluster.GetTime() }()
 	}
 	var value protocol.Value
 	var err error
-	if isScan {
+	switch {
+	case isScan:
 		value, err = s.readByScan(next.record)
-	} else {
+	case isQuery:
+		value, err = s.readByQuery(next)
+	default:
 		value, err = s.activity.Access(context.Background(), next.record.shard, next.operation)
 	}
 	s.recordOperationResult(step, next.record, value, txerror.Convert(err), !wasFenced && s.isFenced())

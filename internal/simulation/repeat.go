@@ -18,6 +18,7 @@ func (s *scope) beginRun() *scope {
 	s.statistics.RepeatedSnapshots++
 	next := s.newTransaction(true)
 	next.body = s.body
+	next.transaction.usesQueries = s.transaction.usesQueries
 	next.transaction.usesScans, next.transaction.mayExpire = s.transaction.usesScans, s.transaction.mayExpire
 	s.lastRun = next
 	return next

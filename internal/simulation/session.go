@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -39,6 +40,7 @@ func isIndefinite(err *txerror.Error) bool {
 func (w *workload) runSession(previous attempt) attempt {
 	s := &session{scope: w.newTransaction(false)}
 	t := s.transaction
+	t.usesQueries = true
 	s.attempt = &attempt{transaction: t, node: w.drawRetryNode(previous)}
 	begin := protocol.Request{Kind: protocol.RequestBegin, Age: previous.age, Timeout: w.drawTimeout(t, w.config.TimeoutProbability/4)}
 	response := s.waitForResponse(s.attempt.node.Submit(&begin))
@@ -85,7 +87,7 @@ func (s *session) submitRequest(request protocol.Request) *harness.Call {
 	}
 	// Siblings are ordered by the responses to their last operations. A forwarded one could arrive after
 	// the timeout has passed the session's locks on, and after a sibling has used them.
-	if s.hasTimeout && request.Kind == protocol.RequestAccess {
+	if s.hasTimeout && (request.Kind == protocol.RequestAccess || request.Procedure == query.ShardProcedureName) {
 		if index := slices.IndexFunc(s.cluster.GetNodes(), s.isRootNode); index >= 0 {
 			return s.cluster.GetNodes()[index].Submit(&request)
 		}
@@ -217,7 +219,12 @@ func (s *session) sendAccess(next access) error {
 	step := s.startOperation(next)
 	remote := s.startBoundedSpan(s.transaction)
 	id := s.drawChildID()
-	response := s.sendRequest(protocol.Request{Kind: protocol.RequestAccess, Shard: next.record.shard, Operation: next.operation, ChildID: id})
+	var response protocol.Response
+	if s.drawsQuery(next) {
+		response = s.sendQuery(next, id)
+	} else {
+		response = s.sendRequest(protocol.Request{Kind: protocol.RequestAccess, Shard: next.record.shard, Operation: next.operation, ChildID: id})
+	}
 	s.addReceivedID(id)
 	remote.end = s.cluster.GetTime()
 	s.recordOperationResult(step, next.record, response.Value, response.Err, isIndefinite(response.Err))

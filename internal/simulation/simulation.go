@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
+	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -77,7 +78,8 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 	s.cluster = harness.New(harness.Config{
 		Seed: seed, Topology: layout, Settings: c.Settings, Procedures: map[string]activity.Procedure{procedureName: w.runProcedure, scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure),
 			membership.ProcedureName: w.runTopologyProcedure, protocol.RestoreProcedure: w.runRestoreProcedure,
-			scriptProcedureName: w.runScriptProcedure},
+			scriptProcedureName: w.runScriptProcedure, query.ShardProcedureName: activity.AdaptBuiltin(query.RunAtShard)},
+		Indexes:      []protocol.IndexDefinition{parityIndex},
 		GetRoundTrip: c.getRoundTrip, DiskLatency: c.DiskLatency, TaskLatency: c.TaskLatency, OnCommit: w.recordLoggedCommit, Trace: trace,
 		DrawExecutorCount: func(random *rand.Rand) int { return max(random.IntN(10), ident.MinExecutorCount) },
 		OnTopology:        func(node ident.NodeID, adopted *topology.Topology) { s.faults.mergeTopology(node, adopted) },

@@ -71,6 +71,7 @@ func listMissingEvents(totals *Statistics) []string {
 		"expired cursor":         totals.ExpiredCursors > 0,
 		"recorded error":         totals.RecordedErrors > 0,
 		"failed required Add":    totals.RequiredFailures > 0,
+		"page of a query":        totals.QueryPages > 0,
 		"orphan read":            totals.OrphanReads > 0,
 		"unknown outcome":        totals.UnknownOutcomes > 0,
 	}

@@ -28,6 +28,8 @@ type Statistics struct {
 	Reads, AbortedReads uint64
 	// OrphanReads counts the results that an activity received after one of its ancestors had ended.
 	OrphanReads uint64
+	// QueryPages counts the pages of ranges and of the index.
+	QueryPages uint64
 	// Views counts the checked views of snapshots and of activities that did not commit. ReorderedViews
 	// counts those that need another serial order than that of the commit timestamps.
 	Views, ReorderedViews uint64
@@ -57,6 +59,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.Reads += other.Reads
 	s.AbortedReads += other.AbortedReads
 	s.OrphanReads += other.OrphanReads
+	s.QueryPages += other.QueryPages
 	s.Views += other.Views
 	s.ReorderedViews += other.ReorderedViews
 	s.FreshViews += other.FreshViews

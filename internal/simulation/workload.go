@@ -52,7 +52,7 @@ type workloadConfig struct {
 	// Probabilities for each child.
 	AsyncProbability, CancelProbability, TimeoutProbability, LongRunningProbability float64
 	// Probabilities for each operation. Reuse selects a record that the transaction has already used.
-	NoWaitProbability, TypeChangeProbability, ReuseProbability float64
+	NoWaitProbability, TypeChangeProbability, ReuseProbability, QueryProbability float64
 }
 
 func drawWorkloadConfig(g generator) workloadConfig {
@@ -84,6 +84,7 @@ func drawWorkloadConfig(g generator) workloadConfig {
 		NoWaitProbability:        g.drawProbability(0.4),
 		ReuseProbability:         g.drawProbability(0.9),
 		TypeChangeProbability:    g.drawProbability(0.05),
+		QueryProbability:         g.drawProbability(0.6),
 	}
 }
 
@@ -138,6 +139,8 @@ type transaction struct {
 	recordedErr *txerror.Error
 	// usesScans lets a snapshot read through prefix scans, which take more round trips.
 	usesScans bool
+	// usesQueries lets the transaction read through ranges and, in a snapshot, through the index.
+	usesQueries bool
 }
 
 // span is an interval of simulated time. end is 0 while it lasts.

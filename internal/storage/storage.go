@@ -33,6 +33,10 @@ type Log interface {
 // Write is one change of a key. A nil Value deletes the key; an empty, non-nil Value is stored.
 type Write struct{ Key, Value []byte }
 
+// DerivedKeyTag starts the keys, among a replica's records, that the replica derives from the others. They differ between
+// replicas, so no digest covers them.
+const DerivedKeyTag = 0xFF
+
 // KeyRange is the half-open interval [Lower, Upper).
 type KeyRange struct{ Lower, Upper []byte }
 

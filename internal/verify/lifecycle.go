@@ -46,7 +46,7 @@ func (c *checker) addLifecycleEntry(line int, entry history.Entry) error {
 		hasRequest = entry.Query != nil
 	case history.OperationBook, history.OperationReserve, history.OperationAmend:
 		hasRequest = entry.Booking != nil
-	case history.OperationConfirm, history.OperationCancel, history.OperationGetBooking, history.OperationFinal:
+	case history.OperationConfirm, history.OperationCancel, history.OperationGetBooking, history.OperationListBookings, history.OperationFinal:
 		hasRequest = entry.BookingID != ""
 	}
 	if !hasRequest || entry.Response == nil {

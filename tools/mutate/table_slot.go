@@ -26,5 +26,5 @@ func listSlotMutants() []mutant {
 	for index, m := range mutants {
 		mutants[index] = m.withTestDirectory("internal/engine/shard")
 	}
-	return mutants
+	return append(mutants, listQueryMutants()...)
 }

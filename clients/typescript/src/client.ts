@@ -5,12 +5,14 @@ import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
 import { FencetxError } from "./errors.js";
 import type { FeedOptions } from "./feed.js";
-import { Outcome, SnapshotSchema, TransactionService, type DescribeClusterResponse, type ReadFeedResponse } from "./gen/fencetx/v1/transaction_pb.js";
+import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse } from "./gen/fencetx/v1/transaction_pb.js";
+import { Outcome, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
+import type { Lookup, Range } from "./query.js";
 import { Renewer } from "./renewer.js";
 import { checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { runBody, Transaction } from "./transaction.js";
-import type { MessageCheck } from "./validation.js";
+import { checkString, type MessageCheck } from "./validation.js";
 
 /** SnapshotOptions bound the timestamp of a read. By default it includes every commit that any node has acknowledged. */
 export interface SnapshotOptions {
@@ -114,6 +116,18 @@ export class Client {
     }
   }
 
+  /** readRange returns a page of range from a snapshot of its own. */
+  async readRange(range: Range, options: SnapshotOptions & RetryOptions = {}): Promise<ReadRangeResponse> {
+    return this.#readPage(options, (snapshot, attempt) => this.#channel.sendRequest(method.readRange, { ...range, snapshot }, attempt));
+  }
+
+  /** readIndex returns a page of the records that have a term, from a snapshot of its own. */
+  async readIndex(lookup: Lookup, options: SnapshotOptions & RetryOptions = {}): Promise<ReadIndexResponse> {
+    checkString("lookup.term", lookup.term);
+    const term = typeof lookup.term === "string" ? new TextEncoder().encode(lookup.term) : lookup.term;
+    return this.#readPage(options, (snapshot, attempt) => this.#channel.sendRequest(method.readIndex, { ...lookup, term, snapshot }, attempt));
+  }
+
   /** readFeed returns the next committed transactions that have events of topics, in commit order, and the cursor after them. */
   async readFeed(topics: readonly { name: string }[], options: FeedOptions = {}): Promise<ReadFeedResponse> {
     const { cursor, afterTimestamp, partition, partitionCount, limit, waitMs } = options;
@@ -155,6 +169,16 @@ export class Client {
   close(): void {
     this.#channel.closeConnections();
     this.#renewer.stopRenewals();
+  }
+
+  async #readPage<Page extends { timestamp: bigint }>(
+    options: SnapshotOptions & RetryOptions,
+    send: (snapshot: MessageInitShape<typeof SnapshotSchema>, attempt: Attempt) => Promise<{ message: Page }>,
+  ): Promise<Page> {
+    checkOptionNames(options, ["minTimestamp", "maxStalenessMs"]);
+    const { message } = await runWithRetries({ effect: "none" }, options, (attempt) => send(this.#createSnapshot(options), attempt));
+    this.#channel.observeTimestamp(message.timestamp);
+    return message;
   }
 
   #createSnapshot(options: SnapshotOptions): MessageInitShape<typeof SnapshotSchema> {

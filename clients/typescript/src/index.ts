@@ -6,5 +6,6 @@ export type { CredentialOptions } from "./credentials.js";
 export { FencetxError, isFencetxError, type ErrorCode, type RetryClass } from "./errors.js";
 export { decodeEvent, defineTopic, type FeedOptions, type Topic } from "./feed.js";
 export { bytesCodec, createJsonCodec, createProtobufCodec, defineProcedure, type Codec, type Procedure } from "./procedure.js";
+export type { Lookup, PageSelection, Range } from "./query.js";
 export type { RetryOptions, RetryPolicy } from "./retry.js";
 export type { AddOptions, CallOptions, Key, LockOptions, ReadOptions, Transaction } from "./transaction.js";

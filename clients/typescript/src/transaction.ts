@@ -7,9 +7,10 @@ import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } fro
 import type { Channel } from "./channel.js";
 import { FencetxError, hasAbortedOutcome, isFencetxError } from "./errors.js";
 import type { Topic } from "./feed.js";
-import { Outcome, TransactionService, type Value } from "./gen/fencetx/v1/transaction_pb.js";
+import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
 import { ObservedPromise, type Observation } from "./operation.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
+import type { Range } from "./query.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
 import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 
@@ -17,6 +18,8 @@ import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOption
 export interface Key {
   site?: string;
   name: string;
+  /** The records of a site that share an affinity are on one shard. It is part of the record's identity. */
+  affinity?: string;
 }
 
 /** LockOptions apply to an operation on a record. */
@@ -106,6 +109,11 @@ export class Transaction {
       }
       return kind?.value;
     });
+  }
+
+  /** readRange returns a page of range, and locks the part of the range that the page covers against all writes. */
+  readRange(range: Range, options: LockOptions = {}): Promise<ReadRangeResponse> {
+    return this.#trackOperation(() => this.#sendOperation(method.readRange, { ...range, handle: this.handle, noWait: options.noWait }, options));
   }
 
   /** putBytes creates or replaces a record. */

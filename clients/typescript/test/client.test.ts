@@ -63,7 +63,7 @@ test("codecs encode bytes and protobuf", async (t) => {
   const output = await createClient(t).runProcedure(defineProcedure(getPool.name, bytesCodec, bytesCodec), Buffer.from('"site-01"'));
   assert.equal(JSON.parse(Buffer.from(output).toString()).site, "site-01");
   const codec = createProtobufCodec(KeySchema);
-  assert.equal(codec.decodeValue(codec.encodeValue({ $typeName: "fencetx.v1.Key", site: "", name: "é" })).name, "é");
+  assert.equal(codec.decodeValue(codec.encodeValue({ $typeName: "fencetx.v1.Key", site: "", name: "é", affinity: "" })).name, "é");
 });
 
 test("records are written, read and deleted", async (t) => {
@@ -295,4 +295,20 @@ test("a waiting consumer receives only the events that commit", async (t) => {
   });
   const [change] = (await pendingPage).changes;
   assert.deepEqual(change?.events.map((event) => decodeEvent(topic, event)), [{ text: "committed" }]);
+});
+
+test("a range of one affinity is read in pages, under a lock and from a snapshot", async (t) => {
+  const client = createClient(t);
+  const range = { affinity: t.name, prefix: "line/", limit: 2 };
+  const first = await client.runTransaction(async (transaction) => {
+    for (const number of [3n, 1n, 2n]) {
+      await transaction.putCounter({ affinity: t.name, name: `line/${number}` }, number);
+    }
+    return transaction.readRange(range);
+  });
+  const second = await client.readRange({ ...range, cursor: first.cursor });
+  assert.deepEqual([...first.records, ...second.records].map(({ value }) => value?.kind.value), [1n, 2n, 3n]);
+  assert.deepEqual([second.records[0]?.key?.name, second.cursor], ["line/3", ""]);
+  await assert.rejects(client.readRange({ prefx: "line/" } as never), { code: "invalid_argument" });
+  await assert.rejects(client.readIndex({ index: "unknown", term: "red" }, { maxAttempts: 1 }), { code: "unimplemented" });
 });

@@ -578,7 +578,8 @@ type RecordKey struct {
 	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The record belongs to the library, such as that of an idempotency key.
-	IsSystem      bool `protobuf:"varint,3,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
+	IsSystem      bool   `protobuf:"varint,3,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
+	Affinity      string `protobuf:"bytes,4,opt,name=affinity,proto3" json:"affinity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +635,13 @@ func (x *RecordKey) GetIsSystem() bool {
 	return false
 }
 
+func (x *RecordKey) GetAffinity() string {
+	if x != nil {
+		return x.Affinity
+	}
+	return ""
+}
+
 // Lock is what one activity holds on a record, or waits for.
 type Lock struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -641,7 +649,7 @@ type Lock struct {
 	// The path of the activity.
 	Owner string     `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	Key   *RecordKey `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// "shared", "exclusive" or "escrow".
+	// "shared", "exclusive", "escrow" or "range".
 	Mode string `protobuf:"bytes,4,opt,name=mode,proto3" json:"mode,omitempty"`
 	// The tentative value in the form of LockedRecord.value; empty without one.
 	Value string `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
@@ -650,7 +658,9 @@ type Lock struct {
 	IsWaiting bool                 `protobuf:"varint,7,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
 	WaitTime  *durationpb.Duration `protobuf:"bytes,8,opt,name=wait_time,json=waitTime,proto3" json:"wait_time,omitempty"`
 	// When the wait ends with a conflict.
-	TimeoutIn     *durationpb.Duration `protobuf:"bytes,9,opt,name=timeout_in,json=timeoutIn,proto3" json:"timeout_in,omitempty"`
+	TimeoutIn *durationpb.Duration `protobuf:"bytes,9,opt,name=timeout_in,json=timeoutIn,proto3" json:"timeout_in,omitempty"`
+	// A range has the names from that of key to below this one. It is empty for a range without an end.
+	RangeEnd      string `protobuf:"bytes,10,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +756,13 @@ func (x *Lock) GetTimeoutIn() *durationpb.Duration {
 		return x.TimeoutIn
 	}
 	return nil
+}
+
+func (x *Lock) GetRangeEnd() string {
+	if x != nil {
+		return x.RangeEnd
+	}
+	return ""
 }
 
 // LockedRecord is a record that has holders or waiters.
@@ -2081,11 +2098,12 @@ const file_fencetx_admin_v1_inspect_proto_rawDesc = "" +
 	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age\x128\n" +
 	"\n" +
 	"release_in\x18\b \x01(\v2\x19.google.protobuf.DurationR\treleaseIn\x12!\n" +
-	"\frecord_count\x18\t \x01(\rR\vrecordCount\"P\n" +
+	"\frecord_count\x18\t \x01(\rR\vrecordCount\"l\n" +
 	"\tRecordKey\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
-	"\tis_system\x18\x03 \x01(\bR\bisSystem\"\xce\x02\n" +
+	"\tis_system\x18\x03 \x01(\bR\bisSystem\x12\x1a\n" +
+	"\baffinity\x18\x04 \x01(\tR\baffinity\"\xeb\x02\n" +
 	"\x04Lock\x120\n" +
 	"\x06holder\x18\x01 \x01(\v2\x18.fencetx.admin.v1.HolderR\x06holder\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12-\n" +
@@ -2097,7 +2115,9 @@ const file_fencetx_admin_v1_inspect_proto_rawDesc = "" +
 	"is_waiting\x18\a \x01(\bR\tisWaiting\x126\n" +
 	"\twait_time\x18\b \x01(\v2\x19.google.protobuf.DurationR\bwaitTime\x128\n" +
 	"\n" +
-	"timeout_in\x18\t \x01(\v2\x19.google.protobuf.DurationR\ttimeoutIn\"\xf1\x01\n" +
+	"timeout_in\x18\t \x01(\v2\x19.google.protobuf.DurationR\ttimeoutIn\x12\x1b\n" +
+	"\trange_end\x18\n" +
+	" \x01(\tR\brangeEnd\"\xf1\x01\n" +
 	"\fLockedRecord\x12-\n" +
 	"\x03key\x18\x01 \x01(\v2\x1b.fencetx.admin.v1.RecordKeyR\x03key\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x12\n" +

@@ -43,6 +43,8 @@ const (
 	OperationConfirm    = "confirm"
 	OperationAmend      = "amend"
 	OperationGetBooking = "get_booking"
+	// OperationListBookings has what the listing of a group's account says about BookingID.
+	OperationListBookings = "list_bookings"
 	// OperationKeepAlive has HoldIDs, and Response.Ended.
 	OperationKeepAlive  = "keep_alive"
 	OperationCommitHold = "commit_hold"

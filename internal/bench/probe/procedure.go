@@ -73,6 +73,7 @@ var (
 // Register adds the procedures to registry. They keep their views in directory, which a fault must not remove.
 func Register(registry *fencetx.Registry, directory string) {
 	views := viewLog{directory}
+	listIndex.Register(registry, namePrefix, extractProbeName)
 	readViews.RegisterPublic(registry, views.readPage)
 	runTask.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, input task) ([]history.Step, error) {
 		run, isKnown := actions[input.Action]
@@ -118,7 +119,7 @@ type activity struct {
 }
 
 func (a *activity) getKey(record int) fencetx.Key {
-	return fencetx.Key{Site: a.Sites[record], Name: fmt.Sprintf("probe/%x/%d/%d", a.RunID, a.Number, record)}
+	return fencetx.Key{Site: a.Sites[record], Name: fmt.Sprint(a.getPrefix(), record)}
 }
 
 // recordSteps adds steps to the view and makes it outlive the process.
@@ -159,15 +160,21 @@ func (a *activity) callAtRecord(action string, record int) error {
 func (a *activity) getRecord(record int, options ...fencetx.LockOption) (step history.Step, err error) {
 	a.startOperation()
 	step.Record = record
-	if record >= listCount {
-		step.Kind = history.StepReadCounter
-		step.Count, err = a.tx.GetCounter(a.uncancelled, a.getKey(record), options...)
-	} else {
-		var value []byte
+	var found fencetx.Record
+	switch {
+	case len(options) == 0 && a.random.IntN(2) == 0:
+		found, err = a.findInPage(record)
+	case record >= listCount:
+		found.Counter, err = a.tx.GetCounter(a.uncancelled, a.getKey(record), options...)
+	default:
+		found.Value, err = a.tx.Get(a.uncancelled, a.getKey(record), options...)
+	}
+	step.Kind, step.Count = history.StepReadCounter, found.Counter
+	if record < listCount {
 		step.Kind = history.StepReadList
-		if value, err = a.tx.Get(a.uncancelled, a.getKey(record), options...); err == nil {
-			err = json.Unmarshal(value, &step.List)
-		}
+	}
+	if len(found.Value) > 0 {
+		err = json.Unmarshal(found.Value, &step.List)
 	}
 	if err != nil && !errors.Is(err, fencetx.ErrNotFound) {
 		return step, err

@@ -95,7 +95,7 @@ func (e *encoder) writeFrame(kind byte, payload []byte) error {
 	return err
 }
 
-// writeRecords writes one page. site owns those of its records that are in protocol.SpaceSite.
+// writeRecords writes one page. site owns those of its records that belong to a site.
 func (e *encoder) writeRecords(site string, records []protocol.Record) error {
 	e.frame.Data, e.summary.RecordCount = e.frame.Data[:0], e.summary.RecordCount+int64(len(records))
 	putRecords(&e.frame, site, records)
@@ -112,7 +112,7 @@ func putRecords(w *wire.Writer, site string, records []protocol.Record) {
 func getRecords(r *wire.Reader) (site string, records []protocol.Record) {
 	site, records = r.GetString(), protocol.GetRecords(r)
 	for _, record := range records {
-		if record.Key.Space == protocol.SpaceMetadata || record.Key.Space == protocol.SpaceSite && site == "" {
+		if record.Key.Space == protocol.SpaceMetadata || record.Key.Space.BelongsToSite() && site == "" {
 			r.Fail()
 		}
 	}

@@ -117,7 +117,7 @@ func writeBatch(a hosting.Activity, layout *topology.Topology, backupID, site st
 	var calls []hosting.Call
 	indexes := map[ident.GroupID]int{}
 	for _, record := range records {
-		shard := layout.LocateKey(getOwner(site, record.Key), record.Key.Name)
+		shard := layout.LocateKey(getOwner(site, record.Key), record.Key.GetHashedName())
 		if shard == 0 {
 			return txerror.New(txerror.InvalidArgument, "site %.64q is unknown", site)
 		}

@@ -53,7 +53,7 @@ func (d *digest) addRecords(site string, records []protocol.Record) {
 
 // getOwner returns the site that owns key, which is in a page of site, or "" if its hash places it.
 func getOwner(site string, key protocol.Key) string {
-	if key.Space == protocol.SpaceSite {
+	if key.Space.BelongsToSite() {
 		return site
 	}
 	return ""

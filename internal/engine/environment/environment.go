@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
+	"github.com/galloway-freight/fencetx/internal/engine/index"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
@@ -33,6 +34,8 @@ type Environment struct {
 	Timers      timer.Wheel
 	Counters    protocol.Counters
 	Logger      *slog.Logger
+	// Indexes never changes, so any goroutine may use it.
+	Indexes index.Set
 	// Random is a cryptographic generator. Its output is unpredictable if its seed is.
 	Random *rand.ChaCha8
 	// Instance distinguishes this life of the cluster from every other. It is 0 until the node has joined.

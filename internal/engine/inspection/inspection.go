@@ -64,8 +64,9 @@ type Lock struct {
 	Holder Holder
 	Owner  ident.Path
 	Key    protocol.Key
-	// Mode is "shared", "exclusive" or "escrow".
-	Mode string
+	// Mode is "shared", "exclusive", "escrow" or ModeRange.
+	Mode     string
+	RangeEnd protocol.Key
 	// Value is the tentative value, if the activity has written one.
 	Value *protocol.Value
 	Delta int64
@@ -104,3 +105,6 @@ func AppendBounded[T any](list *[]T, element T, limit int) bool {
 	*list = append(*list, element)
 	return true
 }
+
+// ModeRange is a shared lock on the keys from Lock.Key to below Lock.RangeEnd.
+const ModeRange = "range"

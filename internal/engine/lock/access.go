@@ -73,6 +73,9 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	if table.HasSweeps() {
 		table.reconcileAccess(t, record)
 	}
+	if table.ranges.root != nil && kind != protocol.OperationGet {
+		table.grantImpliedLocks(access)
+	}
 	e := evaluation{access: access, locks: record.locks, own: &emptySummary, older: older, value: record.Value}
 	if e.locks == nil {
 		e.locks = &unlockedRecord

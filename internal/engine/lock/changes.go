@@ -108,11 +108,11 @@ func readChange(r *wire.Reader) (c change) {
 		c.fact = nesting.GetFact(r)
 		return c
 	case changeRemoval:
-		c.key = protocol.GetKey(r)
+		c.key = readLockedKey(r)
 		return c
 	}
 	c.granted = newEntry(protocol.GetPath(r), mode(c.header)&(modeShared|modeExclusive|modeValue))
-	c.key, c.granted.delta = protocol.GetKey(r), r.GetInt()
+	c.key, c.granted.delta = readLockedKey(r), r.GetInt()
 	if c.granted.mode&modeValue != 0 {
 		c.granted.value = new(protocol.GetValue(r))
 	}

@@ -68,6 +68,8 @@ type holder struct {
 	record         *Record
 	locks          *recordLocks
 	listKind       listKind
+	// isImplied reports that a range lock of the transaction implies each entry.
+	isImplied bool
 	// index is that of the holder in transaction.holders.
 	index      int32
 	summary    summary

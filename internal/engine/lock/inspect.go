@@ -41,6 +41,9 @@ func (r *Record) CopyKey() protocol.Key {
 // GetRecordCount returns the number of records on which t has a lock.
 func (t *Transaction) GetRecordCount() int { return len(t.holders) }
 
+// HasLockOn reports whether t is a holder of record.
+func (t *Transaction) HasLockOn(record *Record) bool { return t.findHolder(record) != nil }
+
 // IterateLocks yields the locks of t. The caller sets their Holder.
 func (t *Transaction) IterateLocks() iter.Seq2[*Transaction, inspection.Lock] {
 	return func(yield func(*Transaction, inspection.Lock) bool) {
@@ -76,6 +79,10 @@ func (h *holder) yieldLocks(yield func(*Transaction, inspection.Lock) bool) (sho
 		}
 		if e.mode&modeValue != 0 {
 			held.Value = e.value
+		}
+		if h.record.isRange() {
+			keyRange := h.record.getRange()
+			held.Mode, held.Key, held.RangeEnd = inspection.ModeRange, keyRange.Start, keyRange.End
 		}
 		if !yield(h.transaction, held) {
 			return false

@@ -180,7 +180,7 @@ func (table *Table) PreparePromoted(t *Transaction, vote clock.Timestamp) {
 // classifySlot returns the slot that has the same effect as h, or SlotNone.
 func (h *holder) classifySlot() SlotKind {
 	switch e := &h.entries[0]; {
-	case len(h.entries) > 1 || h.locks.waitQueue != nil || h.record.isClaimed:
+	case len(h.entries) > 1 || h.locks.waitQueue != nil || h.record.isClaimed || h.record.isRange():
 		return SlotNone
 	case e.mode == 0 && e.delta != 0:
 		return SlotAdd

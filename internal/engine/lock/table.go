@@ -34,6 +34,7 @@ type Table struct {
 	contended, dirty container.List[*recordLocks]
 	finished         container.List[*Request]
 	claims           claimSet
+	ranges           rangeSet
 }
 
 func (table *Table) getLocks(record *Record) *recordLocks {
@@ -41,6 +42,9 @@ func (table *Table) getLocks(record *Record) *recordLocks {
 		record.locks = table.locksPool.Get()
 		record.locks.record = record
 		record.locks.writerGroups.resetSlots(&table.groupPool)
+		if record.isRange() {
+			table.ranges.addRecord(record)
+		}
 	}
 	return record.locks
 }
@@ -48,23 +52,35 @@ func (table *Table) getLocks(record *Record) *recordLocks {
 // grantLock adds granted to h, which is the holder of t on record or nil.
 func (table *Table) grantLock(t *Transaction, h *holder, record *Record, granted *entry) {
 	if h == nil {
-		if h = &t.inlineHolder; h.transaction != nil {
-			h = table.holderPool.Get()
-		}
-		h.transaction, h.record, h.locks, h.summary, h.entries = t, record, table.getLocks(record), emptySummary, h.firstEntry[:0]
-		t.addHolder(h)
-		table.holderCount++
+		h = table.createHolder(t, record)
 	}
 	if granted.mode == modeExclusive {
 		// Only a read takes an exclusive lock without a value.
 		granted.mode |= modeShared
 	}
+	h.isImplied = false
+	table.addEntry(h, granted)
+	table.logGrant(t, record.Key, granted)
+}
+
+// createHolder returns a new holder of t on record. addEntry must follow.
+func (table *Table) createHolder(t *Transaction, record *Record) *holder {
+	h := &t.inlineHolder
+	if h.transaction != nil {
+		h = table.holderPool.Get()
+	}
+	h.transaction, h.record, h.locks, h.summary, h.entries = t, record, table.getLocks(record), emptySummary, h.firstEntry[:0]
+	t.addHolder(h)
+	table.holderCount++
+	return h
+}
+
+func (table *Table) addEntry(h *holder, granted *entry) {
 	h.appendEntry(granted)
-	if t.subtrees != nil {
-		t.subtrees.addGrant(granted.owner, record)
+	if subtrees := h.transaction.subtrees; subtrees != nil {
+		subtrees.addGrant(granted.owner, h.record)
 	}
 	table.refreshHolder(h)
-	table.logGrant(t, record.Key, granted)
 }
 
 // refreshHolder updates the record of h after a change of h or of its transaction.
@@ -112,6 +128,9 @@ func (table *Table) settleRecord(locks *recordLocks) {
 	}
 	if locks.totals.holders == 0 {
 		invariant.Check(locks.totals == totals{}, "the lock totals of a record without holders are zero")
+		if locks.record.isRange() {
+			table.ranges.removeRecord(locks.record)
+		}
 		locks.record.locks, locks.record = nil, nil
 		table.locksPool.Put(locks)
 	}

@@ -139,6 +139,7 @@ func (table *Table) Advance() {
 // Inspect ends the waits that have reached their deadline and asks about the holders of the others.
 func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 	table.expireClaims(now)
+	table.dropImpliedLocks()
 	for locks := range table.contended.Iterate() {
 		// The oldest waiter is the one that may preempt the most holders. Its delay counts from when it became
 		// the oldest, or else a long queue would preempt each holder as soon as that has left the queue.

@@ -164,6 +164,7 @@ func (l *Leader) requestRecord(key protocol.Key, mode readMode) *lock.Record {
 		if record.IsUnloaded {
 			l.loadValue(&record.Record, mode)
 		}
+		l.markIfIndexed(&record.Record)
 		l.stepBytes += len(record.Value.Bytes)
 		// An insertion reads the absent record and then writes it, which predicts no later use.
 		if record.Value.Kind != protocol.ValueAbsent {
@@ -176,6 +177,7 @@ func (l *Leader) requestRecord(key protocol.Key, mode readMode) *lock.Record {
 	}
 	reference := c.addRecord(key, hash)
 	record := &c.getRecord(reference).Record
+	l.markIfIndexed(record)
 	l.loadValue(record, mode)
 	if !record.IsUnloaded && record.Value.Kind == protocol.ValueAbsent {
 		c.beginProbation(reference, l.env.Clock.GetNow())
@@ -190,7 +192,9 @@ func (l *Leader) findOrAddUnloaded(key protocol.Key) *lock.Record {
 	if reference == 0 {
 		reference = c.addRecord(key, hash)
 	}
-	return &c.getRecord(reference).Record
+	record := &c.getRecord(reference).Record
+	l.markIfIndexed(record)
+	return record
 }
 
 // evictIfIdle evicts the record in a slot unless it has hits, or state that the store lacks.

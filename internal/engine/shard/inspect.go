@@ -148,6 +148,17 @@ func (l *Leader) FindCachedRecord(key protocol.Key) *lock.Record {
 	return nil
 }
 
+// FindLockedRecord returns the record of key if it is locked or in a locked range, or nil.
+func (l *Leader) FindLockedRecord(key protocol.Key) *lock.Record {
+	if l.table.IsInLockedRange(key) {
+		return l.findOrAddUnloaded(key)
+	}
+	if record := l.FindCachedRecord(key); record != nil && record.IsLocked() {
+		return record
+	}
+	return nil
+}
+
 // GetCachedRecord returns the record in the cache's slot index, which has no lock if the slot is free.
 // The result is nil past the last slot. A record keeps its slot while it is locked.
 func (l *Leader) GetCachedRecord(index int) *lock.Record {
@@ -165,9 +176,12 @@ func (l *Leader) DescribeRecord(record *lock.Record, limit int) inspection.Recor
 	l.promoteRecord(record)
 	holderCount, waiterCount, waiters := record.GetQueue(limit)
 	result := inspection.Record{Shard: l.replica.group, Key: record.CopyKey(), Value: record.Value, HolderCount: holderCount, WaiterCount: waiterCount}
-	for t, held := range record.IterateLocks() {
+	for t, held := range l.table.IterateLocks(record) {
 		if t.IsReleased() {
 			continue
+		}
+		if held.Mode == inspection.ModeRange && !t.HasLockOn(record) {
+			result.HolderCount++
 		}
 		if held.Holder = l.describeHolder(t.ID); !inspection.AppendBounded(&result.Locks, held, limit) {
 			break

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
-	"strings"
 	"time"
 
 	"github.com/RaduBerinde/btreemap"
@@ -12,8 +10,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
-// The cache and the write sets are hash tables. A leader also keeps their keys in order while scans of prefixes
-// arrive, so that such a scan visits only its range. A shard without scans pays nothing for that.
+// The cache and the write sets are hash tables. A leader also keeps their keys in order while range reads or scans of
+// prefixes arrive, so that each visits only its range. A shard without scans pays nothing for that.
 const (
 	// keyOrderIdleTimeout is how long the order outlives the last scan of a prefix.
 	keyOrderIdleTimeout = 30 * time.Second
@@ -30,21 +28,20 @@ type cacheOrder struct {
 	usedAt time.Duration
 }
 
-// cellOrder has the last cell of each key of a writeSet, up to an offset in one of its blocks.
-type cellOrder struct {
-	cells              *btreemap.BTreeMap[[]byte, cell]
-	blockIndex, offset int
-}
+// cellCursor is an offset in one of the blocks of a writeSet.
+type cellCursor struct{ blockIndex, offset int }
 
-func compareKeys(left, right protocol.Key) int {
-	return cmp.Or(cmp.Compare(left.Space, right.Space), strings.Compare(left.Name, right.Name))
+// cellOrder has the last cell of each key of a writeSet, up to a cursor.
+type cellOrder struct {
+	cells  *btreemap.BTreeMap[[]byte, cell]
+	cursor cellCursor
 }
 
 // requestKeyOrder starts or keeps the order, and reports whether it has every cached record.
 func (l *Leader) requestKeyOrder() (isComplete bool) {
 	c := &l.cache
 	if c.order == nil {
-		c.order = &cacheOrder{records: btreemap.New[protocol.Key, *lock.Record](treeDegree, compareKeys)}
+		c.order = &cacheOrder{records: btreemap.New[protocol.Key, *lock.Record](treeDegree, protocol.CompareKeys)}
 	}
 	c.order.usedAt = l.env.Clock.GetElapsed()
 	return c.extendOrder()
@@ -82,15 +79,21 @@ func (s *writeSet) extendOrder() (isComplete bool) {
 	if s.order == nil {
 		s.order = &cellOrder{cells: btreemap.New[[]byte, cell](treeDegree, bytes.Compare)}
 	}
-	order := s.order
+	return s.visitNextCells(&s.order.cursor, func(c cell) { s.order.cells.ReplaceOrInsert(c.getKey(), c[:c.getSize()]) })
+}
+
+// visitNextCells advances cursor by one step, and visits the cells that are not replaced.
+func (s *writeSet) visitNextCells(cursor *cellCursor, visit func(cell)) (isComplete bool) {
 	for range keysPerOrderStep {
 		switch {
-		case len(s.blocks) > 0 && order.offset < len(s.blocks[order.blockIndex]):
-			c := cell(s.blocks[order.blockIndex][order.offset:])
-			order.cells.ReplaceOrInsert(c.getKey(), c[:c.getSize()])
-			order.offset += c.getSize()
-		case order.blockIndex+1 < len(s.blocks):
-			order.blockIndex, order.offset = order.blockIndex+1, 0
+		case len(s.blocks) > 0 && cursor.offset < len(s.blocks[cursor.blockIndex]):
+			c := cell(s.blocks[cursor.blockIndex][cursor.offset:])
+			if c.getLength(1) != replacedLength {
+				visit(c)
+			}
+			cursor.offset += c.getSize()
+		case cursor.blockIndex+1 < len(s.blocks):
+			cursor.blockIndex, cursor.offset = cursor.blockIndex+1, 0
 		default:
 			return true
 		}

@@ -65,6 +65,7 @@ type Leader struct {
 
 	table        lock.Table
 	cache        cache
+	marks        recordMarks
 	loads        pendingLoads
 	versions     versionLog
 	transactions txmap.Map[*transaction]
@@ -132,6 +133,12 @@ func (l *Leader) reportFailure(err error) {
 	if storage.IsFatal(err) {
 		l.env.Fail(fmt.Errorf("shard %s: %w", l.getName(), err))
 	}
+}
+
+// reportReadFailure is reportFailure for a read of many records. It returns the error of that read.
+func (l *Leader) reportReadFailure(err error) *txerror.Error {
+	l.reportFailure(fmt.Errorf("read a range of records: %w", err))
+	return txerror.New(txerror.Unavailable, "shard %s cannot read its store: %v", l.getName(), err)
 }
 
 func (l *Leader) getName() string { return l.env.Topology.GetGroup(l.replica.group).Name }

@@ -244,8 +244,7 @@ func (p *Pin) openStore() *txerror.Error {
 	v, store := p.view, &p.view.leader.replica.store
 	checkpoint, err := store.checkpointed.NewIterator(getPrefixRange(v.prefix))
 	if err != nil {
-		v.leader.reportFailure(fmt.Errorf("open the snapshot at timestamp %d: %w", v.id.Timestamp, err))
-		return txerror.New(txerror.Unavailable, "shard %s cannot read its store: %v", v.leader.getName(), err)
+		return v.leader.reportReadFailure(err)
 	}
 	// A block is not reused while a view exists, so it stays readable after its checkpoint has ended.
 	isOrdered := p.isOrdered && store.extendOrders()
@@ -259,15 +258,10 @@ func (p *Pin) openStore() *txerror.Error {
 }
 
 func getPrefixRange(prefix protocol.Prefix) storage.KeyRange {
-	upper := []byte(prefix)
-	for len(upper) > 0 && upper[len(upper)-1] == 0xff {
-		upper = upper[:len(upper)-1]
+	if prefix == "" {
+		return storage.KeyRange{Upper: []byte{storage.DerivedKeyTag}}
 	}
-	if len(upper) == 0 {
-		return storage.KeyRange{Lower: []byte(prefix)}
-	}
-	upper[len(upper)-1]++
-	return storage.KeyRange{Lower: []byte(prefix), Upper: upper}
+	return getStoredRange(protocol.NewPrefixRange(decodeStoredKey([]byte(prefix))))
 }
 
 // Merge adds the result of the last Step to the overlay. It needs no mutex.

@@ -26,7 +26,7 @@ type unboundedRecords struct{ *memdisk.Store }
 
 func (r unboundedRecords) NewIterator(keyRange storage.KeyRange) (storage.Iterator, error) {
 	if keyRange.Upper == nil {
-		keyRange.Upper = []byte{0xff}
+		keyRange.Upper = []byte{0xff, 0xff}
 	}
 	return r.Store.NewIterator(keyRange)
 }

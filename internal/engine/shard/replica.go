@@ -198,7 +198,7 @@ func (s *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	}
 	putTimes(recordClosed, s.closed)
 	putTimes(recordCohort, s.cohortReleases)
-	return append(state, w.Data), s.store.beginCheckpoint()
+	return append(state, w.Data), s.env.Indexes.ExtendCheckpoint(s.store.beginCheckpoint(), s.store.checkpointed)
 }
 
 // EndCheckpoint implements consensus.Machine.

@@ -100,6 +100,8 @@ func (o *origin) planSlots(call *protocol.Call, earlier []uint16) (plan []planne
 		switch {
 		case planned.kind == lock.SlotNone, planned.kind == lock.SlotRead && access.Operation.IsRequired:
 			return nil, false
+		case planned.kind.IsMutation() && l.table.IsInLockedRange(access.Operation.Key):
+			return nil, false
 		case call.Flags&protocol.CallSequence == 0 || !r.HasMore():
 			return l.direct.plan[:count], hasWrites
 		case r.Data[0] != protocol.FallbackMarker:

@@ -32,8 +32,10 @@ type recordStore struct {
 	// leader's cache of recently written records that the collector need not scan.
 	flushed      []writeSet
 	flushedBytes int
-	gate         restoreGate
-	timers       timerBound
+	// checkpointCount changes whenever a write set leaves dirty and flushing.
+	checkpointCount uint64
+	gate            restoreGate
+	timers          timerBound
 }
 
 func appendStoredKey(buffer []byte, key protocol.Key) []byte {
@@ -139,6 +141,8 @@ func (s *recordStore) beginCheckpoint() iter.Seq[storage.Write] {
 // endCheckpoint keeps at most maxBytes of flushed write sets. With isUnaliased it may reuse the memory of the others.
 func (s *recordStore) endCheckpoint(maxBytes int, isUnaliased bool) {
 	s.flushing.order, s.flushing.spareBlocks = nil, nil
+	s.flushing.terms = nil
+	s.checkpointCount++
 	if s.flushing.byteCount > 0 {
 		s.flushed, s.flushedBytes = slices.Insert(s.flushed, 0, s.flushing), s.flushedBytes+s.flushing.getMemoryBytes()
 	}

@@ -56,6 +56,8 @@ type writeSet struct {
 	spareBlocks [][]byte
 	// order is nil unless a leader has called extendOrder.
 	order *cellOrder
+	// terms is nil unless a leader has called extendTerms.
+	terms *cellTerms
 }
 
 // write is a key and its value, which is empty for a deletion.
@@ -98,7 +100,7 @@ func (s *writeSet) putAll(writes []write) {
 func (s *writeSet) putWrite(w *write) {
 	if reference := s.findReference(w.key, w.hash); reference != 0 {
 		existing := s.getCell(reference)
-		if len(w.value) <= existing.getLength(2) {
+		if len(w.value) <= existing.getLength(2) && s.mayOverwriteCell(w.key) {
 			existing.setValue(w.value)
 			return
 		}

@@ -5,14 +5,27 @@
 package keyspace
 
 import (
+	"strings"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// LocateShard returns the shard that owns name at site. An empty site selects the global partitions.
-func LocateShard(layout *topology.Topology, site, name string) (ident.GroupID, error) {
+// MaxAffinityBytes is the maximum length of an affinity.
+const MaxAffinityBytes = 512
+
+// LocateShard returns the shard that owns name at site. An empty site selects the global partitions. An affinity
+// that is not empty is hashed in place of name.
+func LocateShard(layout *topology.Topology, site, affinity, name string) (ident.GroupID, error) {
+	if affinity != "" {
+		if len(affinity) > MaxAffinityBytes || strings.Contains(affinity, protocol.AffinitySeparator) {
+			return 0, txerror.New(txerror.InvalidArgument, "affinity %.64q has %d bytes; it must have at most %d, and no zero byte",
+				affinity, len(affinity), MaxAffinityBytes)
+		}
+		name = affinity
+	}
 	shard := layout.LocateKey(site, name)
 	if shard == 0 {
 		return 0, txerror.New(txerror.InvalidArgument, "site %.64q is unknown", site)
@@ -20,31 +33,45 @@ func LocateShard(layout *topology.Topology, site, name string) (ident.GroupID, e
 	return shard, nil
 }
 
-// LocateCall is LocateShard for the target of a call. An empty site and name give shard 0, which
+// LocateShards returns the shards that may own a record with the given site and affinity.
+func LocateShards(layout *topology.Topology, site, affinity string) ([]ident.GroupID, error) {
+	shard, err := LocateShard(layout, site, affinity, "")
+	switch {
+	case err != nil:
+		return nil, err
+	case affinity != "":
+		return []ident.GroupID{shard}, nil
+	default:
+		return layout.GetShards(site), nil
+	}
+}
+
+// LocateCall is LocateShard for the target of a call. An empty site, affinity and name give shard 0, which
 // stands for the caller's own location.
-func LocateCall(layout *topology.Topology, site, name string) (ident.GroupID, error) {
-	if site == "" && name == "" {
+func LocateCall(layout *topology.Topology, site, affinity, name string) (ident.GroupID, error) {
+	if site == "" && name == "" && affinity == "" {
 		return 0, nil
 	}
-	return LocateShard(layout, site, name)
+	return LocateShard(layout, site, affinity, name)
 }
 
 // LocateRecord validates a record's key and returns its shard and its key within that shard.
-func LocateRecord(layout *topology.Topology, site, name string) (ident.GroupID, protocol.Key, error) {
+func LocateRecord(layout *topology.Topology, site, affinity, name string) (ident.GroupID, protocol.Key, error) {
 	if err := CheckName("key name", name); err != nil {
 		return 0, protocol.Key{}, err
 	}
-	key := protocol.Key{Space: protocol.SpaceSite, Name: name}
-	if site == "" {
-		key.Space = protocol.SpaceGlobal
+	key := protocol.NewApplicationKey(site, affinity, name)
+	if len(key.Name) > protocol.MaxKeyBytes {
+		return 0, protocol.Key{}, txerror.New(txerror.InvalidArgument, "key name %.64q and its affinity have %d bytes, above the limit %d",
+			name, len(affinity)+len(name), protocol.MaxKeyBytes-len(protocol.AffinitySeparator))
 	}
-	shard, err := LocateShard(layout, site, name)
+	shard, err := LocateShard(layout, site, affinity, name)
 	return shard, key, err
 }
 
 // GetSite returns the site of key at shard, which is empty for a global record.
 func GetSite(layout *topology.Topology, shard ident.GroupID, key protocol.Key) string {
-	if group := layout.GetGroup(shard); group != nil && key.Space == protocol.SpaceSite {
+	if group := layout.GetGroup(shard); group != nil && key.Space.BelongsToSite() {
 		return layout.Sites[group.Site].Name
 	}
 	return ""
@@ -52,7 +79,8 @@ func GetSite(layout *topology.Topology, shard ident.GroupID, key protocol.Key) s
 
 // CheckPlacement returns an error unless LocateRecord can return shard and key.
 func CheckPlacement(layout *topology.Topology, shard ident.GroupID, key protocol.Key) error {
-	expectedShard, expectedKey, err := LocateRecord(layout, GetSite(layout, shard, key), key.Name)
+	affinity, name := key.SplitName()
+	expectedShard, expectedKey, err := LocateRecord(layout, GetSite(layout, shard, key), affinity, name)
 	if err == nil && (shard != expectedShard || key != expectedKey) {
 		return txerror.New(txerror.InvalidArgument, "key %.64q in space %d is not an application record of shard %d", key.Name, key.Space, shard)
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
+	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
@@ -14,6 +15,9 @@ import (
 
 func (s *Service) authorizeProcedure(caller *auth.Caller, request *protocol.Request) error {
 	name := request.Procedure
+	if name == query.ProcedureName {
+		return s.authorizeQuery(caller, request)
+	}
 	if strings.HasPrefix(name, protocol.OperatorPrefix) {
 		return caller.CheckRight(auth.RightOperator)
 	}

@@ -22,7 +22,8 @@ type recordRequest interface {
 
 // executeAccess is executeOnHandle for an operation on the record that message names.
 func executeAccess[Message any](ctx context.Context, s *Service, message recordRequest, operation protocol.Operation, convert func(protocol.Response) *Message) (*connect.Response[Message], error) {
-	shard, key, err := keyspace.LocateRecord(s.node.Live.GetTopology(), message.GetKey().GetSite(), message.GetKey().GetName())
+	named := message.GetKey()
+	shard, key, err := keyspace.LocateRecord(s.node.Live.GetTopology(), named.GetSite(), named.GetAffinity(), named.GetName())
 	if err != nil {
 		return nil, connecterror.Encode(err)
 	}
@@ -39,15 +40,20 @@ func (s *Service) Get(ctx context.Context, call *connect.Request[rpc.GetRequest]
 		operation.Kind = protocol.OperationGetForUpdate
 	}
 	return executeAccess(ctx, s, call.Msg, operation, func(response protocol.Response) *rpc.GetResponse {
-		switch value := response.Value; value.Kind {
-		case protocol.ValueBytes:
-			return &rpc.GetResponse{Value: &rpc.Value{Kind: &rpc.Value_Data{Data: value.Bytes}}}
-		case protocol.ValueCounter:
-			return &rpc.GetResponse{Value: &rpc.Value{Kind: &rpc.Value_Counter{Counter: value.Counter}}}
-		default:
-			return &rpc.GetResponse{}
-		}
+		return &rpc.GetResponse{Value: encodeValue(response.Value)}
 	})
+}
+
+// encodeValue returns nil for an absent record.
+func encodeValue(value protocol.Value) *rpc.Value {
+	switch value.Kind {
+	case protocol.ValueBytes:
+		return &rpc.Value{Kind: &rpc.Value_Data{Data: value.Bytes}}
+	case protocol.ValueCounter:
+		return &rpc.Value{Kind: &rpc.Value_Counter{Counter: value.Counter}}
+	default:
+		return nil
+	}
 }
 
 // Put implements rpc.TransactionServiceHandler.

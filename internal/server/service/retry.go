@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
+	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -15,7 +16,9 @@ func isRepeatable(request *protocol.Request) bool {
 		return request.Procedure == idempotency.RunProcedure
 	case protocol.RequestAccess:
 		return request.Operation.Kind != protocol.OperationAdd
-	case protocol.RequestCall, protocol.RequestBeginChild, protocol.RequestEmit:
+	case protocol.RequestCall:
+		return request.Procedure == query.ProcedureName
+	case protocol.RequestBeginChild, protocol.RequestEmit:
 		return false
 	default:
 		return true

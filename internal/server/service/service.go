@@ -95,7 +95,8 @@ func (s *Service) admitRequest(caller *auth.Caller, request *protocol.Request) e
 	case protocol.RequestRun, protocol.RequestRunSnapshot, protocol.RequestCall:
 		return s.authorizeProcedure(caller, request)
 	case protocol.RequestAccess:
-		if err := s.authorizeRecord(caller, request.Operation.Key.Name); err != nil {
+		_, name := request.Operation.Key.SplitName()
+		if err := s.authorizeRecord(caller, name); err != nil {
 			return err
 		}
 		return keyspace.CheckPlacement(s.node.Live.GetTopology(), request.Shard, request.Operation.Key)

@@ -87,6 +87,12 @@ func executeOnHandle[Message any](ctx context.Context, s *Service, handle string
 
 func convertMilliseconds(count uint32) time.Duration { return time.Duration(count) * time.Millisecond }
 
+// setSnapshot makes request a snapshot with the given bounds, which may be nil.
+func setSnapshot(request *protocol.Request, snapshot *rpc.Snapshot) {
+	request.Kind = protocol.RequestRunSnapshot
+	request.MinTimestamp, request.MaxStaleness = clock.Timestamp(snapshot.GetMinTimestamp()), convertMilliseconds(snapshot.GetMaxStalenessMs())
+}
+
 // DescribeCluster implements rpc.TransactionServiceHandler.
 func (s *Service) DescribeCluster(context.Context, *connect.Request[rpc.DescribeClusterRequest]) (*connect.Response[rpc.DescribeClusterResponse], error) {
 	return connect.NewResponse(s.getDescription()), nil
@@ -97,9 +103,8 @@ func (s *Service) Run(ctx context.Context, call *connect.Request[rpc.RunRequest]
 	message := call.Msg
 	request := protocol.Request{Kind: protocol.RequestRun, Procedure: message.Procedure, Arguments: message.Arguments,
 		Timeout: convertMilliseconds(message.TimeoutMs), Age: clock.Timestamp(message.Age)}
-	if snapshot := message.Snapshot; snapshot != nil {
-		request.Kind = protocol.RequestRunSnapshot
-		request.MinTimestamp, request.MaxStaleness = clock.Timestamp(snapshot.MinTimestamp), convertMilliseconds(snapshot.MaxStalenessMs)
+	if message.Snapshot != nil {
+		setSnapshot(&request, message.Snapshot)
 	}
 	if message.IdempotencyKey != "" {
 		if err := idempotency.WrapRequest(&request, message.IdempotencyKey); err != nil {
@@ -130,7 +135,7 @@ func (s *Service) BeginChild(ctx context.Context, call *connect.Request[rpc.Begi
 // Call implements rpc.TransactionServiceHandler.
 func (s *Service) Call(ctx context.Context, call *connect.Request[rpc.CallRequest]) (*connect.Response[rpc.CallResponse], error) {
 	message := call.Msg
-	shard, err := keyspace.LocateCall(s.node.Live.GetTopology(), message.At.GetSite(), message.At.GetName())
+	shard, err := keyspace.LocateCall(s.node.Live.GetTopology(), message.At.GetSite(), message.At.GetAffinity(), message.At.GetName())
 	if err != nil {
 		return nil, connecterror.Encode(err)
 	}

@@ -35,6 +35,7 @@ type Config struct {
 	OnTopology func(node ident.NodeID, adopted *topology.Topology)
 	Settings   protocol.Settings
 	Procedures map[string]activity.Procedure
+	Indexes    []protocol.IndexDefinition
 	// GetRoundTrip returns the round trip between two sites, given their indexes.
 	GetRoundTrip func(from, to int) time.Duration
 	// DiskLatency is the maximum duration of a log sync. A store batch takes up to 20 times as long.

@@ -108,7 +108,7 @@ func (n *Node) Start() {
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: p.listSchedulers(),
 		Instance: n.disk.GetInstance(), SaveInstance: n.disk.SaveInstance, GetQueuedBytes: p.getUnwrittenBytes,
 		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
-		Procedures:  c.config.Procedures, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
+		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 	}
 	for index := range config.Seed {
 		config.Seed[index] = byte(c.random.Uint32())

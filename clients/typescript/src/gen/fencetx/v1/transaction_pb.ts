@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file fencetx/v1/transaction.proto.
  */
 export const file_fencetx_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIiEKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUibQoKUHV0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSIAoFdmFsdWUYAyABKAsyES5mZW5jZXR4LnYxLlZhbHVlEg8KB25vX3dhaXQYBCABKAgiDQoLUHV0UmVzcG9uc2UiTgoNRGVsZXRlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDwoHbm9fd2FpdBgDIAEoCCIQCg5EZWxldGVSZXNwb25zZSKLAQoKQWRkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDQoFZGVsdGEYAyABKAMSDQoFZmxvb3IYBCABKAMSFAoHY2VpbGluZxgFIAEoA0gAiAEBEg8KB25vX3dhaXQYBiABKAhCCgoIX2NlaWxpbmciDQoLQWRkUmVzcG9uc2UiigEKC0NhbGxSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIbCgJhdBgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhEKCXByb2NlZHVyZRgDIAEoCRIRCglhcmd1bWVudHMYBCABKAwSEgoKdGltZW91dF9tcxgFIAEoDRIUCgxsb25nX3J1bm5pbmcYBiABKAgiHgoMQ2FsbFJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDCIfCg1Db21taXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSIjCg5Db21taXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiHgoMQWJvcnRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSI1Cg1BYm9ydFJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUiIwoRR2V0T3V0Y29tZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIk0KEkdldE91dGNvbWVSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEhEKCXRpbWVzdGFtcBgCIAEoAyIfCgxSZW5ld1JlcXVlc3QSDwoHaGFuZGxlcxgBIAMoCSJSCg1SZW5ld1Jlc3BvbnNlEiwKCGZhaWx1cmVzGAEgAygLMhouZmVuY2V0eC52MS5SZW5ld2FsRmFpbHVyZRITCgtkZWFkbGluZV9tcxgCIAEoDSJoCg5SZW5ld2FsRmFpbHVyZRIOCgZoYW5kbGUYASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZRIgCgVjYXVzZRgDIAEoCzIRLmZlbmNldHgudjEuRXJyb3IiMgoFRXZlbnQSDQoFdG9waWMYASABKAkSCwoDa2V5GAIgASgJEg0KBXZhbHVlGAMgASgMIj8KC0VtaXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIgCgVldmVudBgCIAEoCzIRLmZlbmNldHgudjEuRXZlbnQiDgoMRW1pdFJlc3BvbnNlIpYBCg9SZWFkRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEQoJcGFydGl0aW9uGAQgASgNEhcKD3BhcnRpdGlvbl9jb3VudBgFIAEoDRIXCg9hZnRlcl90aW1lc3RhbXAYBiABKAMSDgoGdG9waWNzGAcgAygJIlkKEFJlYWRGZWVkUmVzcG9uc2USIwoHY2hhbmdlcxgBIAMoCzISLmZlbmNldHgudjEuQ2hhbmdlEg4KBmN1cnNvchgCIAEoCRIQCghoYXNfbW9yZRgDIAEoCCJoCgZDaGFuZ2USEQoJdGltZXN0YW1wGAEgASgDEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiEKBmV2ZW50cxgDIAMoCzIRLmZlbmNldHgudjEuRXZlbnQqdQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEwoPT1VUQ09NRV9VTktOT1dOEAESEAoMT1VUQ09NRV9PUEVOEAISFQoRT1VUQ09NRV9DT01NSVRURUQQAxITCg9PVVRDT01FX0FCT1JURUQQBDLjBwoSVHJhbnNhY3Rpb25TZXJ2aWNlEloKD0Rlc2NyaWJlQ2x1c3RlchIiLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVxdWVzdBojLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USNgoDUnVuEhYuZmVuY2V0eC52MS5SdW5SZXF1ZXN0GhcuZmVuY2V0eC52MS5SdW5SZXNwb25zZRI8CgVCZWdpbhIYLmZlbmNldHgudjEuQmVnaW5SZXF1ZXN0GhkuZmVuY2V0eC52MS5CZWdpblJlc3BvbnNlEksKCkJlZ2luQ2hpbGQSHS5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXF1ZXN0Gh4uZmVuY2V0eC52MS5CZWdpbkNoaWxkUmVzcG9uc2USNgoDR2V0EhYuZmVuY2V0eC52MS5HZXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5HZXRSZXNwb25zZRI2CgNQdXQSFi5mZW5jZXR4LnYxLlB1dFJlcXVlc3QaFy5mZW5jZXR4LnYxLlB1dFJlc3BvbnNlEj8KBkRlbGV0ZRIZLmZlbmNldHgudjEuRGVsZXRlUmVxdWVzdBoaLmZlbmNldHgudjEuRGVsZXRlUmVzcG9uc2USNgoDQWRkEhYuZmVuY2V0eC52MS5BZGRSZXF1ZXN0GhcuZmVuY2V0eC52MS5BZGRSZXNwb25zZRI5CgRDYWxsEhcuZmVuY2V0eC52MS5DYWxsUmVxdWVzdBoYLmZlbmNldHgudjEuQ2FsbFJlc3BvbnNlEj8KBkNvbW1pdBIZLmZlbmNldHgudjEuQ29tbWl0UmVxdWVzdBoaLmZlbmNldHgudjEuQ29tbWl0UmVzcG9uc2USPAoFQWJvcnQSGC5mZW5jZXR4LnYxLkFib3J0UmVxdWVzdBoZLmZlbmNldHgudjEuQWJvcnRSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlc3BvbnNlEjwKBVJlbmV3EhguZmVuY2V0eC52MS5SZW5ld1JlcXVlc3QaGS5mZW5jZXR4LnYxLlJlbmV3UmVzcG9uc2USOQoERW1pdBIXLmZlbmNldHgudjEuRW1pdFJlcXVlc3QaGC5mZW5jZXR4LnYxLkVtaXRSZXNwb25zZRJFCghSZWFkRmVlZBIbLmZlbmNldHgudjEuUmVhZEZlZWRSZXF1ZXN0GhwuZmVuY2V0eC52MS5SZWFkRmVlZFJlc3BvbnNlQjJaMGdpdGh1Yi5jb20vZ2FsbG93YXktZnJlaWdodC9mZW5jZXR4L2ludGVybmFsL3JwY2IGcHJvdG8z", [file_fencetx_v1_error, file_google_protobuf_timestamp]);
+  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUiSAoGUmVjb3JkEhwKA2tleRgBIAEoCzIPLmZlbmNldHgudjEuS2V5EiAKBXZhbHVlGAIgASgLMhEuZmVuY2V0eC52MS5WYWx1ZSLGAQoQUmVhZFJhbmdlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSDAoEc2l0ZRgCIAEoCRIQCghhZmZpbml0eRgDIAEoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEg0KBWxpbWl0GAcgASgNEg4KBmN1cnNvchgIIAEoCRIPCgdub193YWl0GAkgASgIEiYKCHNuYXBzaG90GAogASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkUmFuZ2VSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyKEAQoQUmVhZEluZGV4UmVxdWVzdBINCgVpbmRleBgBIAEoCRIMCgRzaXRlGAIgASgJEgwKBHRlcm0YAyABKAwSDQoFbGltaXQYBCABKA0SDgoGY3Vyc29yGAUgASgJEiYKCHNuYXBzaG90GAYgASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkSW5kZXhSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyJtCgpQdXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgDIAEoCzIRLmZlbmNldHgudjEuVmFsdWUSDwoHbm9fd2FpdBgEIAEoCCINCgtQdXRSZXNwb25zZSJOCg1EZWxldGVSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIPCgdub193YWl0GAMgASgIIhAKDkRlbGV0ZVJlc3BvbnNlIosBCgpBZGRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRINCgVkZWx0YRgDIAEoAxINCgVmbG9vchgEIAEoAxIUCgdjZWlsaW5nGAUgASgDSACIAQESDwoHbm9fd2FpdBgGIAEoCEIKCghfY2VpbGluZyINCgtBZGRSZXNwb25zZSKKAQoLQ2FsbFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhsKAmF0GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAMgASgJEhEKCWFyZ3VtZW50cxgEIAEoDBISCgp0aW1lb3V0X21zGAUgASgNEhQKDGxvbmdfcnVubmluZxgGIAEoCCIeCgxDYWxsUmVzcG9uc2USDgoGcmVzdWx0GAEgASgMIh8KDUNvbW1pdFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIiMKDkNvbW1pdFJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAyIeCgxBYm9ydFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIjUKDUFib3J0UmVzcG9uc2USJAoHb3V0Y29tZRgBIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZSIjChFHZXRPdXRjb21lUmVxdWVzdBIOCgZoYW5kbGUYASABKAkiTQoSR2V0T3V0Y29tZVJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUSEQoJdGltZXN0YW1wGAIgASgDIh8KDFJlbmV3UmVxdWVzdBIPCgdoYW5kbGVzGAEgAygJIlIKDVJlbmV3UmVzcG9uc2USLAoIZmFpbHVyZXMYASADKAsyGi5mZW5jZXR4LnYxLlJlbmV3YWxGYWlsdXJlEhMKC2RlYWRsaW5lX21zGAIgASgNImgKDlJlbmV3YWxGYWlsdXJlEg4KBmhhbmRsZRgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEiAKBWNhdXNlGAMgASgLMhEuZmVuY2V0eC52MS5FcnJvciIyCgVFdmVudBINCgV0b3BpYxgBIAEoCRILCgNrZXkYAiABKAkSDQoFdmFsdWUYAyABKAwiPwoLRW1pdFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEiAKBWV2ZW50GAIgASgLMhEuZmVuY2V0eC52MS5FdmVudCIOCgxFbWl0UmVzcG9uc2UilgEKD1JlYWRGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDwoHd2FpdF9tcxgDIAEoDRIRCglwYXJ0aXRpb24YBCABKA0SFwoPcGFydGl0aW9uX2NvdW50GAUgASgNEhcKD2FmdGVyX3RpbWVzdGFtcBgGIAEoAxIOCgZ0b3BpY3MYByADKAkiWQoQUmVhZEZlZWRSZXNwb25zZRIjCgdjaGFuZ2VzGAEgAygLMhIuZmVuY2V0eC52MS5DaGFuZ2USDgoGY3Vyc29yGAIgASgJEhAKCGhhc19tb3JlGAMgASgIImgKBkNoYW5nZRIRCgl0aW1lc3RhbXAYASABKAMSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASIQoGZXZlbnRzGAMgAygLMhEuZmVuY2V0eC52MS5FdmVudCp1CgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABITCg9PVVRDT01FX1VOS05PV04QARIQCgxPVVRDT01FX09QRU4QAhIVChFPVVRDT01FX0NPTU1JVFRFRBADEhMKD09VVENPTUVfQUJPUlRFRBAEMvcIChJUcmFuc2FjdGlvblNlcnZpY2USWgoPRGVzY3JpYmVDbHVzdGVyEiIuZmVuY2V0eC52MS5EZXNjcmliZUNsdXN0ZXJSZXF1ZXN0GiMuZmVuY2V0eC52MS5EZXNjcmliZUNsdXN0ZXJSZXNwb25zZRI2CgNSdW4SFi5mZW5jZXR4LnYxLlJ1blJlcXVlc3QaFy5mZW5jZXR4LnYxLlJ1blJlc3BvbnNlEjwKBUJlZ2luEhguZmVuY2V0eC52MS5CZWdpblJlcXVlc3QaGS5mZW5jZXR4LnYxLkJlZ2luUmVzcG9uc2USSwoKQmVnaW5DaGlsZBIdLmZlbmNldHgudjEuQmVnaW5DaGlsZFJlcXVlc3QaHi5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXNwb25zZRI2CgNHZXQSFi5mZW5jZXR4LnYxLkdldFJlcXVlc3QaFy5mZW5jZXR4LnYxLkdldFJlc3BvbnNlEkgKCVJlYWRSYW5nZRIcLmZlbmNldHgudjEuUmVhZFJhbmdlUmVxdWVzdBodLmZlbmNldHgudjEuUmVhZFJhbmdlUmVzcG9uc2USSAoJUmVhZEluZGV4EhwuZmVuY2V0eC52MS5SZWFkSW5kZXhSZXF1ZXN0Gh0uZmVuY2V0eC52MS5SZWFkSW5kZXhSZXNwb25zZRI2CgNQdXQSFi5mZW5jZXR4LnYxLlB1dFJlcXVlc3QaFy5mZW5jZXR4LnYxLlB1dFJlc3BvbnNlEj8KBkRlbGV0ZRIZLmZlbmNldHgudjEuRGVsZXRlUmVxdWVzdBoaLmZlbmNldHgudjEuRGVsZXRlUmVzcG9uc2USNgoDQWRkEhYuZmVuY2V0eC52MS5BZGRSZXF1ZXN0GhcuZmVuY2V0eC52MS5BZGRSZXNwb25zZRI5CgRDYWxsEhcuZmVuY2V0eC52MS5DYWxsUmVxdWVzdBoYLmZlbmNldHgudjEuQ2FsbFJlc3BvbnNlEj8KBkNvbW1pdBIZLmZlbmNldHgudjEuQ29tbWl0UmVxdWVzdBoaLmZlbmNldHgudjEuQ29tbWl0UmVzcG9uc2USPAoFQWJvcnQSGC5mZW5jZXR4LnYxLkFib3J0UmVxdWVzdBoZLmZlbmNldHgudjEuQWJvcnRSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlc3BvbnNlEjwKBVJlbmV3EhguZmVuY2V0eC52MS5SZW5ld1JlcXVlc3QaGS5mZW5jZXR4LnYxLlJlbmV3UmVzcG9uc2USOQoERW1pdBIXLmZlbmNldHgudjEuRW1pdFJlcXVlc3QaGC5mZW5jZXR4LnYxLkVtaXRSZXNwb25zZRJFCghSZWFkRmVlZBIbLmZlbmNldHgudjEuUmVhZEZlZWRSZXF1ZXN0GhwuZmVuY2V0eC52MS5SZWFkRmVlZFJlc3BvbnNlQjJaMGdpdGh1Yi5jb20vZ2FsbG93YXktZnJlaWdodC9mZW5jZXR4L2ludGVybmFsL3JwY2IGcHJvdG8z", [file_fencetx_v1_error, file_google_protobuf_timestamp]);
 
 /**
  * Key names a record.
@@ -33,6 +33,13 @@ export type Key = Message<"fencetx.v1.Key"> & {
    * @generated from field: string name = 2;
    */
   name: string;
+
+  /**
+   * The records of a site that share an affinity are on one shard. It is part of the record's identity.
+   *
+   * @generated from field: string affinity = 3;
+   */
+  affinity: string;
 };
 
 /**
@@ -450,6 +457,214 @@ export const GetResponseSchema: GenMessage<GetResponse> = /*@__PURE__*/
   messageDesc(file_fencetx_v1_transaction, 14);
 
 /**
+ * Record is a key with its value.
+ *
+ * @generated from message fencetx.v1.Record
+ */
+export type Record = Message<"fencetx.v1.Record"> & {
+  /**
+   * @generated from field: fencetx.v1.Key key = 1;
+   */
+  key?: Key;
+
+  /**
+   * @generated from field: fencetx.v1.Value value = 2;
+   */
+  value?: Value;
+};
+
+/**
+ * Describes the message fencetx.v1.Record.
+ * Use `create(RecordSchema)` to create a new message.
+ */
+export const RecordSchema: GenMessage<Record> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 15);
+
+/**
+ * @generated from message fencetx.v1.ReadRangeRequest
+ */
+export type ReadRangeRequest = Message<"fencetx.v1.ReadRangeRequest"> & {
+  /**
+   * Without a handle, the request reads a snapshot of its own.
+   *
+   * @generated from field: string handle = 1;
+   */
+  handle: string;
+
+  /**
+   * The site and the affinity of the records. Either may be empty.
+   *
+   * @generated from field: string site = 2;
+   */
+  site: string;
+
+  /**
+   * @generated from field: string affinity = 3;
+   */
+  affinity: string;
+
+  /**
+   * The names start with prefix, are at least start, and are below end unless that is empty.
+   *
+   * @generated from field: string prefix = 4;
+   */
+  prefix: string;
+
+  /**
+   * @generated from field: string start = 5;
+   */
+  start: string;
+
+  /**
+   * @generated from field: string end = 6;
+   */
+  end: string;
+
+  /**
+   * Bounds the records of the page. The default is 100, and the maximum 10,000.
+   *
+   * @generated from field: uint32 limit = 7;
+   */
+  limit: number;
+
+  /**
+   * The cursor of the previous page of the same range.
+   *
+   * @generated from field: string cursor = 8;
+   */
+  cursor: string;
+
+  /**
+   * @generated from field: bool no_wait = 9;
+   */
+  noWait: boolean;
+
+  /**
+   * @generated from field: fencetx.v1.Snapshot snapshot = 10;
+   */
+  snapshot?: Snapshot;
+};
+
+/**
+ * Describes the message fencetx.v1.ReadRangeRequest.
+ * Use `create(ReadRangeRequestSchema)` to create a new message.
+ */
+export const ReadRangeRequestSchema: GenMessage<ReadRangeRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 16);
+
+/**
+ * @generated from message fencetx.v1.ReadRangeResponse
+ */
+export type ReadRangeResponse = Message<"fencetx.v1.ReadRangeResponse"> & {
+  /**
+   * In the byte order of their names. Any page may have fewer than the limit, or none.
+   *
+   * @generated from field: repeated fencetx.v1.Record records = 1;
+   */
+  records: Record[];
+
+  /**
+   * Empty after the last page.
+   *
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+
+  /**
+   * The timestamp of the snapshot, or 0 with a handle.
+   *
+   * @generated from field: int64 timestamp = 3;
+   */
+  timestamp: bigint;
+};
+
+/**
+ * Describes the message fencetx.v1.ReadRangeResponse.
+ * Use `create(ReadRangeResponseSchema)` to create a new message.
+ */
+export const ReadRangeResponseSchema: GenMessage<ReadRangeResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 17);
+
+/**
+ * @generated from message fencetx.v1.ReadIndexRequest
+ */
+export type ReadIndexRequest = Message<"fencetx.v1.ReadIndexRequest"> & {
+  /**
+   * @generated from field: string index = 1;
+   */
+  index: string;
+
+  /**
+   * The site that owns the records. Without one, they are the global records.
+   *
+   * @generated from field: string site = 2;
+   */
+  site: string;
+
+  /**
+   * @generated from field: bytes term = 3;
+   */
+  term: Uint8Array;
+
+  /**
+   * Bounds the records of the page. The default is 100, and the maximum 10,000.
+   *
+   * @generated from field: uint32 limit = 4;
+   */
+  limit: number;
+
+  /**
+   * The cursor of the previous page of the same term.
+   *
+   * @generated from field: string cursor = 5;
+   */
+  cursor: string;
+
+  /**
+   * @generated from field: fencetx.v1.Snapshot snapshot = 6;
+   */
+  snapshot?: Snapshot;
+};
+
+/**
+ * Describes the message fencetx.v1.ReadIndexRequest.
+ * Use `create(ReadIndexRequestSchema)` to create a new message.
+ */
+export const ReadIndexRequestSchema: GenMessage<ReadIndexRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 18);
+
+/**
+ * @generated from message fencetx.v1.ReadIndexResponse
+ */
+export type ReadIndexResponse = Message<"fencetx.v1.ReadIndexResponse"> & {
+  /**
+   * In the order of a hash of their names. Any page may have fewer than the limit, or none.
+   *
+   * @generated from field: repeated fencetx.v1.Record records = 1;
+   */
+  records: Record[];
+
+  /**
+   * Empty after the last page.
+   *
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+
+  /**
+   * @generated from field: int64 timestamp = 3;
+   */
+  timestamp: bigint;
+};
+
+/**
+ * Describes the message fencetx.v1.ReadIndexResponse.
+ * Use `create(ReadIndexResponseSchema)` to create a new message.
+ */
+export const ReadIndexResponseSchema: GenMessage<ReadIndexResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 19);
+
+/**
  * @generated from message fencetx.v1.PutRequest
  */
 export type PutRequest = Message<"fencetx.v1.PutRequest"> & {
@@ -479,7 +694,7 @@ export type PutRequest = Message<"fencetx.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 15);
+  messageDesc(file_fencetx_v1_transaction, 20);
 
 /**
  * @generated from message fencetx.v1.PutResponse
@@ -492,7 +707,7 @@ export type PutResponse = Message<"fencetx.v1.PutResponse"> & {
  * Use `create(PutResponseSchema)` to create a new message.
  */
 export const PutResponseSchema: GenMessage<PutResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 16);
+  messageDesc(file_fencetx_v1_transaction, 21);
 
 /**
  * @generated from message fencetx.v1.DeleteRequest
@@ -519,7 +734,7 @@ export type DeleteRequest = Message<"fencetx.v1.DeleteRequest"> & {
  * Use `create(DeleteRequestSchema)` to create a new message.
  */
 export const DeleteRequestSchema: GenMessage<DeleteRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 17);
+  messageDesc(file_fencetx_v1_transaction, 22);
 
 /**
  * @generated from message fencetx.v1.DeleteResponse
@@ -532,7 +747,7 @@ export type DeleteResponse = Message<"fencetx.v1.DeleteResponse"> & {
  * Use `create(DeleteResponseSchema)` to create a new message.
  */
 export const DeleteResponseSchema: GenMessage<DeleteResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 18);
+  messageDesc(file_fencetx_v1_transaction, 23);
 
 /**
  * @generated from message fencetx.v1.AddRequest
@@ -578,7 +793,7 @@ export type AddRequest = Message<"fencetx.v1.AddRequest"> & {
  * Use `create(AddRequestSchema)` to create a new message.
  */
 export const AddRequestSchema: GenMessage<AddRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 19);
+  messageDesc(file_fencetx_v1_transaction, 24);
 
 /**
  * @generated from message fencetx.v1.AddResponse
@@ -591,7 +806,7 @@ export type AddResponse = Message<"fencetx.v1.AddResponse"> & {
  * Use `create(AddResponseSchema)` to create a new message.
  */
 export const AddResponseSchema: GenMessage<AddResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 20);
+  messageDesc(file_fencetx_v1_transaction, 25);
 
 /**
  * @generated from message fencetx.v1.CallRequest
@@ -639,7 +854,7 @@ export type CallRequest = Message<"fencetx.v1.CallRequest"> & {
  * Use `create(CallRequestSchema)` to create a new message.
  */
 export const CallRequestSchema: GenMessage<CallRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 21);
+  messageDesc(file_fencetx_v1_transaction, 26);
 
 /**
  * @generated from message fencetx.v1.CallResponse
@@ -656,7 +871,7 @@ export type CallResponse = Message<"fencetx.v1.CallResponse"> & {
  * Use `create(CallResponseSchema)` to create a new message.
  */
 export const CallResponseSchema: GenMessage<CallResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 22);
+  messageDesc(file_fencetx_v1_transaction, 27);
 
 /**
  * @generated from message fencetx.v1.CommitRequest
@@ -673,7 +888,7 @@ export type CommitRequest = Message<"fencetx.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 23);
+  messageDesc(file_fencetx_v1_transaction, 28);
 
 /**
  * @generated from message fencetx.v1.CommitResponse
@@ -692,7 +907,7 @@ export type CommitResponse = Message<"fencetx.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 24);
+  messageDesc(file_fencetx_v1_transaction, 29);
 
 /**
  * @generated from message fencetx.v1.AbortRequest
@@ -709,7 +924,7 @@ export type AbortRequest = Message<"fencetx.v1.AbortRequest"> & {
  * Use `create(AbortRequestSchema)` to create a new message.
  */
 export const AbortRequestSchema: GenMessage<AbortRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 25);
+  messageDesc(file_fencetx_v1_transaction, 30);
 
 /**
  * @generated from message fencetx.v1.AbortResponse
@@ -728,7 +943,7 @@ export type AbortResponse = Message<"fencetx.v1.AbortResponse"> & {
  * Use `create(AbortResponseSchema)` to create a new message.
  */
 export const AbortResponseSchema: GenMessage<AbortResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 26);
+  messageDesc(file_fencetx_v1_transaction, 31);
 
 /**
  * @generated from message fencetx.v1.GetOutcomeRequest
@@ -745,7 +960,7 @@ export type GetOutcomeRequest = Message<"fencetx.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 27);
+  messageDesc(file_fencetx_v1_transaction, 32);
 
 /**
  * @generated from message fencetx.v1.GetOutcomeResponse
@@ -769,7 +984,7 @@ export type GetOutcomeResponse = Message<"fencetx.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 28);
+  messageDesc(file_fencetx_v1_transaction, 33);
 
 /**
  * @generated from message fencetx.v1.RenewRequest
@@ -786,7 +1001,7 @@ export type RenewRequest = Message<"fencetx.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 29);
+  messageDesc(file_fencetx_v1_transaction, 34);
 
 /**
  * @generated from message fencetx.v1.RenewResponse
@@ -810,7 +1025,7 @@ export type RenewResponse = Message<"fencetx.v1.RenewResponse"> & {
  * Use `create(RenewResponseSchema)` to create a new message.
  */
 export const RenewResponseSchema: GenMessage<RenewResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 30);
+  messageDesc(file_fencetx_v1_transaction, 35);
 
 /**
  * RenewalFailure describes a handle that was not renewed.
@@ -843,7 +1058,7 @@ export type RenewalFailure = Message<"fencetx.v1.RenewalFailure"> & {
  * Use `create(RenewalFailureSchema)` to create a new message.
  */
 export const RenewalFailureSchema: GenMessage<RenewalFailure> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 31);
+  messageDesc(file_fencetx_v1_transaction, 36);
 
 /**
  * Event is an element of the change feed.
@@ -876,7 +1091,7 @@ export type Event = Message<"fencetx.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 32);
+  messageDesc(file_fencetx_v1_transaction, 37);
 
 /**
  * @generated from message fencetx.v1.EmitRequest
@@ -898,7 +1113,7 @@ export type EmitRequest = Message<"fencetx.v1.EmitRequest"> & {
  * Use `create(EmitRequestSchema)` to create a new message.
  */
 export const EmitRequestSchema: GenMessage<EmitRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 33);
+  messageDesc(file_fencetx_v1_transaction, 38);
 
 /**
  * @generated from message fencetx.v1.EmitResponse
@@ -911,7 +1126,7 @@ export type EmitResponse = Message<"fencetx.v1.EmitResponse"> & {
  * Use `create(EmitResponseSchema)` to create a new message.
  */
 export const EmitResponseSchema: GenMessage<EmitResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 34);
+  messageDesc(file_fencetx_v1_transaction, 39);
 
 /**
  * @generated from message fencetx.v1.ReadFeedRequest
@@ -970,7 +1185,7 @@ export type ReadFeedRequest = Message<"fencetx.v1.ReadFeedRequest"> & {
  * Use `create(ReadFeedRequestSchema)` to create a new message.
  */
 export const ReadFeedRequestSchema: GenMessage<ReadFeedRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 35);
+  messageDesc(file_fencetx_v1_transaction, 40);
 
 /**
  * @generated from message fencetx.v1.ReadFeedResponse
@@ -1001,7 +1216,7 @@ export type ReadFeedResponse = Message<"fencetx.v1.ReadFeedResponse"> & {
  * Use `create(ReadFeedResponseSchema)` to create a new message.
  */
 export const ReadFeedResponseSchema: GenMessage<ReadFeedResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 36);
+  messageDesc(file_fencetx_v1_transaction, 41);
 
 /**
  * Change has the selected events of one committed transaction.
@@ -1032,7 +1247,7 @@ export type Change = Message<"fencetx.v1.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 37);
+  messageDesc(file_fencetx_v1_transaction, 42);
 
 /**
  * Outcome is the state of a top-level transaction.
@@ -1130,6 +1345,26 @@ export const TransactionService: GenService<{
     methodKind: "unary";
     input: typeof GetRequestSchema;
     output: typeof GetResponseSchema;
+  },
+  /**
+   * ReadRange reads a page of a range of names: under a lock on that range, or without a handle from a snapshot.
+   *
+   * @generated from rpc fencetx.v1.TransactionService.ReadRange
+   */
+  readRange: {
+    methodKind: "unary";
+    input: typeof ReadRangeRequestSchema;
+    output: typeof ReadRangeResponseSchema;
+  },
+  /**
+   * ReadIndex reads a page of the records that have one term, from a snapshot.
+   *
+   * @generated from rpc fencetx.v1.TransactionService.ReadIndex
+   */
+  readIndex: {
+    methodKind: "unary";
+    input: typeof ReadIndexRequestSchema;
+    output: typeof ReadIndexResponseSchema;
   },
   /**
    * Put creates or replaces a record.

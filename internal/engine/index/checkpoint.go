@@ -1,0 +1,175 @@
+package index
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// scanBudget bounds one pass over stored records.
+type scanBudget struct{ keyCount, byteCount int }
+
+// defaultBudget is the work of a build in one checkpoint beyond the size of its changes, and of a Reader on what a build
+// has yet to add: about half a second. Only tests assign it.
+var defaultBudget = scanBudget{keyCount: 256 << 10, byteCount: 128 << 20}
+
+// maxDeletedKeys bounds the keys of replaced epochs that one checkpoint deletes.
+const maxDeletedKeys = 64 << 10
+
+// Checkpoint opens cursors over a replica's last checkpoint, on any goroutine.
+type Checkpoint interface {
+	NewIterator(keyRange storage.KeyRange) (storage.Iterator, error)
+}
+
+// ExtendCheckpoint returns changes, which lead from previous to the next checkpoint, followed by the writes that keep the
+// indexes complete. All work happens in the iteration, and so on the store's goroutine.
+func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpoint) iter.Seq[storage.Write] {
+	return func(yield func(storage.Write) bool) {
+		u := update{builder: s.NewBuilder(), budget: defaultBudget}
+		u.openCheckpoint(previous)
+		defer u.closeCheckpoint()
+		for write := range changes {
+			u.addChange(write)
+			if !yield(write) {
+				return
+			}
+		}
+		u.yieldWrites(yield)
+	}
+}
+
+// update is the work of one ExtendCheckpoint.
+type update struct {
+	state
+	builder *Builder
+	budget  scanBudget
+	// previous is nil if the state cannot be read.
+	previous storage.Iterator
+}
+
+func (u *update) openCheckpoint(previous Checkpoint) {
+	iterator, err := previous.NewIterator(storage.KeyRange{})
+	if err != nil {
+		return
+	}
+	u.previous, u.state = iterator, readState(iterator)
+	if iterator.GetError() != nil {
+		u.closeCheckpoint()
+	}
+	u.startBuildIfDue(u.builder.set.listIDs())
+}
+
+// closeCheckpoint ignores a read error, because the scrub and the digests report damage.
+func (u *update) closeCheckpoint() {
+	if u.previous != nil {
+		_ = u.previous.Close()
+		u.previous = nil
+	}
+}
+
+func (u *update) addChange(write storage.Write) {
+	if !u.builder.Covers(write.Key) {
+		return
+	}
+	// A build must advance faster than the records grow.
+	u.budget.keyCount++
+	u.budget.byteCount += len(write.Value)
+	if write.Value == nil {
+		u.deletionCount++
+	}
+	u.addRecord(write.Key, write.Value)
+}
+
+func (u *update) addRecord(storedKey, storedValue []byte) {
+	hasTerm := u.builder.AddRecord(storedKey, storedValue)
+	if hasTerm {
+		u.countEntry(storedKey)
+	}
+}
+
+func (u *update) yieldWrites(yield func(storage.Write) bool) {
+	if u.previous == nil {
+		// The stored state would claim that the indexes have these changes.
+		yield(storage.Write{Key: stateKey})
+		return
+	}
+	if u.next.epoch == 0 {
+		// The shard has never had an index.
+		return
+	}
+	if u.isBuilding() {
+		u.advanceBuild()
+	}
+	for _, built := range u.builder.segments {
+		if !built.yieldWrites(u.next, yield) {
+			return
+		}
+		u.next.number++
+	}
+	if u.yieldDeletions(yield) {
+		yield(storage.Write{Key: stateKey, Value: u.encodeValue()})
+	}
+}
+
+func (u *update) advanceBuild() {
+	nextKey := u.builder.set.scanRecords(u.previous, u.buildKey, u.budget, u.addRecord)
+	switch {
+	case u.previous.GetError() != nil:
+	case nextKey == nil:
+		u.finishBuild()
+	default:
+		u.buildKey = nextKey
+	}
+}
+
+func (u *update) yieldDeletions(yield func(storage.Write) bool) (shouldContinue bool) {
+	end := getEpochPrefix(u.firstEpoch)
+	u.previous.Seek(getEpochPrefix(0))
+	for range maxDeletedKeys {
+		key, _, exists := u.previous.Next()
+		if !exists || bytes.Compare(key, end) >= 0 {
+			break
+		}
+		if !yield(storage.Write{Key: bytes.Clone(key)}) {
+			return false
+		}
+	}
+	return true
+}
+
+// scanRecords visits the stored records from start on that the set may cover. It returns the key at which the
+// budget has ended, or else nil. The caller checks the iterator's error.
+func (s *Set) scanRecords(checkpoint storage.Iterator, start []byte, budget scanBudget, visit func(key, value []byte)) (nextKey []byte) {
+	checkpoint.Seek(start)
+	for {
+		key, value, exists := checkpoint.Next()
+		if !exists || key[0] == storage.DerivedKeyTag {
+			return nil
+		}
+		if budget.keyCount <= 0 || budget.byteCount <= 0 {
+			return bytes.Clone(key)
+		}
+		// The names of each affinity start anew, so no seek skips the others.
+		if s.CoversStoredKey(key) || protocol.Space(key[0]).HasAffinity() && len(s.indexes) > 0 {
+			budget.keyCount--
+			budget.byteCount -= len(value)
+			visit(key, value)
+		} else {
+			checkpoint.Seek(s.findNextPrefix(key))
+		}
+	}
+}
+
+// findNextPrefix returns the lowest prefix of an index that is above storedKey, or else the start of the next key space.
+func (s *Set) findNextPrefix(storedKey []byte) []byte {
+	lowest := []byte{storedKey[0] + 1}
+	for _, x := range s.indexes {
+		prefix := append([]byte{storedKey[0]}, x.Prefix...)
+		if bytes.Compare(storedKey, prefix) < 0 && bytes.Compare(prefix, lowest) < 0 {
+			lowest = prefix
+		}
+	}
+	return lowest
+}

@@ -1,0 +1,219 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// ErrBuilding reports that a build has yet to add more records than a Reader scans.
+var ErrBuilding = errors.New("the index is being built")
+
+// Reader finds the candidates for one term.
+type Reader struct {
+	index               *Index
+	query               *protocol.Query
+	bucket, fingerprint uint16
+	// memory has the extra segments, and extraKeys the candidates without a posting.
+	memory    []memorySegment
+	extraKeys []protocol.Key
+	// checkpoint and state are set during IterateCandidates.
+	checkpoint storage.Iterator
+	state      state
+}
+
+type memorySegment struct {
+	segment
+	// postings is the term's bucket.
+	postings []byte
+}
+
+// hit is a posting of the term. It is from a stored segment, unless memory or key is set.
+type hit struct {
+	position uint16
+	stored   segmentID
+	memory   *memorySegment
+	key      *protocol.Key
+}
+
+// NewReader returns a reader for query.Term.
+func (x *Index) NewReader(query *protocol.Query) *Reader {
+	r := &Reader{index: x, query: query}
+	r.bucket, r.fingerprint = hashTerm(x.seed, []byte(query.Term))
+	return r
+}
+
+// AddSegments adds the current records of b, which may receive more on another goroutine afterwards.
+func (r *Reader) AddSegments(b *Builder) {
+	for _, s := range b.segments {
+		r.memory = append(r.memory, memorySegment{segment: *s})
+	}
+}
+
+// AddRecord makes record a candidate if it has the term. It does not retain record.
+func (r *Reader) AddRecord(record protocol.Record) {
+	if r.index.HasTerm(record, r.query.Term) {
+		r.extraKeys = append(r.extraKeys, cloneKey(record.Key))
+	}
+}
+
+func cloneKey(key protocol.Key) protocol.Key {
+	return protocol.Key{Space: key.Space, Name: strings.Clone(key.Name)}
+}
+
+// IterateCandidates yields the candidates after query.After, once each and in the query's order. An error is the last element.
+func (r *Reader) IterateCandidates(checkpoint storage.Iterator) iter.Seq2[protocol.Key, error] {
+	return func(yield func(protocol.Key, error) bool) {
+		r.checkpoint, r.state = checkpoint, readState(checkpoint)
+		for index := range r.memory {
+			r.memory[index].postings = r.memory[index].copyBucket(r.bucket)
+		}
+		err := r.scanUnindexedRecords()
+		if err == nil {
+			err = r.yieldCandidates(yield)
+		}
+		if err != nil {
+			yield(protocol.Key{}, err)
+		}
+	}
+}
+
+func (r *Reader) scanUnindexedRecords() error {
+	if slices.Contains(r.state.completeIDs, r.index.id) {
+		return nil
+	}
+	start := []byte{0}
+	if slices.Contains(r.state.builtIDs, r.index.id) {
+		start = r.state.buildKey
+	}
+	only := Set{indexes: []*Index{r.index}, firstBytes: [4]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}}
+	nextKey := only.scanRecords(r.checkpoint, start, defaultBudget, func(key, value []byte) {
+		r.AddRecord(protocol.Record{Key: borrowKey(key), Value: protocol.GetValue(&wire.Reader{Data: value})})
+	})
+	if nextKey != nil {
+		return ErrBuilding
+	}
+	return nil
+}
+
+func (r *Reader) yieldCandidates(yield func(protocol.Key, error) bool) error {
+	after := r.query.After
+	window := selection{count: r.query.Limit + 1}
+	if after.Name != "" {
+		window.first = protocol.GetIndexPosition(after.Name)
+	}
+	for {
+		r.selectHits(&window)
+		for hits := window.hits; len(hits) > 0; {
+			var keys []protocol.Key
+			keys, hits = r.resolveFirstPosition(hits)
+			if err := r.checkpoint.GetError(); err != nil {
+				return err
+			}
+			for _, key := range keys {
+				if (after.Name == "" || r.query.CompareKeys(key, after) > 0) && !yield(key, nil) {
+					return nil
+				}
+			}
+		}
+		if window.last == math.MaxUint16 {
+			return r.checkpoint.GetError()
+		}
+		window = selection{first: window.last + 1, count: 4 * window.count}
+	}
+}
+
+// selection keeps all hits with positions from first to last, and lowers last so that they are about count.
+type selection struct {
+	first, last uint16
+	count       int
+	hits        []hit
+	// keptCount is the length of hits after the last trimHits.
+	keptCount int
+}
+
+func (s *selection) containsPosition(position uint16) bool {
+	return s.first <= position && position <= s.last
+}
+
+func (s *selection) addHit(added hit) {
+	s.hits = append(s.hits, added)
+	if len(s.hits) >= 2*max(s.count, s.keptCount) {
+		s.trimHits()
+	}
+}
+
+func (s *selection) trimHits() {
+	slices.SortFunc(s.hits, func(left, right hit) int { return cmp.Compare(left.position, right.position) })
+	if len(s.hits) > s.count {
+		s.last = s.hits[s.count-1].position
+		s.hits = slices.DeleteFunc(s.hits, func(other hit) bool { return other.position > s.last })
+	}
+	s.keptCount = len(s.hits)
+}
+
+// selectHits passes once over the term's bucket.
+func (r *Reader) selectHits(window *selection) {
+	window.last = math.MaxUint16
+	for epoch := r.state.firstEpoch; epoch <= r.state.next.epoch; epoch++ {
+		prefix := getPostingsPrefix(epoch, r.bucket)
+		r.checkpoint.Seek(prefix)
+		for key, postings, _ := r.checkpoint.Next(); bytes.HasPrefix(key, prefix); key, postings, _ = r.checkpoint.Next() {
+			id := segmentID{epoch: epoch, number: binary.BigEndian.Uint32(key[len(key)-4:])}
+			r.selectPostings(window, postings, hit{stored: id})
+		}
+	}
+	for index := range r.memory {
+		r.selectPostings(window, r.memory[index].postings, hit{memory: &r.memory[index]})
+	}
+	for index := range r.extraKeys {
+		key := &r.extraKeys[index]
+		if position := protocol.GetIndexPosition(key.Name); window.containsPosition(position) {
+			window.addHit(hit{position: position, key: key})
+		}
+	}
+	window.trimHits()
+}
+
+func (r *Reader) selectPostings(window *selection, postings []byte, source hit) {
+	lowest := uint32(r.fingerprint)<<16 | uint32(window.first)
+	for ; len(postings) >= postingBytes; postings = postings[postingBytes:] {
+		// One predictable comparison tests the fingerprint and both bounds.
+		if posting := binary.BigEndian.Uint32(postings); posting-lowest <= uint32(window.last-window.first) {
+			source.position = uint16(posting)
+			window.addHit(source)
+		}
+	}
+}
+
+// resolveFirstPosition returns the sorted keys for the hits that have the position of the first, and the other hits.
+func (r *Reader) resolveFirstPosition(hits []hit) (keys []protocol.Key, rest []hit) {
+	position := hits[0].position
+	for ; len(hits) > 0 && hits[0].position == position; hits = hits[1:] {
+		var names wire.Reader
+		switch h := hits[0]; {
+		case h.key != nil:
+			keys = append(keys, *h.key)
+		case h.memory != nil:
+			names.Data = h.memory.names[position>>8]
+		default:
+			names.Data = readValue(r.checkpoint, h.stored.getNamesKey(byte(position>>8)))
+		}
+		for names.HasMore() {
+			if key := borrowKey(names.GetBytes()); protocol.GetIndexPosition(key.Name) == position {
+				keys = append(keys, cloneKey(key))
+			}
+		}
+	}
+	slices.SortFunc(keys, protocol.CompareKeys)
+	return slices.Compact(keys), hits
+}

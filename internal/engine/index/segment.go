@@ -1,0 +1,172 @@
+package index
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// A segment has one store key for each bucket of terms, because a key costs as much as a hundred postings. A posting is
+// 16 further bits of the term's hash and the record's position, which is the key to its name. These are part of the disk format.
+const (
+	termBucketCount = 1 << 12
+	nameBucketCount = 1 << 8
+	postingBytes    = 4
+	// maxSegmentRecords bounds the records that share a position with a posting's record, to 0.5 on average.
+	maxSegmentRecords = 1 << 15
+	postingsPerChunk  = 4096
+)
+
+// Store keys, after storage.DerivedKeyTag. Integers are big-endian. The segments of one bucket are adjacent, so the
+// store's compactions merge them.
+//
+//	'e' epoch 'n' segment bucket   the stored keys of the records whose positions have that high byte
+//	'e' epoch 'p' bucket segment   postings
+//	's'                            state
+var stateKey = []byte{storage.DerivedKeyTag, 's'}
+
+// segmentID names a stored segment.
+type segmentID struct{ epoch, number uint32 }
+
+func getEpochPrefix(epoch uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 16), storage.DerivedKeyTag, 'e'), epoch)
+}
+
+func getPostingsPrefix(epoch uint32, bucket uint16) []byte {
+	return binary.BigEndian.AppendUint16(append(getEpochPrefix(epoch), 'p'), bucket)
+}
+
+func (id segmentID) getPostingsKey(bucket uint16) []byte {
+	return binary.BigEndian.AppendUint32(getPostingsPrefix(id.epoch, bucket), id.number)
+}
+
+func (id segmentID) getNamesKey(bucket byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(getEpochPrefix(id.epoch), 'n'), id.number), bucket)
+}
+
+func hashTerm(seed uint32, term []byte) (bucket, fingerprint uint16) {
+	hash := protocol.HashForIndex(seed, term)
+	return uint16(hash>>16) % termBucketCount, uint16(hash)
+}
+
+// segment has the postings and the names of some records. Its slices only grow, so a copy of one stays valid.
+type segment struct {
+	// chunks and then lastChunk have each posting below its bucket, in the order of arrival. To append each to its
+	// bucket would miss the cache.
+	chunks      [][]uint64
+	lastChunk   []uint64
+	names       [nameBucketCount][]byte
+	recordCount int
+}
+
+func (s *segment) listChunks() [][]uint64 { return append(slices.Clip(s.chunks), s.lastChunk) }
+
+// copyBucket returns the stored form of one bucket.
+func (s *segment) copyBucket(bucket uint16) (postings []byte) {
+	for _, chunk := range s.listChunks() {
+		for _, posting := range chunk {
+			if uint16(posting>>32) == bucket {
+				postings = binary.BigEndian.AppendUint32(postings, uint32(posting))
+			}
+		}
+	}
+	return postings
+}
+
+// sortPostings returns the stored form of all buckets, and the offset at which each ends.
+func (s *segment) sortPostings() (postings []byte, offsets []int) {
+	chunks, offsets := s.listChunks(), make([]int, termBucketCount+1)
+	for _, chunk := range chunks {
+		for _, posting := range chunk {
+			offsets[posting>>32+1] += postingBytes
+		}
+	}
+	for bucket := range termBucketCount {
+		offsets[bucket+1] += offsets[bucket]
+	}
+	postings = make([]byte, offsets[termBucketCount])
+	for _, chunk := range chunks {
+		for _, posting := range chunk {
+			binary.BigEndian.PutUint32(postings[offsets[posting>>32]:], uint32(posting))
+			offsets[posting>>32] += postingBytes
+		}
+	}
+	return postings, offsets[:termBucketCount]
+}
+
+func (s *segment) yieldWrites(id segmentID, yield func(storage.Write) bool) (shouldContinue bool) {
+	for bucket, names := range &s.names {
+		if names != nil && !yield(storage.Write{Key: id.getNamesKey(byte(bucket)), Value: names}) {
+			return false
+		}
+	}
+	postings, offsets := s.sortPostings()
+	start := 0
+	for bucket, end := range offsets {
+		if end > start && !yield(storage.Write{Key: id.getPostingsKey(uint16(bucket)), Value: postings[start:end]}) {
+			return false
+		}
+		start = end
+	}
+	return true
+}
+
+// Builder collects records in segments.
+type Builder struct {
+	set      *Set
+	segments []*segment
+	// emit adds a term of the current index and record, which the next three fields describe.
+	emit     func(term []byte)
+	seed     uint32
+	position uint16
+	// current is nil until the record has a term.
+	current *segment
+}
+
+// NewBuilder returns a builder without a record.
+func (s *Set) NewBuilder() *Builder {
+	b := &Builder{set: s}
+	b.emit = b.addPosting
+	return b
+}
+
+// Covers is Set.CoversStoredKey.
+func (b *Builder) Covers(storedKey []byte) bool { return b.set.CoversStoredKey(storedKey) }
+
+// AddRecord adds a record in its stored form, and reports whether it has a term. It retains neither argument.
+func (b *Builder) AddRecord(storedKey, storedValue []byte) (hasTerm bool) {
+	if len(storedValue) == 0 || !b.Covers(storedKey) {
+		return false
+	}
+	record := protocol.Record{Key: borrowKey(storedKey), Value: protocol.GetValue(&wire.Reader{Data: storedValue})}
+	b.position, b.current = protocol.GetIndexPosition(record.Key.Name), nil
+	for _, x := range b.set.indexes {
+		b.seed = x.seed
+		x.extractTerms(record, b.emit)
+	}
+	if b.current == nil {
+		return false
+	}
+	names := &b.current.names[b.position>>8]
+	*names = append(binary.AppendUvarint(*names, uint64(len(storedKey))), storedKey...)
+	b.current.recordCount++
+	return true
+}
+
+func (b *Builder) addPosting(term []byte) {
+	if b.current == nil {
+		if len(b.segments) == 0 || b.segments[len(b.segments)-1].recordCount == maxSegmentRecords {
+			b.segments = append(b.segments, &segment{})
+		}
+		b.current = b.segments[len(b.segments)-1]
+	}
+	bucket, fingerprint := hashTerm(b.seed, term)
+	s := b.current
+	if len(s.lastChunk) == postingsPerChunk {
+		s.chunks, s.lastChunk = append(s.chunks, s.lastChunk), make([]uint64, 0, postingsPerChunk)
+	}
+	s.lastChunk = append(s.lastChunk, uint64(bucket)<<32|uint64(fingerprint)<<16|uint64(b.position))
+}
