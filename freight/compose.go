@@ -77,6 +77,7 @@ func (c *composer) registerProcedures(registry *fencetx.Registry) {
 	c.registerTransition(registry, ConfirmProcedure, confirmAtShardProcedure)
 	c.registerTransition(registry, CancelProcedure, cancelAtShardProcedure)
 	GetBookingProcedure.RegisterPublic(registry, c.getBooking)
+	FindFreeWindowsProcedure.RegisterPublic(registry, c.findFreeWindows)
 }
 
 func (c *composer) createBooking(ctx context.Context, tx *fencetx.Tx, booking Booking, timeout time.Duration) (Outcome, error) {

@@ -11,6 +11,7 @@ var (
 	bookProcedure          = fencetx.NewProcedure[bookRequest, bookingState]("freight.book")
 	inspectProcedure       = fencetx.NewProcedure[bookRequest, bookingState]("freight.inspect")
 	readProcedure          = fencetx.NewProcedure[stringList, stringList]("freight.read")
+	listProcedure          = fencetx.NewProcedure[BookingQuery, stringList]("freight.list")
 	cancelProcedure        = fencetx.NewProcedure[rawString, transition]("freight.cancel")
 	confirmProcedure       = fencetx.NewProcedure[rawString, transition]("freight.confirm")
 	amendProcedure         = fencetx.NewProcedure[amendRequest, bookingState]("freight.amend")
@@ -39,11 +40,14 @@ func Register(registry *fencetx.Registry) {
 	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix,
 		adjustmentPrefix, amendmentPrefix)
 	changeTopic.Register(registry, fencetx.TopicAccess{CanRead: true})
+	voyageIndex.Register(registry, bookingPrefix, extractVoyages)
+	accountIndex.Register(registry, bookingPrefix, extractAccount)
 	bookProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
 		return runBooking(ctx, tx, &request)
 	})
 	inspectProcedure.RegisterPublic(registry, inspectBooking)
 	readProcedure.RegisterPublic(registry, readBookings)
+	listProcedure.RegisterPublic(registry, listBookings)
 	cancelProcedure.RegisterPublic(registry, newTransitionRoot(cancelAtShardProcedure))
 	confirmProcedure.RegisterPublic(registry, newTransitionRoot(confirmAtShardProcedure))
 	amendProcedure.RegisterPublic(registry, amendBooking)

@@ -23,10 +23,14 @@ func readBookings(ctx context.Context, tx *fencetx.Tx, bookingIDs stringList) (s
 	if err != nil {
 		return nil, err
 	}
+	return readChoices(ctx, tx, bookingIDs, records)
+}
 
+// readChoices completes readBookings for the given records.
+func readChoices(ctx context.Context, tx *fencetx.Tx, bookingIDs []string, records []outcome) (stringList, error) {
 	// The choices of booking i are choices[offsets[i]:offsets[i+1]].
 	offsets := make([]int, len(records)+1)
-	reads = reads[:0]
+	var reads []operation
 	for index, record := range records {
 		offsets[index+1] = offsets[index]
 		if record.status == outcomeAbsent {

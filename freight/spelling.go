@@ -245,6 +245,14 @@ func (r resolver) resolveBookingID(ctx context.Context, bookingID string) (strin
 	return ids.booking.ID, err
 }
 
+// resolveRecord replaces the ID of a voyage, a berth or an account with its stored spelling.
+func (r resolver) resolveRecord(ctx context.Context, kind Kind, record *Record) error {
+	ids := idSet{inventory: inventoryRequest{items: []Item{{Kind: kind, Site: record.Site, ID: record.ID}}}}
+	err := r.resolveIDs(ctx, &ids)
+	record.ID = ids.inventory.items[0].ID
+	return err
+}
+
 // prepareBooking validates booking and resolves its IDs.
 func (r resolver) prepareBooking(ctx context.Context, booking Booking) (Booking, error) {
 	if err := booking.Validate(); err != nil {

@@ -70,6 +70,10 @@ func (f *fixture) commitBooking(booking freight.Booking) error {
 
 // connectService uses gRPC over HTTP/2, or JSON over HTTP/1.
 func (f *fixture) connectService(isGRPC bool) freightv1.FreightServiceClient {
+	return connectClient(f, freightv1.NewFreightServiceClient, isGRPC)
+}
+
+func connectClient[Client any](f *fixture, newClient func(connect.HTTPClient, string, ...connect.ClientOption) Client, isGRPC bool) Client {
 	transport, option := &http.Transport{Protocols: new(http.Protocols)}, connect.WithProtoJSON()
 	if isGRPC {
 		option = connect.WithGRPC()
@@ -81,7 +85,7 @@ func (f *fixture) connectService(isGRPC bool) freightv1.FreightServiceClient {
 	_, err := service.Quote(f.ctx, connect.NewRequest(&freightv1.QuoteRequest{}))
 	f.requireSuccess(err)
 	f.Cleanup(transport.CloseIdleConnections)
-	return service
+	return newClient(&http.Client{Transport: transport}, f.url, option)
 }
 
 func prepareServiceBook(f *fixture, slotCount int, isGRPC bool) func() error {

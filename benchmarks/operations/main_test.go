@@ -63,7 +63,7 @@ func (f *fixture) getProcessCPUTime() time.Duration {
 }
 
 func listOperations() []operation {
-	return slices.Concat(freightOperations, listLifecycleOperations(), transactionOperations)
+	return slices.Concat(freightOperations, listLifecycleOperations(), listQueryOperations(), transactionOperations)
 }
 
 // BenchmarkOperations reports, beside the latency, the CPU time of the client and all nodes for each item.

@@ -44,6 +44,7 @@ func registerProcedures(registry *fencetx.Registry) {
 	writeProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, input write) (struct{}, error) {
 		return struct{}{}, input.executeWrite(ctx, tx)
 	})
+	countProcedure.RegisterPublic(registry, countRecords)
 	chainProcedure.RegisterPublic(registry, runChain)
 	treeProcedure.RegisterPublic(registry, runTree)
 	childrenProcedure.RegisterPublic(registry, runLocalChildren)

@@ -70,18 +70,18 @@ func rollOverInBatches(ctx context.Context, client *fencetx.Client, input Rollov
 }
 
 func listBookingIDs(ctx context.Context, client *freight.Client, voyage freight.Record) (bookingIDs []string, _ error) {
-	snapshot, err := client.OpenSnapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer snapshot.Close()
-	for stored, err := range snapshot.IterateBookings(ctx) {
+	query := freight.BookingQuery{Voyage: voyage, Limit: freight.MaxListedBookings}
+	for hasMore := true; hasMore; hasMore = query.Cursor != "" {
+		page, err := client.ListBookings(ctx, query)
 		if err != nil {
 			return nil, err
 		}
-		if stored.Status.IsActive() && hasVoyage(&stored.Booking, voyage) {
-			bookingIDs = append(bookingIDs, stored.Booking.ID)
+		for _, stored := range page.Bookings {
+			if stored.Status.IsActive() {
+				bookingIDs = append(bookingIDs, stored.Booking.ID)
+			}
 		}
+		query.Cursor = page.Cursor
 	}
 	return bookingIDs, nil
 }

@@ -35,7 +35,8 @@ const statusPrefix = "BOOKING_STATUS_"
 // NewCommands returns the freight commands.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{newLoadCommand(), newBookCommand(), newAmendCommand(), newReserveCommand(), newConfirmCommand(),
-		newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newChangesCommand(), newExportCommand()}
+		newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newListBookingsCommand(), newFreeWindowsCommand(),
+		newChangesCommand(), newExportCommand()}
 }
 
 // serviceMethod is a method expression of freightv1.FreightServiceClient.

@@ -64,6 +64,12 @@ const (
 	// FreightServiceReadChangesProcedure is the fully-qualified name of the FreightService's
 	// ReadChanges RPC.
 	FreightServiceReadChangesProcedure = "/fencetx.freight.v1.FreightService/ReadChanges"
+	// FreightServiceListBookingsProcedure is the fully-qualified name of the FreightService's
+	// ListBookings RPC.
+	FreightServiceListBookingsProcedure = "/fencetx.freight.v1.FreightService/ListBookings"
+	// FreightServiceFindFreeWindowsProcedure is the fully-qualified name of the FreightService's
+	// FindFreeWindows RPC.
+	FreightServiceFindFreeWindowsProcedure = "/fencetx.freight.v1.FreightService/FindFreeWindows"
 )
 
 // FreightServiceClient is a client for the fencetx.freight.v1.FreightService service.
@@ -97,6 +103,10 @@ type FreightServiceClient interface {
 	// ReadChanges returns the next changes of bookings, in commit order. A bad cursor is invalid_argument, with the
 	// reason cursor_expired or cursor_invalid.
 	ReadChanges(context.Context, *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error)
+	// ListBookings returns a page of the bookings of a voyage or of an account. It reflects every acknowledged commit.
+	ListBookings(context.Context, *connect.Request[ListBookingsRequest]) (*connect.Response[ListBookingsResponse], error)
+	// FindFreeWindows returns the first free windows of a berth in a range. It reflects every acknowledged commit.
+	FindFreeWindows(context.Context, *connect.Request[FindFreeWindowsRequest]) (*connect.Response[FindFreeWindowsResponse], error)
 }
 
 // NewFreightServiceClient constructs a client for the fencetx.freight.v1.FreightService service. By
@@ -188,6 +198,18 @@ func NewFreightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(freightServiceMethods.ByName("ReadChanges")),
 			connect.WithClientOptions(opts...),
 		),
+		listBookings: connect.NewClient[ListBookingsRequest, ListBookingsResponse](
+			httpClient,
+			baseURL+FreightServiceListBookingsProcedure,
+			connect.WithSchema(freightServiceMethods.ByName("ListBookings")),
+			connect.WithClientOptions(opts...),
+		),
+		findFreeWindows: connect.NewClient[FindFreeWindowsRequest, FindFreeWindowsResponse](
+			httpClient,
+			baseURL+FreightServiceFindFreeWindowsProcedure,
+			connect.WithSchema(freightServiceMethods.ByName("FindFreeWindows")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -206,6 +228,8 @@ type freightServiceClient struct {
 	abortHold       *connect.Client[AbortHoldRequest, AbortHoldResponse]
 	adjustInventory *connect.Client[AdjustInventoryRequest, AdjustInventoryResponse]
 	readChanges     *connect.Client[ReadChangesRequest, ReadChangesResponse]
+	listBookings    *connect.Client[ListBookingsRequest, ListBookingsResponse]
+	findFreeWindows *connect.Client[FindFreeWindowsRequest, FindFreeWindowsResponse]
 }
 
 // Book calls fencetx.freight.v1.FreightService.Book.
@@ -273,6 +297,16 @@ func (c *freightServiceClient) ReadChanges(ctx context.Context, req *connect.Req
 	return c.readChanges.CallUnary(ctx, req)
 }
 
+// ListBookings calls fencetx.freight.v1.FreightService.ListBookings.
+func (c *freightServiceClient) ListBookings(ctx context.Context, req *connect.Request[ListBookingsRequest]) (*connect.Response[ListBookingsResponse], error) {
+	return c.listBookings.CallUnary(ctx, req)
+}
+
+// FindFreeWindows calls fencetx.freight.v1.FreightService.FindFreeWindows.
+func (c *freightServiceClient) FindFreeWindows(ctx context.Context, req *connect.Request[FindFreeWindowsRequest]) (*connect.Response[FindFreeWindowsResponse], error) {
+	return c.findFreeWindows.CallUnary(ctx, req)
+}
+
 // FreightServiceHandler is an implementation of the fencetx.freight.v1.FreightService service.
 type FreightServiceHandler interface {
 	// Book commits or rejects a booking. Either is final for the ID, and a repeat returns its current status.
@@ -304,6 +338,10 @@ type FreightServiceHandler interface {
 	// ReadChanges returns the next changes of bookings, in commit order. A bad cursor is invalid_argument, with the
 	// reason cursor_expired or cursor_invalid.
 	ReadChanges(context.Context, *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error)
+	// ListBookings returns a page of the bookings of a voyage or of an account. It reflects every acknowledged commit.
+	ListBookings(context.Context, *connect.Request[ListBookingsRequest]) (*connect.Response[ListBookingsResponse], error)
+	// FindFreeWindows returns the first free windows of a berth in a range. It reflects every acknowledged commit.
+	FindFreeWindows(context.Context, *connect.Request[FindFreeWindowsRequest]) (*connect.Response[FindFreeWindowsResponse], error)
 }
 
 // NewFreightServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -391,6 +429,18 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 		connect.WithSchema(freightServiceMethods.ByName("ReadChanges")),
 		connect.WithHandlerOptions(opts...),
 	)
+	freightServiceListBookingsHandler := connect.NewUnaryHandler(
+		FreightServiceListBookingsProcedure,
+		svc.ListBookings,
+		connect.WithSchema(freightServiceMethods.ByName("ListBookings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	freightServiceFindFreeWindowsHandler := connect.NewUnaryHandler(
+		FreightServiceFindFreeWindowsProcedure,
+		svc.FindFreeWindows,
+		connect.WithSchema(freightServiceMethods.ByName("FindFreeWindows")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fencetx.freight.v1.FreightService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case FreightServiceBookProcedure:
@@ -419,6 +469,10 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 			freightServiceAdjustInventoryHandler.ServeHTTP(w, r)
 		case FreightServiceReadChangesProcedure:
 			freightServiceReadChangesHandler.ServeHTTP(w, r)
+		case FreightServiceListBookingsProcedure:
+			freightServiceListBookingsHandler.ServeHTTP(w, r)
+		case FreightServiceFindFreeWindowsProcedure:
+			freightServiceFindFreeWindowsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -478,4 +532,12 @@ func (UnimplementedFreightServiceHandler) AdjustInventory(context.Context, *conn
 
 func (UnimplementedFreightServiceHandler) ReadChanges(context.Context, *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.ReadChanges is not implemented"))
+}
+
+func (UnimplementedFreightServiceHandler) ListBookings(context.Context, *connect.Request[ListBookingsRequest]) (*connect.Response[ListBookingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.ListBookings is not implemented"))
+}
+
+func (UnimplementedFreightServiceHandler) FindFreeWindows(context.Context, *connect.Request[FindFreeWindowsRequest]) (*connect.Response[FindFreeWindowsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.FindFreeWindows is not implemented"))
 }

@@ -2596,6 +2596,366 @@ func (x *BookingChange) GetIndexInTransaction() uint32 {
 	return 0
 }
 
+type ListBookingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Exactly one of voyage and account is set.
+	Voyage  string `protobuf:"bytes,2,opt,name=voyage,proto3" json:"voyage,omitempty"`
+	Account string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	// Bounds the bookings of the page. The default is 100, and the maximum 1,000.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The cursor of the previous page.
+	Cursor        string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBookingsRequest) Reset() {
+	*x = ListBookingsRequest{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBookingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBookingsRequest) ProtoMessage() {}
+
+func (x *ListBookingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBookingsRequest.ProtoReflect.Descriptor instead.
+func (*ListBookingsRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ListBookingsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ListBookingsRequest) GetVoyage() string {
+	if x != nil {
+		return x.Voyage
+	}
+	return ""
+}
+
+func (x *ListBookingsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListBookingsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListBookingsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ListBookingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In an order that has no meaning and never changes. Any page may have fewer than the limit, or none.
+	Bookings []*ListedBooking `protobuf:"bytes,1,rep,name=bookings,proto3" json:"bookings,omitempty"`
+	// Empty after the last page.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The timestamp of the page's state.
+	Timestamp     int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBookingsResponse) Reset() {
+	*x = ListBookingsResponse{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBookingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBookingsResponse) ProtoMessage() {}
+
+func (x *ListBookingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBookingsResponse.ProtoReflect.Descriptor instead.
+func (*ListBookingsResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ListBookingsResponse) GetBookings() []*ListedBooking {
+	if x != nil {
+		return x.Bookings
+	}
+	return nil
+}
+
+func (x *ListBookingsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListBookingsResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+// ListedBooking has the fields of a GetBookingResponse.
+type ListedBooking struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Booking       *Booking               `protobuf:"bytes,1,opt,name=booking,proto3" json:"booking,omitempty"`
+	Status        BookingStatus          `protobuf:"varint,2,opt,name=status,proto3,enum=fencetx.freight.v1.BookingStatus" json:"status,omitempty"`
+	Berths        []*BerthWindow         `protobuf:"bytes,3,rep,name=berths,proto3" json:"berths,omitempty"`
+	Revision      int64                  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedBooking) Reset() {
+	*x = ListedBooking{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedBooking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedBooking) ProtoMessage() {}
+
+func (x *ListedBooking) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedBooking.ProtoReflect.Descriptor instead.
+func (*ListedBooking) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ListedBooking) GetBooking() *Booking {
+	if x != nil {
+		return x.Booking
+	}
+	return nil
+}
+
+func (x *ListedBooking) GetStatus() BookingStatus {
+	if x != nil {
+		return x.Status
+	}
+	return BookingStatus_BOOKING_STATUS_UNSPECIFIED
+}
+
+func (x *ListedBooking) GetBerths() []*BerthWindow {
+	if x != nil {
+		return x.Berths
+	}
+	return nil
+}
+
+func (x *ListedBooking) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ListedBooking) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+type FindFreeWindowsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Berth string                 `protobuf:"bytes,2,opt,name=berth,proto3" json:"berth,omitempty"`
+	// The windows are at least start_window, and below end_window unless that is 0.
+	StartWindow int64 `protobuf:"varint,3,opt,name=start_window,json=startWindow,proto3" json:"start_window,omitempty"`
+	EndWindow   int64 `protobuf:"varint,4,opt,name=end_window,json=endWindow,proto3" json:"end_window,omitempty"`
+	// Bounds the windows of the page. The default is 100, and the maximum 1,000.
+	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindFreeWindowsRequest) Reset() {
+	*x = FindFreeWindowsRequest{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindFreeWindowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindFreeWindowsRequest) ProtoMessage() {}
+
+func (x *FindFreeWindowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindFreeWindowsRequest.ProtoReflect.Descriptor instead.
+func (*FindFreeWindowsRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *FindFreeWindowsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *FindFreeWindowsRequest) GetBerth() string {
+	if x != nil {
+		return x.Berth
+	}
+	return ""
+}
+
+func (x *FindFreeWindowsRequest) GetStartWindow() int64 {
+	if x != nil {
+		return x.StartWindow
+	}
+	return 0
+}
+
+func (x *FindFreeWindowsRequest) GetEndWindow() int64 {
+	if x != nil {
+		return x.EndWindow
+	}
+	return 0
+}
+
+func (x *FindFreeWindowsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type FindFreeWindowsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order. Any page may have fewer than the limit, or none.
+	Windows []int64 `protobuf:"varint,1,rep,packed,name=windows,proto3" json:"windows,omitempty"`
+	// The start_window of the next page, or 0 after the last.
+	NextWindow int64 `protobuf:"varint,2,opt,name=next_window,json=nextWindow,proto3" json:"next_window,omitempty"`
+	// The timestamp of the page's state.
+	Timestamp     int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindFreeWindowsResponse) Reset() {
+	*x = FindFreeWindowsResponse{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindFreeWindowsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindFreeWindowsResponse) ProtoMessage() {}
+
+func (x *FindFreeWindowsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindFreeWindowsResponse.ProtoReflect.Descriptor instead.
+func (*FindFreeWindowsResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *FindFreeWindowsResponse) GetWindows() []int64 {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+func (x *FindFreeWindowsResponse) GetNextWindow() int64 {
+	if x != nil {
+		return x.NextWindow
+	}
+	return 0
+}
+
+func (x *FindFreeWindowsResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_fencetx_freight_v1_freight_proto protoreflect.FileDescriptor
 
 const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
@@ -2782,7 +3142,36 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\brevision\x18\a \x01(\x03R\brevision\x129\n" +
 	"\n" +
 	"expires_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x120\n" +
-	"\x14index_in_transaction\x18\t \x01(\rR\x12indexInTransaction*\xf6\x01\n" +
+	"\x14index_in_transaction\x18\t \x01(\rR\x12indexInTransaction\"\x89\x01\n" +
+	"\x13ListBookingsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06voyage\x18\x02 \x01(\tR\x06voyage\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\x8b\x01\n" +
+	"\x14ListBookingsResponse\x12=\n" +
+	"\bbookings\x18\x01 \x03(\v2!.fencetx.freight.v1.ListedBookingR\bbookings\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\x91\x02\n" +
+	"\rListedBooking\x125\n" +
+	"\abooking\x18\x01 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\x129\n" +
+	"\x06status\x18\x02 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x127\n" +
+	"\x06berths\x18\x03 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x129\n" +
+	"\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\x9a\x01\n" +
+	"\x16FindFreeWindowsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
+	"\x05berth\x18\x02 \x01(\tR\x05berth\x12!\n" +
+	"\fstart_window\x18\x03 \x01(\x03R\vstartWindow\x12\x1d\n" +
+	"\n" +
+	"end_window\x18\x04 \x01(\x03R\tendWindow\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"r\n" +
+	"\x17FindFreeWindowsResponse\x12\x18\n" +
+	"\awindows\x18\x01 \x03(\x03R\awindows\x12\x1f\n" +
+	"\vnext_window\x18\x02 \x01(\x03R\n" +
+	"nextWindow\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp*\xf6\x01\n" +
 	"\rBookingStatus\x12\x1e\n" +
 	"\x1aBOOKING_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18BOOKING_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
@@ -2797,7 +3186,8 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\x18REJECTION_CAUSE_SOLD_OUT\x10\x01\x12&\n" +
 	"\"REJECTION_CAUSE_INSUFFICIENT_FUNDS\x10\x02\x12 \n" +
 	"\x1cREJECTION_CAUSE_BERTHS_TAKEN\x10\x03\x12!\n" +
-	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x042\xf5\b\n" +
+	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x042\xc4\n" +
+	"\n" +
 	"\x0eFreightService\x12I\n" +
 	"\x04Book\x12\x1f.fencetx.freight.v1.BookRequest\x1a .fencetx.freight.v1.BookResponse\x12[\n" +
 	"\n" +
@@ -2813,7 +3203,9 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"CommitHold\x12%.fencetx.freight.v1.CommitHoldRequest\x1a&.fencetx.freight.v1.CommitHoldResponse\x12X\n" +
 	"\tAbortHold\x12$.fencetx.freight.v1.AbortHoldRequest\x1a%.fencetx.freight.v1.AbortHoldResponse\x12j\n" +
 	"\x0fAdjustInventory\x12*.fencetx.freight.v1.AdjustInventoryRequest\x1a+.fencetx.freight.v1.AdjustInventoryResponse\x12^\n" +
-	"\vReadChanges\x12&.fencetx.freight.v1.ReadChangesRequest\x1a'.fencetx.freight.v1.ReadChangesResponseB7Z5github.com/galloway-freight/fencetx/freight/freightv1b\x06proto3"
+	"\vReadChanges\x12&.fencetx.freight.v1.ReadChangesRequest\x1a'.fencetx.freight.v1.ReadChangesResponse\x12a\n" +
+	"\fListBookings\x12'.fencetx.freight.v1.ListBookingsRequest\x1a(.fencetx.freight.v1.ListBookingsResponse\x12j\n" +
+	"\x0fFindFreeWindows\x12*.fencetx.freight.v1.FindFreeWindowsRequest\x1a+.fencetx.freight.v1.FindFreeWindowsResponseB7Z5github.com/galloway-freight/fencetx/freight/freightv1b\x06proto3"
 
 var (
 	file_fencetx_freight_v1_freight_proto_rawDescOnce sync.Once
@@ -2828,7 +3220,7 @@ func file_fencetx_freight_v1_freight_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_freight_v1_freight_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(BookingStatus)(0),              // 0: fencetx.freight.v1.BookingStatus
 	(RejectionCause)(0),             // 1: fencetx.freight.v1.RejectionCause
@@ -2870,15 +3262,20 @@ var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(*ReadChangesRequest)(nil),      // 37: fencetx.freight.v1.ReadChangesRequest
 	(*ReadChangesResponse)(nil),     // 38: fencetx.freight.v1.ReadChangesResponse
 	(*BookingChange)(nil),           // 39: fencetx.freight.v1.BookingChange
-	nil,                             // 40: fencetx.freight.v1.Booking.MetadataEntry
-	(*timestamppb.Timestamp)(nil),   // 41: google.protobuf.Timestamp
+	(*ListBookingsRequest)(nil),     // 40: fencetx.freight.v1.ListBookingsRequest
+	(*ListBookingsResponse)(nil),    // 41: fencetx.freight.v1.ListBookingsResponse
+	(*ListedBooking)(nil),           // 42: fencetx.freight.v1.ListedBooking
+	(*FindFreeWindowsRequest)(nil),  // 43: fencetx.freight.v1.FindFreeWindowsRequest
+	(*FindFreeWindowsResponse)(nil), // 44: fencetx.freight.v1.FindFreeWindowsResponse
+	nil,                             // 45: fencetx.freight.v1.Booking.MetadataEntry
+	(*timestamppb.Timestamp)(nil),   // 46: google.protobuf.Timestamp
 }
 var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	1,  // 0: fencetx.freight.v1.Rejection.cause:type_name -> fencetx.freight.v1.RejectionCause
 	4,  // 1: fencetx.freight.v1.Booking.slots:type_name -> fencetx.freight.v1.SlotRequest
 	5,  // 2: fencetx.freight.v1.Booking.berths:type_name -> fencetx.freight.v1.BerthRequest
 	7,  // 3: fencetx.freight.v1.Booking.payment:type_name -> fencetx.freight.v1.Payment
-	40, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
+	45, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
 	6,  // 5: fencetx.freight.v1.BerthRequest.choices:type_name -> fencetx.freight.v1.BerthWindow
 	3,  // 6: fencetx.freight.v1.BookRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 7: fencetx.freight.v1.BookResponse.status:type_name -> fencetx.freight.v1.BookingStatus
@@ -2887,7 +3284,7 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	0,  // 10: fencetx.freight.v1.GetBookingResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	6,  // 11: fencetx.freight.v1.GetBookingResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
 	3,  // 12: fencetx.freight.v1.GetBookingResponse.booking:type_name -> fencetx.freight.v1.Booking
-	41, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
+	46, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
 	3,  // 14: fencetx.freight.v1.AmendRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 15: fencetx.freight.v1.AmendResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	6,  // 16: fencetx.freight.v1.AmendResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
@@ -2896,7 +3293,7 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	0,  // 19: fencetx.freight.v1.ReserveResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	6,  // 20: fencetx.freight.v1.ReserveResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
 	2,  // 21: fencetx.freight.v1.ReserveResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	41, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
+	46, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 23: fencetx.freight.v1.ConfirmResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	0,  // 24: fencetx.freight.v1.CancelResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	20, // 25: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
@@ -2921,39 +3318,48 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	0,  // 44: fencetx.freight.v1.BookingChange.status:type_name -> fencetx.freight.v1.BookingStatus
 	3,  // 45: fencetx.freight.v1.BookingChange.booking:type_name -> fencetx.freight.v1.Booking
 	6,  // 46: fencetx.freight.v1.BookingChange.berths:type_name -> fencetx.freight.v1.BerthWindow
-	41, // 47: fencetx.freight.v1.BookingChange.commit_time:type_name -> google.protobuf.Timestamp
-	41, // 48: fencetx.freight.v1.BookingChange.expires_at:type_name -> google.protobuf.Timestamp
-	8,  // 49: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
-	10, // 50: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
-	18, // 51: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
-	12, // 52: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
-	14, // 53: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
-	16, // 54: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
-	23, // 55: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
-	25, // 56: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
-	27, // 57: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
-	30, // 58: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
-	32, // 59: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
-	35, // 60: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
-	37, // 61: fencetx.freight.v1.FreightService.ReadChanges:input_type -> fencetx.freight.v1.ReadChangesRequest
-	9,  // 62: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
-	11, // 63: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
-	19, // 64: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
-	13, // 65: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
-	15, // 66: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
-	17, // 67: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
-	24, // 68: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
-	26, // 69: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
-	28, // 70: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
-	31, // 71: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
-	33, // 72: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
-	36, // 73: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
-	38, // 74: fencetx.freight.v1.FreightService.ReadChanges:output_type -> fencetx.freight.v1.ReadChangesResponse
-	62, // [62:75] is the sub-list for method output_type
-	49, // [49:62] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	46, // 47: fencetx.freight.v1.BookingChange.commit_time:type_name -> google.protobuf.Timestamp
+	46, // 48: fencetx.freight.v1.BookingChange.expires_at:type_name -> google.protobuf.Timestamp
+	42, // 49: fencetx.freight.v1.ListBookingsResponse.bookings:type_name -> fencetx.freight.v1.ListedBooking
+	3,  // 50: fencetx.freight.v1.ListedBooking.booking:type_name -> fencetx.freight.v1.Booking
+	0,  // 51: fencetx.freight.v1.ListedBooking.status:type_name -> fencetx.freight.v1.BookingStatus
+	6,  // 52: fencetx.freight.v1.ListedBooking.berths:type_name -> fencetx.freight.v1.BerthWindow
+	46, // 53: fencetx.freight.v1.ListedBooking.expires_at:type_name -> google.protobuf.Timestamp
+	8,  // 54: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
+	10, // 55: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
+	18, // 56: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
+	12, // 57: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
+	14, // 58: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
+	16, // 59: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
+	23, // 60: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
+	25, // 61: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
+	27, // 62: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
+	30, // 63: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
+	32, // 64: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
+	35, // 65: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
+	37, // 66: fencetx.freight.v1.FreightService.ReadChanges:input_type -> fencetx.freight.v1.ReadChangesRequest
+	40, // 67: fencetx.freight.v1.FreightService.ListBookings:input_type -> fencetx.freight.v1.ListBookingsRequest
+	43, // 68: fencetx.freight.v1.FreightService.FindFreeWindows:input_type -> fencetx.freight.v1.FindFreeWindowsRequest
+	9,  // 69: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
+	11, // 70: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
+	19, // 71: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
+	13, // 72: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
+	15, // 73: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
+	17, // 74: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
+	24, // 75: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
+	26, // 76: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
+	28, // 77: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
+	31, // 78: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
+	33, // 79: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
+	36, // 80: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
+	38, // 81: fencetx.freight.v1.FreightService.ReadChanges:output_type -> fencetx.freight.v1.ReadChangesResponse
+	41, // 82: fencetx.freight.v1.FreightService.ListBookings:output_type -> fencetx.freight.v1.ListBookingsResponse
+	44, // 83: fencetx.freight.v1.FreightService.FindFreeWindows:output_type -> fencetx.freight.v1.FindFreeWindowsResponse
+	69, // [69:84] is the sub-list for method output_type
+	54, // [54:69] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_freight_v1_freight_proto_init() }
@@ -2970,7 +3376,7 @@ func file_fencetx_freight_v1_freight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_freight_v1_freight_proto_rawDesc), len(file_fencetx_freight_v1_freight_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/galloway-freight/fencetx"
@@ -72,6 +73,32 @@ func (c *cluster) checkRejected(booking freight.Booking) {
 	checkEqual(c.t, "status of booking "+booking.ID, result.Status, freight.StatusRejected)
 }
 
+// checkListings requires that each booking is in the listings of its voyages and of its account.
+func (c *cluster) checkListings(bookings []freight.StoredBooking) {
+	expectedIDs := map[freight.BookingQuery][]string{}
+	for _, stored := range bookings {
+		booking := stored.Booking
+		queries := []freight.BookingQuery{{Account: freight.Record{Site: booking.Payment.Site, ID: booking.Payment.Account}}}
+		for _, slot := range booking.Slots {
+			queries = append(queries, freight.BookingQuery{Voyage: freight.Record{Site: slot.Site, ID: slot.Voyage}})
+		}
+		for _, query := range queries {
+			expectedIDs[query] = append(expectedIDs[query], booking.ID)
+		}
+	}
+	delete(expectedIDs, freight.BookingQuery{})
+	for query, expected := range expectedIDs {
+		page, err := freight.NewClient(c.client).ListBookings(c.ctx, query)
+		requireNoError(c.t, err)
+		var actual []string
+		for _, stored := range page.Bookings {
+			actual = append(actual, stored.Booking.ID)
+		}
+		slices.Sort(actual)
+		checkEqual(c.t, fmt.Sprintf("listing of %+v", query), actual, slices.Compact(expected))
+	}
+}
+
 // checkRecords requires that repeats change nothing, that every record is as expected, and that they can be changed.
 func (c *cluster) checkRecords(expected *expectation) {
 	t, client := c.t, freight.NewClient(c.client)
@@ -88,6 +115,7 @@ func (c *cluster) checkRecords(expected *expectation) {
 	for _, booking := range expected.RejectedBookings {
 		c.checkRejected(booking)
 	}
+	c.checkListings(expected.Contents.Bookings)
 	actual := c.readContents()
 	checkEqual(t, "records", actual.Records, expected.Contents.Records)
 	checkEqual(t, "bookings", actual.Bookings, expected.Contents.Bookings)

@@ -29,6 +29,8 @@ const policies: Record<MethodName, RetryPolicy> = {
   abortHold: { effect: "idempotent" },
   adjustInventory: { effect: "idempotent" },
   readChanges: { effect: "none" },
+  listBookings: { effect: "none" },
+  findFreeWindows: { effect: "none" },
 };
 
 /** The field of each message for which 0 is valid, so that a node cannot tell an omitted value. */

@@ -32,6 +32,17 @@ async function createVoyage(t: TestContext, voyage: string) {
 before(() => cluster.startDeployment("./cmd/fencetx", ["first", "second"]));
 after(() => cluster.stopCluster());
 
+test("bookings are listed, and free windows are found", async (t) => {
+  const { freight, createRequest } = await createVoyage(t, "listed");
+  const berth = { site: "site-02", berth: "listed" };
+  await freight.adjustInventory({ id: "listed-berth", changes: [{ kind: "berth", site: berth.site, id: berth.berth }] });
+  await freight.book({ booking: { ...createRequest("listed-1").booking, berths: [{ choices: [{ ...berth, window: 1n }] }] } });
+  const { bookings } = await freight.listBookings({ site: "site-02", voyage: "listed" });
+  assert.deepEqual(bookings.map(({ booking, status }) => [booking?.id, status]), [["listed-1", BookingStatus.COMMITTED]]);
+  assert.deepEqual((await freight.findFreeWindows({ ...berth, endWindow: 3n })).windows, [0n, 2n]);
+  await assert.rejects(createClient(t).readIndex({ index: "freight.by_voyage", term: "" }), { code: "permission_denied" });
+});
+
 test("a reservation is amended and confirmed, or expires", async (t) => {
   const { freight, createRequest, getFreeSlotCount } = await createVoyage(t, "checkout");
   assert.equal((await freight.reserve({ ...createRequest("checkout-1"), timeoutMs: 900_000 })).status, BookingStatus.RESERVED);

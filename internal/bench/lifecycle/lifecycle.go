@@ -137,11 +137,13 @@ func (g *group) runRaces(ctx context.Context) error {
 		}
 	}
 	amend, otherID := g.newAmend(g.drawBooking(g.name, maxCount)), g.name+"-other"
+	list := g.newCall(history.OperationListBookings, g.name, g.findInListing)
 	// A quote that overlaps commits of both bookings may show only the later one, so one client has the quotes and the other booking.
 	clients := [][]step{
 		{g.newBook(g.drawBooking(otherID, 2)), g.sendQuote, drawDelay(0.3, 0.6), g.sendQuote, drawDelay(0.3, 0.6), g.sendQuote},
 		{drawDelay(0, 0.1), amend, drawDelay(0, 1), g.newAmend(g.drawBooking(g.name, maxCount)), reserve},
 		{drawDelay(0, 0.1), amend, g.newCall(history.OperationGetBooking, g.name, (*freight.Client).GetBooking)},
+		{drawDelay(0, 0.1), amend, list, drawDelay(0, 1), list},
 	}
 	if g.random.IntN(3) > 0 {
 		clients = append(clients, []step{drawDelay(0.6, 1.2), g.newCall(history.OperationConfirm, g.name, (*freight.Client).Confirm)})

@@ -107,3 +107,14 @@ func (g *group) newCall(operation, bookingID string, method func(*freight.Client
 		return method(client, ctx, bookingID)
 	})
 }
+
+// findInListing is freight.Client.GetBooking through the listing of the group's account. An omitted booking has freight.StatusAbsent.
+func (g *group) findInListing(client *freight.Client, ctx context.Context, bookingID string) (freight.Result, error) {
+	page, err := client.ListBookings(ctx, freight.BookingQuery{Account: g.query.Accounts[0]})
+	for _, stored := range page.Bookings {
+		if stored.Booking.ID == bookingID {
+			return freight.Result{Status: stored.Status, Berths: stored.Berths, Revision: stored.Revision, Booking: &stored.Booking}, nil
+		}
+	}
+	return freight.Result{Status: freight.StatusAbsent}, err
+}
