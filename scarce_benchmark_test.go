@@ -26,13 +26,15 @@ type scarceWorkload struct {
 	cancelRatio, repeatRatio float64
 	// singleVoyageRatio is the share of voyage bookings that need only one of the two.
 	singleVoyageRatio float64
-	hasUnequalCounts  bool
+	// minorVoyageRatio is the share of bookings that also need one of many sold-out voyages with few requests.
+	minorVoyageRatio float64
+	hasUnequalCounts bool
 	// hasHold keeps a small part of the account under an open hold.
 	hasHold bool
 }
 
 var scarceWorkloads = []scarceWorkload{
-	{name: "uneven", accountRate: 11_400, voyageRate: 3000, cancelRatio: 0.1, repeatRatio: 0.05},
+	{name: "uneven", accountRate: 11_400, voyageRate: 3000, cancelRatio: 0.1, repeatRatio: 0.05, minorVoyageRatio: 0.025},
 	{name: "low-rate", accountRate: 570, voyageRate: 150, cancelRatio: 0.1, repeatRatio: 0.05},
 	{name: "rare-cancels", accountRate: 2280, voyageRate: 600, cancelRatio: 0.005, hasUnequalCounts: true},
 	{name: "many-cancels", accountRate: 2280, voyageRate: 600, cancelRatio: 0.7, hasUnequalCounts: true},
@@ -42,8 +44,8 @@ var scarceWorkloads = []scarceWorkload{
 }
 
 const (
-	scarceSiteCount                 = 40
-	maxScarceCount, maxScarceAmount = 4, 200_000
+	scarceSiteCount, minorVoyagesPerSite = 40, 5
+	maxScarceCount, maxScarceAmount      = 4, 200_000
 )
 
 // scarceRun is one run of a scarceWorkload.
@@ -99,6 +101,9 @@ func (r *scarceRun) createInventory(client *freight.Client) error {
 	}
 	for _, site := range r.sites {
 		items = append(items, freight.Item{Kind: freight.KindVoyage, Site: site, ID: "ample", Quantity: 1 << 40})
+		for index := range minorVoyagesPerSite {
+			items = append(items, freight.Item{Kind: freight.KindVoyage, Site: site, ID: fmt.Sprint("minor-", index), Quantity: 2})
+		}
 	}
 	_, err := client.Load(r.b.Context(), items, nil)
 	return err
@@ -109,6 +114,9 @@ func (r *scarceRun) drawBooking(needsAccount, needsVoyages bool) freight.Booking
 	// Three distant sites make a booking about as slow as a wide one.
 	for index := r.random.IntN(14); index < scarceSiteCount; index += 14 {
 		booking.Slots = append(booking.Slots, freight.SlotRequest{Site: r.sites[index], Voyage: "ample", Count: 1})
+	}
+	if r.random.Float64() < r.minorVoyageRatio {
+		booking.Slots[r.random.IntN(len(booking.Slots))].Voyage = fmt.Sprint("minor-", r.random.IntN(minorVoyagesPerSite))
 	}
 	if needsAccount {
 		booking.Payment = freight.Payment{Site: r.sites[0], Account: "scarce", Amount: 1 + r.random.Int64N(maxScarceAmount)}

@@ -17,7 +17,7 @@ type messages [protocol.MessageLastCommit + 1]protocol.Message
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
-		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.Scarcity{}, &protocol.CreditProbe{},
+		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.CounterWait{}, &protocol.CreditProbe{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
 		&protocol.LastCommitQuery{}, &protocol.LastCommit{}} {
 		all[message.GetKind()] = message
@@ -104,8 +104,8 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.runtime.HandleRaiseQuiesce(m)
 	case *protocol.Withdraw:
 		e.runtime.HandleWithdraw(m)
-	case *protocol.Scarcity:
-		e.runtime.HandleScarcity(m)
+	case *protocol.CounterWait:
+		e.runtime.HandleCounterWait(m)
 	case *protocol.AncestorQuery:
 		e.runtime.HandleAncestorQuery(from, m)
 	case *protocol.Facts:

@@ -68,7 +68,7 @@ func newSampleMessages() []Message {
 		&Forward{ID: 1, Coordinator: 2},
 		&ForwardResult{ID: 1, IsRefused: true, Response: sampleResponse},
 		&Withdraw{Activity: ActivityID{Path: "\x01"}},
-		&Scarcity{Shard: 3, Key: Key{Space: SpaceGlobal, Name: "stock"}},
+		&CounterWait{Shard: 3, Key: Key{Space: SpaceGlobal, Name: "stock"}},
 		&LastCommitQuery{Coordinator: 2, Round: 3, IsRequired: true, Origin: 4},
 		&LastCommit{Coordinator: 2, Round: 3, Timestamp: 4, Origin: 5},
 	}

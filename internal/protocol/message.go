@@ -30,7 +30,7 @@ const (
 	MessageForward
 	MessageForwardResult
 	MessageWithdraw
-	MessageScarcity
+	MessageCounterWait
 	MessageLastCommitQuery
 	MessageLastCommit
 )

@@ -30,20 +30,26 @@ func (m *Withdraw) Encode(w *wire.Writer) { putActivityID(w, m.Activity) }
 // Decode implements Message.
 func (m *Withdraw) Decode(r *wire.Reader) { m.Activity = getActivityID(r) }
 
-// Scarcity tells a coordinator's leader that the counter Key of Shard is scarce.
-type Scarcity struct {
-	Shard ident.GroupID
-	Key   Key
+// CounterWait tells a coordinator's leader that Transaction waits for the counter Key of Shard.
+type CounterWait struct {
+	Transaction ident.TransactionID
+	Shard       ident.GroupID
+	Key         Key
+	IsScarce    bool
 }
 
 // GetKind implements Message.
-func (*Scarcity) GetKind() MessageKind { return MessageScarcity }
+func (*CounterWait) GetKind() MessageKind { return MessageCounterWait }
 
 // Encode implements Message.
-func (m *Scarcity) Encode(w *wire.Writer) {
+func (m *CounterWait) Encode(w *wire.Writer) {
+	PutTransactionID(w, m.Transaction)
 	PutGroup(w, m.Shard)
 	PutKey(w, m.Key)
+	w.PutBool(m.IsScarce)
 }
 
 // Decode implements Message.
-func (m *Scarcity) Decode(r *wire.Reader) { *m = Scarcity{Shard: GetGroup(r), Key: GetKey(r)} }
+func (m *CounterWait) Decode(r *wire.Reader) {
+	*m = CounterWait{Transaction: GetTransactionID(r), Shard: GetGroup(r), Key: GetKey(r), IsScarce: r.GetBool()}
+}

@@ -46,6 +46,8 @@ type root struct {
 	state  rootState
 	// hasAnnounced reports that a message has carried the acceptance of a child.
 	hasAnnounced bool
+	// isRetry reports that the age is that of an earlier attempt.
+	isRetry bool
 	// isExtensionSuspended reports that periodTimer waits for a renewal.
 	isExtensionSuspended bool
 	// timestamp is the commit timestamp, or while aborting the time of the abort.
@@ -97,7 +99,7 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 		}
 	}
 	t := r.newRoot(age, timeout, flags)
-	t.leader = leader
+	t.leader, t.isRetry = leader, request.Age > 0
 	t.countTransaction(request)
 	leader.Begin(&t.entry, t, flags&protocol.CallInteractive != 0)
 	t.id = t.entry.ID

@@ -6,7 +6,9 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
@@ -14,24 +16,50 @@ const (
 	maxScarceCounters = 64
 	// scarcityEpochCount is the number of epochs for which a report is valid.
 	scarcityEpochCount = 16
-	// maxScarcityRank bounds tree.scarcityRank.
-	maxScarcityRank = 3
+	// maxScarceCount bounds tree.scarceCount.
+	maxScarceCount = 4
 )
 
-// scarceCounter is a shard's report, which is valid until the local time expiry.
+// scarceCounter is a counter that ranks transactions until the local time expiry.
 type scarceCounter struct {
-	protocol.Scarcity
+	shard  ident.GroupID
+	key    protocol.Key
 	expiry time.Duration
 }
 
-// HandleScarcity records a report. Runtime.scarceCounters is in order of expiry.
-func (r *Runtime) HandleScarcity(message *protocol.Scarcity) {
-	counters := slices.DeleteFunc(r.scarceCounters, func(counter scarceCounter) bool { return counter.Scarcity == *message })
+// HandleCounterWait records a scarce counter. It aborts a one-shot transaction that needs one and waits for another counter
+// that its rank omits, before it gets the former and blocks all its waiters. The rank of the retry includes both.
+func (r *Runtime) HandleCounterWait(message *protocol.CounterWait) {
+	if message.IsScarce {
+		r.addScarceCounter(message)
+		return
+	}
+	t := r.findRoot(message.Transaction)
+	if t == nil || t.state != rootRunning || t.session != nil || t.scarceCount == 0 || t.flags&protocol.CallRequiredFailed != 0 {
+		return
+	}
+	if r.findScarceCounter(message) < 0 {
+		r.addScarceCounter(message)
+		r.env.Counters.Preemptions++
+		t.fenceTree(txerror.New(txerror.Conflict, "transaction %s needs a scarce counter, and waited for record %q", t.id, message.Key.Name))
+	}
+}
+
+func (r *Runtime) findScarceCounter(message *protocol.CounterWait) (index int) {
+	return slices.IndexFunc(r.scarceCounters, func(c scarceCounter) bool { return c.shard == message.Shard && c.key == message.Key })
+}
+
+// addScarceCounter keeps Runtime.scarceCounters in order of expiry.
+func (r *Runtime) addScarceCounter(message *protocol.CounterWait) {
+	counters := r.scarceCounters
+	if index := r.findScarceCounter(message); index >= 0 {
+		counters = slices.Delete(counters, index, index+1)
+	}
 	if len(counters) == maxScarceCounters {
 		counters = counters[1:]
 	}
 	expiry := r.env.Clock.GetElapsed() + scarcityEpochCount*r.env.Settings.GetEpochPeriod()
-	r.scarceCounters = append(counters, scarceCounter{Scarcity: *message, expiry: expiry})
+	r.scarceCounters = append(counters, scarceCounter{shard: message.Shard, key: message.Key, expiry: expiry})
 }
 
 // rankByScarcity lowers the priority of a root whose calls need several scarce counters. It would hold one while it
@@ -41,19 +69,23 @@ func (t *tree) rankByScarcity(calls []Call) {
 	for len(r.scarceCounters) > 0 && r.scarceCounters[0].expiry <= r.env.Clock.GetElapsed() {
 		r.scarceCounters = r.scarceCounters[1:]
 	}
-	if len(r.scarceCounters) < 2 || t.root == nil || t.isSnapshot() || t.scarcityRank > 0 {
+	if len(r.scarceCounters) == 0 || t.root == nil || t.isSnapshot() || t.scarceCount > 0 {
 		return
 	}
 	scarceCount := 0
 	for _, counter := range r.scarceCounters {
 		for index := range calls {
-			if calls[index].Shard == counter.Shard && hasRequiredDecrease(&calls[index], counter.Key) {
+			if calls[index].Shard == counter.shard && hasRequiredDecrease(&calls[index], counter.key) {
 				scarceCount++
 				break
 			}
 		}
 	}
-	t.scarcityRank = uint8(min(max(scarceCount-1, 0), maxScarcityRank))
+	if scarceCount > 0 && t.root.isRetry {
+		// With its age alone, a preempted holder would get the counter again, and block its waiters again.
+		scarceCount++
+	}
+	t.scarceCount = uint8(min(scarceCount, maxScarceCount))
 }
 
 func hasRequiredDecrease(call *Call, key protocol.Key) bool {
@@ -67,10 +99,10 @@ func hasRequiredDecrease(call *Call, key protocol.Key) bool {
 	return false
 }
 
-// getLockAge returns the age by which shards order the transaction's waits. Each rank adds the longest epoch.
+// getLockAge returns the age by which shards order the transaction's waits. Each further scarce counter adds two epochs.
 func (t *tree) getLockAge() clock.Timestamp {
-	if t.scarcityRank == 0 {
+	if t.scarceCount <= 1 {
 		return t.age
 	}
-	return t.age.Add(2 * time.Duration(t.scarcityRank) * t.runtime.env.Settings.GetEpochPeriod())
+	return t.age.Add(2 * time.Duration(t.scarceCount-1) * t.runtime.env.Settings.GetEpochPeriod())
 }

@@ -92,8 +92,8 @@ type replyState struct {
 	serial *serialLock
 	// flags are those of the call. A root has the ones that its calls inherit.
 	flags protocol.CallFlags
-	// scarcityRank is the number of scarce counters, beyond the first, that a fan-out of a root needs.
-	scarcityRank uint8
+	// scarceCount is the number of scarce counters that a fan-out of a root needs. A retry adds 1 to any.
+	scarceCount uint8
 }
 
 func (t *tree) isSnapshot() bool { return t.flags&protocol.CallSnapshot != 0 }

@@ -66,7 +66,7 @@ func getAddress(message protocol.Message) Address {
 			return Address{target: uint32(m.ExecutorIndex)}
 		}
 		return newGroupAddress(m.Group)
-	case *protocol.ForwardResult, *protocol.Scarcity:
+	case *protocol.ForwardResult:
 		return Address{Receivers: ReceiverRoots}
 	}
 	if group := getAddressedGroup(message); group != 0 {
@@ -91,6 +91,8 @@ func getAddressedGroup(message protocol.Message) ident.GroupID {
 	case *protocol.ReleaseQuery:
 		return m.Shard
 	case *protocol.ReleaseAck:
+		return m.Transaction.Coordinator
+	case *protocol.CounterWait:
 		return m.Transaction.Coordinator
 	case *protocol.OutcomeAck:
 		return m.Coordinator

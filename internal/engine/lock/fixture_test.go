@@ -64,8 +64,10 @@ func (i *inquiries) AskCoordinator(holder *Transaction, urgency protocol.Urgency
 
 func (i *inquiries) AskAncestor(_ *Request, owner ident.Path) { i.owners = append(i.owners, owner) }
 
-func (i *inquiries) ReportScarcity(coordinator ident.GroupID, _ protocol.Key) {
-	i.notified = append(i.notified, coordinator)
+func (i *inquiries) ReportWait(request *Request, isScarce bool) {
+	if isScarce {
+		i.notified = append(i.notified, request.Transaction.ID.Coordinator)
+	}
 }
 
 // fixture is a table with one counter.

@@ -72,15 +72,18 @@ func (table *Table) observeIncrease(access *Access) (isDeferred bool) {
 	return mayWait && locks.defersIncreases() && table.getAdmissionTime(t) >= locks.admittedAt
 }
 
-// observeWaiter follows the addition of a waiter, and tells its coordinator of a scarcity once in each epoch.
+// observeWaiter follows the addition of a waiter, and reports it. A scarce counter reports one for each coordinator and epoch.
 func (table *Table) observeWaiter(request *Request) {
 	locks := request.Record.locks
 	if request.own.hasRequired && locks.waiters.count >= scarceWaiterCount && table.EpochPeriod > 0 {
 		table.markScarce(locks)
 	}
-	if coordinator := request.Transaction.ID.Coordinator; locks.isScarce() && !locks.notified[coordinator] {
+	switch coordinator := request.Transaction.ID.Coordinator; {
+	case locks.isScarce() && !locks.notified[coordinator]:
 		locks.notified[coordinator] = true
-		request.inquirer.ReportScarcity(coordinator, locks.record.Key)
+		request.inquirer.ReportWait(request, true)
+	case !locks.isScarce() && request.own.hasRequired:
+		request.inquirer.ReportWait(request, false)
 	}
 }
 
@@ -144,13 +147,10 @@ func (l *recordLocks) preemptDisplacedHolders(now clock.Timestamp, inquirer Inqu
 	oldest := l.waiters.getOldest().Transaction
 	available := l.record.Value.Counter + l.totals.negative + l.totals.positive
 	var younger []*holder
-	for _, group := range l.writerGroups.slots {
-		group.yieldHolders(func(h *holder) bool {
-			if t := h.transaction; h.summary.negative < 0 && !t.IsInteractive && oldest.compareAge(t) < 0 {
-				younger, available = append(younger, h), available-h.summary.negative
-			}
-			return true
-		})
+	for h := range l.iterateHolders() {
+		if t := h.transaction; h.summary.negative < 0 && !t.IsInteractive && oldest.compareAge(t) < 0 {
+			younger, available = append(younger, h), available-h.summary.negative
+		}
 	}
 	slices.SortFunc(younger, func(left, right *holder) int { return left.transaction.compareAge(right.transaction) })
 	isServed := func(waiters *waiterSummary) bool { return waiters.hasThresholdUpTo(available) }

@@ -58,8 +58,8 @@ type Inquirer interface {
 	AskCoordinator(holder *Transaction, urgency protocol.Urgency)
 	// AskAncestor asks whether the common ancestor of owner and the request's activity has inherited owner's locks.
 	AskAncestor(request *Request, owner ident.Path)
-	// ReportScarcity tells coordinator that the counter at key is scarce.
-	ReportScarcity(coordinator ident.GroupID, key protocol.Key)
+	// ReportWait tells the coordinator of request that it waits for a counter.
+	ReportWait(request *Request, isScarce bool)
 }
 
 // Wait queues a request for which Try has just returned false. It fails with a conflict at deadline.
@@ -155,7 +155,8 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 			mayPreempt := !locks.isScarce() || delay >= 2*table.EpochPeriod
 			locks.questionHolders(oldest.Transaction, mayPreempt, now, inquirer)
 		}
-		if locks.isScarce() {
+		// The condition on holders bounds the cost of one Inspect.
+		if locks.isScarce() && locks.totals.holders <= maxWaiters {
 			locks.preemptDisplacedHolders(now, inquirer)
 		}
 		table.inspectWaiters(locks, now)

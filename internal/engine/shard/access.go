@@ -87,8 +87,9 @@ func (i *inquirer) AskCoordinator(holder *lock.Transaction, urgency protocol.Urg
 	i.origins[holder.ID.Coordinator].queueQuestion(holder.ID, urgency)
 }
 
-func (i *inquirer) ReportScarcity(coordinator ident.GroupID, key protocol.Key) {
-	i.env.SendToLeader(coordinator, &protocol.Scarcity{Shard: i.replica.group, Key: key})
+func (i *inquirer) ReportWait(request *lock.Request, isScarce bool) {
+	id := request.Transaction.ID
+	i.env.SendToLeader(id.Coordinator, &protocol.CounterWait{Transaction: id, Shard: i.replica.group, Key: request.Record.Key, IsScarce: isScarce})
 }
 
 func (i *inquirer) AskAncestor(request *lock.Request, owner ident.Path) {
