@@ -1,10 +1,14 @@
 package hazards
 
 import (
+	"context"
+	"strings"
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -113,5 +117,43 @@ func TestRequiredFailureLeavesWaits(t *testing.T) {
 		if err := txerror.Convert(decrement.err); err == nil || err.Reason != protocol.ReasonWithdrawn {
 			t.Fatalf("a decrement of x has the result %v, expected a withdrawal", err)
 		}
+	}
+}
+
+// startDecrements starts one batch with a required decrement of each record. Its result is that of the first.
+func (a *actor) startDecrements(records ...record) *result {
+	var calls []activity.Call
+	for _, r := range records {
+		var arguments wire.Writer
+		protocol.PutOperation(&arguments, new(r.newRequiredDecrement()))
+		calls = append(calls, activity.Call{Shard: r.shard, IsOperation: true, Arguments: arguments.Data})
+	}
+	pending := a.s.startTask(records[0], func() (protocol.Value, error) {
+		results := make([]activity.Result, len(calls))
+		a.activity.RunCalls(context.Background(), calls, results)
+		return protocol.Value{}, results[0].Err
+	})
+	a.s.runFor(deliveryDelay)
+	return pending
+}
+
+func TestScarceCounterGoesToABatchThatWaitsNowhereElse(t *testing.T) {
+	s := newScenario(t)
+	s.createCounters(1, x, y)
+	s.beginRoot(nodeB).executeAccess(y, y.newRequiredDecrement())
+	holder, rush := s.beginRoot(nodeB), s.beginRoot(nodeA)
+	holder.executeAccess(x, x.newRequiredDecrement())
+	for range 20 {
+		rush.startAccess(x, x.newRequiredDecrement())
+	}
+	s.runFor(deliveryDelay)
+	rush.abortTransaction()
+	if err := txerror.Convert(s.beginRoot(nodeA).startDecrements(x, y).err); err.Code != txerror.Conflict || !strings.Contains(err.Message, `"y"`) {
+		t.Fatalf("the first batch that needs the scarce x and waits for y has the result %v, expected a conflict that names y", err)
+	}
+	older, younger := s.beginRoot(nodeA).startDecrements(x, y), s.beginRoot(nodeA).startDecrements(x)
+	holder.abortTransaction()
+	if older.isDone() || younger.err != nil {
+		t.Fatalf("the batch for x and y has the result %v, and the later one for x has %v, expected a wait and a success", older.err, younger.err)
 	}
 }

@@ -54,7 +54,7 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 		return true
 	case lowest.isBelow(minimum) || maximum.isBelow(highest):
 		return false
-	case operation.Delta < 0 && e.older.hasThresholdUpTo(committed+e.others.negative+e.others.positive):
+	case operation.Delta < 0 && e.older.hasThresholdUpTo(e.getReservationLimit()):
 		// The free amount is reserved for an older waiter that the pending increases will serve.
 		return false
 	case operation.Delta > 0 && e.older.hasAny(classDecrease) && e.others.idle == 0 && !e.locks.defersIncreases():
@@ -66,6 +66,10 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	}
 }
 
+func (e *evaluation) getReservationLimit() int64 {
+	return e.locks.getReservationLimit(e.access.Record.Value.Counter + e.others.negative + e.others.positive)
+}
+
 // awaitsOneShotHolders reports whether the access is a decrease that one-shot holders may still decide, although open
 // interactive transactions hold a part of the counter: it succeeds if they all commit, or fails with any such part.
 func (e *evaluation) awaitsOneShotHolders() bool {
@@ -74,7 +78,8 @@ func (e *evaluation) awaitsOneShotHolders() bool {
 		return false
 	}
 	threshold, lowest := getThreshold(operation), e.value.Counter+e.others.negative
-	awaitsIncreases := e.others.positive > 0 && threshold <= lowest+e.others.positive
+	limit := e.getReservationLimit()
+	awaitsIncreases := limit > lowest && threshold <= limit
 	return !e.older.hasAny(^classDecrease) && (awaitsIncreases || threshold > lowest-e.others.idleNegative)
 }
 

@@ -94,6 +94,6 @@ func (p *retryPass) retryWaiter(request *Request) {
 	highest := locks.record.Value.Counter + locks.totals.positive
 	p.lastBlocked = t
 	p.blocksAll = p.blocksAll || request.own.classes == classExclusive
-	p.blocksGrants = p.blocksGrants || request.own.hasThresholdUpTo(highest+locks.totals.negative)
+	p.blocksGrants = p.blocksGrants || request.own.hasThresholdUpTo(locks.getReservationLimit(highest+locks.totals.negative))
 	p.blocksFailures = p.blocksFailures || older.hasAny(classIncrease)
 }

@@ -32,6 +32,9 @@ type scarcity struct {
 	// scarceUntil is 0 unless the counter is scarce. admittedAt is the start of the last epoch that admitted increases.
 	scarceUntil, admittedAt clock.Timestamp
 	increaseCount           int
+	// displacedLimit is the free amount after the release of the displaced holders, if hasDisplaced.
+	displacedLimit int64
+	hasDisplaced   bool
 	// notified has the coordinators that were told of the scarcity in this epoch.
 	notified map[ident.GroupID]bool
 }
@@ -40,6 +43,15 @@ func (l *recordLocks) isScarce() bool { return l.waitQueue != nil && l.scarceUnt
 
 func (l *recordLocks) defersIncreases() bool {
 	return l.waitQueue != nil && l.increaseCount >= scarceIncreaseCount
+}
+
+// getReservationLimit returns the highest threshold for which stock is reserved, given the free amount after all
+// holders commit. Without the displaced holders' part, each release would go to another small decrease.
+func (l *recordLocks) getReservationLimit(freeAmount int64) int64 {
+	if l.isScarce() && l.hasDisplaced {
+		return max(freeAmount, l.displacedLimit)
+	}
+	return freeAmount
 }
 
 func (table *Table) markScarce(locks *recordLocks) {
@@ -97,7 +109,8 @@ func (table *Table) SetTime(now clock.Timestamp) {
 	table.epochStart = now - now%period
 	waitLimit := getWaitLimit(int64(table.epochStart/period), table.EpochPeriod)
 	for locks := range table.contended.Iterate() {
-		if locks.isScarce() && locks.getLongestWait(now) < waitLimit {
+		// The increases are likely to serve a shorter queue completely.
+		if locks.isScarce() && (locks.waiters.count < locks.deferred.GetLength() || locks.getLongestWait(now) < waitLimit) {
 			table.admitIncreases(locks)
 		}
 	}
@@ -146,6 +159,11 @@ func (table *Table) admitIncreases(locks *recordLocks) {
 func (l *recordLocks) preemptDisplacedHolders(now clock.Timestamp, inquirer Inquirer) {
 	oldest := l.waiters.getOldest().Transaction
 	available := l.record.Value.Counter + l.totals.negative + l.totals.positive
+	l.displacedLimit, l.hasDisplaced = available, false
+	if l.totals.holders > maxWaiters {
+		// This bounds the cost of one Inspect.
+		return
+	}
 	var younger []*holder
 	for h := range l.iterateHolders() {
 		if t := h.transaction; h.summary.negative < 0 && !t.IsInteractive && oldest.compareAge(t) < 0 {
@@ -166,6 +184,7 @@ func (l *recordLocks) preemptDisplacedHolders(now clock.Timestamp, inquirer Inqu
 		if remaining := available + h.summary.negative; remaining >= h.summary.floor {
 			available = remaining
 		} else if now.Sub(h.transaction.preparedAt) >= displacementDelay {
+			l.displacedLimit, l.hasDisplaced = l.displacedLimit-h.summary.negative, true
 			h.transaction.askCoordinator(protocol.UrgencyPreempt, now, inquirer)
 		}
 	}

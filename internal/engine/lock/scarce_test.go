@@ -93,6 +93,20 @@ func TestScarceCounterPreemptsOnlyDisplacedHolders(t *testing.T) {
 	}
 }
 
+func TestDisplacingWaiterCollectsSeparateReleases(t *testing.T) {
+	f := newFixture(t, 2)
+	f.table.EpochPeriod = time.Duration(testEpoch)
+	first, second, large := f.submitRequired(2, 1), f.submitRequired(3, 1), f.submitRequired(1, 2)
+	for age := range scarceWaiterCount {
+		f.submitRequired(10+age, 1)
+	}
+	f.table.Inspect(clock.Timestamp(displacementDelay), &f.inquiries)
+	f.table.Release(first.Transaction)
+	f.requireWaiting(large)
+	f.table.Release(second.Transaction)
+	f.requireResult(large, succeeded)
+}
+
 func TestPendingRefundReservesStockForOlderWaiter(t *testing.T) {
 	f := newFixture(t, 1)
 	refund := f.submitOperation(newTransaction(1), "", newRefund(1))

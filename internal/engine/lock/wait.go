@@ -155,9 +155,9 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 			mayPreempt := !locks.isScarce() || delay >= 2*table.EpochPeriod
 			locks.questionHolders(oldest.Transaction, mayPreempt, now, inquirer)
 		}
-		// The condition on holders bounds the cost of one Inspect.
-		if locks.isScarce() && locks.totals.holders <= maxWaiters {
+		if locks.isScarce() {
 			locks.preemptDisplacedHolders(now, inquirer)
+			table.settleRecord(locks)
 		}
 		table.inspectWaiters(locks, now)
 	}
