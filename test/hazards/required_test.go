@@ -137,7 +137,7 @@ func (a *actor) startDecrements(records ...record) *result {
 	return pending
 }
 
-func TestScarceCounterGoesToABatchThatWaitsNowhereElse(t *testing.T) {
+func TestScarceCounterIgnoresRank(t *testing.T) {
 	s := newScenario(t)
 	s.createCounters(1, x, y)
 	s.beginRoot(nodeB).executeAccess(y, y.newRequiredDecrement())

@@ -10,5 +10,6 @@ func listRequiredMutants() []mutant {
 			"highest.isBelow(failureFloor) || operation.IsRequired && highest.addWide(newWide(e.others.negative)).isBelow(failureFloor);")),
 		newMutant("commit-after-required-failure", disableCondition("engine/activity/root.go", "t.commitsDespiteRequiredFailure()")),
 		newMutant("required-failure-leaves-waits", replaceText(file, "t.top.withdrawWaits()", "")),
+		newMutant("scarce-counter-ignores-rank", replaceText("engine/activity/scarcity.go", "t.scarceCount <= 1", "true")),
 	}
 }
