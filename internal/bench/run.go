@@ -299,7 +299,12 @@ func (r *run) selectProcessorCount() int {
 	if r.replay != nil || r.history != nil || !r.bed.IsLocal() || os.Getenv("GOMAXPROCS") != "" {
 		return available
 	}
-	return min(available, minProcessorCount+int(r.getPeakRate()/bookingsPerProcessor))
+	count := r.getPeakRate() / bookingsPerProcessor
+	if r.plan.runScript != nil {
+		// A fault or an overload adds retries, errors and new workers.
+		count *= 2
+	}
+	return min(available, minProcessorCount+int(count))
 }
 
 // getPeakRate returns the highest rate of this process's scheduled bookings, or 0 if it has no schedule.

@@ -8,6 +8,8 @@ type Data struct {
 	Payload []byte
 	// IsUrgent is as in Config.Send. IsCommitted reports that the receiver is catching up.
 	IsUrgent, IsCommitted bool
+	// IsForSuccessor reports log entries for the preferred leader. Until it has them, the sender carries its load too.
+	IsForSuccessor bool
 }
 
 // DataSender is Config.Send for payloads that may take long to transfer. It should keep the order of each group's
@@ -24,7 +26,8 @@ func (g *group) sendData(m *member, isUrgent, isCommitted bool) {
 	if sender == nil {
 		g.sendMessage(m, isUrgent)
 	} else if m.peer.isConnected() {
-		sender.SendData(m.peer.id, Data{Group: g.id, Payload: g.host.encoder.Data, IsUrgent: isUrgent, IsCommitted: isCommitted})
+		sender.SendData(m.peer.id, Data{Group: g.id, Payload: g.host.encoder.Data, IsUrgent: isUrgent, IsCommitted: isCommitted,
+			IsForSuccessor: m.rank == 0 && m.transfer == nil})
 	}
 }
 

@@ -100,8 +100,8 @@ func (e *Engine) findExecutor(group ident.GroupID) *Executor {
 
 // resolveAddress returns the ports that get a message.
 func (e *Engine) resolveAddress(address link.Address) []*port {
-	switch {
-	case address.Receivers == 0:
+	switch address.Receivers {
+	case 0:
 		group, index := address.GetTarget()
 		if group != 0 {
 			index = e.getGroupPort(group).index
@@ -111,7 +111,7 @@ func (e *Engine) resolveAddress(address link.Address) []*port {
 			return nil
 		}
 		return e.ports[index : index+1]
-	case address.Receivers == link.ReceiverRoots:
+	case link.ReceiverRoots:
 		return e.rootPorts
 	default:
 		return e.ports

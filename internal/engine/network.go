@@ -105,7 +105,8 @@ type raftDataSender Engine
 
 func (s *raftDataSender) SendData(to ident.NodeID, data consensus.Data) {
 	if s.topology.GetNode(to) != nil {
-		s.raft = protocol.Raft{Payload: data.Payload, IsUrgent: data.IsUrgent, Group: data.Group, IsCatchUp: data.IsCommitted}
+		s.raft = protocol.Raft{Payload: data.Payload, IsUrgent: data.IsUrgent, Group: data.Group,
+			IsCatchUp: data.IsCommitted, IsForSuccessor: data.IsForSuccessor}
 		s.links.SendRaft(to, &s.raft)
 	}
 }

@@ -48,9 +48,10 @@ type Raft struct {
 	Payload []byte
 	// IsUrgent exempts the frame from pacing. It is not encoded.
 	IsUrgent bool
-	// Group is 0 unless Payload has log data of that group. IsCatchUp reports that the data is committed. Neither is encoded.
-	Group     ident.GroupID
-	IsCatchUp bool
+	// Group is 0 unless Payload has log data of that group. It is not encoded either.
+	Group ident.GroupID
+	// IsCatchUp reports that the data is committed, and IsForSuccessor that the receiver will lead. Neither is encoded.
+	IsCatchUp, IsForSuccessor bool
 }
 
 // GetKind implements Message.

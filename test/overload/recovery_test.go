@@ -40,12 +40,23 @@ func multiplyLoad(f *fixture, load *harness.Load, duration time.Duration) {
 	load.SetRate(steadyRate)
 }
 
-// requireRecovery expects minRatio of the goodput from 4 to 8 s after a fault.
-func (f *fixture) requireRecovery(load *harness.Load, minRatio float64) {
+// requireRecovery expects minRecoveredRatio of the goodput in 4 to 8 s.
+func (f *fixture) requireRecovery(load *harness.Load) {
 	f.t.Helper()
 	f.measureLoads("until 2 s", 2*time.Second, load)
 	f.measureLoads("until 4 s", 2*time.Second, load)
-	f.requireGoodput(f.measureLoads("until 8 s", 4*time.Second, load)[0], minRatio*steadyRate)
+	f.requireGoodput(f.measureLoads("until 8 s", 4*time.Second, load)[0], minRecoveredRatio*steadyRate)
+}
+
+// waitForCatchUp runs until the node of site 0 leads its groups again.
+func (f *fixture) waitForCatchUp(load *harness.Load) {
+	const timeout = 25 * time.Second
+	start := f.GetTime()
+	isSettled := f.PollUntil(timeout, 100*time.Millisecond, func() bool { return f.getHomeNode(0).GetEngine().GetStatus().IsSettled })
+	f.t.Logf("catch-up of %s: %s", f.GetTime()-start, load.Summarize(start, f.GetTime()))
+	if !isSettled {
+		f.t.Errorf("the node has not caught up in %s", timeout)
+	}
 }
 
 func TestGoodputRecoversUnderLoad(t *testing.T) {
@@ -62,12 +73,11 @@ func TestGoodputRecoversUnderLoad(t *testing.T) {
 				applyLimit(f)
 				injectFault(f, load, 10*time.Second)
 				t.Logf("fault: %s", load.Summarize(f.GetTime()-10*time.Second, f.GetTime()))
-				minRatio := minRecoveredRatio
 				if limitName == "interfaces" && faultName != "spike" {
-					// Until the site has caught up, one interface carries the groups of two sites and the catch-up.
-					minRatio = 0.7
+					// One interface carries the groups of two sites, and must first transfer 10 s of their log.
+					f.waitForCatchUp(load)
 				}
-				f.requireRecovery(load, minRatio)
+				f.requireRecovery(load)
 			})
 		}
 	}
@@ -82,7 +92,7 @@ func TestGoodputRecoversAfterAllRelayLinksStall(t *testing.T) {
 				link.Stall(duration)
 			}
 			f.RunFor(duration)
-			f.requireRecovery(load, minRecoveredRatio)
+			f.requireRecovery(load)
 		})
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// In a lasting overload, all callers let the queue empty in the first drainDuration of each period. The baselines
 	// would otherwise rise by its delay again and again.
 	baselinePeriod, drainDuration = 3 * time.Second, 250 * time.Millisecond
+	// maxBaselineRise bounds the rise in one period. A long queue after a fault would otherwise become part of the path.
+	maxBaselineRise = 150 * time.Millisecond
 )
 
 // minimum is the lowest of some positive durations, or 0 for none.
@@ -83,7 +85,7 @@ func (e *estimator) finishInterval(now time.Duration, period int64) {
 	for index := range e.paths {
 		p := &e.paths[index]
 		if isRotating {
-			p.period, p.previousPeriod = 0, p.period
+			p.period, p.previousPeriod = 0, min(p.period, minimum(p.getBaseline()+maxBaselineRise))
 		}
 		if p.interval != 0 {
 			p.period = p.period.merge(p.interval)

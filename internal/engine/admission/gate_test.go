@@ -85,9 +85,9 @@ func TestLongerPathBecomesTheBaseline(t *testing.T) {
 		return delay
 	}
 	runCalls(10*time.Millisecond, time.Second)
-	early, late := runCalls(260*time.Millisecond, time.Second), runCalls(260*time.Millisecond, 2*baselinePeriod)
+	early, late := runCalls(260*time.Millisecond, time.Second), runCalls(260*time.Millisecond, 3*baselinePeriod)
 	if early < congestedDelay || late > noiseDelay {
-		t.Errorf("the delay is %s after 1 s and %s after two periods", early, late)
+		t.Errorf("the delay is %s after 1 s and %s after three periods", early, late)
 	}
 }
 

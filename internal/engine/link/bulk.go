@@ -18,6 +18,8 @@ const (
 	laneEntries
 	// laneCatchUp has snapshots and committed entries, which take only the bandwidth that others leave.
 	laneCatchUp
+	// laneSuccessor has the committed entries for a preferred leader, whose return relieves the link.
+	laneSuccessor
 	laneCount
 )
 
@@ -72,7 +74,7 @@ func (s *Set) getOrCreateBulkState(l *link) *bulkState {
 	if l.bulk == nil {
 		l.bulk = &bulkState{streams: map[streamID]queuedStream{}}
 		for index := range laneCount {
-			l.bulk.lanes[index].window = newCongestionWindow(s.config.BulkBytes, index == laneCatchUp)
+			l.bulk.lanes[index].window = newCongestionWindow(s.config.BulkBytes, index)
 		}
 	}
 	return l.bulk
@@ -139,7 +141,7 @@ func (s *Set) pushBulk(l *link, index laneIndex, message bulkMessage) {
 	message.data, message.queuedAt = bytes.Clone(message.data), s.config.Clock.GetElapsed()
 	if target.messages.GetLength() == 0 {
 		target.window.resumeAfterIdle(message.queuedAt)
-		if index == laneCatchUp && s.config.GetBaseRoundTrip != nil {
+		if index >= laneCatchUp && s.config.GetBaseRoundTrip != nil {
 			// A catch-up follows a fault, whose queues would count as part of the path.
 			target.window.seedRoundTrip(s.config.GetBaseRoundTrip(l.peer), s.config.Clock.GetNow())
 		}

@@ -11,12 +11,16 @@ import (
 const (
 	// A lane lets its fragments queue for foregroundDelay or backgroundDelay. The latter closes no credit window.
 	foregroundDelay, backgroundDelay = 50 * time.Millisecond, 15 * time.Millisecond
+	// successorDelay exceeds the queue that credit windows keep in an overload, so they yield to it.
+	successorDelay = 220 * time.Millisecond
 	// A window follows the highest sample of each sampleInterval, so a late acknowledgement from a busy peer does not shrink it.
 	sampleInterval = 500 * time.Millisecond
 	// idleHalfLife is the time in which an unused window halves.
 	idleHalfLife = 5 * time.Second
 	// The lowest round trip counts for one to two roundTripPeriods. At the start of each, all lanes let their queues empty.
 	roundTripPeriod = 5 * time.Second
+	// maxRoundTripRise bounds its rise in one period, because the queues may not have emptied.
+	maxRoundTripRise = 100 * time.Millisecond
 	// A window has fragmentsPerWindow fragments, unless that exceeds maxFragmentBytes.
 	fragmentsPerWindow, maxFragmentBytes = 8, 512 << 10
 	maxWindowBytes                       = 24 << 20
@@ -46,9 +50,12 @@ type congestionWindow struct {
 	isDraining                   bool
 }
 
-func newCongestionWindow(bulkBytes int, isBackground bool) congestionWindow {
+func newCongestionWindow(bulkBytes int, index laneIndex) congestionWindow {
 	w := congestionWindow{targetDelay: foregroundDelay, minBytes: 4 * bulkBytes, initialBytes: unpacedFactor * bulkBytes}
-	if isBackground {
+	switch index {
+	case laneSuccessor:
+		w = congestionWindow{targetDelay: successorDelay, minBytes: 2 * bulkBytes, initialBytes: 2 * bulkBytes}
+	case laneCatchUp:
 		w = congestionWindow{targetDelay: backgroundDelay, minBytes: bulkBytes / 2, initialBytes: bulkBytes}
 	}
 	w.limitBytes = w.initialBytes
@@ -91,7 +98,8 @@ func (w *congestionWindow) handleAck(sequence uint64, now time.Duration, cluster
 		sent := w.inFlight.Pop()
 		w.inFlightBytes -= sent.byteCount
 		if period := getPeriod(clusterTime); period != w.period {
-			w.period, w.previousRoundTrip, w.roundTrip, w.isDraining = period, w.roundTrip, 0, true
+			w.previousRoundTrip = min(w.roundTrip, cmp.Or(w.previousRoundTrip, w.roundTrip)+maxRoundTripRise)
+			w.period, w.roundTrip, w.isDraining = period, 0, true
 		}
 		w.addSample(sent.inFlightBytes, max(now-sent.sentAt, 1), now)
 	}

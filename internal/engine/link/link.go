@@ -194,7 +194,9 @@ func (s *Set) SendRaft(to ident.NodeID, message *protocol.Raft) {
 		return
 	}
 	stream, preferred := getRaftStream(message.Group), laneEntries
-	if message.IsCatchUp {
+	if message.IsCatchUp && message.IsForSuccessor {
+		preferred = laneSuccessor
+	} else if message.IsCatchUp {
 		preferred = laneCatchUp
 	}
 	if index, isBulk := s.selectLane(l, stream, len(message.Payload), preferred); isBulk {
