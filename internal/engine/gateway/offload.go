@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -16,29 +17,31 @@ const maxOffloadedBytes = 64 << 10
 // offloader divides new transactions between this node and its neighbours.
 type offloader struct {
 	health.Offload
-	// credit gains Ratio with each request, and loses 1 with each that leaves.
-	credit   float64
-	rotation int
+	requestCount uint64
 }
 
 // SetOffload applies to later requests.
 func (g *Gateway) SetOffload(offload health.Offload) { g.offloader.Offload = offload }
 
-// isDue reports whether a request of the given kind should not run at host.
-func (o *offloader) isDue(kind protocol.RequestKind, host, self ident.NodeID) bool {
-	if slices.Contains(o.SlowNodes, host) {
-		return true
+// drawPosition returns numbers that are spread evenly from 0 to below 1. All retries of a transaction get the same
+// one, because only the node that ran an attempt remembers its deadlocks (rule F7).
+func (o *offloader) drawPosition(request *protocol.Request) float64 {
+	const goldenRatioFraction = 0x9e3779b97f4a7c15
+	o.requestCount++
+	return float64(cmp.Or(uint64(request.Age), o.requestCount)*goldenRatioFraction>>32) / (1 << 32)
+}
+
+// getRatio returns the fraction of the requests of the given kind that should not run at host.
+func (o *offloader) getRatio(kind protocol.RequestKind, host, self ident.NodeID) float64 {
+	switch {
+	case slices.Contains(o.SlowNodes, host):
+		return 1
+	case host != self || kind == protocol.RequestBegin:
+		// Every later request of an interactive transaction would be forwarded too.
+		return 0
+	default:
+		return o.Ratio
 	}
-	// Every later request of an interactive transaction would be forwarded too.
-	if host != self || kind == protocol.RequestBegin {
-		return false
-	}
-	o.credit += o.Ratio
-	if o.credit < 1 {
-		return false
-	}
-	o.credit--
-	return true
 }
 
 // canOffload is false for the operator's procedures, whose results are the pages of a backup.
@@ -56,13 +59,13 @@ func (g *Gateway) selectTarget(group ident.GroupID, request *protocol.Request) i
 	if group != 0 && g.findLeader(group, request) == nil {
 		host = env.Routes.GetLeader(group)
 	}
-	isDue := o.isDue(request.Kind, host, env.Self)
-	if !isDue {
+	position, ratio := o.drawPosition(request), o.getRatio(request.Kind, host, env.Self)
+	if position >= ratio {
 		return 0
 	}
-	for range o.Targets {
-		o.rotation++
-		target := o.Targets[o.rotation%len(o.Targets)]
+	first := int(position / ratio * float64(len(o.Targets)))
+	for offset := range o.Targets {
+		target := o.Targets[(first+offset)%len(o.Targets)]
 		if env.Routes.IsAcceptedBy(target.Coordinator, target.Node) {
 			return target.Coordinator
 		}
