@@ -63,6 +63,8 @@ type Monitor struct {
 	report      Report
 	detector    detector
 	queueFilter queueFilter
+	// peakQueueing is the longest wait of input since the node began to offload. It would return if the node stopped.
+	peakQueueing time.Duration
 	// peers is indexed by node ID. neighbours has those with which the node is compared, nearest first.
 	peers      []peer
 	neighbours []neighbour

@@ -20,8 +20,9 @@ const (
 	// targetSilence is how long a node may be silent before it gets no more work. It covers two heartbeats.
 	targetSilence = 150 * time.Millisecond
 	// nearRoundTrip bounds the latency that offloading adds to a request while a near node has capacity.
-	nearRoundTrip  = 25 * time.Millisecond
-	maxTargetCount = 6
+	nearRoundTrip = 25 * time.Millisecond
+	// Fewer than minTargetCount targets would become busy in turn.
+	minTargetCount, maxTargetCount = 3, 6
 )
 
 // Target is a neighbour with spare capacity, and the coordinator that it should lead.
@@ -53,6 +54,10 @@ func (m *Monitor) updateOffloadRatio(queueing time.Duration, typical *Delays) {
 	default:
 		report.OffloadRatio = max(report.OffloadRatio-float64(m.window.length)/float64(offloadDecayTime), 0)
 	}
+	m.peakQueueing = max(m.peakQueueing, queueing)
+	if report.OffloadRatio == 0 {
+		m.peakQueueing = 0
+	}
 }
 
 // findResponsiveReport returns the report of node if that is neither silent nor delayed, and otherwise nil.
@@ -71,7 +76,7 @@ func (m *Monitor) isPreferredTarget(p *peer) bool {
 
 // isUsefulTarget reports a node at which a request would probably end sooner than here.
 func (m *Monitor) isUsefulTarget(p *peer) bool {
-	return m.report.SlowCause.isFault() || p.report.hasCapacity() && p.baseRoundTrip < m.report.Delays.getQueueing()
+	return m.report.SlowCause.isFault() || p.report.hasCapacity() && p.baseRoundTrip < m.peakQueueing
 }
 
 func (r *Report) hasCapacity() bool {
@@ -99,8 +104,8 @@ func (m *Monitor) PlanOffload() Offload {
 		return plan
 	}
 	plan.Targets = m.listTargets(m.isPreferredTarget)
-	if len(plan.Targets) == 0 {
-		plan.Targets = m.listTargets(m.isUsefulTarget)
+	if len(plan.Targets) < minTargetCount {
+		plan.Targets = m.listTargets(func(p *peer) bool { return m.isPreferredTarget(p) || m.isUsefulTarget(p) })
 	}
 	return plan
 }
