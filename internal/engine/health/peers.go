@@ -164,7 +164,7 @@ func (m *Monitor) computeCommonDelay(getRoundTrip func(*peer) time.Duration) tim
 	m.samples = m.samples[:0]
 	for _, n := range m.neighbours {
 		p := &m.peers[n.id]
-		if p.roundTripCount > 0 && m.now-p.heardAt <= reportLifetime {
+		if p.roundTripCount > 0 && m.now-p.heardAt <= reportLifetime && m.config.IsDirect(n.id) {
 			m.samples = append(m.samples, max(getRoundTrip(p)-p.baseRoundTrip, 0))
 		}
 	}
