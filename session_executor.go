@@ -57,7 +57,11 @@ func (e sessionExecutor) StartCall(ctx context.Context, call hosting.Call) hosti
 			response, err := e.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: call.Shard, Operation: operation, ChildID: id})
 			return protocol.AppendOperationResult(nil, response.Value), err
 		}
-		response, err := e.sendCall(ctx, protocol.Request{Kind: protocol.RequestCall, Shard: call.Shard, ChildID: id,
+		kind := protocol.RequestCall
+		if call.HasAlternatives {
+			kind = protocol.RequestCallFirst
+		}
+		response, err := e.sendCall(ctx, protocol.Request{Kind: kind, Shard: call.Shard, ChildID: id,
 			Procedure: call.Procedure, Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning})
 		return response.Result, err
 	})

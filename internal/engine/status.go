@@ -64,7 +64,8 @@ func (e *Engine) GetStatus() Status {
 		IsSettled: !e.host.HasUnsettledReplica(), Steps: map[ident.GroupID]membership.Step{},
 		Topology: e.topology, Now: e.clock.GetNow(), ClockRate: clockHealth.Rate, ClockSkew: clockHealth.Skew, Health: e.health.GetReport(),
 		IsClockDoubt: clockHealth.IsRateDoubt || clockHealth.IsAhead || clockHealth.Skew.Abs() > e.settings.SkewBound,
-		Groups:       e.host.GetStatus(), Revocations: e.revocations.GetSingleCount(), ConnectionCount: e.router.CountConnections(), Counters: e.counters}
+		Groups:       e.host.GetStatus(), Revocations: e.revocations.GetSingleCount() + e.revocations.GetPartialCount(),
+		ConnectionCount: e.router.CountConnections(), Counters: e.counters}
 	for _, m := range e.machines {
 		if m.isLeading && m.reconciliation.step.WaitReason != "" {
 			status.Steps[m.group] = m.reconciliation.step

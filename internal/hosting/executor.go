@@ -50,6 +50,9 @@ type Call struct {
 	IsOperation bool
 	// IsSequence reports that Arguments and Procedure are those of a protocol.CallSequence. Shard must not be 0.
 	IsSequence bool
+	// HasAlternatives reports that Arguments is the result of protocol.EncodeAlternatives, and the output that of
+	// protocol.EncodeSelection. Of the other fields only Decoder and Timeout apply, which bounds each alternative.
+	HasAlternatives bool
 	// IsLongRunning lets the call outlast one deadline.
 	IsLongRunning bool
 	Procedure     string
@@ -60,6 +63,11 @@ type Call struct {
 	Timeout time.Duration
 	// Decoder, unless nil, must take the output before RunCall or RunCalls accepts the call.
 	Decoder Decoder
+}
+
+// GetAlternative converts the call of a procedure.
+func (c *Call) GetAlternative() protocol.Alternative {
+	return protocol.Alternative{Shard: c.Shard, Procedure: c.Procedure, Arguments: c.Arguments, Timeout: c.Timeout, IsLongRunning: c.IsLongRunning}
 }
 
 // Result is the outcome of one call of RunCalls.

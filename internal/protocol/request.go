@@ -42,6 +42,8 @@ const (
 	RequestEmit
 	// RequestReadFeed returns the changefeed.Page for the changefeed.Query in Arguments.
 	RequestReadFeed
+	// RequestCallFirst runs the Alternatives in Arguments as one child of Handle. DecodeSelection decodes its Result.
+	RequestCallFirst
 	// RequestFetchChanges returns a coordinator's changefeed.Batch for the changefeed.Fetch in Arguments.
 	// Only nodes send it and the kinds after it.
 	RequestFetchChanges

@@ -60,6 +60,9 @@ const (
 	TransactionServiceAddProcedure = "/fencetx.v1.TransactionService/Add"
 	// TransactionServiceCallProcedure is the fully-qualified name of the TransactionService's Call RPC.
 	TransactionServiceCallProcedure = "/fencetx.v1.TransactionService/Call"
+	// TransactionServiceCallFirstProcedure is the fully-qualified name of the TransactionService's
+	// CallFirst RPC.
+	TransactionServiceCallFirstProcedure = "/fencetx.v1.TransactionService/CallFirst"
 	// TransactionServiceCommitProcedure is the fully-qualified name of the TransactionService's Commit
 	// RPC.
 	TransactionServiceCommitProcedure = "/fencetx.v1.TransactionService/Commit"
@@ -103,6 +106,8 @@ type TransactionServiceClient interface {
 	Add(context.Context, *connect.Request[AddRequest]) (*connect.Response[AddResponse], error)
 	// Call runs a procedure as a subtransaction.
 	Call(context.Context, *connect.Request[CallRequest]) (*connect.Response[CallResponse], error)
+	// CallFirst runs procedures in parallel and keeps only the first success. The others never commit.
+	CallFirst(context.Context, *connect.Request[CallFirstRequest]) (*connect.Response[CallFirstResponse], error)
 	// Commit commits a subtransaction to its parent, or a top-level transaction. It is idempotent.
 	Commit(context.Context, *connect.Request[CommitRequest]) (*connect.Response[CommitResponse], error)
 	// Abort aborts a subtransaction or a top-level transaction. It is idempotent.
@@ -194,6 +199,12 @@ func NewTransactionServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(transactionServiceMethods.ByName("Call")),
 			connect.WithClientOptions(opts...),
 		),
+		callFirst: connect.NewClient[CallFirstRequest, CallFirstResponse](
+			httpClient,
+			baseURL+TransactionServiceCallFirstProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("CallFirst")),
+			connect.WithClientOptions(opts...),
+		),
 		commit: connect.NewClient[CommitRequest, CommitResponse](
 			httpClient,
 			baseURL+TransactionServiceCommitProcedure,
@@ -246,6 +257,7 @@ type transactionServiceClient struct {
 	delete          *connect.Client[DeleteRequest, DeleteResponse]
 	add             *connect.Client[AddRequest, AddResponse]
 	call            *connect.Client[CallRequest, CallResponse]
+	callFirst       *connect.Client[CallFirstRequest, CallFirstResponse]
 	commit          *connect.Client[CommitRequest, CommitResponse]
 	abort           *connect.Client[AbortRequest, AbortResponse]
 	getOutcome      *connect.Client[GetOutcomeRequest, GetOutcomeResponse]
@@ -309,6 +321,11 @@ func (c *transactionServiceClient) Call(ctx context.Context, req *connect.Reques
 	return c.call.CallUnary(ctx, req)
 }
 
+// CallFirst calls fencetx.v1.TransactionService.CallFirst.
+func (c *transactionServiceClient) CallFirst(ctx context.Context, req *connect.Request[CallFirstRequest]) (*connect.Response[CallFirstResponse], error) {
+	return c.callFirst.CallUnary(ctx, req)
+}
+
 // Commit calls fencetx.v1.TransactionService.Commit.
 func (c *transactionServiceClient) Commit(ctx context.Context, req *connect.Request[CommitRequest]) (*connect.Response[CommitResponse], error) {
 	return c.commit.CallUnary(ctx, req)
@@ -363,6 +380,8 @@ type TransactionServiceHandler interface {
 	Add(context.Context, *connect.Request[AddRequest]) (*connect.Response[AddResponse], error)
 	// Call runs a procedure as a subtransaction.
 	Call(context.Context, *connect.Request[CallRequest]) (*connect.Response[CallResponse], error)
+	// CallFirst runs procedures in parallel and keeps only the first success. The others never commit.
+	CallFirst(context.Context, *connect.Request[CallFirstRequest]) (*connect.Response[CallFirstResponse], error)
 	// Commit commits a subtransaction to its parent, or a top-level transaction. It is idempotent.
 	Commit(context.Context, *connect.Request[CommitRequest]) (*connect.Response[CommitResponse], error)
 	// Abort aborts a subtransaction or a top-level transaction. It is idempotent.
@@ -450,6 +469,12 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 		connect.WithSchema(transactionServiceMethods.ByName("Call")),
 		connect.WithHandlerOptions(opts...),
 	)
+	transactionServiceCallFirstHandler := connect.NewUnaryHandler(
+		TransactionServiceCallFirstProcedure,
+		svc.CallFirst,
+		connect.WithSchema(transactionServiceMethods.ByName("CallFirst")),
+		connect.WithHandlerOptions(opts...),
+	)
 	transactionServiceCommitHandler := connect.NewUnaryHandler(
 		TransactionServiceCommitProcedure,
 		svc.Commit,
@@ -510,6 +535,8 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 			transactionServiceAddHandler.ServeHTTP(w, r)
 		case TransactionServiceCallProcedure:
 			transactionServiceCallHandler.ServeHTTP(w, r)
+		case TransactionServiceCallFirstProcedure:
+			transactionServiceCallFirstHandler.ServeHTTP(w, r)
 		case TransactionServiceCommitProcedure:
 			transactionServiceCommitHandler.ServeHTTP(w, r)
 		case TransactionServiceAbortProcedure:
@@ -573,6 +600,10 @@ func (UnimplementedTransactionServiceHandler) Add(context.Context, *connect.Requ
 
 func (UnimplementedTransactionServiceHandler) Call(context.Context, *connect.Request[CallRequest]) (*connect.Response[CallResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.Call is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) CallFirst(context.Context, *connect.Request[CallFirstRequest]) (*connect.Response[CallFirstResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.CallFirst is not implemented"))
 }
 
 func (UnimplementedTransactionServiceHandler) Commit(context.Context, *connect.Request[CommitRequest]) (*connect.Response[CommitResponse], error) {

@@ -1834,6 +1834,189 @@ func (x *CallResponse) GetResult() []byte {
 	return nil
 }
 
+// Alternative is one call of CallFirst. Its fields are those of CallRequest, but its loss never aborts the transaction.
+type Alternative struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            *Key                   `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Procedure     string                 `protobuf:"bytes,2,opt,name=procedure,proto3" json:"procedure,omitempty"`
+	Arguments     []byte                 `protobuf:"bytes,3,opt,name=arguments,proto3" json:"arguments,omitempty"`
+	TimeoutMs     uint32                 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	LongRunning   bool                   `protobuf:"varint,5,opt,name=long_running,json=longRunning,proto3" json:"long_running,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Alternative) Reset() {
+	*x = Alternative{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alternative) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alternative) ProtoMessage() {}
+
+func (x *Alternative) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alternative.ProtoReflect.Descriptor instead.
+func (*Alternative) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Alternative) GetAt() *Key {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Alternative) GetProcedure() string {
+	if x != nil {
+		return x.Procedure
+	}
+	return ""
+}
+
+func (x *Alternative) GetArguments() []byte {
+	if x != nil {
+		return x.Arguments
+	}
+	return nil
+}
+
+func (x *Alternative) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Alternative) GetLongRunning() bool {
+	if x != nil {
+		return x.LongRunning
+	}
+	return false
+}
+
+type CallFirstRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	// From 1 to 4,096. If all fail, the error is the first retryable one, or else the first one.
+	Alternatives  []*Alternative `protobuf:"bytes,2,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallFirstRequest) Reset() {
+	*x = CallFirstRequest{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallFirstRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallFirstRequest) ProtoMessage() {}
+
+func (x *CallFirstRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallFirstRequest.ProtoReflect.Descriptor instead.
+func (*CallFirstRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CallFirstRequest) GetHandle() string {
+	if x != nil {
+		return x.Handle
+	}
+	return ""
+}
+
+func (x *CallFirstRequest) GetAlternatives() []*Alternative {
+	if x != nil {
+		return x.Alternatives
+	}
+	return nil
+}
+
+type CallFirstResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of the alternative that was kept. It is always set.
+	Index         *uint32 `protobuf:"varint,1,opt,name=index,proto3,oneof" json:"index,omitempty"`
+	Result        []byte  `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallFirstResponse) Reset() {
+	*x = CallFirstResponse{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallFirstResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallFirstResponse) ProtoMessage() {}
+
+func (x *CallFirstResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallFirstResponse.ProtoReflect.Descriptor instead.
+func (*CallFirstResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *CallFirstResponse) GetIndex() uint32 {
+	if x != nil && x.Index != nil {
+		return *x.Index
+	}
+	return 0
+}
+
+func (x *CallFirstResponse) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 type CommitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handle        string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
@@ -1843,7 +2026,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2038,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2051,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CommitRequest) GetHandle() string {
@@ -1888,7 +2071,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2083,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2096,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CommitResponse) GetTimestamp() int64 {
@@ -1932,7 +2115,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2127,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2140,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AbortRequest) GetHandle() string {
@@ -1977,7 +2160,7 @@ type AbortResponse struct {
 
 func (x *AbortResponse) Reset() {
 	*x = AbortResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2172,7 @@ func (x *AbortResponse) String() string {
 func (*AbortResponse) ProtoMessage() {}
 
 func (x *AbortResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2185,7 @@ func (x *AbortResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortResponse.ProtoReflect.Descriptor instead.
 func (*AbortResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AbortResponse) GetOutcome() Outcome {
@@ -2021,7 +2204,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2216,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2229,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetOutcomeRequest) GetHandle() string {
@@ -2067,7 +2250,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2262,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2275,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -2118,7 +2301,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2313,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2326,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RenewRequest) GetHandles() []string {
@@ -2164,7 +2347,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2359,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2372,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RenewResponse) GetFailures() []*RenewalFailure {
@@ -2220,7 +2403,7 @@ type RenewalFailure struct {
 
 func (x *RenewalFailure) Reset() {
 	*x = RenewalFailure{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2415,7 @@ func (x *RenewalFailure) String() string {
 func (*RenewalFailure) ProtoMessage() {}
 
 func (x *RenewalFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2428,7 @@ func (x *RenewalFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalFailure.ProtoReflect.Descriptor instead.
 func (*RenewalFailure) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RenewalFailure) GetHandle() string {
@@ -2283,7 +2466,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2478,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2491,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Event) GetTopic() string {
@@ -2342,7 +2525,7 @@ type EmitRequest struct {
 
 func (x *EmitRequest) Reset() {
 	*x = EmitRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2537,7 @@ func (x *EmitRequest) String() string {
 func (*EmitRequest) ProtoMessage() {}
 
 func (x *EmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2550,7 @@ func (x *EmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmitRequest.ProtoReflect.Descriptor instead.
 func (*EmitRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{38}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EmitRequest) GetHandle() string {
@@ -2392,7 +2575,7 @@ type EmitResponse struct {
 
 func (x *EmitResponse) Reset() {
 	*x = EmitResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2587,7 @@ func (x *EmitResponse) String() string {
 func (*EmitResponse) ProtoMessage() {}
 
 func (x *EmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2600,7 @@ func (x *EmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmitResponse.ProtoReflect.Descriptor instead.
 func (*EmitResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{42}
 }
 
 type ReadFeedRequest struct {
@@ -2441,7 +2624,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2636,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2649,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{40}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadFeedRequest) GetCursor() string {
@@ -2531,7 +2714,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2726,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2739,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{41}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadFeedResponse) GetChanges() []*Change {
@@ -2593,7 +2776,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2788,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2801,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{42}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Change) GetTimestamp() int64 {
@@ -2775,7 +2958,21 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12!\n" +
 	"\flong_running\x18\x06 \x01(\bR\vlongRunning\"&\n" +
 	"\fCallResponse\x12\x16\n" +
-	"\x06result\x18\x01 \x01(\fR\x06result\"'\n" +
+	"\x06result\x18\x01 \x01(\fR\x06result\"\xac\x01\n" +
+	"\vAlternative\x12\x1f\n" +
+	"\x02at\x18\x01 \x01(\v2\x0f.fencetx.v1.KeyR\x02at\x12\x1c\n" +
+	"\tprocedure\x18\x02 \x01(\tR\tprocedure\x12\x1c\n" +
+	"\targuments\x18\x03 \x01(\fR\targuments\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12!\n" +
+	"\flong_running\x18\x05 \x01(\bR\vlongRunning\"g\n" +
+	"\x10CallFirstRequest\x12\x16\n" +
+	"\x06handle\x18\x01 \x01(\tR\x06handle\x12;\n" +
+	"\falternatives\x18\x02 \x03(\v2\x17.fencetx.v1.AlternativeR\falternatives\"P\n" +
+	"\x11CallFirstResponse\x12\x19\n" +
+	"\x05index\x18\x01 \x01(\rH\x00R\x05index\x88\x01\x01\x12\x16\n" +
+	"\x06result\x18\x02 \x01(\fR\x06resultB\b\n" +
+	"\x06_index\"'\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\".\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
@@ -2828,7 +3025,7 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\x01\x12\x10\n" +
 	"\fOUTCOME_OPEN\x10\x02\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x042\xf7\b\n" +
+	"\x0fOUTCOME_ABORTED\x10\x042\xc1\t\n" +
 	"\x12TransactionService\x12Z\n" +
 	"\x0fDescribeCluster\x12\".fencetx.v1.DescribeClusterRequest\x1a#.fencetx.v1.DescribeClusterResponse\x126\n" +
 	"\x03Run\x12\x16.fencetx.v1.RunRequest\x1a\x17.fencetx.v1.RunResponse\x12<\n" +
@@ -2841,7 +3038,8 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x03Put\x12\x16.fencetx.v1.PutRequest\x1a\x17.fencetx.v1.PutResponse\x12?\n" +
 	"\x06Delete\x12\x19.fencetx.v1.DeleteRequest\x1a\x1a.fencetx.v1.DeleteResponse\x126\n" +
 	"\x03Add\x12\x16.fencetx.v1.AddRequest\x1a\x17.fencetx.v1.AddResponse\x129\n" +
-	"\x04Call\x12\x17.fencetx.v1.CallRequest\x1a\x18.fencetx.v1.CallResponse\x12?\n" +
+	"\x04Call\x12\x17.fencetx.v1.CallRequest\x1a\x18.fencetx.v1.CallResponse\x12H\n" +
+	"\tCallFirst\x12\x1c.fencetx.v1.CallFirstRequest\x1a\x1d.fencetx.v1.CallFirstResponse\x12?\n" +
 	"\x06Commit\x12\x19.fencetx.v1.CommitRequest\x1a\x1a.fencetx.v1.CommitResponse\x12<\n" +
 	"\x05Abort\x12\x18.fencetx.v1.AbortRequest\x1a\x19.fencetx.v1.AbortResponse\x12K\n" +
 	"\n" +
@@ -2863,7 +3061,7 @@ func file_fencetx_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                    // 0: fencetx.v1.Outcome
 	(*Key)(nil),                     // 1: fencetx.v1.Key
@@ -2894,23 +3092,26 @@ var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(*AddResponse)(nil),             // 26: fencetx.v1.AddResponse
 	(*CallRequest)(nil),             // 27: fencetx.v1.CallRequest
 	(*CallResponse)(nil),            // 28: fencetx.v1.CallResponse
-	(*CommitRequest)(nil),           // 29: fencetx.v1.CommitRequest
-	(*CommitResponse)(nil),          // 30: fencetx.v1.CommitResponse
-	(*AbortRequest)(nil),            // 31: fencetx.v1.AbortRequest
-	(*AbortResponse)(nil),           // 32: fencetx.v1.AbortResponse
-	(*GetOutcomeRequest)(nil),       // 33: fencetx.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 34: fencetx.v1.GetOutcomeResponse
-	(*RenewRequest)(nil),            // 35: fencetx.v1.RenewRequest
-	(*RenewResponse)(nil),           // 36: fencetx.v1.RenewResponse
-	(*RenewalFailure)(nil),          // 37: fencetx.v1.RenewalFailure
-	(*Event)(nil),                   // 38: fencetx.v1.Event
-	(*EmitRequest)(nil),             // 39: fencetx.v1.EmitRequest
-	(*EmitResponse)(nil),            // 40: fencetx.v1.EmitResponse
-	(*ReadFeedRequest)(nil),         // 41: fencetx.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),        // 42: fencetx.v1.ReadFeedResponse
-	(*Change)(nil),                  // 43: fencetx.v1.Change
-	(*Error)(nil),                   // 44: fencetx.v1.Error
-	(*timestamppb.Timestamp)(nil),   // 45: google.protobuf.Timestamp
+	(*Alternative)(nil),             // 29: fencetx.v1.Alternative
+	(*CallFirstRequest)(nil),        // 30: fencetx.v1.CallFirstRequest
+	(*CallFirstResponse)(nil),       // 31: fencetx.v1.CallFirstResponse
+	(*CommitRequest)(nil),           // 32: fencetx.v1.CommitRequest
+	(*CommitResponse)(nil),          // 33: fencetx.v1.CommitResponse
+	(*AbortRequest)(nil),            // 34: fencetx.v1.AbortRequest
+	(*AbortResponse)(nil),           // 35: fencetx.v1.AbortResponse
+	(*GetOutcomeRequest)(nil),       // 36: fencetx.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 37: fencetx.v1.GetOutcomeResponse
+	(*RenewRequest)(nil),            // 38: fencetx.v1.RenewRequest
+	(*RenewResponse)(nil),           // 39: fencetx.v1.RenewResponse
+	(*RenewalFailure)(nil),          // 40: fencetx.v1.RenewalFailure
+	(*Event)(nil),                   // 41: fencetx.v1.Event
+	(*EmitRequest)(nil),             // 42: fencetx.v1.EmitRequest
+	(*EmitResponse)(nil),            // 43: fencetx.v1.EmitResponse
+	(*ReadFeedRequest)(nil),         // 44: fencetx.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 45: fencetx.v1.ReadFeedResponse
+	(*Change)(nil),                  // 46: fencetx.v1.Change
+	(*Error)(nil),                   // 47: fencetx.v1.Error
+	(*timestamppb.Timestamp)(nil),   // 48: google.protobuf.Timestamp
 }
 var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	5,  // 0: fencetx.v1.DescribeClusterResponse.sites:type_name -> fencetx.v1.Site
@@ -2929,54 +3130,58 @@ var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	1,  // 13: fencetx.v1.DeleteRequest.key:type_name -> fencetx.v1.Key
 	1,  // 14: fencetx.v1.AddRequest.key:type_name -> fencetx.v1.Key
 	1,  // 15: fencetx.v1.CallRequest.at:type_name -> fencetx.v1.Key
-	0,  // 16: fencetx.v1.AbortResponse.outcome:type_name -> fencetx.v1.Outcome
-	0,  // 17: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
-	37, // 18: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
-	0,  // 19: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
-	44, // 20: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
-	38, // 21: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
-	43, // 22: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
-	45, // 23: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
-	38, // 24: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
-	3,  // 25: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
-	7,  // 26: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
-	10, // 27: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
-	12, // 28: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
-	14, // 29: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
-	17, // 30: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
-	19, // 31: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
-	21, // 32: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
-	23, // 33: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
-	25, // 34: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
-	27, // 35: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
-	29, // 36: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
-	31, // 37: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
-	33, // 38: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
-	35, // 39: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
-	39, // 40: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
-	41, // 41: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
-	4,  // 42: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
-	9,  // 43: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
-	11, // 44: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
-	13, // 45: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
-	15, // 46: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
-	18, // 47: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
-	20, // 48: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
-	22, // 49: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
-	24, // 50: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
-	26, // 51: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
-	28, // 52: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
-	30, // 53: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
-	32, // 54: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
-	34, // 55: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
-	36, // 56: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
-	40, // 57: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
-	42, // 58: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
-	42, // [42:59] is the sub-list for method output_type
-	25, // [25:42] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	1,  // 16: fencetx.v1.Alternative.at:type_name -> fencetx.v1.Key
+	29, // 17: fencetx.v1.CallFirstRequest.alternatives:type_name -> fencetx.v1.Alternative
+	0,  // 18: fencetx.v1.AbortResponse.outcome:type_name -> fencetx.v1.Outcome
+	0,  // 19: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
+	40, // 20: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
+	0,  // 21: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
+	47, // 22: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
+	41, // 23: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
+	46, // 24: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
+	48, // 25: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
+	41, // 26: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
+	3,  // 27: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
+	7,  // 28: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
+	10, // 29: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
+	12, // 30: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
+	14, // 31: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
+	17, // 32: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
+	19, // 33: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
+	21, // 34: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
+	23, // 35: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
+	25, // 36: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
+	27, // 37: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
+	30, // 38: fencetx.v1.TransactionService.CallFirst:input_type -> fencetx.v1.CallFirstRequest
+	32, // 39: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
+	34, // 40: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
+	36, // 41: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
+	38, // 42: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
+	42, // 43: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
+	44, // 44: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
+	4,  // 45: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
+	9,  // 46: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
+	11, // 47: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
+	13, // 48: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
+	15, // 49: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
+	18, // 50: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
+	20, // 51: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
+	22, // 52: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
+	24, // 53: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
+	26, // 54: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
+	28, // 55: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
+	31, // 56: fencetx.v1.TransactionService.CallFirst:output_type -> fencetx.v1.CallFirstResponse
+	33, // 57: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
+	35, // 58: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
+	37, // 59: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
+	39, // 60: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
+	43, // 61: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
+	45, // 62: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_v1_transaction_proto_init() }
@@ -2990,13 +3195,14 @@ func file_fencetx_v1_transaction_proto_init() {
 		(*Value_Counter)(nil),
 	}
 	file_fencetx_v1_transaction_proto_msgTypes[24].OneofWrappers = []any{}
+	file_fencetx_v1_transaction_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_v1_transaction_proto_rawDesc), len(file_fencetx_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -172,6 +172,9 @@ func (s *scope) runRandomAction(running *[]runningChild) error {
 		s.cluster.Sleep(s.drawSleepTime(s.transaction))
 		return nil
 	case actionFanOut:
+		if s.drawBool(firstProbability) {
+			return s.callFirst()
+		}
 		var calls []activity.Call
 		var bodies []func(*scope) error
 		for range s.drawInt(2, 4) {

@@ -174,9 +174,11 @@ func (s *session) runRandomActions() (err error) {
 			continue
 		case action == actionLocalChild:
 			wait = s.startChildSession()
+		case action == actionFanOut:
+			wait = s.startCallFirst()
 		// A response does not tell when its operation took effect, so the order of an operation and
 		// a concurrent child would be unknown. Such an operation runs in a call instead.
-		case action == actionCall || action == actionFanOut || len(waitFunctions) > 0:
+		case action == actionCall || len(waitFunctions) > 0:
 			wait = s.startRemoteCall()
 		case action == actionAccess:
 			err = s.sendAccess(s.drawAccess(s.transaction, 0))

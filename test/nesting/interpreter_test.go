@@ -154,7 +154,7 @@ func (f *frame) runStep(ctx context.Context, s *step) error {
 		return f.runOperation(ctx, s)
 	case kindChild:
 		return f.runChild(ctx, s)
-	case kindCall, kindCallAll:
+	case kindCall, kindCallAll, kindCallFirst:
 		if s.isUndecodable {
 			return runCalls(ctx, f, undecodableProcedure, s)
 		}
@@ -219,7 +219,7 @@ func (s *step) getCallOptions() (options []fencetx.CallOption) {
 	return options
 }
 
-// runCalls runs a step of kindCall or kindCallAll, and returns its last error.
+// runCalls runs a step of kindCall, kindCallAll or kindCallFirst, and returns its last error.
 func runCalls[Out any](ctx context.Context, f *frame, procedure *fencetx.Procedure[int64, Out], s *step) (lastErr error) {
 	t := f.trace
 	if s.kind == kindCall {
@@ -234,6 +234,11 @@ func runCalls[Out any](ctx context.Context, f *frame, procedure *fencetx.Procedu
 	for index, element := range s.steps {
 		events[index] = t.startEvent(f.event, element)
 		calls[index] = fencetx.Call[int64]{At: t.getStepKey(element), Input: events[index].id}
+	}
+	if s.kind == kindCallFirst {
+		index, output, err := procedure.CallFirst(ctx, f.tx, calls)
+		value, _ := convertOutput(output, err)
+		return recordSelection(events, index, value, err)
 	}
 	for index, result := range procedure.CallAll(ctx, f.tx, calls) {
 		if err := events[index].recordResult(convertOutput(result.Output, result.Err)); err != nil {

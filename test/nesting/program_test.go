@@ -29,6 +29,7 @@ const (
 	kindChild      stepKind = "Child"
 	kindBatch      stepKind = "Batch"
 	kindCallAll    stepKind = "CallAll"
+	kindCallFirst  stepKind = "CallFirst"
 	kindWait       stepKind = "Wait"
 	kindCancel     stepKind = "Cancel"
 	kindSleep      stepKind = "Sleep"
@@ -280,10 +281,10 @@ func (g *generator) drawStatement(depth int, mayRunLong bool) (s *step) {
 		s = g.drawOperation()
 	case choice < 8:
 		s = g.drawSubtransaction(depth, mayRunLong)
-	case g.drawBool(0.7):
+	case g.drawBool(0.5):
 		s = g.drawBatch(depth, mayRunLong)
 	default:
-		s = g.newStep(kindCallAll)
+		s = g.newStep(drawElement(g, kindCallAll, kindCallFirst))
 		s.isUndecodable = g.drawBool(g.optionProbability)
 		for range 2 + g.IntN(2) {
 			call := g.drawCall(depth, false)

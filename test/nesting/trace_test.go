@@ -126,6 +126,18 @@ func (e *event) recordResult(value int64, err error) error {
 	return err
 }
 
+// recordSelection records the result of CallFirst for each of alternatives, and returns err.
+func recordSelection(alternatives []*event, winnerIndex int, value int64, err error) error {
+	for index, e := range alternatives {
+		if err != nil || index == winnerIndex {
+			_ = e.recordResult(value, err)
+		} else {
+			_ = e.recordResult(0, fencetx.ErrCanceled)
+		}
+	}
+	return err
+}
+
 // getErrorPrefix marks the errors and panics of the body of e.
 func (e *event) getErrorPrefix() string { return fmt.Sprintf("e%d failed", e.id) }
 

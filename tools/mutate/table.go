@@ -15,7 +15,8 @@ var (
 // listMutants returns one mutant for each hazard, in the order of docs/hazards.md.
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
-		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listRequiredMutants(), listInputMutants(),
+		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listRequiredMutants(), listFirstMutants(),
+		listInputMutants(),
 		listTimerMutants(), listFlowMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listLargeTransactionMutants(), listDirectCallMutants(), listHandoverMutants(), listFreshnessMutants(), listFeedMutants(),

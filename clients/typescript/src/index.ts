@@ -8,4 +8,4 @@ export { decodeEvent, defineTopic, type FeedOptions, type Topic } from "./feed.j
 export { bytesCodec, createJsonCodec, createProtobufCodec, defineProcedure, type Codec, type Procedure } from "./procedure.js";
 export type { Lookup, PageSelection, Range } from "./query.js";
 export type { RetryOptions, RetryPolicy } from "./retry.js";
-export type { AddOptions, CallOptions, Key, LockOptions, ReadOptions, Transaction } from "./transaction.js";
+export type { AddOptions, Alternative, CallOptions, Key, LockOptions, ReadOptions, Transaction } from "./transaction.js";

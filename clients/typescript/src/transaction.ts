@@ -51,6 +51,11 @@ export interface CallOptions extends RetryOptions {
   longRunning?: boolean;
 }
 
+/** Alternative is one call of callFirst. */
+export interface Alternative<Input> extends Pick<CallOptions, "at" | "callTimeoutMs" | "longRunning"> {
+  input: Input;
+}
+
 const { method } = TransactionService;
 const commitTimeoutMs = 10_000;
 const abortTimeoutMs = 1000;
@@ -158,14 +163,40 @@ export class Transaction {
       const { at, callTimeoutMs: timeoutMs, longRunning } = options;
       const request = { handle: this.handle, procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
       const { result } = await this.#sendOperation(method.call, request, options);
-      try {
-        return decodeOutput(procedure, result, "internal");
-      } catch (error) {
-        // The call's writes already belong to this transaction, which another holder of the handle could commit.
-        this.#recordEnd(error);
-        return this.#resolveEnd();
-      }
+      return this.#decodeCallOutput(procedure, result);
     });
+  }
+
+  /**
+   * callFirst runs alternatives in parallel and keeps the first that succeeds. The others never commit, and nothing waits
+   * for them. If all fail, it throws the first retryable error, or else the first error, and this transaction may continue.
+   */
+  callFirst<Input, Output>(
+    procedure: Procedure<Input, Output>,
+    alternatives: readonly Alternative<Input>[],
+    options: RetryOptions = {},
+  ): Promise<{ index: number; output: Output }> {
+    return this.#trackOperation(async () => {
+      checkOptionNames(options, []);
+      const encoded = alternatives.map(({ input, at, callTimeoutMs: timeoutMs, longRunning, ...unknown }) => {
+        if (Object.keys(unknown).length > 0) {
+          throw new FencetxError("invalid_argument", `an alternative has the unknown fields ${Object.keys(unknown).join(", ")}`);
+        }
+        return { procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
+      });
+      const { index = 0, result } = await this.#sendOperation(method.callFirst, { handle: this.handle, alternatives: encoded }, options);
+      return { index, output: await this.#decodeCallOutput(procedure, result) };
+    });
+  }
+
+  async #decodeCallOutput<Input, Output>(procedure: Procedure<Input, Output>, result: Uint8Array): Promise<Output> {
+    try {
+      return decodeOutput(procedure, result, "internal");
+    } catch (error) {
+      // The call's writes already belong to this transaction, which another holder of the handle could commit.
+      this.#recordEnd(error);
+      return this.#resolveEnd();
+    }
   }
 
   /** beginChild opens a subtransaction, which must end before this transaction commits. */

@@ -201,9 +201,21 @@ func (a *activity) writeAll() error {
 			return err
 		}
 	}
+	// Alternatives that all create one counter would deadlock, so the first writer hedges only a list.
+	hedgedRecord := a.random.IntN(recordCount)
+	if len(a.Steps[0].List) == 0 {
+		hedgedRecord %= listCount
+	}
+	if hedgedRecord > 0 {
+		if err := a.callFirst(a.newChild(actionWrite, hedgedRecord)); err != nil {
+			return err
+		}
+	}
 	var calls []fencetx.Call[task]
 	for record := 1; record < recordCount; record++ {
-		calls = append(calls, fencetx.Call[task]{At: a.getKey(record), Input: a.newChild(actionWrite, record)})
+		if record != hedgedRecord {
+			calls = append(calls, fencetx.Call[task]{At: a.getKey(record), Input: a.newChild(actionWrite, record)})
+		}
 	}
 	inheritedCount := len(a.Steps)
 	for _, result := range runTask.CallAll(a.uncancelled, a.tx, calls) {

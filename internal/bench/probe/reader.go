@@ -41,6 +41,12 @@ func (a *activity) readChain() error {
 	} else if a.random.IntN(2) == 0 {
 		options = append(options, fencetx.WithTimeout(time.Millisecond+a.drawDuration(a.Deadline)))
 	}
+	if a.random.IntN(5) == 0 {
+		if err := a.callFirst(child, options...); err != nil {
+			a.readNextRecord()
+		}
+		return nil
+	}
 	future := runTask.Start(a.uncancelled, a.tx, a.getKey(child.Record), child, options...)
 	switch a.random.IntN(5) {
 	case 0, 1:

@@ -50,9 +50,11 @@ type Activity struct {
 	// isBodyRunning reports that user code has started and has not returned.
 	isBodyRunning bool
 	// hasTask reports that the body counts in taskCount until it ends.
-	hasTask   bool
-	indexLink container.Link[*Activity]
-	context   atomic.Pointer[cancelContext]
+	hasTask bool
+	// isSelecting marks a selector without a successful alternative, and isHedged any selector and its local descendants.
+	isSelecting, isHedged bool
+	indexLink             container.Link[*Activity]
+	context               atomic.Pointer[cancelContext]
 }
 
 // parentState has the fields of an Activity that each reply to it uses, so that one prefetch covers them.

@@ -47,17 +47,17 @@ func (a *Activity) SetFinalAnswer(final FinalAnswer) error {
 	}
 	a.tree.root.final = &final
 	if final.DiscardsWrites {
-		a.discardChildren()
+		a.discardChildren(errWritesDiscarded)
 	}
 	return nil
 }
 
 // discardChildren cancels the children of a, whose failures then do not fail it.
-func (a *Activity) discardChildren() {
+func (a *Activity) discardChildren(cause *txerror.Error) {
 	for _, c := range a.children {
 		if c != nil {
 			c.outcome.MarkReported()
-			c.cancelChild(errWritesDiscarded)
+			c.cancelChild(cause)
 		}
 	}
 }

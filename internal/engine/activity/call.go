@@ -71,6 +71,9 @@ func (a *Activity) startProcedure(c *Child, call *Call, caller *callerContext) {
 			call.Procedure, len(call.Arguments), protocol.MaxPayloadBytes)
 	case call.Timeout < 0:
 		invalid = txerror.New(txerror.InvalidArgument, "timeout %s of procedure %q is negative", call.Timeout, call.Procedure)
+	case call.HasAlternatives:
+		a.startSelector(c, call, caller)
+		return
 	case call.Shard == 0:
 		procedure, err := t.runtime.findProcedure(call.Procedure)
 		a.startLocal(c, procedure, call.Arguments, cmp.Or(caller.err, err))
@@ -98,7 +101,8 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	if !c.isRunning() {
 		return
 	}
-	// Only a timeout that travels with the call lets the caller continue without an acknowledgement.
+	c.mayFail = a.isHedged
+	// A timeout that travels with the call lets the caller continue without an acknowledgement or a revocation.
 	timeout := caller.getTimeout(t)
 	if timeout > 0 && (call.Timeout == 0 || timeout < call.Timeout) && (call.IsLongRunning || timeout < env.Policy.Deadline) {
 		limited := *call

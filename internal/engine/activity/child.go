@@ -5,6 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -41,7 +42,9 @@ type childExtra struct {
 	facts []nesting.Fact
 	// cause is not nil once a call is cancelled.
 	cause *txerror.Error
-	timer timer.Timer
+	// revocableSince is 0 unless a revocation may replace the acknowledgement of the cancellation.
+	revocableSince clock.Timestamp
+	timer          timer.Timer
 	// questions has the shards that wait for the child to settle.
 	questions *questions
 	// participants has the shards of a tentative call's subtree, except the called one.

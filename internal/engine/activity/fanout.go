@@ -125,6 +125,9 @@ func (a *Activity) prepareFanOut(calls []Call) {
 		t.fenceTree(errFanOutsFull)
 	}
 	t.rankByScarcity(calls)
+	if a.isHedged {
+		return
+	}
 	env := t.runtime.env
 	for index := range calls {
 		if call := &calls[index]; call.Timeout == 0 && env.HasRole(call.Shard, topology.RoleShard) && env.Routes.IsUnreachable(call.Shard) && a.checkFence() == nil {

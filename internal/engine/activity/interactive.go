@@ -132,12 +132,13 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 			}
 			respond(protocol.Response{Value: value, Err: err})
 		})
-	case protocol.RequestCall:
+	case protocol.RequestCall, protocol.RequestCallFirst:
 		// The call's view has the results that the client knows, also those that are still tentative (rule F5).
 		t.hasAnnounced = t.hasAnnounced || t.session.hasSentResult
 		c, err := t.session.cancelable.newChild(a, request.ChildID)
 		a.startProcedure(c, &Call{Shard: request.Shard, Procedure: request.Procedure, Arguments: request.Arguments,
-			Timeout: request.Timeout, IsLongRunning: request.IsLongRunning}, &callerContext{err: err})
+			Timeout: request.Timeout, IsLongRunning: request.IsLongRunning, HasAlternatives: request.Kind == protocol.RequestCallFirst},
+			&callerContext{err: err})
 		return c.awaitResult(func() {
 			if err := cmp.Or(a.checkFence(), c.err); err != nil {
 				respond(protocol.Response{Err: err})

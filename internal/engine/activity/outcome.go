@@ -12,7 +12,7 @@ import (
 // errLateWait answers a Wait after the parent's body has ended, which may have accepted the child.
 var errLateWait = txerror.New(txerror.OutcomeUnknown, "Wait was called after the parent's function had returned")
 
-// stopChild ends the wait for a child whose subtree is quiesced.
+// stopChild ends the wait for a child whose subtree is quiesced or revoked.
 func (c *Child) stopChild() {
 	parent := c.parent
 	c.delivery.Finish()
@@ -54,6 +54,9 @@ func (c *Child) completeChild(result []byte) {
 	c.stopChild()
 	if !c.defersAcceptance || !isParentRunning || c.blocksRelative() {
 		c.acceptChild()
+	}
+	if c.parent.isSelecting {
+		c.parent.selectAlternative(c)
 	}
 }
 
@@ -180,6 +183,9 @@ func (a *Activity) acceptTentativeChildren() {
 
 // findUnknownOutcome returns the error of the first child about which the successful body of a was mistaken, or nil.
 func (a *Activity) findUnknownOutcome() *txerror.Error {
+	if a.isSelecting {
+		return a.selectError()
+	}
 	for _, c := range a.children {
 		if c == nil {
 			continue

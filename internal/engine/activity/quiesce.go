@@ -21,6 +21,7 @@ func (c *Child) isQuiescing() bool { return c.getExtra().cause != nil }
 
 // cancelCall runs phase 1 of a revoke (rule F5).
 func (c *Child) cancelCall(cause *txerror.Error) {
+	defer c.scheduleRevocation(cause)
 	if c.isQuiescing() {
 		return
 	}
@@ -53,7 +54,7 @@ func (c *Child) sendQuiesce() {
 	c.setTimer()
 }
 
-// abandonCall fails a call whose subtree is known to be fenced, and has passed no data to its parent.
+// abandonCall fails a call whose subtree is known to be fenced or is revoked, and has passed no data to its parent.
 func (c *Child) abandonCall(cause *txerror.Error) {
 	if !c.isSent {
 		c.failChild(nesting.Settled, cause)
@@ -96,6 +97,8 @@ func (c *Child) handleTimer() {
 		c.abandonCall(c.extra.cause)
 	case isQuiesced:
 		c.abandonCall(c.newTimeoutError())
+	case c.mayRevoke():
+		c.revokeCalls()
 	case c.isQuiescing():
 		c.sendQuiesce()
 	default:

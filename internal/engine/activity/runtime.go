@@ -3,7 +3,7 @@
 //
 // Invariants: data reaches an activity only through a fence check (rule F3); an activity's quiesce
 // time is at most the release time of every lock in its view (rule F2); and an activity settles only
-// after all its children have, so a settled subtree is quiesced (rules F5 and F7).
+// after all its children have, so a settled subtree is quiesced or revoked (rules F5, F7 and N12).
 //
 // User code calls the exported methods of Activity and Child, which take an executor's mutex. The
 // engine calls those of Runtime, holds it, and ends each step with FinishStep.

@@ -126,8 +126,8 @@ func (t *tree) checkFence() bool {
 			env.Counters.ExpiredActivities++
 		}
 		t.fenceTree(t.describeExpiry(now))
-	case env.Revocations.Covers(t.id):
-		t.fenceTree(txerror.New(txerror.Aborted, "transaction %s is revoked", t.id))
+	case env.Revocations.CoversActivity(t.top.getID()):
+		t.fenceTree(txerror.New(txerror.Aborted, "activity %s is revoked", t.top.getID()))
 	case t.root == nil && !t.residency.HasLease():
 		t.fenceTree(txerror.New(txerror.Unavailable, "the lease of shard %s has ended", env.Topology.GetGroup(t.shard).Name))
 	default:

@@ -3,6 +3,7 @@ package lock
 import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
@@ -80,4 +81,13 @@ func (table *Table) applyFailure(t *Transaction, failure nesting.Fact) bool {
 		return hasLostLocks
 	}
 	return table.reconcileHolders(t) || hasLostLocks
+}
+
+// CheckWaiter returns an error if the activity of an access that has waited is known to have ended. A parent may time
+// out or revoke an activity before the shard fences it, and a sibling would inherit a later grant.
+func (t *Transaction) CheckWaiter(access *Access) *txerror.Error {
+	if !t.knowledge.HasEnded(access.Path) {
+		return nil
+	}
+	return txerror.New(txerror.Aborted, "activity %s%s ended while it waited for record %q", t.ID, access.Path, access.Record.Key.Name)
 }

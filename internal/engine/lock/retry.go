@@ -2,7 +2,6 @@ package lock
 
 import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // retryWaiters lets every waiter of the oldest one's class follow it at once. In strict order of age, each
@@ -70,9 +69,8 @@ func (p *retryPass) mayDecide(waiters *waiterSummary) bool {
 
 func (p *retryPass) retryWaiter(request *Request) {
 	t, locks := request.Transaction, p.locks
-	// A parent may time out an activity before the shard's timer fences it. A sibling would inherit a later grant.
-	if t.knowledge.HasEnded(request.Path) {
-		request.Err = txerror.New(txerror.Aborted, "activity %s%s ended while it waited for record %q", t.ID, request.Path, request.Record.Key.Name)
+	if err := t.CheckWaiter(&request.Access); err != nil {
+		request.Err = err
 		p.table.finishWaiter(request)
 		return
 	}

@@ -19,10 +19,12 @@ import (
 
 // Revocation states that transactions are over. With Sequence 0 it covers every term below
 // Transaction.Term and never expires; a newer one replaces it, so there is one per coordinator.
-// Otherwise it covers one aborted transaction, until Expiry, the highest quiesce time granted to it.
+// Otherwise it covers one aborted transaction, or only its Subtrees if those are set, until Expiry, the highest
+// quiesce time granted to what it covers.
 type Revocation struct {
 	Transaction ident.TransactionID
 	Expiry      clock.Timestamp
+	Subtrees    Subtrees
 }
 
 type versioned struct {
@@ -36,9 +38,10 @@ type Set struct {
 	onRevoke func(Revocation)
 	minTerms []uint32
 	singles  map[ident.TransactionID]struct{}
+	partials partialIndex
 	entries  []versioned
 	version  uint64
-	// filter has the bit of each ID in singles. It saves nearly every fence check the lookup in that map.
+	// filter has the bit of each ID in entries. It saves nearly every fence check the lookups in singles and partials.
 	filter [filterWordCount]uint64
 }
 
@@ -46,6 +49,11 @@ const filterWordCount = 32
 
 func (s *Set) getFilterBit(id ident.TransactionID) (word *uint64, mask uint64) {
 	return &s.filter[(id.Sequence/64+uint64(id.Coordinator))%filterWordCount], 1 << (id.Sequence % 64)
+}
+
+func (s *Set) mayContain(id ident.TransactionID) bool {
+	word, mask := s.getFilterBit(id)
+	return *word&mask != 0
 }
 
 // NewSet returns an empty set for group IDs up to groupCount. onRevoke receives each new revocation.
@@ -61,7 +69,7 @@ func (s *Set) Covers(id ident.TransactionID) bool {
 	if id.Term < s.minTerms[id.Coordinator] {
 		return true
 	}
-	if word, mask := s.getFilterBit(id); *word&mask == 0 {
+	if !s.mayContain(id) {
 		return false
 	}
 	_, isRevoked := s.singles[id]
@@ -87,6 +95,12 @@ func (s *Set) Add(revocation Revocation) {
 		})
 	case id.Sequence == 0 || s.Covers(id) || s.hasExpired(revocation):
 		return
+	case revocation.IsPartial():
+		if s.partials.containsRevocation(revocation) {
+			return
+		}
+		s.partials.addRevocation(revocation)
+		s.addToFilter(id)
 	default:
 		s.singles[id] = struct{}{}
 		s.addToFilter(id)
@@ -110,7 +124,11 @@ func (s *Set) removeIf(isObsolete func(Revocation) bool) {
 		if !isObsolete(entry.Revocation) {
 			return false
 		}
-		delete(s.singles, entry.Transaction)
+		if entry.IsPartial() {
+			s.partials.removeRevocation(entry.Revocation)
+		} else {
+			delete(s.singles, entry.Transaction)
+		}
 		return true
 	})
 	clear(s.filter[:])
@@ -126,7 +144,7 @@ func (s *Set) addToFilter(id ident.TransactionID) {
 
 // RemoveExpired drops the revocations whose expiry the clock has passed.
 func (s *Set) RemoveExpired() {
-	if len(s.singles) > 0 {
+	if len(s.singles)+s.partials.count > 0 {
 		s.removeIf(s.hasExpired)
 	}
 }
@@ -144,6 +162,7 @@ func (s *Set) Encode(w *wire.Writer, version uint64) {
 		start, _ = slices.BinarySearchFunc(s.entries, version+1, func(entry versioned, version uint64) int { return cmp.Compare(entry.version, version) })
 	}
 	wire.PutList(w, s.entries[start:], func(w *wire.Writer, entry versioned) {
+		putSubtrees(w, entry.Subtrees)
 		protocol.PutTransactionID(w, entry.Transaction)
 		if entry.Transaction.Sequence != 0 {
 			protocol.PutTimestamp(w, entry.Expiry)
@@ -154,9 +173,11 @@ func (s *Set) Encode(w *wire.Writer, version uint64) {
 // Merge adds the revocations that Encode wrote.
 func (s *Set) Merge(r *wire.Reader) {
 	for range r.GetCount() {
-		revocation := Revocation{Transaction: protocol.GetTransactionID(r), Expiry: clock.Never}
+		revocation := Revocation{Subtrees: readSubtrees(r), Transaction: protocol.GetTransactionID(r), Expiry: clock.Never}
 		if revocation.Transaction.Sequence != 0 {
 			revocation.Expiry = protocol.GetTimestamp(r)
+		} else if revocation.IsPartial() {
+			r.Fail()
 		}
 		if coordinator := revocation.Transaction.Coordinator; r.Err != nil || coordinator == 0 || int(coordinator) > max(len(s.minTerms)-1, topology.MaxGroupCount) {
 			r.Fail()

@@ -55,7 +55,7 @@ func (l *Leader) TryDirectCall(from ident.NodeID, call *protocol.Call) (isAccept
 	if call.Flags&^directFlags != 0 || !l.canStartCalls() {
 		return false
 	}
-	if l.env.Clock.GetNow() >= call.Quiesce || l.env.Revocations.Covers(call.Activity.Transaction) {
+	if l.env.Clock.GetNow() >= call.Quiesce || l.env.Revocations.CoversActivity(call.Activity) {
 		return false
 	}
 	if call.Flags&protocol.CallSnapshot == 0 {

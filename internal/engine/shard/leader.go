@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
+	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -91,7 +92,8 @@ type Leader struct {
 	rounds      container.Queue[*extensionRound]
 	roundBudget lock.Budget
 	// revoked has the transactions that a revocation covers and that Advance has yet to handle.
-	revoked container.Queue[ident.TransactionID]
+	revoked            container.Queue[ident.TransactionID]
+	partialRevocations container.Queue[revocation.Revocation]
 
 	// started and deferred have the hosted activities: those that run, and those that wait for the lease or the store.
 	started, deferred container.List[*Residency]
@@ -246,6 +248,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.releaseEarlyCalls()
 	l.startDeferredCalls()
 	l.releaseRevoked()
+	l.abortRevokedSubtrees()
 	if l.inspectionTicker.Fire(l.env.Clock.GetElapsed(), inspectionInterval) {
 		now := l.env.Clock.GetNow()
 		if l.env.GetMemoryPressure != nil {
@@ -272,6 +275,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.evictRecords()
 	l.renewLease()
 	hasMore = l.advanceKeyOrder() || l.loads.hasFinishedRead() || l.rounds.GetLength() > 0 || l.hasOldSlots
+	hasMore = hasMore || l.partialRevocations.GetLength() > 0
 	return hasMore || l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.deferred.GetLength() > 0 && l.stepBytes >= maxStepBytes
 }
 

@@ -111,7 +111,10 @@ func (r *Residency) waitForLoad(wait *Wait, timestamp clock.Timestamp) {
 func (w *loadWaiter) repeatAccess() {
 	wait, r := w.wait, w.residency
 	wait.load = nil
-	isFinished := r.executeAccess(&wait.Access, w.timestamp)
+	if r.transaction != nil {
+		wait.Err = r.transaction.CheckWaiter(&wait.Access)
+	}
+	isFinished := wait.Err != nil || r.executeAccess(&wait.Access, w.timestamp)
 	if isFinished {
 		wait.OnFinish()
 		return

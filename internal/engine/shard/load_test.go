@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -97,5 +98,16 @@ func TestFailedLoadReadsAsAbsent(t *testing.T) {
 	f.commitProposals()
 	if len(f.finished) != 1 || wait.Value.Kind != protocol.ValueCounter {
 		t.Errorf("%d accesses finished with value %+v, expected the stored counter", len(f.finished), wait.Value)
+	}
+}
+
+func TestLoadGrantsEndedActivity(t *testing.T) {
+	f := newLoadFixture(t)
+	wait := f.startAccess(newIncrement(0, 1))
+	wait.Path = wait.Path.AppendChild(0)
+	f.resident.Learn(nesting.NewFact(nesting.Aborted, wait.Path), nesting.NewFact(nesting.Settled, wait.Path))
+	f.finishReads()
+	if len(f.finished) != 1 || wait.Err == nil || wait.HasWritten {
+		t.Errorf("%d accesses finished with error %v and HasWritten=%t, expected one refusal", len(f.finished), wait.Err, wait.HasWritten)
 	}
 }

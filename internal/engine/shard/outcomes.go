@@ -215,6 +215,10 @@ func (o *origin) applyReleases(term uint32, sequences []uint64) {
 
 // HandleRevocation schedules the release of the transactions that revoked covers (rule F6).
 func (l *Leader) HandleRevocation(revoked revocation.Revocation) {
+	if revoked.IsPartial() {
+		l.partialRevocations.Push(revoked)
+		return
+	}
 	if id := revoked.Transaction; id.Sequence != 0 {
 		l.revoked.Push(id)
 	} else if int(id.Coordinator) < len(l.origins) && l.origins[id.Coordinator] != nil {

@@ -33,6 +33,7 @@ type Residency struct {
 	// transaction is nil in a snapshot transaction.
 	transaction                 *transaction
 	leaderLink, transactionLink container.Link[*Residency]
+	path                        ident.Path
 	arguments                   []byte
 	isOperation, isRemote       bool
 	awaitedLoadCount            int32
@@ -57,7 +58,7 @@ func (l *Leader) Admit(r *Residency, resident Resident, call *protocol.Call) {
 			resident.Evict(l.newEndedError(t.ID, txerror.Aborted))
 			return
 		}
-		r.transaction = t
+		r.transaction, r.path = t, call.Activity.Path
 		t.residents.PushBack(&r.transactionLink, r)
 		l.applyFacts(t, call.Facts)
 	}

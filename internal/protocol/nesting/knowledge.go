@@ -63,14 +63,15 @@ func (k Knowledge) findIndex(status Status, parent ident.Path, index uint32) int
 	})
 }
 
-func (k Knowledge) containsFact(fact Fact) bool {
+// ContainsFact reports whether k has the status of fact for each of its activities.
+func (k Knowledge) ContainsFact(fact Fact) bool {
 	position := k.findIndex(fact.Status, fact.Parent, fact.Last)
 	return position < len(k) && k[position].Status == fact.Status && k[position].Parent == fact.Parent && k[position].First <= fact.First
 }
 
 // Add inserts fact and reports whether it was new.
 func (k *Knowledge) Add(fact Fact) bool {
-	if k.containsFact(fact) {
+	if k.ContainsFact(fact) {
 		return false
 	}
 	facts := *k
@@ -88,7 +89,7 @@ func (k *Knowledge) Add(fact Fact) bool {
 func (k Knowledge) FindInheritingAncestor(owner, requester ident.Path) (ancestor ident.Path, hasInherited bool) {
 	ancestor = owner.GetCommonAncestor(requester)
 	index, isDescendant := owner.GetBranch(ancestor)
-	return ancestor, !isDescendant || k.containsFact(Fact{Status: Settled, Parent: ancestor, First: index, Last: index})
+	return ancestor, !isDescendant || k.ContainsFact(Fact{Status: Settled, Parent: ancestor, First: index, Last: index})
 }
 
 // HasEnded reports whether a fact covers the activity at path.
@@ -96,7 +97,7 @@ func (k Knowledge) HasEnded(path ident.Path) bool {
 	for len(k) > 0 && path != "" {
 		fact := NewFact(Aborted, path)
 		for ; fact.Status <= Settled; fact.Status++ {
-			if k.containsFact(fact) {
+			if k.ContainsFact(fact) {
 				return true
 			}
 		}
@@ -113,7 +114,7 @@ func (k Knowledge) FindFailure(path ident.Path) (failure Fact, exists bool) {
 	for status := k[0].Status; status < Settled; status++ {
 		for ancestor := path; ancestor != ""; ancestor = failure.Parent {
 			failure = NewFact(status, ancestor)
-			if k.containsFact(failure) {
+			if k.ContainsFact(failure) {
 				return failure, true
 			}
 		}

@@ -100,6 +100,8 @@ func (s *Service) admitRequest(caller *auth.Caller, request *protocol.Request) e
 			return err
 		}
 		return keyspace.CheckPlacement(s.node.Live.GetTopology(), request.Shard, request.Operation.Key)
+	case protocol.RequestCallFirst:
+		return s.authorizeAlternatives(caller, request.Arguments)
 	case protocol.RequestEmit:
 		return s.authorizeEvent(caller, request.Arguments)
 	case protocol.RequestReadFeed:

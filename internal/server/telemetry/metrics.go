@@ -84,7 +84,7 @@ func (s scrape) addLocks(status *engine.Status) {
 	s.addCounter("orphan_releases_total", releaseHelp, counters.ExpiredLockHolders, "cause", "expired")
 	s.addCounter("orphan_releases_total", releaseHelp, counters.RevokedLockHolders, "cause", "revoked")
 	s.addHistogram("orphan_cleanup_duration_seconds", "Time from an orphaned lock holder's last call or extension to its release.", &counters.OrphanCleanup)
-	s.addGauge("orphan_revocations", "Known revocations of single transactions.", float64(status.Revocations))
+	s.addGauge("orphan_revocations", "Known revocations of single transactions and of cancelled calls.", float64(status.Revocations))
 }
 
 func (s scrape) addNode(status *engine.Status) {

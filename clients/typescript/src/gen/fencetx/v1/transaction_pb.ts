@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file fencetx/v1/transaction.proto.
  */
 export const file_fencetx_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUiSAoGUmVjb3JkEhwKA2tleRgBIAEoCzIPLmZlbmNldHgudjEuS2V5EiAKBXZhbHVlGAIgASgLMhEuZmVuY2V0eC52MS5WYWx1ZSLGAQoQUmVhZFJhbmdlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSDAoEc2l0ZRgCIAEoCRIQCghhZmZpbml0eRgDIAEoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEg0KBWxpbWl0GAcgASgNEg4KBmN1cnNvchgIIAEoCRIPCgdub193YWl0GAkgASgIEiYKCHNuYXBzaG90GAogASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkUmFuZ2VSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyKEAQoQUmVhZEluZGV4UmVxdWVzdBINCgVpbmRleBgBIAEoCRIMCgRzaXRlGAIgASgJEgwKBHRlcm0YAyABKAwSDQoFbGltaXQYBCABKA0SDgoGY3Vyc29yGAUgASgJEiYKCHNuYXBzaG90GAYgASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkSW5kZXhSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyJtCgpQdXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgDIAEoCzIRLmZlbmNldHgudjEuVmFsdWUSDwoHbm9fd2FpdBgEIAEoCCINCgtQdXRSZXNwb25zZSJOCg1EZWxldGVSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIPCgdub193YWl0GAMgASgIIhAKDkRlbGV0ZVJlc3BvbnNlIosBCgpBZGRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRINCgVkZWx0YRgDIAEoAxINCgVmbG9vchgEIAEoAxIUCgdjZWlsaW5nGAUgASgDSACIAQESDwoHbm9fd2FpdBgGIAEoCEIKCghfY2VpbGluZyINCgtBZGRSZXNwb25zZSKKAQoLQ2FsbFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhsKAmF0GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAMgASgJEhEKCWFyZ3VtZW50cxgEIAEoDBISCgp0aW1lb3V0X21zGAUgASgNEhQKDGxvbmdfcnVubmluZxgGIAEoCCIeCgxDYWxsUmVzcG9uc2USDgoGcmVzdWx0GAEgASgMIh8KDUNvbW1pdFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIiMKDkNvbW1pdFJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAyIeCgxBYm9ydFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIjUKDUFib3J0UmVzcG9uc2USJAoHb3V0Y29tZRgBIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZSIjChFHZXRPdXRjb21lUmVxdWVzdBIOCgZoYW5kbGUYASABKAkiTQoSR2V0T3V0Y29tZVJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUSEQoJdGltZXN0YW1wGAIgASgDIh8KDFJlbmV3UmVxdWVzdBIPCgdoYW5kbGVzGAEgAygJIlIKDVJlbmV3UmVzcG9uc2USLAoIZmFpbHVyZXMYASADKAsyGi5mZW5jZXR4LnYxLlJlbmV3YWxGYWlsdXJlEhMKC2RlYWRsaW5lX21zGAIgASgNImgKDlJlbmV3YWxGYWlsdXJlEg4KBmhhbmRsZRgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEiAKBWNhdXNlGAMgASgLMhEuZmVuY2V0eC52MS5FcnJvciIyCgVFdmVudBINCgV0b3BpYxgBIAEoCRILCgNrZXkYAiABKAkSDQoFdmFsdWUYAyABKAwiPwoLRW1pdFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEiAKBWV2ZW50GAIgASgLMhEuZmVuY2V0eC52MS5FdmVudCIOCgxFbWl0UmVzcG9uc2UilgEKD1JlYWRGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDwoHd2FpdF9tcxgDIAEoDRIRCglwYXJ0aXRpb24YBCABKA0SFwoPcGFydGl0aW9uX2NvdW50GAUgASgNEhcKD2FmdGVyX3RpbWVzdGFtcBgGIAEoAxIOCgZ0b3BpY3MYByADKAkiWQoQUmVhZEZlZWRSZXNwb25zZRIjCgdjaGFuZ2VzGAEgAygLMhIuZmVuY2V0eC52MS5DaGFuZ2USDgoGY3Vyc29yGAIgASgJEhAKCGhhc19tb3JlGAMgASgIImgKBkNoYW5nZRIRCgl0aW1lc3RhbXAYASABKAMSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASIQoGZXZlbnRzGAMgAygLMhEuZmVuY2V0eC52MS5FdmVudCp1CgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABITCg9PVVRDT01FX1VOS05PV04QARIQCgxPVVRDT01FX09QRU4QAhIVChFPVVRDT01FX0NPTU1JVFRFRBADEhMKD09VVENPTUVfQUJPUlRFRBAEMvcIChJUcmFuc2FjdGlvblNlcnZpY2USWgoPRGVzY3JpYmVDbHVzdGVyEiIuZmVuY2V0eC52MS5EZXNjcmliZUNsdXN0ZXJSZXF1ZXN0GiMuZmVuY2V0eC52MS5EZXNjcmliZUNsdXN0ZXJSZXNwb25zZRI2CgNSdW4SFi5mZW5jZXR4LnYxLlJ1blJlcXVlc3QaFy5mZW5jZXR4LnYxLlJ1blJlc3BvbnNlEjwKBUJlZ2luEhguZmVuY2V0eC52MS5CZWdpblJlcXVlc3QaGS5mZW5jZXR4LnYxLkJlZ2luUmVzcG9uc2USSwoKQmVnaW5DaGlsZBIdLmZlbmNldHgudjEuQmVnaW5DaGlsZFJlcXVlc3QaHi5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXNwb25zZRI2CgNHZXQSFi5mZW5jZXR4LnYxLkdldFJlcXVlc3QaFy5mZW5jZXR4LnYxLkdldFJlc3BvbnNlEkgKCVJlYWRSYW5nZRIcLmZlbmNldHgudjEuUmVhZFJhbmdlUmVxdWVzdBodLmZlbmNldHgudjEuUmVhZFJhbmdlUmVzcG9uc2USSAoJUmVhZEluZGV4EhwuZmVuY2V0eC52MS5SZWFkSW5kZXhSZXF1ZXN0Gh0uZmVuY2V0eC52MS5SZWFkSW5kZXhSZXNwb25zZRI2CgNQdXQSFi5mZW5jZXR4LnYxLlB1dFJlcXVlc3QaFy5mZW5jZXR4LnYxLlB1dFJlc3BvbnNlEj8KBkRlbGV0ZRIZLmZlbmNldHgudjEuRGVsZXRlUmVxdWVzdBoaLmZlbmNldHgudjEuRGVsZXRlUmVzcG9uc2USNgoDQWRkEhYuZmVuY2V0eC52MS5BZGRSZXF1ZXN0GhcuZmVuY2V0eC52MS5BZGRSZXNwb25zZRI5CgRDYWxsEhcuZmVuY2V0eC52MS5DYWxsUmVxdWVzdBoYLmZlbmNldHgudjEuQ2FsbFJlc3BvbnNlEj8KBkNvbW1pdBIZLmZlbmNldHgudjEuQ29tbWl0UmVxdWVzdBoaLmZlbmNldHgudjEuQ29tbWl0UmVzcG9uc2USPAoFQWJvcnQSGC5mZW5jZXR4LnYxLkFib3J0UmVxdWVzdBoZLmZlbmNldHgudjEuQWJvcnRSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlc3BvbnNlEjwKBVJlbmV3EhguZmVuY2V0eC52MS5SZW5ld1JlcXVlc3QaGS5mZW5jZXR4LnYxLlJlbmV3UmVzcG9uc2USOQoERW1pdBIXLmZlbmNldHgudjEuRW1pdFJlcXVlc3QaGC5mZW5jZXR4LnYxLkVtaXRSZXNwb25zZRJFCghSZWFkRmVlZBIbLmZlbmNldHgudjEuUmVhZEZlZWRSZXF1ZXN0GhwuZmVuY2V0eC52MS5SZWFkRmVlZFJlc3BvbnNlQjJaMGdpdGh1Yi5jb20vZ2FsbG93YXktZnJlaWdodC9mZW5jZXR4L2ludGVybmFsL3JwY2IGcHJvdG8z", [file_fencetx_v1_error, file_google_protobuf_timestamp]);
+  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUiSAoGUmVjb3JkEhwKA2tleRgBIAEoCzIPLmZlbmNldHgudjEuS2V5EiAKBXZhbHVlGAIgASgLMhEuZmVuY2V0eC52MS5WYWx1ZSLGAQoQUmVhZFJhbmdlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSDAoEc2l0ZRgCIAEoCRIQCghhZmZpbml0eRgDIAEoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEg0KBWxpbWl0GAcgASgNEg4KBmN1cnNvchgIIAEoCRIPCgdub193YWl0GAkgASgIEiYKCHNuYXBzaG90GAogASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkUmFuZ2VSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyKEAQoQUmVhZEluZGV4UmVxdWVzdBINCgVpbmRleBgBIAEoCRIMCgRzaXRlGAIgASgJEgwKBHRlcm0YAyABKAwSDQoFbGltaXQYBCABKA0SDgoGY3Vyc29yGAUgASgJEiYKCHNuYXBzaG90GAYgASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkSW5kZXhSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyJtCgpQdXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgDIAEoCzIRLmZlbmNldHgudjEuVmFsdWUSDwoHbm9fd2FpdBgEIAEoCCINCgtQdXRSZXNwb25zZSJOCg1EZWxldGVSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIPCgdub193YWl0GAMgASgIIhAKDkRlbGV0ZVJlc3BvbnNlIosBCgpBZGRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRINCgVkZWx0YRgDIAEoAxINCgVmbG9vchgEIAEoAxIUCgdjZWlsaW5nGAUgASgDSACIAQESDwoHbm9fd2FpdBgGIAEoCEIKCghfY2VpbGluZyINCgtBZGRSZXNwb25zZSKKAQoLQ2FsbFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhsKAmF0GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAMgASgJEhEKCWFyZ3VtZW50cxgEIAEoDBISCgp0aW1lb3V0X21zGAUgASgNEhQKDGxvbmdfcnVubmluZxgGIAEoCCIeCgxDYWxsUmVzcG9uc2USDgoGcmVzdWx0GAEgASgMInoKC0FsdGVybmF0aXZlEhsKAmF0GAEgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAIgASgJEhEKCWFyZ3VtZW50cxgDIAEoDBISCgp0aW1lb3V0X21zGAQgASgNEhQKDGxvbmdfcnVubmluZxgFIAEoCCJRChBDYWxsRmlyc3RSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRItCgxhbHRlcm5hdGl2ZXMYAiADKAsyFy5mZW5jZXR4LnYxLkFsdGVybmF0aXZlIkEKEUNhbGxGaXJzdFJlc3BvbnNlEhIKBWluZGV4GAEgASgNSACIAQESDgoGcmVzdWx0GAIgASgMQggKBl9pbmRleCIfCg1Db21taXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSIjCg5Db21taXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiHgoMQWJvcnRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSI1Cg1BYm9ydFJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUiIwoRR2V0T3V0Y29tZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIk0KEkdldE91dGNvbWVSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEhEKCXRpbWVzdGFtcBgCIAEoAyIfCgxSZW5ld1JlcXVlc3QSDwoHaGFuZGxlcxgBIAMoCSJSCg1SZW5ld1Jlc3BvbnNlEiwKCGZhaWx1cmVzGAEgAygLMhouZmVuY2V0eC52MS5SZW5ld2FsRmFpbHVyZRITCgtkZWFkbGluZV9tcxgCIAEoDSJoCg5SZW5ld2FsRmFpbHVyZRIOCgZoYW5kbGUYASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZRIgCgVjYXVzZRgDIAEoCzIRLmZlbmNldHgudjEuRXJyb3IiMgoFRXZlbnQSDQoFdG9waWMYASABKAkSCwoDa2V5GAIgASgJEg0KBXZhbHVlGAMgASgMIj8KC0VtaXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIgCgVldmVudBgCIAEoCzIRLmZlbmNldHgudjEuRXZlbnQiDgoMRW1pdFJlc3BvbnNlIpYBCg9SZWFkRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEQoJcGFydGl0aW9uGAQgASgNEhcKD3BhcnRpdGlvbl9jb3VudBgFIAEoDRIXCg9hZnRlcl90aW1lc3RhbXAYBiABKAMSDgoGdG9waWNzGAcgAygJIlkKEFJlYWRGZWVkUmVzcG9uc2USIwoHY2hhbmdlcxgBIAMoCzISLmZlbmNldHgudjEuQ2hhbmdlEg4KBmN1cnNvchgCIAEoCRIQCghoYXNfbW9yZRgDIAEoCCJoCgZDaGFuZ2USEQoJdGltZXN0YW1wGAEgASgDEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiEKBmV2ZW50cxgDIAMoCzIRLmZlbmNldHgudjEuRXZlbnQqdQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEwoPT1VUQ09NRV9VTktOT1dOEAESEAoMT1VUQ09NRV9PUEVOEAISFQoRT1VUQ09NRV9DT01NSVRURUQQAxITCg9PVVRDT01FX0FCT1JURUQQBDLBCQoSVHJhbnNhY3Rpb25TZXJ2aWNlEloKD0Rlc2NyaWJlQ2x1c3RlchIiLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVxdWVzdBojLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USNgoDUnVuEhYuZmVuY2V0eC52MS5SdW5SZXF1ZXN0GhcuZmVuY2V0eC52MS5SdW5SZXNwb25zZRI8CgVCZWdpbhIYLmZlbmNldHgudjEuQmVnaW5SZXF1ZXN0GhkuZmVuY2V0eC52MS5CZWdpblJlc3BvbnNlEksKCkJlZ2luQ2hpbGQSHS5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXF1ZXN0Gh4uZmVuY2V0eC52MS5CZWdpbkNoaWxkUmVzcG9uc2USNgoDR2V0EhYuZmVuY2V0eC52MS5HZXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5HZXRSZXNwb25zZRJICglSZWFkUmFuZ2USHC5mZW5jZXR4LnYxLlJlYWRSYW5nZVJlcXVlc3QaHS5mZW5jZXR4LnYxLlJlYWRSYW5nZVJlc3BvbnNlEkgKCVJlYWRJbmRleBIcLmZlbmNldHgudjEuUmVhZEluZGV4UmVxdWVzdBodLmZlbmNldHgudjEuUmVhZEluZGV4UmVzcG9uc2USNgoDUHV0EhYuZmVuY2V0eC52MS5QdXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5QdXRSZXNwb25zZRI/CgZEZWxldGUSGS5mZW5jZXR4LnYxLkRlbGV0ZVJlcXVlc3QaGi5mZW5jZXR4LnYxLkRlbGV0ZVJlc3BvbnNlEjYKA0FkZBIWLmZlbmNldHgudjEuQWRkUmVxdWVzdBoXLmZlbmNldHgudjEuQWRkUmVzcG9uc2USOQoEQ2FsbBIXLmZlbmNldHgudjEuQ2FsbFJlcXVlc3QaGC5mZW5jZXR4LnYxLkNhbGxSZXNwb25zZRJICglDYWxsRmlyc3QSHC5mZW5jZXR4LnYxLkNhbGxGaXJzdFJlcXVlc3QaHS5mZW5jZXR4LnYxLkNhbGxGaXJzdFJlc3BvbnNlEj8KBkNvbW1pdBIZLmZlbmNldHgudjEuQ29tbWl0UmVxdWVzdBoaLmZlbmNldHgudjEuQ29tbWl0UmVzcG9uc2USPAoFQWJvcnQSGC5mZW5jZXR4LnYxLkFib3J0UmVxdWVzdBoZLmZlbmNldHgudjEuQWJvcnRSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlc3BvbnNlEjwKBVJlbmV3EhguZmVuY2V0eC52MS5SZW5ld1JlcXVlc3QaGS5mZW5jZXR4LnYxLlJlbmV3UmVzcG9uc2USOQoERW1pdBIXLmZlbmNldHgudjEuRW1pdFJlcXVlc3QaGC5mZW5jZXR4LnYxLkVtaXRSZXNwb25zZRJFCghSZWFkRmVlZBIbLmZlbmNldHgudjEuUmVhZEZlZWRSZXF1ZXN0GhwuZmVuY2V0eC52MS5SZWFkRmVlZFJlc3BvbnNlQjJaMGdpdGh1Yi5jb20vZ2FsbG93YXktZnJlaWdodC9mZW5jZXR4L2ludGVybmFsL3JwY2IGcHJvdG8z", [file_fencetx_v1_error, file_google_protobuf_timestamp]);
 
 /**
  * Key names a record.
@@ -874,6 +874,93 @@ export const CallResponseSchema: GenMessage<CallResponse> = /*@__PURE__*/
   messageDesc(file_fencetx_v1_transaction, 27);
 
 /**
+ * Alternative is one call of CallFirst. Its fields are those of CallRequest, but its loss never aborts the transaction.
+ *
+ * @generated from message fencetx.v1.Alternative
+ */
+export type Alternative = Message<"fencetx.v1.Alternative"> & {
+  /**
+   * @generated from field: fencetx.v1.Key at = 1;
+   */
+  at?: Key;
+
+  /**
+   * @generated from field: string procedure = 2;
+   */
+  procedure: string;
+
+  /**
+   * @generated from field: bytes arguments = 3;
+   */
+  arguments: Uint8Array;
+
+  /**
+   * @generated from field: uint32 timeout_ms = 4;
+   */
+  timeoutMs: number;
+
+  /**
+   * @generated from field: bool long_running = 5;
+   */
+  longRunning: boolean;
+};
+
+/**
+ * Describes the message fencetx.v1.Alternative.
+ * Use `create(AlternativeSchema)` to create a new message.
+ */
+export const AlternativeSchema: GenMessage<Alternative> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 28);
+
+/**
+ * @generated from message fencetx.v1.CallFirstRequest
+ */
+export type CallFirstRequest = Message<"fencetx.v1.CallFirstRequest"> & {
+  /**
+   * @generated from field: string handle = 1;
+   */
+  handle: string;
+
+  /**
+   * From 1 to 4,096. If all fail, the error is the first retryable one, or else the first one.
+   *
+   * @generated from field: repeated fencetx.v1.Alternative alternatives = 2;
+   */
+  alternatives: Alternative[];
+};
+
+/**
+ * Describes the message fencetx.v1.CallFirstRequest.
+ * Use `create(CallFirstRequestSchema)` to create a new message.
+ */
+export const CallFirstRequestSchema: GenMessage<CallFirstRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 29);
+
+/**
+ * @generated from message fencetx.v1.CallFirstResponse
+ */
+export type CallFirstResponse = Message<"fencetx.v1.CallFirstResponse"> & {
+  /**
+   * The index of the alternative that was kept. It is always set.
+   *
+   * @generated from field: optional uint32 index = 1;
+   */
+  index?: number;
+
+  /**
+   * @generated from field: bytes result = 2;
+   */
+  result: Uint8Array;
+};
+
+/**
+ * Describes the message fencetx.v1.CallFirstResponse.
+ * Use `create(CallFirstResponseSchema)` to create a new message.
+ */
+export const CallFirstResponseSchema: GenMessage<CallFirstResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 30);
+
+/**
  * @generated from message fencetx.v1.CommitRequest
  */
 export type CommitRequest = Message<"fencetx.v1.CommitRequest"> & {
@@ -888,7 +975,7 @@ export type CommitRequest = Message<"fencetx.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 28);
+  messageDesc(file_fencetx_v1_transaction, 31);
 
 /**
  * @generated from message fencetx.v1.CommitResponse
@@ -907,7 +994,7 @@ export type CommitResponse = Message<"fencetx.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 29);
+  messageDesc(file_fencetx_v1_transaction, 32);
 
 /**
  * @generated from message fencetx.v1.AbortRequest
@@ -924,7 +1011,7 @@ export type AbortRequest = Message<"fencetx.v1.AbortRequest"> & {
  * Use `create(AbortRequestSchema)` to create a new message.
  */
 export const AbortRequestSchema: GenMessage<AbortRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 30);
+  messageDesc(file_fencetx_v1_transaction, 33);
 
 /**
  * @generated from message fencetx.v1.AbortResponse
@@ -943,7 +1030,7 @@ export type AbortResponse = Message<"fencetx.v1.AbortResponse"> & {
  * Use `create(AbortResponseSchema)` to create a new message.
  */
 export const AbortResponseSchema: GenMessage<AbortResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 31);
+  messageDesc(file_fencetx_v1_transaction, 34);
 
 /**
  * @generated from message fencetx.v1.GetOutcomeRequest
@@ -960,7 +1047,7 @@ export type GetOutcomeRequest = Message<"fencetx.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 32);
+  messageDesc(file_fencetx_v1_transaction, 35);
 
 /**
  * @generated from message fencetx.v1.GetOutcomeResponse
@@ -984,7 +1071,7 @@ export type GetOutcomeResponse = Message<"fencetx.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 33);
+  messageDesc(file_fencetx_v1_transaction, 36);
 
 /**
  * @generated from message fencetx.v1.RenewRequest
@@ -1001,7 +1088,7 @@ export type RenewRequest = Message<"fencetx.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 34);
+  messageDesc(file_fencetx_v1_transaction, 37);
 
 /**
  * @generated from message fencetx.v1.RenewResponse
@@ -1025,7 +1112,7 @@ export type RenewResponse = Message<"fencetx.v1.RenewResponse"> & {
  * Use `create(RenewResponseSchema)` to create a new message.
  */
 export const RenewResponseSchema: GenMessage<RenewResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 35);
+  messageDesc(file_fencetx_v1_transaction, 38);
 
 /**
  * RenewalFailure describes a handle that was not renewed.
@@ -1058,7 +1145,7 @@ export type RenewalFailure = Message<"fencetx.v1.RenewalFailure"> & {
  * Use `create(RenewalFailureSchema)` to create a new message.
  */
 export const RenewalFailureSchema: GenMessage<RenewalFailure> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 36);
+  messageDesc(file_fencetx_v1_transaction, 39);
 
 /**
  * Event is an element of the change feed.
@@ -1091,7 +1178,7 @@ export type Event = Message<"fencetx.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 37);
+  messageDesc(file_fencetx_v1_transaction, 40);
 
 /**
  * @generated from message fencetx.v1.EmitRequest
@@ -1113,7 +1200,7 @@ export type EmitRequest = Message<"fencetx.v1.EmitRequest"> & {
  * Use `create(EmitRequestSchema)` to create a new message.
  */
 export const EmitRequestSchema: GenMessage<EmitRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 38);
+  messageDesc(file_fencetx_v1_transaction, 41);
 
 /**
  * @generated from message fencetx.v1.EmitResponse
@@ -1126,7 +1213,7 @@ export type EmitResponse = Message<"fencetx.v1.EmitResponse"> & {
  * Use `create(EmitResponseSchema)` to create a new message.
  */
 export const EmitResponseSchema: GenMessage<EmitResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 39);
+  messageDesc(file_fencetx_v1_transaction, 42);
 
 /**
  * @generated from message fencetx.v1.ReadFeedRequest
@@ -1185,7 +1272,7 @@ export type ReadFeedRequest = Message<"fencetx.v1.ReadFeedRequest"> & {
  * Use `create(ReadFeedRequestSchema)` to create a new message.
  */
 export const ReadFeedRequestSchema: GenMessage<ReadFeedRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 40);
+  messageDesc(file_fencetx_v1_transaction, 43);
 
 /**
  * @generated from message fencetx.v1.ReadFeedResponse
@@ -1216,7 +1303,7 @@ export type ReadFeedResponse = Message<"fencetx.v1.ReadFeedResponse"> & {
  * Use `create(ReadFeedResponseSchema)` to create a new message.
  */
 export const ReadFeedResponseSchema: GenMessage<ReadFeedResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 41);
+  messageDesc(file_fencetx_v1_transaction, 44);
 
 /**
  * Change has the selected events of one committed transaction.
@@ -1247,7 +1334,7 @@ export type Change = Message<"fencetx.v1.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 42);
+  messageDesc(file_fencetx_v1_transaction, 45);
 
 /**
  * Outcome is the state of a top-level transaction.
@@ -1405,6 +1492,16 @@ export const TransactionService: GenService<{
     methodKind: "unary";
     input: typeof CallRequestSchema;
     output: typeof CallResponseSchema;
+  },
+  /**
+   * CallFirst runs procedures in parallel and keeps only the first success. The others never commit.
+   *
+   * @generated from rpc fencetx.v1.TransactionService.CallFirst
+   */
+  callFirst: {
+    methodKind: "unary";
+    input: typeof CallFirstRequestSchema;
+    output: typeof CallFirstResponseSchema;
   },
   /**
    * Commit commits a subtransaction to its parent, or a top-level transaction. It is idempotent.

@@ -1,0 +1,35 @@
+package model
+
+import "slices"
+
+// findShortestTrace searches breadth first for a state that satisfies isTarget. trace is nil if none is reachable.
+func findShortestTrace(transitions []transition, isTarget func(state) bool) (trace []string, stateCount int) {
+	type visit struct {
+		state                        state
+		parentIndex, transitionIndex int32
+	}
+	visits, isVisited := []visit{{}}, map[state]struct{}{{}: {}}
+	var next state
+	for index := int32(0); int(index) < len(visits); index++ {
+		current := visits[index].state
+		if isTarget(current) {
+			for ; index > 0; index = visits[index].parentIndex {
+				trace = append(trace, transitions[visits[index].transitionIndex].name)
+			}
+			slices.Reverse(trace)
+			return trace, len(visits)
+		}
+		for transitionIndex, candidate := range transitions {
+			next = current
+			candidate.apply(&next)
+			if next == current {
+				continue
+			}
+			if _, exists := isVisited[next]; !exists {
+				isVisited[next] = struct{}{}
+				visits = append(visits, visit{state: next, parentIndex: index, transitionIndex: int32(transitionIndex)})
+			}
+		}
+	}
+	return nil, len(visits)
+}
