@@ -36,6 +36,7 @@ type fixture struct {
 func startFixture(t testing.TB) *fixture {
 	application := freightservice.NewApplication()
 	registerProcedures(application.Registry)
+	registerFirstProcedures(application.Registry)
 	cluster := fencetxtest.Start(t, application, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial(0)
 	return &fixture{TB: t, ctx: t.Context(), url: cluster.GetURL(0), sites: cluster.GetSites(), client: client, freight: freight.NewClient(client)}
@@ -63,7 +64,7 @@ func (f *fixture) getProcessCPUTime() time.Duration {
 }
 
 func listOperations() []operation {
-	return slices.Concat(freightOperations, listLifecycleOperations(), listQueryOperations(), transactionOperations)
+	return slices.Concat(freightOperations, listLifecycleOperations(), listQueryOperations(), transactionOperations, firstOperations)
 }
 
 // BenchmarkOperations reports, beside the latency, the CPU time of the client and all nodes for each item.

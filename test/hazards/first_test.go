@@ -232,7 +232,7 @@ func TestPartialRevocationsUnbounded(t *testing.T) {
 }
 
 // The times are simulated, so they count round trips, syncs and timers, but no processor time.
-func TestCommitDoesNotWaitForLosers(t *testing.T) {
+func TestCommitWaitsForLosers(t *testing.T) {
 	faults := map[string]func(*scenario){
 		"busy":    func(*scenario) {},
 		"delayed": func(s *scenario) { s.holdLinks(nodeA, nodeY) },

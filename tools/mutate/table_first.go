@@ -13,6 +13,7 @@ func listFirstMutants() []mutant {
 		newMutant("load-grants-ended-activity", replaceText("engine/shard/load.go", "wait.Err = r.transaction.CheckWaiter(&wait.Access)", "")).
 			withTestDirectory("internal/engine/shard"),
 		newMutant("revoked-call-keeps-locks", skipCleanup),
+		newMutant("commit-waits-for-losers", disableCondition("engine/activity/quiesce.go", "c.mayRevoke()")),
 		newMutant("second-alternative-accepted", replaceText(firstFile, "a.discardChildren(errOtherAlternative)", "")),
 		newMutant("lost-alternative-aborts-transaction", replaceText("engine/activity/call.go", "c.mayFail = a.isHedged", "")),
 		newMutant("partial-revocations-unbounded", replaceText(orphanFile, "GetPartialCount() < limit", "GetPartialCount() < 4*limit")),

@@ -59,6 +59,23 @@ test("a procedure runs alone, as a snapshot and as a subtransaction", async (t) 
   await assert.rejects(client.runProcedure(defineProcedure<void, void>("scheduler.change_pool"), undefined), { code: "permission_denied" });
 });
 
+test("callFirst keeps exactly one success", async (t) => {
+  const client = createClient(t);
+  const countFreeCPUs = () => Promise.all(sites.map(async (site) => (await client.runProcedure(getPool, site)).cpuCount));
+  const listAlternatives = (gpuCount: number) =>
+    sites.map((site) => ({ at: { site, name: "job" }, input: { id: `first-${gpuCount}-${site}`, sites: [site], cpuCount: 1, gpuCount } }));
+  const initialCounts = await countFreeCPUs();
+  const { index, output } = await client.runTransaction(async (transaction) => {
+    await assert.rejects(transaction.callFirst(submitJob, []), { code: "invalid_argument" });
+    await assert.rejects(transaction.callFirst(getPool, [{ input: "site-01", timeoutMs: 1 } as { input: string }]), { code: "invalid_argument" });
+    return transaction.callFirst(submitJob, listAlternatives(1));
+  });
+  assert.ok(index > 0 && output.site === sites[index], `alternative ${index} ran at ${output.site}, and site-01 has no GPU`);
+  assert.deepEqual(await countFreeCPUs(), initialCounts.map((count, siteIndex) => count - Number(siteIndex === index)));
+  await assert.rejects(client.runTransaction((transaction) => transaction.callFirst(submitJob, listAlternatives(99))), { reason: "no_capacity" });
+  await client.runProcedure(finishJob, `first-1-${output.site}`);
+});
+
 test("codecs encode bytes and protobuf", async (t) => {
   const output = await createClient(t).runProcedure(defineProcedure(getPool.name, bytesCodec, bytesCodec), Buffer.from('"site-01"'));
   assert.equal(JSON.parse(Buffer.from(output).toString()).site, "site-01");

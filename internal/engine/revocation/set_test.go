@@ -6,6 +6,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -82,10 +83,28 @@ func TestEncodeWritesOnlyNewerRevocations(t *testing.T) {
 	}
 }
 
+func TestPartialRevocationCoversOnlyItsSubtrees(t *testing.T) {
+	sender, s, id := newSet(), newSet(), newID(2, 1, 7)
+	sender.Add(revocation.Revocation{Transaction: id, Expiry: 100, Subtrees: revocation.Subtrees{Parent: "\x04", First: 1, Count: 2}})
+	for range 2 {
+		s.Merge(&wire.Reader{Data: sender.encodeSince(0)})
+	}
+	if !slices.Equal(s.reported, sender.reported) {
+		t.Errorf("the receiver learned %v, expected %v", s.reported, sender.reported)
+	}
+	for path, expected := range map[ident.Path]bool{"": false, "\x01": false, "\x04": false, "\x04\x00": false,
+		"\x04\x01": true, "\x04\x02\x09": true, "\x04\x03": false} {
+		if s.CoversActivity(protocol.ActivityID{Transaction: id, Path: path}) != expected {
+			t.Errorf("CoversActivity of path %s is %t", path, !expected)
+		}
+	}
+}
+
 func FuzzMerge(f *testing.F) {
 	seed := newSet()
 	seed.RevokeTerms(2, 2)
 	seed.Add(revocation.Revocation{Transaction: newID(4, 2, 1), Expiry: 100})
+	seed.Add(revocation.Revocation{Transaction: newID(4, 2, 2), Expiry: 100, Subtrees: revocation.Subtrees{First: 1, Count: 2}})
 	f.Add(seed.encodeSince(0))
 	f.Add([]byte{1, groupCount + 1, 1, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
