@@ -11,8 +11,8 @@ import (
 	"github.com/galloway-freight/fencetx/freight/freightservice"
 )
 
-// maxBatchSize bounds the children of one transaction, because each call carries the outcomes of the earlier ones.
-const maxBatchSize = 200
+// maxBatchSize bounds the children of one transaction, because each Add is checked against those of all its siblings.
+const maxBatchSize = 1000
 
 // Rollover moves the slots of bookings from the voyage Source to the voyage Target.
 type Rollover struct {

@@ -89,14 +89,12 @@ func TestSharedRevocationExpiresEarly(t *testing.T) {
 	root := s.beginRoot(nodeA)
 	first := root.readRecord(x)
 	losers := []*actor{root.callWithTimeout(shardY, shortTimeout), root.callShard(shardY), root.callWithTimeout(shardY, shortTimeout)}
-	s.isolateY()
+	s.partitionNode(nodeY, nodeA)
 	for _, loser := range losers {
 		loser.child.Cancel()
 	}
 	root.requirePromptCommit()
 	s.runFor(2 * shortTimeout)
-	s.restoreLinks()
-	s.partitionNode(nodeY, nodeA)
 	s.commitWriter(x, y)
 	s.requireConsistentView(first, losers[1].tryRead(y))
 }

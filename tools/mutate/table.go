@@ -155,7 +155,7 @@ func listNestingMutants() []mutant {
 			replaceText("engine/activity/local.go", "c.getDataFailureStatus(), local.err", "nesting.Aborted, local.err")),
 		// A call carries the activities that have ended, and not which of them failed.
 		newMutant("finished-taken-as-accepted",
-			replaceText("engine/activity/tree.go", "slices.Clone(t.knowledge)", "slices.Clone(t.knowledge[len(t.knowledge.GetFailures()):])")),
+			replaceText("engine/activity/tree.go", "SelectFacts(path)", "SelectFacts(path)[len(t.knowledge.GetFailures()):]")),
 		newMutant("parent-skips-lock-check",
 			replaceText("engine/lock/holder.go", "FindInheritingAncestor(e.owner, requester)\n\treturn !hasInherited", "FindInheritingAncestor(e.owner, requester)\n\treturn !hasInherited && !requester.Contains(e.owner)")),
 	}

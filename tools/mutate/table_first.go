@@ -6,7 +6,7 @@ func listFirstMutants() []mutant {
 	return []mutant{
 		newMutant("revoked-call-not-fenced", replaceText("engine/activity/tree.go", "CoversActivity(t.top.getID())", "Covers(t.id)"), skipCleanup),
 		newMutant("revocation-skips-descendants", replaceText("engine/revocation/subtree.go", `for id.Path != "" {`, `if id.Path != "" {`)),
-		newMutant("shared-revocation-expires-early", replaceText(orphanFile, "max(revoked.Expiry, sibling.quiesce)", "sibling.quiesce")),
+		newMutant("shared-revocation-expires-early", replaceText(orphanFile, "max(revoked.Expiry, sibling.quiesce)", "sibling.quiesce"), skipCleanup),
 		newMutant("revocation-covers-winner", insertAfter(orphanFile, "a.children[index].isRevocable()", " || a.children[index] == nil")),
 		newMutant("partial-revocation-ends-transaction", disableCondition("engine/shard/outcomes.go", "revoked.IsPartial()")),
 		newMutant("revoked-direct-call-runs", replaceText("engine/shard/direct.go", "CoversActivity(call.Activity)", "Covers(call.Activity.Transaction)")),

@@ -130,7 +130,7 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	if call.IsLongRunning {
 		c.flags = c.flags&^protocol.CallPrepare | protocol.CallLongRunning | protocol.CallTracked
 	}
-	if facts := t.announceFacts(); facts != nil {
+	if facts := t.announceFacts(c.parent.path); facts != nil {
 		c.ensureExtra().facts = facts
 	}
 	c.setDeadlines(call.Timeout)

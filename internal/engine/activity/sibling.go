@@ -38,17 +38,18 @@ type answer struct {
 
 func (a *answer) HandleDurable() { a.runtime.env.Links.Send(a.node, &a.message) }
 
-func (t *tree) sendAnswer(to requester) {
+func (a *Activity) sendAnswer(to requester) {
 	// Nothing more is inherited in a failed tree, and an answer would prevent the release of its finished children.
-	if t.top.err == nil {
-		t.waitDurable(&answer{runtime: t.runtime, node: to.node, message: protocol.Facts{Transaction: t.id, Shard: to.shard, Facts: t.announceFacts()}})
+	if t := a.tree; t.top.err == nil {
+		message := protocol.Facts{Transaction: t.id, Shard: to.shard, Facts: t.announceFacts(a.path)}
+		t.waitDurable(&answer{runtime: t.runtime, node: to.node, message: message})
 	}
 }
 
 func (c *Child) answerQuestions() {
 	if c.extra.questions != nil {
 		for _, to := range c.extra.questions.requesters {
-			c.parent.tree.sendAnswer(to)
+			c.parent.sendAnswer(to)
 		}
 		c.extra.questions = nil
 	}
@@ -84,7 +85,7 @@ func (r *Runtime) HandleAncestorQuery(from ident.NodeID, query *protocol.Ancesto
 		owner.acceptChild()
 	}
 	if !owner.isRunning() {
-		a.tree.sendAnswer(to)
+		a.sendAnswer(to)
 		return
 	}
 	if questions := owner.getQuestions(); !slices.Contains(questions.requesters, to) {

@@ -215,15 +215,15 @@ func (t *tree) forgetSubtree(path ident.Path) {
 	t.knowledge.ForgetSubtree(path)
 }
 
-// announceFacts returns the tree's knowledge for a message.
-func (t *tree) announceFacts() []nesting.Fact {
+// announceFacts returns what a shard needs of the tree's knowledge for the activity at path and its children.
+func (t *tree) announceFacts(path ident.Path) []nesting.Fact {
 	if t.flushSettled(); len(t.knowledge) == 0 {
 		return nil
 	}
 	if t.root != nil {
 		t.root.hasAnnounced = true
 	}
-	return slices.Clone(t.knowledge)
+	return t.knowledge.SelectFacts(path)
 }
 
 // waitDurable calls waiter once the locks in the tree's view are committed (rule F4).

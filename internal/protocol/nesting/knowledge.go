@@ -7,6 +7,7 @@ package nesting
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -128,7 +129,26 @@ func (k Knowledge) GetFailures() []Fact { return k[:k.findIndex(Settled, "", 0)]
 // ForgetSubtree removes the Settled facts within the activity at path. Once it has settled itself,
 // no requester has a common ancestor there.
 func (k *Knowledge) ForgetSubtree(path ident.Path) {
-	*k = slices.DeleteFunc(*k, func(fact Fact) bool { return fact.Status == Settled && path.Contains(fact.Parent) })
+	start := k.findIndex(Settled, path, 0)
+	end := start
+	for end < len(*k) && path.Contains((*k)[end].Parent) {
+		end++
+	}
+	*k = slices.Delete(*k, start, end)
+}
+
+// SelectFacts returns a copy of the facts that decide which locks the activity at path has inherited: all failures, and
+// the settled children of that activity and of its ancestors.
+func (k Knowledge) SelectFacts(path ident.Path) []Fact {
+	return k.appendSettled(append([]Fact(nil), k.GetFailures()...), path)
+}
+
+func (k Knowledge) appendSettled(facts []Fact, path ident.Path) []Fact {
+	if path != "" {
+		parent, _ := path.GetParent()
+		facts = k.appendSettled(facts, parent)
+	}
+	return append(facts, k[k.findIndex(Settled, path, 0):k.findIndex(Settled, path, math.MaxUint32)]...)
 }
 
 // GetMaxEncodedBytes returns an upper bound of the size of facts after PutFact.
