@@ -6,6 +6,9 @@ import (
 )
 
 func TestRevocationIsSafe(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the search visits 1.7 million states")
+	}
 	t.Parallel()
 	trace, stateCount := findShortestTrace(protocol{}.listTransitions(), func(s state) bool { return s.violation != violationNone })
 	if trace != nil {

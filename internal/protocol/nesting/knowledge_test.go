@@ -100,3 +100,14 @@ func TestGetFactAcceptsOnlyValidFacts(t *testing.T) {
 		}
 	}
 }
+
+func TestSelectFactsOmitsSettledCousins(t *testing.T) {
+	var k Knowledge
+	expected := []Fact{NewFact(Undone, "\x00\x01"), NewFact(Settled, "\x00"), NewFact(Settled, "\x02\x00"), NewFact(Settled, "\x02\x03\x00")}
+	for _, fact := range append([]Fact{NewFact(Settled, "\x01\x00"), NewFact(Settled, "\x02\x01\x00"), NewFact(Settled, "\x03\x00")}, expected...) {
+		k.Add(fact)
+	}
+	if actual := k.SelectFacts("\x02\x03"); !slices.Equal(actual, expected) {
+		t.Errorf("the selected facts are %v, expected %v", actual, expected)
+	}
+}

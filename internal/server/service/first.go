@@ -16,7 +16,7 @@ import (
 func (s *Service) CallFirst(ctx context.Context, call *connect.Request[rpc.CallFirstRequest]) (*connect.Response[rpc.CallFirstResponse], error) {
 	alternatives := make([]protocol.Alternative, len(call.Msg.Alternatives))
 	for index, message := range call.Msg.Alternatives {
-		shard, err := keyspace.LocateCall(s.node.Live.GetTopology(), message.At.GetSite(), message.At.GetName())
+		shard, err := keyspace.LocateCall(s.node.Live.GetTopology(), message.At.GetSite(), message.At.GetAffinity(), message.At.GetName())
 		if err != nil {
 			return nil, connecterror.Encode(err)
 		}
@@ -41,7 +41,8 @@ func (s *Service) authorizeAlternatives(caller *auth.Caller, arguments []byte) e
 		return err
 	}
 	for _, next := range alternatives {
-		if err := s.authorizeProcedure(caller, &protocol.Request{Procedure: next.Procedure, Arguments: next.Arguments}); err != nil {
+		request := protocol.Request{Kind: protocol.RequestCall, Shard: next.Shard, Procedure: next.Procedure, Arguments: next.Arguments}
+		if err := s.authorizeProcedure(caller, &request); err != nil {
 			return err
 		}
 	}

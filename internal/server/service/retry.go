@@ -18,7 +18,7 @@ func isRepeatable(request *protocol.Request) bool {
 		return request.Operation.Kind != protocol.OperationAdd
 	case protocol.RequestCall:
 		return request.Procedure == query.ProcedureName
-	case protocol.RequestBeginChild, protocol.RequestEmit:
+	case protocol.RequestCallFirst, protocol.RequestBeginChild, protocol.RequestEmit:
 		return false
 	default:
 		return true
