@@ -106,6 +106,8 @@ func (m *RouteInfo) Decode(r *wire.Reader) {
 
 // Forward carries a client's request to a coordinator's leader. A nil Request cancels the request ID.
 type Forward struct {
+	// Transaction is that of the handle of the request that a message without Request cancels. It is not encoded.
+	Transaction ident.TransactionID
 	ID          uint64
 	Coordinator ident.GroupID
 	Request     *Request

@@ -130,7 +130,8 @@ func (f *forward) Cancel() {
 		f.HandleLoss()
 		return
 	}
-	f.gateway.env.Links.Send(f.delivery.Node, &protocol.Forward{ID: f.message.ID, Coordinator: f.message.Coordinator})
+	f.gateway.env.Links.Send(f.delivery.Node,
+		&protocol.Forward{ID: f.message.ID, Coordinator: f.message.Coordinator, Transaction: f.message.Request.Handle.Transaction})
 	f.setTimer(cancelTimeout)
 }
 

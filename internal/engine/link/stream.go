@@ -39,9 +39,12 @@ func getStream(message protocol.Message) (stream streamID, expiry clock.Timestam
 	case *protocol.Facts:
 		id = m.Transaction
 	case *protocol.Forward:
-		id.Sequence = m.ID
-		if m.Request != nil && m.Request.Handle.Transaction.Coordinator != 0 {
+		id = m.Transaction
+		if m.Request != nil {
 			id = m.Request.Handle.Transaction
+		}
+		if id.Coordinator == 0 {
+			id.Sequence = m.ID
 		}
 	case *protocol.ForwardResult:
 		id.Sequence = m.ID
