@@ -52,8 +52,8 @@ type Gate struct {
 	active  container.List[*window]
 	// hasFullWindow reports that a window has no credit for minPriority. isLimiting is its value at the last Advance.
 	hasFullWindow, isLimiting bool
-	// refusedUntil is overloadMemory after the last refusal.
-	refusedUntil time.Duration
+	// anyOverload covers the refusals for all resources.
+	anyOverload overload
 	// Until unsentUntil, calls may wait for a leader.
 	unsentUntil time.Duration
 	// blocked has the waiters that lacked credit at their last check, and arrived those without a check.
@@ -152,8 +152,8 @@ func (g *Gate) Advance(now time.Duration, clusterTime clock.Timestamp, hasBacklo
 	if isDue {
 		g.updateWindows(clusterTime)
 		g.updatePrincipals(now)
-		g.writeSketch.finishInterval(now, now < g.refusedUntil)
-		g.readSketch.finishInterval(now, now < g.refusedUntil)
+		g.writeSketch.finishInterval(now, now < g.anyOverload.end)
+		g.readSketch.finishInterval(now, now < g.anyOverload.end)
 	}
 	g.isLimiting = g.hasFullWindow
 }
@@ -268,9 +268,8 @@ func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
 		if g.now-waiter.QueuedAt <= max(w.overload.getTimeout(g.now, waiter.Priority), waiter.MinTimeout) {
 			return Refusal{}, false
 		}
-		g.refusedUntil = g.now + overloadMemory
 		isSilent := unsentCount > 0 || w.getSilence(g.now) > burstTimeout
-		return Refusal{RetryAfter: w.overload.recordRefusal(g.now, waiter, isSilent), Node: w.node, IsSilent: isSilent}, true
+		return Refusal{RetryAfter: g.recordRefusal(&w.overload, waiter, isSilent), Node: w.node, IsSilent: isSilent}, true
 	}
 	return Refusal{}, true
 }

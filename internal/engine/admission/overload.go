@@ -59,3 +59,13 @@ func (o *overload) recordRefusal(now time.Duration, waiter *Waiter, isSilent boo
 	}
 	return min(max(duration/3, minRetryAfter), maxRetryAfter)
 }
+
+// recordRefusal returns the retry hint. The bottleneck of a general overload moves, so the hint of one resource would
+// start low again and again.
+func (g *Gate) recordRefusal(resource *overload, waiter *Waiter, isSilent bool) time.Duration {
+	retryAfter := resource.recordRefusal(g.now, waiter, isSilent)
+	if isSilent {
+		return retryAfter
+	}
+	return g.anyOverload.recordRefusal(g.now, waiter, false)
+}

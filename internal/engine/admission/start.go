@@ -82,7 +82,7 @@ func (g *Gate) DecideStarts() iter.Seq2[*Waiter, Refusal] {
 			}
 		}
 		for waiter := range g.takeRequests(g.now - g.startOverload.getTimeout(g.now, 0)) {
-			if !yield(waiter, Refusal{RetryAfter: g.startOverload.recordRefusal(g.now, waiter, false)}) {
+			if !yield(waiter, Refusal{RetryAfter: g.recordRefusal(&g.startOverload, waiter, false)}) {
 				return
 			}
 		}
