@@ -37,6 +37,19 @@ type machine struct {
 
 func (m *machine) lockExecutor() *sync.Mutex { return &m.engine.lockExecutor(m.port).mutex }
 
+// lockAfterEntries is lockExecutor for a call that must follow only the replica's entries. Those of a leader overtake
+// the other input, whose backlog the loop would otherwise execute at each checkpoint, without a heartbeat.
+func (m *machine) lockAfterEntries() *sync.Mutex {
+	if !m.isLeading {
+		return m.lockExecutor()
+	}
+	executor := m.port.executor
+	m.engine.postInput(m.port)
+	executor.mutex.Lock()
+	executor.handleInput(1)
+	return &executor.mutex
+}
+
 func (m *machine) isOnLoop() bool { return m.shard != nil && !m.isLeading }
 
 // lockReplica returns once every queued entry is applied. The caller may use the replica until it calls unlock.
@@ -44,7 +57,7 @@ func (m *machine) lockReplica() (unlock func()) {
 	if m.isOnLoop() {
 		return func() {}
 	}
-	return m.lockExecutor().Unlock
+	return m.lockAfterEntries().Unlock
 }
 
 func (m *machine) Restore(state []byte, records consensus.Records) error {
@@ -69,7 +82,7 @@ func (m *machine) waitForApply() error {
 	if m.isOnLoop() {
 		return nil
 	}
-	defer m.lockExecutor().Unlock()
+	defer m.lockAfterEntries().Unlock()
 	return m.port.executor.err
 }
 

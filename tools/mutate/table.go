@@ -273,7 +273,7 @@ func listExecutorMutants() []mutant {
 		newMutant("stale-proposal-after-reelection", replaceText("engine/rounds.go", "entry.leadership == entry.machine.leadership", "true"),
 			allowForeignEntries).withTestDirectory(directory),
 		newMutant("checkpoint-skips-queued-entries", removeWaitForApply,
-			replaceText(machineFile, "return m.lockExecutor().Unlock", "return func() {}")).withTestDirectory(directory),
+			replaceText(machineFile, "return m.lockAfterEntries().Unlock", "return func() {}")).withTestDirectory(directory),
 		newMutant("checkpoint-after-failed-apply", removeWaitForApply).withTestDirectory(directory),
 		newMutant("stale-outbox-reaches-new-incarnation", disableCondition("engine/link/link.go", "addressee != l.incarnation")).withTestDirectory("internal/engine/link"),
 	}
