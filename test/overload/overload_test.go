@@ -160,7 +160,8 @@ func TestJitterRefusesNothingAndBurstsLittle(t *testing.T) {
 		f.getHomeNode(f.drawSite(0)).StallProcessor(20*time.Millisecond + f.DrawDuration(55*time.Millisecond))
 		return nil
 	})
-	f.requireServiceLevel(f.measureLoads("jitter", 4*time.Second, load)[0])
+	// Without stalls p99 is about 165 ms, and a transaction may meet two of them.
+	f.requireLatency(f.measureLoads("jitter", 4*time.Second, load)[0], (165+2*75)*time.Millisecond)
 	if count := f.countRefusals(); count > 0 {
 		t.Errorf("jitter caused %d refusals", count)
 	}
