@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -196,7 +197,7 @@ func checkJSONStruct(value reflect.Value, info *typeInfo, isUntyped bool) error 
 
 // AppendValue appends the JSON encoding of *pointer to buffer. Its error names a field that would not arrive unchanged.
 func (c JSONCodec[T]) AppendValue(buffer []byte, pointer *T) ([]byte, error) {
-	if data, isEncoded := c.plan.appendCompiled(buffer, reflect.ValueOf(pointer).Elem()); isEncoded {
+	if data, isEncoded := c.plan.appendCompiled(buffer, unsafe.Pointer(pointer)); isEncoded {
 		return data, nil
 	}
 	return appendGeneral(buffer, pointer)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 )
 
 // The compiled codec handles structs, slices, pointers, strings, integers and booleans in one pass. It passes each
@@ -24,10 +25,11 @@ type JSONCodec[T any] struct{ plan *plan }
 // NewJSONCodec compiles T.
 func NewJSONCodec[T any]() JSONCodec[T] { return JSONCodec[T]{getPlan(reflect.TypeFor[T]())} }
 
-// plan is the compiled description of a type.
+// plan is the compiled description of a type. Each address that is passed with a plan points to a value of its type.
 type plan struct {
 	// kind is Bool, Int, Uint, String, Pointer, Slice or Struct, or Invalid for a type of the general codec.
 	kind      reflect.Kind
+	size      uintptr
 	valueType reflect.Type
 	element   *plan
 	// fields is in the order of declaration, and sortedFields in the order of names.
@@ -36,12 +38,60 @@ type plan struct {
 
 type planField struct {
 	*plan
-	// index is that in the struct, and position that in plan.fields.
-	index, position int
-	name            string
+	offset uintptr
+	// position is the index in plan.fields.
+	position int
+	name     string
 	// label is the quoted name and a colon.
 	label                 string
 	omitsEmpty, omitsZero bool
+}
+
+// sliceHeader is the layout of every slice.
+type sliceHeader struct {
+	data             unsafe.Pointer
+	length, capacity int
+}
+
+func (s *sliceHeader) getElement(element *plan, index int) unsafe.Pointer {
+	return unsafe.Add(s.data, uintptr(index)*element.size)
+}
+
+func (p *plan) getValue(address unsafe.Pointer) reflect.Value {
+	return reflect.NewAt(p.valueType, address).Elem()
+}
+
+// loadInteger returns an integer or a boolean without extending its sign.
+func (p *plan) loadInteger(address unsafe.Pointer) uint64 {
+	switch p.size {
+	case 8:
+		return *(*uint64)(address)
+	case 4:
+		return uint64(*(*uint32)(address))
+	case 2:
+		return uint64(*(*uint16)(address))
+	default:
+		return uint64(*(*uint8)(address))
+	}
+}
+
+func (p *plan) storeInteger(address unsafe.Pointer, number uint64) {
+	switch p.size {
+	case 8:
+		*(*uint64)(address) = number
+	case 4:
+		*(*uint32)(address) = uint32(number)
+	case 2:
+		*(*uint16)(address) = uint16(number)
+	default:
+		*(*uint8)(address) = uint8(number)
+	}
+}
+
+// extendSign returns the signed integer of the type that has the low bits of number.
+func (p *plan) extendSign(number uint64) int64 {
+	unusedBits := 64 - 8*p.size
+	return int64(number<<unusedBits) >> unusedBits
 }
 
 // maxPlanFields is the size of the bit set in which the decoder finds a repeated member.
@@ -69,7 +119,7 @@ func (s planSet) compileType(valueType reflect.Type) *plan {
 	if s[valueType] != nil {
 		return s[valueType]
 	}
-	p, info, zero := &plan{valueType: valueType}, getTypeInfo(valueType), reflect.Zero(valueType)
+	p, info, zero := &plan{valueType: valueType, size: valueType.Size()}, getTypeInfo(valueType), reflect.Zero(valueType)
 	s[valueType] = p
 	switch kind := valueType.Kind(); {
 	case info.hasPointerMarshaler, info.hasUnmarshaler, valueType == reflect.TypeFor[json.Number](),
@@ -87,7 +137,7 @@ func (s planSet) compileType(valueType reflect.Type) *plan {
 		p.kind = kind
 		for position, field := range info.fields {
 			options := getTagOptions(field)
-			p.fields = append(p.fields, planField{plan: s.compileType(field.Type), index: field.Index[0], position: position,
+			p.fields = append(p.fields, planField{plan: s.compileType(field.Type), offset: field.Offset, position: position,
 				name: field.memberName, label: `"` + field.memberName + `":`,
 				omitsEmpty: slices.Contains(options, "omitempty"), omitsZero: slices.Contains(options, "omitzero")})
 		}

@@ -3,6 +3,7 @@ package lossless
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"unsafe"
 )
 
@@ -79,15 +80,17 @@ func (c *planCanonicalizer) convertReference(p *plan, depth int) {
 
 // convertStruct appends the members' values, then the sorted object, and moves that over the values.
 func (c *planCanonicalizer) convertStruct(p *plan, depth int) (isZero bool) {
-	var valueRanges [maxPlanFields]struct{ start, end int32 }
+	// Most structs have few fields, whose ranges then need no allocation.
+	valueRanges := slices.Grow(make([]struct{ start, end int32 }, 0, 16), len(p.fields))[:len(p.fields)]
 	valuesStart := len(c.output)
-	c.readMembers(p, func(field *planField) {
+	var cursor memberCursor
+	for field := c.readField(p, &cursor); field != nil; field = c.readField(p, &cursor) {
 		start := len(c.output)
 		isOmitted := c.convertValue(field.plan, depth)
 		if !isOmitted {
 			valueRanges[field.position].start, valueRanges[field.position].end = int32(start), int32(len(c.output))
 		}
-	})
+	}
 	membersStart, separator := len(c.output), ""
 	for index := range p.sortedFields {
 		field := &p.sortedFields[index]

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // maxSharedBytes is the length of the longest input whose decoded strings share one copy of it.
@@ -27,7 +28,7 @@ func (p *plan) decodeCompiled(data []byte, value reflect.Value) (isDecoded bool)
 		return true
 	}
 	d := planDecoder{text: string(data), sharesStrings: len(data) <= maxSharedBytes}
-	d.decodeValue(p, value, 0)
+	d.decodeValue(p, unsafe.Pointer(value.UnsafeAddr()), 0)
 	d.skipSpace()
 	if d.isFailed || d.text != "" {
 		value.SetZero()
@@ -76,28 +77,31 @@ func (d *planDecoder) readSeparator(index int, end byte) (hasElement bool) {
 	return !d.isFailed
 }
 
-func (d *planDecoder) decodeValue(p *plan, value reflect.Value, depth int) {
+func (d *planDecoder) decodeValue(p *plan, address unsafe.Pointer, depth int) {
 	d.skipSpace()
 	switch p.kind {
-	case reflect.Bool:
-		value.SetBool(d.readBool())
-	case reflect.Int:
-		number, err := strconv.ParseInt(d.readInteger(), 10, 64)
-		d.requireCondition(err == nil && !value.OverflowInt(number))
-		value.SetInt(number)
-	case reflect.Uint:
-		number, err := strconv.ParseUint(d.readInteger(), 10, 64)
-		d.requireCondition(err == nil && !value.OverflowUint(number))
-		value.SetUint(number)
 	case reflect.String:
-		d.decodeString(value)
+		d.decodeString(p, address)
+	case reflect.Bool:
+		*(*bool)(address) = d.readBool()
+	case reflect.Int:
+		number, err := strconv.ParseInt(d.readInteger(), 10, int(8*p.size))
+		d.requireCondition(err == nil)
+		p.storeInteger(address, uint64(number))
+	case reflect.Uint:
+		number, err := strconv.ParseUint(d.readInteger(), 10, int(8*p.size))
+		d.requireCondition(err == nil)
+		p.storeInteger(address, number)
 	case reflect.Struct:
-		d.readMembers(p, func(field *planField) { d.decodeValue(field.plan, value.Field(field.index), depth) })
+		var members memberCursor
+		for field := d.readField(p, &members); field != nil; field = d.readField(p, &members) {
+			d.decodeValue(field.plan, unsafe.Add(address, field.offset), depth)
+		}
 	case reflect.Pointer, reflect.Slice:
 		d.requireCondition(depth < maxCompiledDepth)
-		d.decodeReference(p, value, depth+1)
+		d.decodeReference(p, address, depth+1)
 	default:
-		d.decodeGeneral(value)
+		d.decodeGeneral(p, address)
 	}
 }
 
@@ -122,48 +126,53 @@ func (d *planDecoder) readInteger() string {
 
 // readPlainString consumes a string, unless that needs the general codec.
 func (d *planDecoder) readPlainString() (content string, isPlain bool) {
-	content, isString := strings.CutPrefix(d.text, `"`)
-	d.requireCondition(isString)
+	if d.text == "" || d.text[0] != '"' {
+		d.requireCondition(false)
+		return "", true
+	}
+	content = d.text[1:]
 	length := countPlainBytes(content)
-	if d.isFailed || !strings.HasPrefix(content[length:], `"`) {
-		return "", d.isFailed
+	if length == len(content) || content[length] != '"' {
+		return "", false
 	}
 	d.text = content[length+1:]
 	return content[:length], true
 }
 
-func (d *planDecoder) decodeString(value reflect.Value) {
+func (d *planDecoder) decodeString(p *plan, address unsafe.Pointer) {
 	content, isPlain := d.readPlainString()
 	switch {
 	case !isPlain:
-		d.decodeGeneral(value)
+		d.decodeGeneral(p, address)
 	case d.sharesStrings:
-		value.SetString(content)
+		*(*string)(address) = content
 	default:
-		value.SetString(strings.Clone(content))
+		*(*string)(address) = strings.Clone(content)
 	}
 }
 
-func (d *planDecoder) decodeReference(p *plan, value reflect.Value, depth int) {
+func (d *planDecoder) decodeReference(p *plan, address unsafe.Pointer, depth int) {
 	isNull := d.readToken("null")
 	if isNull || d.isFailed {
 		return
 	}
 	if p.kind == reflect.Pointer {
-		value.Set(reflect.New(value.Type().Elem()))
-		d.decodeValue(p.element, value.Elem(), depth)
+		target := reflect.New(p.element.valueType).UnsafePointer()
+		*(*unsafe.Pointer)(address) = target
+		d.decodeValue(p.element, target, depth)
 		return
 	}
 	d.requireCondition(d.readCharacter('['))
-	for index := 0; d.readSeparator(index, ']'); index++ {
-		if index == value.Cap() {
-			value.Grow(estimateLength(d.text, p.element))
+	list := (*sliceHeader)(address)
+	for d.readSeparator(list.length, ']') {
+		if list.length == list.capacity {
+			p.getValue(address).Grow(estimateLength(d.text, p.element))
 		}
-		value.SetLen(index + 1)
-		d.decodeValue(p.element, value.Index(index), depth)
+		list.length++
+		d.decodeValue(p.element, list.getElement(p.element, list.length-1), depth)
 	}
-	if value.IsNil() {
-		value.Set(reflect.MakeSlice(value.Type(), 0, 0))
+	if list.data == nil {
+		p.getValue(address).Set(reflect.MakeSlice(p.valueType, 0, 0))
 	}
 }
 
@@ -177,40 +186,52 @@ func estimateLength(text string, element *plan) int {
 	return min(strings.Count(text, ",")+1, maxEstimatedLength)
 }
 
-// readMembers consumes an object of the struct that p describes. readValue consumes the value of one member.
-func (d *planDecoder) readMembers(p *plan, readValue func(*planField)) {
-	d.requireCondition(d.readCharacter('{'))
-	var decodedFields uint64
-	fieldIndex := -1
-	for index := 0; d.readSeparator(index, '}'); index++ {
-		fieldIndex = d.readLabel(p.fields, fieldIndex+1)
-		d.requireCondition(fieldIndex >= 0 && decodedFields>>fieldIndex&1 == 0)
-		if d.isFailed {
-			return
-		}
-		decodedFields |= 1 << fieldIndex
-		readValue(&p.fields[fieldIndex])
-	}
+// memberCursor is the position within an object. The zero value precedes its opening brace.
+type memberCursor struct {
+	// decodedFields has a bit for the position of each field that has occurred.
+	decodedFields uint64
+	nextPosition  int
 }
 
-// readLabel consumes the label of one of fields and returns its index, or -1. It tries fields[index] first.
-func (d *planDecoder) readLabel(fields []planField, index int) int {
-	for range fields {
-		if index == len(fields) {
-			index = 0
-		}
-		isRead := d.readToken(fields[index].label)
-		if isRead {
-			return index
-		}
-		index++
+// readField consumes an object of the struct that p describes, up to the value of its next member, and returns the
+// field of that. It returns nil after the object's end or a failure.
+func (d *planDecoder) readField(p *plan, cursor *memberCursor) *planField {
+	separator := byte(',')
+	if cursor.decodedFields == 0 {
+		separator = '{'
 	}
-	return -1
+	// The first case is the text that Go writes.
+	text := d.text
+	switch {
+	case len(text) > 1 && text[0] == separator && text[1] == '"':
+		text = text[1:]
+	default:
+		d.requireCondition(separator == ',' || d.readCharacter('{'))
+		hasMember := d.readSeparator(cursor.nextPosition, '}')
+		if !hasMember {
+			return nil
+		}
+		text = d.text
+	}
+	position := cursor.nextPosition
+	for range p.fields {
+		if position == len(p.fields) {
+			position = 0
+		}
+		if field := &p.fields[position]; strings.HasPrefix(text, field.label) && cursor.decodedFields>>position&1 == 0 {
+			d.text = text[len(field.label):]
+			cursor.decodedFields, cursor.nextPosition = cursor.decodedFields|1<<position, position+1
+			return field
+		}
+		position++
+	}
+	d.requireCondition(false)
+	return nil
 }
 
 // decodeGeneral passes the next value to the general codec, which also validates its syntax.
-func (d *planDecoder) decodeGeneral(value reflect.Value) {
-	err := unmarshalGeneral(d.readValue(), value.Addr().Interface())
+func (d *planDecoder) decodeGeneral(p *plan, address unsafe.Pointer) {
+	err := unmarshalGeneral(d.readValue(), p.getValue(address).Addr().Interface())
 	d.requireCondition(err == nil)
 }
 
