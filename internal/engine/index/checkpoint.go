@@ -76,16 +76,16 @@ func (u *update) addChange(write storage.Write) {
 	// A build must advance faster than the records grow.
 	u.budget.keyCount++
 	u.budget.byteCount += len(write.Value)
-	if write.Value == nil {
-		u.deletionCount++
-	}
-	u.addRecord(write.Key, write.Value)
+	u.addRecord(write.Key, write.Value, &u.removalCount)
 }
 
-func (u *update) addRecord(storedKey, storedValue []byte) {
+// addRecord increments termlessCount for a record without a term.
+func (u *update) addRecord(storedKey, storedValue []byte, termlessCount *uint64) {
 	hasTerm := u.builder.AddRecord(storedKey, storedValue)
 	if hasTerm {
 		u.countEntry(storedKey)
+	} else {
+		*termlessCount++
 	}
 }
 
@@ -114,7 +114,9 @@ func (u *update) yieldWrites(yield func(storage.Write) bool) {
 }
 
 func (u *update) advanceBuild() {
-	nextKey := u.builder.set.scanRecords(u.previous, u.buildKey, u.budget, u.addRecord)
+	nextKey := u.builder.set.scanRecords(u.previous, u.buildKey, u.budget, func(key, value []byte) {
+		u.addRecord(key, value, &u.skippedCount)
+	})
 	switch {
 	case u.previous.GetError() != nil:
 	case nextKey == nil:

@@ -17,6 +17,8 @@ const (
 	// An epoch is replaced once it has more than maxEntriesPerRecord entries for each live record, plus minStaleEntries.
 	maxEntriesPerRecord = 3
 	minStaleEntries     = 256
+	// maxSkippedPerEntry bounds the records without a term that a build reads for each entry that it frees.
+	maxSkippedPerEntry = 8
 )
 
 // state describes the segments of one checkpoint. The zero value has none.
@@ -31,8 +33,9 @@ type state struct {
 	// builtIDs has the indexes of the last epoch, which lacks only unchanged records from buildKey on. buildKey is empty after the build.
 	builtIDs []string
 	buildKey []byte
-	// entryCount counts the records added to the last epoch, and deletionCount those deleted since its start.
-	entryCount, deletionCount uint64
+	// entryCount counts the records added to the last epoch. removalCount counts the changes since its start that left no
+	// term, and skippedCount the stored records without one.
+	entryCount, removalCount, skippedCount uint64
 	// sketch has the lowest hashes of the added records' keys, in order.
 	sketch []uint32
 }
@@ -43,7 +46,8 @@ func readState(checkpoint storage.Iterator) state {
 	version := r.GetByte()
 	s := state{completeIDs: wire.GetList(r, (*wire.Reader).GetString), firstEpoch: r.GetUint32(),
 		next: segmentID{epoch: r.GetUint32(), number: r.GetUint32()}, builtIDs: wire.GetList(r, (*wire.Reader).GetString),
-		buildKey: r.GetBytes(), entryCount: r.GetUint(), deletionCount: r.GetUint(), sketch: wire.GetList(r, (*wire.Reader).GetUint32)}
+		buildKey: r.GetBytes(), entryCount: r.GetUint(), removalCount: r.GetUint(), skippedCount: r.GetUint(),
+		sketch: wire.GetList(r, (*wire.Reader).GetUint32)}
 	if r.Err != nil || version != stateVersion {
 		return state{}
 	}
@@ -69,7 +73,8 @@ func (s *state) encodeValue() []byte {
 	wire.PutList(&w, s.builtIDs, (*wire.Writer).PutString)
 	w.PutBytes(s.buildKey)
 	w.PutUint(s.entryCount)
-	w.PutUint(s.deletionCount)
+	w.PutUint(s.removalCount)
+	w.PutUint(s.skippedCount)
 	wire.PutList(&w, s.sketch, (*wire.Writer).PutUint32)
 	return w.Data
 }
@@ -107,6 +112,6 @@ func (s *state) isMostlyStale() bool {
 	if distinctCount == sketchLength {
 		distinctCount = (sketchLength - 1) * math.MaxUint32 / uint64(s.sketch[sketchLength-1])
 	}
-	liveCount := distinctCount - min(s.deletionCount, distinctCount)
-	return s.entryCount > maxEntriesPerRecord*liveCount+minStaleEntries
+	liveCount := distinctCount - min(s.removalCount, distinctCount)
+	return s.entryCount > maxEntriesPerRecord*liveCount+minStaleEntries+s.skippedCount/maxSkippedPerEntry
 }
