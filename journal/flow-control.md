@@ -51,6 +51,7 @@ Where clients' requests and shards compete for the same cores, that takes their 
 | The burst of an idle destination returned whenever the delay dipped, and was seconds of a slow node's work. | It returns over 5 s. |
 | The loop waited for an executor whose input was 200 ms old. That stopped its heartbeats and its followers. | It waits only after 200 ms without a step, or for input of 1.5 s. |
 | A checkpoint made the loop execute the whole backlog, which caused elections. | It waits only for the entries of a leader. |
+| The full window of a lost leader admitted no call, so nothing revealed its successor. | Each such refusal asks the replicas. |
 | Probes returned the credit of procedures that still queued for a task. | The answer queues behind them, and their delay is measured apart. |
 | Forwarded requests, and calls that waited for a leader, took no credit and arrived all at once. | Both count. |
 | A saturated link looked like a slow node, which then forwarded more over it. | Only a steady delay on all of a node's links counts. |

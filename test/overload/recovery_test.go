@@ -2,10 +2,14 @@ package overload
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // minRecoveredRatio separates a recovery from a feedback loop. `fencetx bench` measures the target of 90%.
@@ -95,4 +99,22 @@ func TestGoodputRecoversAfterAllRelayLinksStall(t *testing.T) {
 			f.requireRecovery(load)
 		})
 	}
+}
+
+// The route table probes only a group that owes an answer, and a full window admits no call.
+func TestFullWindowDoesNotHideNewLeader(t *testing.T) {
+	f := startFixture(t, 5, false)
+	f.getHomeNode(0).Crash(true)
+	f.Spawn(func() {
+		// The abort of a snapshot ends its calls at once, and returns no credit.
+		calls := slices.Repeat([]activity.Call{f.newCall(0, protocol.Operation{Kind: protocol.OperationGet, Key: protocol.Key{Name: "0"}})}, 50)
+		f.getHomeNode(2).Submit(&protocol.Request{Kind: protocol.RequestRunSnapshot, Procedure: "run", Timeout: 100 * time.Millisecond,
+			Arguments: f.registerBody(func(a *activity.Activity) ([]byte, error) {
+				a.StartCalls(calls)
+				return nil, nil
+			})})
+	})
+	f.RunFor(2 * time.Second)
+	load := f.startLoad(20, func() *txerror.Error { return f.runFanOut(2, "", []activity.Call{f.newAdd(0, "0")}) })
+	f.requireGoodput(f.measureLoads("new leader", 3*time.Second, load)[0], 10)
 }

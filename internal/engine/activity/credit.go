@@ -165,6 +165,8 @@ func (r *Runtime) RefuseCalls(refusal admission.Refusal) *txerror.Error {
 	self := r.env.Topology.GetNode(r.env.Self).Name
 	err := r.refuseForNode(refusal.Node, refusal.RetryAfter, "does not keep up with the calls of node "+self)
 	if refusal.IsSilent {
+		// No call is left that would reveal a new leader.
+		r.env.Routes.Probe(refusal.Group)
 		err.Code, err.Message = txerror.Unavailable, "node "+r.env.Topology.GetNode(refusal.Node).Name+" answers no call of node "+self
 	}
 	return err

@@ -191,8 +191,9 @@ func (g *Gate) GetState() (limit int, delay time.Duration) {
 // Refusal is why a Waiter was refused. The zero value admits it.
 type Refusal struct {
 	RetryAfter time.Duration
-	// Node is the destination without credit, or 0 for the executor's own backlog.
-	Node ident.NodeID
+	// Group, with its leader on Node, has no credit. Both are 0 for the executor's own backlog.
+	Group ident.GroupID
+	Node  ident.NodeID
 	// IsSilent reports that Node answers no call at all.
 	IsSilent bool
 }
@@ -269,7 +270,7 @@ func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
 			return Refusal{}, false
 		}
 		isSilent := unsentCount > 0 || w.getSilence(g.now) > burstTimeout
-		return Refusal{RetryAfter: g.recordRefusal(&w.overload, waiter, isSilent), Node: w.node, IsSilent: isSilent}, true
+		return Refusal{RetryAfter: g.recordRefusal(&w.overload, waiter, isSilent), Group: group, Node: w.node, IsSilent: isSilent}, true
 	}
 	return Refusal{}, true
 }
