@@ -41,7 +41,7 @@ func TestCommands(t *testing.T) {
 			`"status": ?"BOOKING_STATUS_COMMITTED".*"commitTimestamp"`},
 		{"book --payment site-01:C9:1", "", 0, `^booking bk-\w{26}: committed\n$`},
 		{"book --id bk-3 --slot site-02:V:1:4", "", cli.ExitRejected, `^booking bk-3: rejected\n.*voyage "V:1"`},
-		{"load --json " + inventoryPath, "", 0, `^\{"recordCount":4,"createdCount":0,"existingCount":4\}\n$`},
+		{"load --json " + inventoryPath, "", 0, `^\{"recordCount":4,"createdCount":0,"existingCount":4,"differingCount":2\}\nwarning: the stored quantity`},
 		{"quote --voyage site-02:V:1 --berth site-02:B1:480 --berth site-03:B7:480 --account site-01:C9", "", 0,
 			`^voyage V:1 at site-02: 3 free slots\nberth B1 window 480 at site-02: held by booking bk-1\nberth B7 window 480 at site-03: free\naccount C9 at site-01: balance 69\n$`},
 		{"get-booking bk-1", "", 0, `^booking bk-1: committed\n  berth B1 window 480 at site-02\n$`},

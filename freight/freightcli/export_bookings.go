@@ -57,9 +57,14 @@ func convertWindows(windows []freight.BerthWindow) (objects []windowObject) {
 	return objects
 }
 
-func writeBookingsJSONLines(output io.Writer, bookings iter.Seq2[freight.StoredBooking, error]) error {
+func newJSONEncoder(output io.Writer) *json.Encoder {
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
+	return encoder
+}
+
+func writeBookingsJSONLines(output io.Writer, bookings iter.Seq2[freight.StoredBooking, error]) error {
+	encoder := newJSONEncoder(output)
 	for stored, err := range bookings {
 		if err != nil {
 			return err
@@ -83,21 +88,40 @@ func writeBookingsJSONLines(output io.Writer, bookings iter.Seq2[freight.StoredB
 // writeBookingsCSV writes one row for each slot request, berth choice and payment.
 func writeBookingsCSV(output io.Writer, bookings iter.Seq2[freight.StoredBooking, error]) error {
 	writer := csv.NewWriter(output)
-	if err := writer.Write([]string{"booking_id", "status", "kind", "site", "id", "quantity", "window", "berth_request", "is_held"}); err != nil {
+	header := []string{"booking_id", "status", "kind", "site", "id", "quantity", "window", "berth_request", "is_held",
+		"revision", "expires_at", "metadata"}
+	if err := writer.Write(header); err != nil {
 		return err
 	}
 	for stored, err := range bookings {
 		if err != nil {
 			return err
 		}
+		sharedCells, err := formatSharedCells(stored)
+		if err != nil {
+			return err
+		}
 		for _, row := range formatBookingRows(stored) {
-			if err := writer.Write(row); err != nil {
+			if err := writer.Write(append(row, sharedCells...)); err != nil {
 				return err
 			}
 		}
 	}
 	writer.Flush()
 	return writer.Error()
+}
+
+// formatSharedCells returns revision, expires_at and metadata. The last is a JSON object, which no spreadsheet evaluates.
+func formatSharedCells(stored freight.StoredBooking) (cells []string, err error) {
+	var expiresAt string
+	if !stored.ExpiresAt.IsZero() {
+		expiresAt = stored.ExpiresAt.UTC().Format(time.RFC3339Nano)
+	}
+	var metadata strings.Builder
+	if len(stored.Booking.Metadata) > 0 {
+		err = newJSONEncoder(&metadata).Encode(stored.Booking.Metadata)
+	}
+	return []string{strconv.FormatInt(stored.Revision, 10), expiresAt, strings.TrimSpace(metadata.String())}, err
 }
 
 func formatBookingRows(stored freight.StoredBooking) (rows [][]string) {

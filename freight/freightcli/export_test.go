@@ -49,13 +49,13 @@ berth,site-02,"''t Zand, ""Øst""",
 berth,site-02,B1,
 account,site-03,'@C9,70
 `
-	exportedBookingsCSV = `booking_id,status,kind,site,id,quantity,window,berth_request,is_held
-'+2,committed,berth,site-02,B1,,1,0,false
-'+2,committed,berth,site-02,B1,,2,0,true
-bk-1,committed,voyage,site-01,'007,2,,,true
-bk-1,committed,berth,site-02,B1,,1,0,true
-bk-1,committed,account,site-03,'@C9,30,,,true
-bk-3,cancelled,voyage,site-01,'007,1,,,false
+	exportedBookingsCSV = `booking_id,status,kind,site,id,quantity,window,berth_request,is_held,revision,expires_at,metadata
+'+2,committed,berth,site-02,B1,,1,0,false,0,,
+'+2,committed,berth,site-02,B1,,2,0,true,0,,
+bk-1,committed,voyage,site-01,'007,2,,,true,0,,
+bk-1,committed,berth,site-02,B1,,1,0,true,0,,
+bk-1,committed,account,site-03,'@C9,30,,,true,0,,
+bk-3,cancelled,voyage,site-01,'007,1,,,false,0,,
 `
 	exportedBookingsJSON = `{"booking":{"id":"+2","berths":[{"choices":[{"site":"site-02","berth":"B1","window":"1"},{"site":"site-02","berth":"B1","window":"2"}]}]},` +
 		`"status":"BOOKING_STATUS_COMMITTED","berths":[{"site":"site-02","berth":"B1","window":"2"}]}
@@ -118,4 +118,18 @@ func TestExportBackupAndRestore(t *testing.T) {
 	if paths, err := filepath.Glob("*.partial"); err != nil || len(paths) > 0 {
 		t.Errorf("the commands left the files %q, with error %v", paths, err)
 	}
+}
+
+func TestCSVExportHasMetadataAndLoadReportsDifferences(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile("initial.jsonl", []byte(loadedInventory), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{StableLeaders: true})
+	runCommand(t, cluster, "load initial.jsonl", 0, "")
+	runCommand(t, cluster, "book --id bk-1 --slot site-01:007:2 --metadata customer=R&D --metadata order==1+1", 0, "")
+	expectedRow := `bk-1,committed,voyage,site-01,'007,2,,,true,0,,"{""customer"":""R&D"",""order"":""=1+1""}"`
+	runCommand(t, cluster, "export --bookings - --format csv", 0, regexp.QuoteMeta(expectedRow))
+	runCommand(t, cluster, "load initial.jsonl", 0, `differs from the file's in 1 of 5 records.* voyage "007" at site-01 has 3, and the file 5`)
+	runCommand(t, cluster, "load --json initial.jsonl", 0, `"differingCount":1`)
 }

@@ -1,6 +1,7 @@
 package freightcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,15 +15,22 @@ import (
 	"github.com/galloway-freight/fencetx/freight/inventory"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 )
 
-const loadTimeout = 10 * time.Minute
+const (
+	loadTimeout      = 10 * time.Minute
+	quoteBatchSize   = 1000
+	quoteConcurrency = 16
+)
 
 // loadReport is the JSON result of load.
 type loadReport struct {
 	RecordCount   int `json:"recordCount"`
 	CreatedCount  int `json:"createdCount"`
 	ExistingCount int `json:"existingCount"`
+	// DifferingCount is the number of records whose stored quantity is not that of the file.
+	DifferingCount int `json:"differingCount,omitempty"`
 }
 
 func newLoadCommand() *cobra.Command {
@@ -70,9 +78,66 @@ A file with an error loads nothing. An existing record keeps its quantity, so a 
 			return fmt.Errorf("%w; at least %d of %d records were created, and a repeat creates the others", err, createdCount, len(items))
 		}
 		report := loadReport{RecordCount: len(items), CreatedCount: createdCount, ExistingCount: len(items) - createdCount}
+		if report.ExistingCount > 0 {
+			stored, err := readQuantities(ctx, freight.NewClient(cluster), items)
+			if err != nil {
+				return fmt.Errorf("all records exist, but their quantities could not be compared with the file: %w", err)
+			}
+			report.DifferingCount = reportDifferences(command, items, stored)
+		}
 		return cli.PrintResult(command, report, fmt.Sprintf("loaded %d records: %d created, %d already existed", report.RecordCount, report.CreatedCount, report.ExistingCount))
 	}
 	return command
+}
+
+// readQuantities returns the stored quantity of each item. A berth has none, and gets that of its item.
+func readQuantities(ctx context.Context, client *freight.Client, items []freight.Item) ([]int64, error) {
+	quantities := make([]int64, len(items))
+	quotes, ctx := errgroup.WithContext(ctx)
+	quotes.SetLimit(quoteConcurrency)
+	for start := 0; start < len(items); start += quoteBatchSize {
+		var query freight.Query
+		var voyageIndexes, accountIndexes []int
+		for index := start; index < min(start+quoteBatchSize, len(items)); index++ {
+			switch item := items[index]; item.Kind {
+			case freight.KindVoyage:
+				query.Voyages = append(query.Voyages, freight.Record{Site: item.Site, ID: item.ID})
+				voyageIndexes = append(voyageIndexes, index)
+			case freight.KindAccount:
+				query.Accounts = append(query.Accounts, freight.Record{Site: item.Site, ID: item.ID})
+				accountIndexes = append(accountIndexes, index)
+			default:
+				quantities[index] = item.Quantity
+			}
+		}
+		indexes := slices.Concat(voyageIndexes, accountIndexes)
+		quotes.Go(func() error {
+			quote, err := client.Quote(ctx, query)
+			for position, quantity := range slices.Concat(quote.Voyages, quote.Accounts) {
+				quantities[indexes[position]] = quantity
+			}
+			return err
+		})
+	}
+	return quantities, quotes.Wait()
+}
+
+func reportDifferences(command *cobra.Command, items []freight.Item, stored []int64) (differingCount int) {
+	var example string
+	for index, item := range items {
+		if stored[index] == item.Quantity {
+			continue
+		}
+		if differingCount == 0 {
+			example = fmt.Sprintf("%s %q at %s has %d, and the file %d", item.Kind, item.ID, item.Site, stored[index], item.Quantity)
+		}
+		differingCount++
+	}
+	if differingCount > 0 {
+		command.PrintErrf("warning: the stored quantity differs from the file's in %d of %d records, and was kept; %s\n",
+			differingCount, len(items), example)
+	}
+	return differingCount
 }
 
 // hasUnprintableID detects a character that a copy from a document leaves unseen, such as a no-break space.
