@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
@@ -21,6 +22,8 @@ const (
 	minObservationTime   = 1500 * time.Millisecond
 	recoveryPollInterval = 200 * time.Millisecond
 	recoveryTimeout      = 2 * time.Minute
+	// maxConcurrentRecoveries overlaps the timeouts for which each recovery waits on the lost nodes.
+	maxConcurrentRecoveries = 16
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -127,18 +130,30 @@ func (r *recovery) pollNodes(ctx context.Context, check func([]*adminv1.NodeStat
 	}
 }
 
+func (r *recovery) startRecovery(ctx context.Context, group *adminv1.GroupRecovery) error {
+	if group.IsEmpty && len(r.groups) == 0 {
+		return fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group)
+	}
+	return r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node, Generation: group.Generation})
+}
+
 func (r *recovery) recoverGroups(ctx context.Context) (err error) {
+	var requests errgroup.Group
+	requests.SetLimit(maxConcurrentRecoveries)
+	failures := make([]error, len(r.report.Groups))
+	for index, group := range r.report.Groups {
+		requests.Go(func() error {
+			failures[index] = r.startRecovery(ctx, group)
+			return nil
+		})
+	}
+	err = requests.Wait()
 	pending := map[string]*adminv1.GroupRecovery{}
-	for _, group := range r.report.Groups {
-		if group.IsEmpty && len(r.groups) == 0 {
-			err = errors.Join(err, fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group))
-			continue
-		}
-		callErr := r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node})
-		if callErr == nil {
+	for index, group := range r.report.Groups {
+		if failures[index] == nil {
 			pending[group.Group] = group
 		}
-		err = errors.Join(err, callErr)
+		err = errors.Join(err, failures[index])
 	}
 	return errors.Join(err, r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
 		for _, node := range nodes {

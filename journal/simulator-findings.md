@@ -83,7 +83,7 @@ Seeds 603500382 and 604300345 of the variant: both voters lost their last descri
 The groups returned to their placements, but a removed node kept a lost descriptor. That is not fixed.
 
 Seeds 801900375, and 701300584 of the variant: a forced recovery waited 6 s for a slow disk, and the simulated operator meanwhile forced another from a second replica. The later one
-discarded a commit of the earlier. The command waits for its recovery, and the manual now says to run one at a time. So does the simulated operator.
+discarded a commit of the earlier. The command waits for its recovery, and a node now [refuses an overlapping one](operator-diagnosis.md#overlapping-recoveries). So does the simulated operator.
 
 Seeds 804803135, and 490000007 of the variant: a demotion committed just as another voter was stopped or isolated, so the group of two voters waited for that one.
 This follows from removing a voter before adding its substitute (N4).

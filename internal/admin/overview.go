@@ -174,6 +174,14 @@ func listProblems(status *adminv1.ClusterStatus) (problems []*adminv1.Problem) {
 	addProblem := func(subject, format string, arguments ...any) {
 		problems = append(problems, &adminv1.Problem{Subject: subject, Description: fmt.Sprintf(format, arguments...)})
 	}
+	for _, node := range status.Nodes {
+		for _, fault := range node.InjectedFaults {
+			addProblem(node.Name, "injected fault: %s", fault)
+		}
+	}
+	for _, problem := range status.DataProblems {
+		addProblem("Data problem", "%s", problem)
+	}
 	for _, node := range status.UnreachableNodes {
 		addProblem(node.Name, "unreachable at %s", node.Url)
 	}

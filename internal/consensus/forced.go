@@ -40,6 +40,29 @@ func (h *Host) ForceRecovery(id ident.GroupID) {
 	h.directory.forced = append(h.directory.forced, e)
 }
 
+// RecoveryState is what a node knows of the forced recoveries of a group.
+type RecoveryState struct {
+	Group      ident.GroupID
+	Generation uint64
+	// IsPending reports a ForceRecovery that has not raised Generation yet.
+	IsPending bool
+}
+
+// ListRecoveries omits the groups that have had no forced recovery.
+func (h *Host) ListRecoveries() (states []RecoveryState) {
+	for _, e := range h.directory.entries {
+		if e == nil {
+			continue
+		}
+		g := h.groupsByID[e.id]
+		isPending := e.forced != nil || g != nil && g.salvageTicket != 0
+		if isPending || e.descriptor.Generation != 0 {
+			states = append(states, RecoveryState{Group: e.id, Generation: e.descriptor.Generation, IsPending: isPending})
+		}
+	}
+	return states
+}
+
 // adoptForcedDescriptors waits until each is durable. After a crash the node would otherwise learn of its own
 // descriptor from a peer, and delete the group's only replica.
 func (h *Host) adoptForcedDescriptors() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -70,4 +71,11 @@ func (e *Engine) ForceRecovery(group ident.GroupID) error {
 	e.host.ForceRecovery(group)
 	e.wakeDriver()
 	return nil
+}
+
+// ListRecoveries returns the result of consensus.Host.ListRecoveries.
+func (e *Engine) ListRecoveries() []consensus.RecoveryState {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.host.ListRecoveries()
 }

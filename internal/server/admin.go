@@ -88,6 +88,36 @@ func injectFault[Response any](server *Server, request proto.Message, applyFault
 	return connect.NewResponse(new(Response)), nil
 }
 
+// listInjectedFaults describes the faults that are in effect.
+func (s *Server) listInjectedFaults() (descriptions []string) {
+	if !s.config.EnableFaults {
+		return nil
+	}
+	if fault := s.clock.fault.Load(); fault.wallOffset != 0 || fault.monotonicOffset != 0 || fault.driftPPM != 0 {
+		descriptions = append(descriptions,
+			fmt.Sprintf("clock offset %s, monotonic offset %s, drift %d ppm", fault.wallOffset, fault.monotonicOffset, fault.driftPPM))
+	}
+	var cutCount int
+	var maxDelay time.Duration
+	for _, node := range s.GetTopology().Nodes {
+		fault := s.transport.GetFault(node.ID)
+		maxDelay = max(maxDelay, fault.ExtraDelay)
+		if fault.DropInbound || fault.DropOutbound {
+			cutCount++
+		}
+	}
+	if cutCount > 0 {
+		descriptions = append(descriptions, fmt.Sprintf("links cut to %d of its peers", cutCount))
+	}
+	if maxDelay > 0 {
+		descriptions = append(descriptions, fmt.Sprintf("links delayed by up to %s", maxDelay))
+	}
+	if stall := s.directory.GetRemainingStall(); stall > 0 {
+		descriptions = append(descriptions, fmt.Sprintf("disk stalled for another %s", stall.Round(100*time.Millisecond)))
+	}
+	return descriptions
+}
+
 // findPeers returns the other nodes that names selects by node or site, or all of them if names is empty.
 func (s *Server) findPeers(names []string) ([]ident.NodeID, error) {
 	layout := s.GetTopology()

@@ -2,12 +2,15 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -27,15 +30,48 @@ func (a adminService) RecoverGroup(ctx context.Context,
 	case group == nil:
 		return nil, newArgumentError("group %.64q is unknown", request.Msg.Group)
 	case node.ID == s.config.ID:
-		err = s.engine.ForceRecovery(group.ID)
+		err = s.forceRecovery(ctx, group, request.Msg.Generation)
 	default:
 		target := &adminv1.Target{ClusterId: s.config.Cluster.ID, Node: node.Name}
-		err = s.newAdminClient(node.ID).RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Target: target, Group: group.Name, Node: node.Name})
+		err = s.newAdminClient(node.ID).RecoverGroup(ctx,
+			&adminv1.RecoverGroupRequest{Target: target, Group: group.Name, Node: node.Name, Generation: request.Msg.Generation})
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewResponse(&adminv1.RecoverGroupResponse{}), nil
+}
+
+// forceRecovery publishes a claim in the node's status before it reads the status of the others. Of two nodes that
+// reach each other, at least one therefore sees the other's claim, pending recovery or new generation, and refuses.
+func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, generation uint64) error {
+	_, isClaimed := s.recoveryClaims.LoadOrStore(group.Name, true)
+	if isClaimed {
+		return fmt.Errorf("another recovery of group %s is in progress on node %s", group.Name, s.config.Name)
+	}
+	defer s.recoveryClaims.Delete(group.Name)
+	nodes := s.GetClusterStatus(ctx).Nodes
+	if ctx.Err() != nil {
+		// The nodes that did not answer may be running.
+		return ctx.Err()
+	}
+	if err := admin.CheckRecovery(group.Name, generation, s.getNodeStatus(), nodes); err != nil {
+		return err
+	}
+	return s.engine.ForceRecovery(group.ID)
+}
+
+// listForcedRecoveries reads the claims first, because a claim ends only after the engine has its recovery.
+func (s *Server) listForcedRecoveries() map[string]*adminv1.ForcedRecovery {
+	recoveries := map[string]*adminv1.ForcedRecovery{}
+	for name := range s.recoveryClaims.Range {
+		recoveries[name.(string)] = &adminv1.ForcedRecovery{IsPending: true}
+	}
+	for _, state := range s.engine.ListRecoveries() {
+		name := s.getGroupName(state.Group)
+		recoveries[name] = &adminv1.ForcedRecovery{Generation: state.Generation, IsPending: state.IsPending || recoveries[name] != nil}
+	}
+	return recoveries
 }
 
 func addDataStatus(result *adminv1.NodeStatus, status *engine.Status) {

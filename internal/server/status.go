@@ -25,6 +25,8 @@ func (s *Server) GetClusterStatus(ctx context.Context) *adminv1.ClusterStatus {
 }
 
 func (s *Server) getNodeStatus() *adminv1.NodeStatus {
+	// A generation that is newer than the replicas would let a recovery select a deleted replica.
+	recoveries := s.listForcedRecoveries()
 	status, layout, isDraining := s.engine.GetStatus(), s.GetTopology(), s.isDraining.Load()
 	result := &adminv1.NodeStatus{
 		Name:             s.config.Name,
@@ -65,6 +67,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	}
 	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
 	addDataStatus(result, &status)
+	result.ForcedRecoveries, result.InjectedFaults = recoveries, s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
 	s.addVersions(result)
 	s.addCertificates(result)

@@ -169,7 +169,7 @@ func (s *simulation) forceRecoveries(wasLeaderless []ident.GroupID, pending map[
 		switch {
 		case hasLoss || !hasLeader && slices.Contains(wasLeaderless, group.ID):
 			if previous, exists := pending[group.ID]; exists && getGeneration(previous.source, group.ID) == previous.generation {
-				// As the manual says, the operator runs one recovery at a time.
+				// The server, which is not simulated, refuses a recovery while another node has one pending.
 				source = previous.source
 			}
 			pending[group.ID] = pendingRecovery{source: source, generation: getGeneration(source, group.ID)}

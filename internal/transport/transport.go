@@ -207,6 +207,17 @@ func (t *Transport) SetFault(peer ident.NodeID, fault Fault) {
 	}
 }
 
+// GetFault returns the argument of the last SetFault for peer.
+func (t *Transport) GetFault(peer ident.NodeID) Fault {
+	l := t.findLink(peer)
+	if l == nil {
+		return Fault{}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.update.fault
+}
+
 // Close closes the listener and all connections, discards unwritten frames and waits for the handshake
 // goroutines. Later calls do nothing.
 func (t *Transport) Close() error {

@@ -9,8 +9,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 )
 
@@ -99,6 +104,63 @@ func TestRecoverContinuesOnTheLastMachine(t *testing.T) {
 	c.waitUntilHealthy(0)
 	c.killNodes(0)
 	bookings.checkBookings(1)
+}
+
+// The fourth node has no replica of the group, so its recovery would discard every record.
+func TestOverlappingRecoveryIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{SiteCount: 4, EnableFaults: true})
+	committed := c.bookSites(3, "earlier")
+	const group = "site-02/shard-1"
+	c.waitForEqualLogs()
+	c.killNodes(0, 1)
+	source, rival := admin.NewClient(c.Nodes[2].URL), admin.NewClient(c.Nodes[3].URL)
+	checkNoError(t, source.InjectDiskFault(t.Context(), &adminv1.InjectDiskFaultRequest{Stall: durationpb.New(time.Hour)}))
+	waitUntil(t, waitTimeout, func() error {
+		return source.RecoverGroup(t.Context(), &adminv1.RecoverGroupRequest{Group: group, Node: c.Nodes[2].Name})
+	})
+	overlapping := &adminv1.RecoverGroupRequest{Group: group, Node: c.Nodes[3].Name}
+	checkContains(t, fmt.Sprint(rival.RecoverGroup(t.Context(), overlapping)), "is in progress on node "+c.Nodes[2].Name)
+
+	checkNoError(t, source.InjectDiskFault(t.Context(), &adminv1.InjectDiskFaultRequest{}))
+	waitUntil(t, waitTimeout, func() error {
+		if c.getNodeStatus(3).ForcedRecoveries[group].GetGeneration() == 0 {
+			return fmt.Errorf("%s does not know the new generation", c.Nodes[3].Name)
+		}
+		return nil
+	})
+	checkContains(t, fmt.Sprint(rival.RecoverGroup(t.Context(), overlapping)), "has already continued group "+group)
+	c.restartNodes(0, 1)
+	c.checkInventory(3, committed)
+}
+
+// waitForEqualLogs waits until the decisions are delivered, and every replica has the entries that were committed by then.
+func (c *testCluster) waitForEqualLogs() {
+	c.t.Helper()
+	for index := range c.Nodes {
+		waitUntil(c.t, waitTimeout, func() error {
+			if count := c.getNodeStatus(index).PendingDecisions; count > 0 {
+				return fmt.Errorf("%s has %d undelivered decisions", c.Nodes[index].Name, count)
+			}
+			return nil
+		})
+	}
+	lastIndexes := map[string]uint64{}
+	for index := range c.Nodes {
+		for _, replica := range c.getNodeStatus(index).Replicas {
+			lastIndexes[replica.Group] = max(lastIndexes[replica.Group], replica.CommitIndex)
+		}
+	}
+	for index := range c.Nodes {
+		waitUntil(c.t, waitTimeout, func() error {
+			for _, replica := range c.getNodeStatus(index).Replicas {
+				if replica.CommitIndex < lastIndexes[replica.Group] {
+					return fmt.Errorf("%s has commit index %d; expected %d", replica.Group, replica.CommitIndex, lastIndexes[replica.Group])
+				}
+			}
+			return nil
+		})
+	}
 }
 
 func TestGroupWithoutDataIsRecoveredOnlyByName(t *testing.T) {

@@ -668,8 +668,12 @@ type NodeStatus struct {
 	SlowDelay *durationpb.Duration `protobuf:"bytes,141,opt,name=slow_delay,json=slowDelay,proto3" json:"slow_delay,omitempty"`
 	// The nodes that this one reaches only through a third.
 	DetouredPeers []string `protobuf:"bytes,142,rep,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By group name, the forced recoveries that the node knows or has begun.
+	ForcedRecoveries map[string]*ForcedRecovery `protobuf:"bytes,180,rep,name=forced_recoveries,json=forcedRecoveries,proto3" json:"forced_recoveries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A description of each injected fault that is in effect.
+	InjectedFaults []string `protobuf:"bytes,181,rep,name=injected_faults,json=injectedFaults,proto3" json:"injected_faults,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -950,6 +954,20 @@ func (x *NodeStatus) GetSlowDelay() *durationpb.Duration {
 func (x *NodeStatus) GetDetouredPeers() []string {
 	if x != nil {
 		return x.DetouredPeers
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetForcedRecoveries() map[string]*ForcedRecovery {
+	if x != nil {
+		return x.ForcedRecoveries
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetInjectedFaults() []string {
+	if x != nil {
+		return x.InjectedFaults
 	}
 	return nil
 }
@@ -1393,18 +1411,75 @@ func (x *LossEvidence) GetMinEntryCount() uint64 {
 	return 0
 }
 
+// ForcedRecovery is what one node knows of the forced recoveries of a group.
+type ForcedRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the last one, or 0.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The node has begun another from its own replica.
+	IsPending     bool `protobuf:"varint,2,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForcedRecovery) Reset() {
+	*x = ForcedRecovery{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForcedRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForcedRecovery) ProtoMessage() {}
+
+func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
+func (*ForcedRecovery) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ForcedRecovery) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ForcedRecovery) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 type RecoverGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	Node          string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Group  string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Node   string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// GroupRecovery.generation. The request is refused if the group has been recovered since.
+	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1491,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1504,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoverGroupRequest) GetTarget() *Target {
@@ -1453,6 +1528,13 @@ func (x *RecoverGroupRequest) GetNode() string {
 	return ""
 }
 
+func (x *RecoverGroupRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type RecoverGroupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1461,7 +1543,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1555,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1568,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 // RecoveryReport is the result of the recover command.
@@ -1499,7 +1581,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1593,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1606,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoveryReport) GetGroups() []*GroupRecovery {
@@ -1546,14 +1628,16 @@ type GroupRecovery struct {
 	Loss        *LossEvidence          `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
 	IsRecovered bool                   `protobuf:"varint,6,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	// The best replica has a damaged checkpoint, so records of any age may be lost.
-	IsDamaged     bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	IsDamaged bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The highest generation of the group that a node knew when node was selected.
+	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecovery) Reset() {
 	*x = GroupRecovery{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1649,7 @@ func (x *GroupRecovery) String() string {
 func (*GroupRecovery) ProtoMessage() {}
 
 func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1662,7 @@ func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecovery.ProtoReflect.Descriptor instead.
 func (*GroupRecovery) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupRecovery) GetGroup() string {
@@ -1630,6 +1714,13 @@ func (x *GroupRecovery) GetIsDamaged() bool {
 	return false
 }
 
+func (x *GroupRecovery) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Usage is what transactions hold.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1653,7 +1744,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1756,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1769,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Usage) GetCoordinator() string {
@@ -1769,7 +1860,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1872,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1885,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Counters) GetCommits() uint64 {
@@ -1947,7 +2038,7 @@ type ProcessStatus struct {
 
 func (x *ProcessStatus) Reset() {
 	*x = ProcessStatus{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2050,7 @@ func (x *ProcessStatus) String() string {
 func (*ProcessStatus) ProtoMessage() {}
 
 func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2063,7 @@ func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStatus.ProtoReflect.Descriptor instead.
 func (*ProcessStatus) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProcessStatus) GetPid() int32 {
@@ -2031,7 +2122,7 @@ type InjectClockFaultRequest struct {
 
 func (x *InjectClockFaultRequest) Reset() {
 	*x = InjectClockFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2134,7 @@ func (x *InjectClockFaultRequest) String() string {
 func (*InjectClockFaultRequest) ProtoMessage() {}
 
 func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2147,7 @@ func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InjectClockFaultRequest) GetStep() *durationpb.Duration {
@@ -2088,7 +2179,7 @@ type InjectClockFaultResponse struct {
 
 func (x *InjectClockFaultResponse) Reset() {
 	*x = InjectClockFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2191,7 @@ func (x *InjectClockFaultResponse) String() string {
 func (*InjectClockFaultResponse) ProtoMessage() {}
 
 func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2204,7 @@ func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 // InjectLinkFaultRequest replaces the fault of each selected link. A request that sets no fault heals them.
@@ -2131,7 +2222,7 @@ type InjectLinkFaultRequest struct {
 
 func (x *InjectLinkFaultRequest) Reset() {
 	*x = InjectLinkFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2234,7 @@ func (x *InjectLinkFaultRequest) String() string {
 func (*InjectLinkFaultRequest) ProtoMessage() {}
 
 func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2247,7 @@ func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InjectLinkFaultRequest) GetPeers() []string {
@@ -2195,7 +2286,7 @@ type InjectLinkFaultResponse struct {
 
 func (x *InjectLinkFaultResponse) Reset() {
 	*x = InjectLinkFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2298,7 @@ func (x *InjectLinkFaultResponse) String() string {
 func (*InjectLinkFaultResponse) ProtoMessage() {}
 
 func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2311,7 @@ func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type InjectDiskFaultRequest struct {
@@ -2233,7 +2324,7 @@ type InjectDiskFaultRequest struct {
 
 func (x *InjectDiskFaultRequest) Reset() {
 	*x = InjectDiskFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2336,7 @@ func (x *InjectDiskFaultRequest) String() string {
 func (*InjectDiskFaultRequest) ProtoMessage() {}
 
 func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2349,7 @@ func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InjectDiskFaultRequest) GetStall() *durationpb.Duration {
@@ -2276,7 +2367,7 @@ type InjectDiskFaultResponse struct {
 
 func (x *InjectDiskFaultResponse) Reset() {
 	*x = InjectDiskFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2379,7 @@ func (x *InjectDiskFaultResponse) String() string {
 func (*InjectDiskFaultResponse) ProtoMessage() {}
 
 func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2392,7 @@ func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type InjectSiteFaultRequest struct {
@@ -2319,7 +2410,7 @@ type InjectSiteFaultRequest struct {
 
 func (x *InjectSiteFaultRequest) Reset() {
 	*x = InjectSiteFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2422,7 @@ func (x *InjectSiteFaultRequest) String() string {
 func (*InjectSiteFaultRequest) ProtoMessage() {}
 
 func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2435,7 @@ func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InjectSiteFaultRequest) GetSite() string {
@@ -2418,7 +2509,7 @@ type InjectSiteFaultResponse struct {
 
 func (x *InjectSiteFaultResponse) Reset() {
 	*x = InjectSiteFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2521,7 @@ func (x *InjectSiteFaultResponse) String() string {
 func (*InjectSiteFaultResponse) ProtoMessage() {}
 
 func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2534,7 @@ func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type DeclareCurrentRequest struct {
@@ -2456,7 +2547,7 @@ type DeclareCurrentRequest struct {
 
 func (x *DeclareCurrentRequest) Reset() {
 	*x = DeclareCurrentRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2559,7 @@ func (x *DeclareCurrentRequest) String() string {
 func (*DeclareCurrentRequest) ProtoMessage() {}
 
 func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2572,7 @@ func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentRequest.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeclareCurrentRequest) GetGroup() string {
@@ -2500,7 +2591,7 @@ type DeclareCurrentResponse struct {
 
 func (x *DeclareCurrentResponse) Reset() {
 	*x = DeclareCurrentResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2603,7 @@ func (x *DeclareCurrentResponse) String() string {
 func (*DeclareCurrentResponse) ProtoMessage() {}
 
 func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2616,7 @@ func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentResponse.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeclareCurrentResponse) GetGroups() []string {
@@ -2543,7 +2634,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2646,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2659,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -2580,7 +2671,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2683,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2696,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -2628,7 +2719,7 @@ type StoreVersionRequest struct {
 
 func (x *StoreVersionRequest) Reset() {
 	*x = StoreVersionRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2731,7 @@ func (x *StoreVersionRequest) String() string {
 func (*StoreVersionRequest) ProtoMessage() {}
 
 func (x *StoreVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2744,7 @@ func (x *StoreVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreVersionRequest.ProtoReflect.Descriptor instead.
 func (*StoreVersionRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreVersionRequest) GetTarget() *Target {
@@ -2685,7 +2776,7 @@ type StoreVersionResponse struct {
 
 func (x *StoreVersionResponse) Reset() {
 	*x = StoreVersionResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2788,7 @@ func (x *StoreVersionResponse) String() string {
 func (*StoreVersionResponse) ProtoMessage() {}
 
 func (x *StoreVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2801,7 @@ func (x *StoreVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreVersionResponse.ProtoReflect.Descriptor instead.
 func (*StoreVersionResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 // TopologyChange is the difference between two successive versions of the topology.
@@ -2736,7 +2827,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2839,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2852,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TopologyChange) GetKind() string {
@@ -2853,7 +2944,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2956,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2969,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -2931,7 +3022,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3034,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3047,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type GetTopologyResponse struct {
@@ -2972,7 +3063,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3075,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3088,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -3036,7 +3127,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3139,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3152,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -3101,7 +3192,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3204,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3217,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -3173,7 +3264,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3276,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3289,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -3216,7 +3307,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[42]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3319,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[42]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3332,7 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
@@ -3293,7 +3384,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xdf\v\n" +
+	"waitingFor\"\xd2\r\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3343,7 +3434,12 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"slow_cause\x18\x8c\x01 \x01(\tR\tslowCause\x129\n" +
 	"\n" +
 	"slow_delay\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tslowDelay\x12&\n" +
-	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\"v\n" +
+	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\x12`\n" +
+	"\x11forced_recoveries\x18\xb4\x01 \x03(\v22.fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntryR\x10forcedRecoveries\x12(\n" +
+	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaults\x1ae\n" +
+	"\x15ForcedRecoveriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.ForcedRecoveryR\x05value:\x028\x01\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -3388,14 +3484,23 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\fLossEvidence\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12=\n" +
 	"\freceive_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vreceiveTime\x12&\n" +
-	"\x0fmin_entry_count\x18\x03 \x01(\x04R\rminEntryCount\"q\n" +
+	"\x0fmin_entry_count\x18\x03 \x01(\x04R\rminEntryCount\"O\n" +
+	"\x0eForcedRecovery\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\"\x91\x01\n" +
 	"\x13RecoverGroupRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\tR\x04node\"\x16\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"\x16\n" +
 	"\x14RecoverGroupResponse\"I\n" +
 	"\x0eRecoveryReport\x127\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\x81\x02\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xa1\x02\n" +
 	"\rGroupRecovery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x19\n" +
@@ -3404,7 +3509,10 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04loss\x18\x05 \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12!\n" +
 	"\fis_recovered\x18\x06 \x01(\bR\visRecovered\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\a \x01(\bR\tisDamaged\"\x92\x02\n" +
+	"is_damaged\x18\a \x01(\bR\tisDamaged\x12\x1e\n" +
+	"\n" +
+	"generation\x18\b \x01(\x04R\n" +
+	"generation\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +
@@ -3559,7 +3667,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -3575,153 +3683,157 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*CertificateStatus)(nil),           // 11: fencetx.admin.v1.CertificateStatus
 	(*ReplicaStatus)(nil),               // 12: fencetx.admin.v1.ReplicaStatus
 	(*LossEvidence)(nil),                // 13: fencetx.admin.v1.LossEvidence
-	(*RecoverGroupRequest)(nil),         // 14: fencetx.admin.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),        // 15: fencetx.admin.v1.RecoverGroupResponse
-	(*RecoveryReport)(nil),              // 16: fencetx.admin.v1.RecoveryReport
-	(*GroupRecovery)(nil),               // 17: fencetx.admin.v1.GroupRecovery
-	(*Usage)(nil),                       // 18: fencetx.admin.v1.Usage
-	(*Counters)(nil),                    // 19: fencetx.admin.v1.Counters
-	(*ProcessStatus)(nil),               // 20: fencetx.admin.v1.ProcessStatus
-	(*InjectClockFaultRequest)(nil),     // 21: fencetx.admin.v1.InjectClockFaultRequest
-	(*InjectClockFaultResponse)(nil),    // 22: fencetx.admin.v1.InjectClockFaultResponse
-	(*InjectLinkFaultRequest)(nil),      // 23: fencetx.admin.v1.InjectLinkFaultRequest
-	(*InjectLinkFaultResponse)(nil),     // 24: fencetx.admin.v1.InjectLinkFaultResponse
-	(*InjectDiskFaultRequest)(nil),      // 25: fencetx.admin.v1.InjectDiskFaultRequest
-	(*InjectDiskFaultResponse)(nil),     // 26: fencetx.admin.v1.InjectDiskFaultResponse
-	(*InjectSiteFaultRequest)(nil),      // 27: fencetx.admin.v1.InjectSiteFaultRequest
-	(*InjectSiteFaultResponse)(nil),     // 28: fencetx.admin.v1.InjectSiteFaultResponse
-	(*DeclareCurrentRequest)(nil),       // 29: fencetx.admin.v1.DeclareCurrentRequest
-	(*DeclareCurrentResponse)(nil),      // 30: fencetx.admin.v1.DeclareCurrentResponse
-	(*FinalizeUpgradeRequest)(nil),      // 31: fencetx.admin.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),     // 32: fencetx.admin.v1.FinalizeUpgradeResponse
-	(*StoreVersionRequest)(nil),         // 33: fencetx.admin.v1.StoreVersionRequest
-	(*StoreVersionResponse)(nil),        // 34: fencetx.admin.v1.StoreVersionResponse
-	(*TopologyChange)(nil),              // 35: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),              // 36: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),          // 37: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),         // 38: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),       // 39: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),      // 40: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),      // 41: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),     // 42: fencetx.admin.v1.YieldLeadershipResponse
-	(*Target)(nil),                      // 43: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),         // 44: google.protobuf.Duration
-	(*Histogram)(nil),                   // 45: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 46: fencetx.admin.v1.HotRecord
-	(*timestamppb.Timestamp)(nil),       // 47: google.protobuf.Timestamp
-	(*GetOverviewRequest)(nil),          // 48: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 49: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 50: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 51: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 52: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 53: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 54: fencetx.admin.v1.InjectResourceFaultRequest
-	(*GetOverviewResponse)(nil),         // 55: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 56: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 57: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 58: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 59: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 60: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 61: fencetx.admin.v1.InjectResourceFaultResponse
+	(*ForcedRecovery)(nil),              // 14: fencetx.admin.v1.ForcedRecovery
+	(*RecoverGroupRequest)(nil),         // 15: fencetx.admin.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),        // 16: fencetx.admin.v1.RecoverGroupResponse
+	(*RecoveryReport)(nil),              // 17: fencetx.admin.v1.RecoveryReport
+	(*GroupRecovery)(nil),               // 18: fencetx.admin.v1.GroupRecovery
+	(*Usage)(nil),                       // 19: fencetx.admin.v1.Usage
+	(*Counters)(nil),                    // 20: fencetx.admin.v1.Counters
+	(*ProcessStatus)(nil),               // 21: fencetx.admin.v1.ProcessStatus
+	(*InjectClockFaultRequest)(nil),     // 22: fencetx.admin.v1.InjectClockFaultRequest
+	(*InjectClockFaultResponse)(nil),    // 23: fencetx.admin.v1.InjectClockFaultResponse
+	(*InjectLinkFaultRequest)(nil),      // 24: fencetx.admin.v1.InjectLinkFaultRequest
+	(*InjectLinkFaultResponse)(nil),     // 25: fencetx.admin.v1.InjectLinkFaultResponse
+	(*InjectDiskFaultRequest)(nil),      // 26: fencetx.admin.v1.InjectDiskFaultRequest
+	(*InjectDiskFaultResponse)(nil),     // 27: fencetx.admin.v1.InjectDiskFaultResponse
+	(*InjectSiteFaultRequest)(nil),      // 28: fencetx.admin.v1.InjectSiteFaultRequest
+	(*InjectSiteFaultResponse)(nil),     // 29: fencetx.admin.v1.InjectSiteFaultResponse
+	(*DeclareCurrentRequest)(nil),       // 30: fencetx.admin.v1.DeclareCurrentRequest
+	(*DeclareCurrentResponse)(nil),      // 31: fencetx.admin.v1.DeclareCurrentResponse
+	(*FinalizeUpgradeRequest)(nil),      // 32: fencetx.admin.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),     // 33: fencetx.admin.v1.FinalizeUpgradeResponse
+	(*StoreVersionRequest)(nil),         // 34: fencetx.admin.v1.StoreVersionRequest
+	(*StoreVersionResponse)(nil),        // 35: fencetx.admin.v1.StoreVersionResponse
+	(*TopologyChange)(nil),              // 36: fencetx.admin.v1.TopologyChange
+	(*GroupPlacement)(nil),              // 37: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 38: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 39: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 40: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 41: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 42: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 43: fencetx.admin.v1.YieldLeadershipResponse
+	nil,                                 // 44: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
+	(*Target)(nil),                      // 45: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 46: google.protobuf.Duration
+	(*Histogram)(nil),                   // 47: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 48: fencetx.admin.v1.HotRecord
+	(*timestamppb.Timestamp)(nil),       // 49: google.protobuf.Timestamp
+	(*GetOverviewRequest)(nil),          // 50: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 51: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 52: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 53: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 54: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 55: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 56: fencetx.admin.v1.InjectResourceFaultRequest
+	(*GetOverviewResponse)(nil),         // 57: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 58: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 59: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 60: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 61: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 62: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 63: fencetx.admin.v1.InjectResourceFaultResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	43, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	45, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	44, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	44, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	46, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	46, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	44, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
-	18, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
-	18, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
-	19, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
+	46, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	19, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
+	19, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
+	20, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	36, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	44, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	37, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	46, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
 	12, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
-	18, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
-	19, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
-	20, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	45, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	46, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	19, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
+	20, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
+	21, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
+	47, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	48, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
 	10, // 23: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	44, // 24: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
-	47, // 25: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	47, // 26: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	13, // 27: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	13, // 28: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	47, // 29: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
-	43, // 30: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
-	17, // 31: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
-	47, // 32: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
-	13, // 33: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
-	44, // 34: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	44, // 35: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	44, // 36: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	44, // 37: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	44, // 38: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	44, // 39: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	44, // 40: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	21, // 41: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	23, // 42: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	25, // 43: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	43, // 44: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
-	35, // 45: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	36, // 46: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	35, // 47: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	35, // 48: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	35, // 49: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 50: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 51: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 52: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	48, // 53: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	49, // 54: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	50, // 55: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	51, // 56: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	52, // 57: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	53, // 58: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	21, // 59: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	23, // 60: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	25, // 61: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	54, // 62: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	27, // 63: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	29, // 64: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	14, // 65: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
-	31, // 66: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
-	33, // 67: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
-	37, // 68: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	39, // 69: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	41, // 70: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 71: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 72: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 73: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	55, // 74: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	56, // 75: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	57, // 76: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	58, // 77: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	59, // 78: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	60, // 79: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	22, // 80: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	24, // 81: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	26, // 82: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	61, // 83: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	28, // 84: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	30, // 85: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	15, // 86: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
-	32, // 87: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
-	34, // 88: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
-	38, // 89: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	40, // 90: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	42, // 91: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	71, // [71:92] is the sub-list for method output_type
-	50, // [50:71] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	46, // 24: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	44, // 25: fencetx.admin.v1.NodeStatus.forced_recoveries:type_name -> fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
+	49, // 26: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	49, // 27: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	13, // 28: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	13, // 29: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	49, // 30: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
+	45, // 31: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
+	18, // 32: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
+	49, // 33: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
+	13, // 34: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
+	46, // 35: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	46, // 36: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	46, // 37: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	46, // 38: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	46, // 39: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	46, // 40: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	46, // 41: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	22, // 42: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	24, // 43: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	26, // 44: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	45, // 45: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
+	36, // 46: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	37, // 47: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	36, // 48: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	36, // 49: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	36, // 50: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	14, // 51: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry.value:type_name -> fencetx.admin.v1.ForcedRecovery
+	0,  // 52: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 53: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 54: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	50, // 55: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	51, // 56: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	52, // 57: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	53, // 58: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	54, // 59: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	55, // 60: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	22, // 61: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	24, // 62: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	26, // 63: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	56, // 64: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	28, // 65: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	30, // 66: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	15, // 67: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
+	32, // 68: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
+	34, // 69: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
+	38, // 70: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	40, // 71: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	42, // 72: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 73: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 74: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 75: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	57, // 76: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	58, // 77: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	59, // 78: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	60, // 79: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	61, // 80: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	62, // 81: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	23, // 82: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	25, // 83: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	27, // 84: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	63, // 85: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	29, // 86: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	31, // 87: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	16, // 88: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
+	33, // 89: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
+	35, // 90: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
+	39, // 91: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	41, // 92: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	43, // 93: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	73, // [73:94] is the sub-list for method output_type
+	52, // [52:73] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -3731,8 +3843,8 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	}
 	file_fencetx_admin_v1_inspect_proto_init()
 	file_fencetx_admin_v1_load_proto_init()
-	file_fencetx_admin_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
-	file_fencetx_admin_v1_admin_proto_msgTypes[27].OneofWrappers = []any{
+	file_fencetx_admin_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fencetx_admin_v1_admin_proto_msgTypes[28].OneofWrappers = []any{
 		(*InjectSiteFaultRequest_Clock)(nil),
 		(*InjectSiteFaultRequest_Link)(nil),
 		(*InjectSiteFaultRequest_Disk)(nil),
@@ -3743,7 +3855,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

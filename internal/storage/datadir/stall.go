@@ -27,3 +27,11 @@ func (g *stallGate) waitForRelease() {
 
 // SetWriteDelay injects a fault: each write of the log and the store starts after delay. Any goroutine may call it.
 func (d *Directory) SetWriteDelay(delay time.Duration) { d.stall.writeDelay.Store(int64(delay)) }
+
+// GetRemainingStall returns the time until an injected stall ends, or 0.
+func (d *Directory) GetRemainingStall() time.Duration {
+	if deadline := d.stall.deadline.Load(); deadline != nil {
+		return max(time.Until(*deadline), 0)
+	}
+	return 0
+}
