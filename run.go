@@ -93,6 +93,7 @@ func (c *Client) newRunRequest(procedure string, arguments []byte, settings *run
 }
 
 func (c *Client) runRequest(ctx context.Context, request protocol.Request, settings *runSettings) ([]byte, error) {
+	request.TraceParent = protocol.GetTraceParent(ctx)
 	if request.Kind == protocol.RequestRun {
 		if err := CheckOutsideTransaction(ctx); err != nil {
 			return nil, err

@@ -95,7 +95,8 @@ func (c *Client) beginSession(ctx context.Context, settings *runSettings, age *c
 		return nil, err
 	}
 	principal := auth.GetCaller(ctx)
-	response := c.dispatcher.Dispatch(ctx, protocol.Request{Kind: protocol.RequestBegin, Timeout: settings.timeout, Age: *age, Principal: principal.Name})
+	response := c.dispatcher.Dispatch(ctx, protocol.Request{Kind: protocol.RequestBegin, Timeout: settings.timeout, Age: *age,
+		Principal: principal.Name, TraceParent: protocol.GetTraceParent(ctx)})
 	if response.Err != nil {
 		return nil, response.Err
 	}

@@ -16,7 +16,9 @@ func AppendRequest(w *wire.Writer, request *Request) {
 	w.PutInt(int64(request.Age))
 	switch request.Kind {
 	case RequestRun, RequestBegin:
+		putTraceParent(w, request.TraceParent)
 	case RequestRunSnapshot:
+		putTraceParent(w, request.TraceParent)
 		w.PutInt(int64(request.MinTimestamp))
 		w.PutInt(int64(request.MaxStaleness))
 	case RequestRenew:
@@ -37,7 +39,9 @@ func ReadRequest(r *wire.Reader) *Request {
 		Timeout: time.Duration(r.GetInt()), Age: clock.Timestamp(r.GetInt())}
 	switch request.Kind {
 	case RequestRun, RequestBegin:
+		request.TraceParent = readTraceParent(r)
 	case RequestRunSnapshot:
+		request.TraceParent = readTraceParent(r)
 		request.MinTimestamp, request.MaxStaleness = clock.Timestamp(r.GetInt()), time.Duration(r.GetInt())
 	case RequestRenew:
 		// A count that the input cannot hold must not size the list: a Handle is much larger than one byte.

@@ -126,7 +126,8 @@ func (s *Server) Serve(handler http.Handler) error {
 	mux.Handle(applicationPattern, handler)
 	mux.HandleFunc(livenessPattern, s.serveLiveness)
 	mux.HandleFunc(readinessPattern, s.serveReadiness)
-	mux.Handle(metricsPattern, telemetry.NewMetricsHandler(s.engine.GetStatus, s.getProcessMetrics))
+	mux.Handle(metricsPattern, telemetry.NewMetricsHandler(s.engine.GetStatus, s.getProcessMetrics,
+		telemetry.ProcedureCollector(s.engine.VisitStages)))
 	mux.Handle("GET "+dashboard.Path, dashboard.NewHandler())
 	if !hasHomePage(handler) {
 		mux.Handle("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
@@ -134,7 +135,7 @@ func (s *Server) Serve(handler http.Handler) error {
 	mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
 	mux.Handle(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec()))
 	s.mountServiceDescriptions(mux, handler)
-	s.httpServer.Handler = s.checkHost(s.authorizeRequests(mux, handler))
+	s.httpServer.Handler = s.checkHost(s.propagateTraceParent(s.authorizeRequests(mux, handler)))
 	go func() {
 		if err := s.acceptClients(); !errors.Is(err, http.ErrServerClosed) {
 			s.logger.Error("the client port stopped accepting connections", "error", err)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -10,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 )
 
@@ -36,6 +38,19 @@ func (s *Server) openTracer() (activity.Tracer, error) {
 		return nil
 	})
 	return tracer, nil
+}
+
+// propagateTraceParent adds a request's traceparent header to its context, on a node that exports traces.
+func (s *Server) propagateTraceParent(next http.Handler) http.Handler {
+	if s.config.Tracing.Endpoint == "" {
+		return next
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if header := request.Header.Get("Traceparent"); header != "" {
+			request = request.WithContext(protocol.WithTraceParent(request.Context(), header))
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // startMonitoring starts the event log and prepares the dashboard's data. Both end before the engine does.

@@ -118,8 +118,9 @@ func TestOrphanOfAnUnreachableCoordinatorIsShownWithoutItsRoot(t *testing.T) {
 
 // traceCollector is an OTLP/HTTP endpoint.
 type traceCollector struct {
-	mutex sync.Mutex
-	spans []*tracev1.Span
+	server *httptest.Server
+	mutex  sync.Mutex
+	spans  []*tracev1.Span
 	// resources has the description of the node of each span.
 	resources map[*tracev1.Span]string
 }
@@ -168,16 +169,22 @@ func (c *traceCollector) findBookingTrace(nodeCount int) error {
 	return nil
 }
 
+func startTracedCluster(t *testing.T, sampleRatio float64) (*testCluster, *traceCollector) {
+	t.Helper()
+	collector := &traceCollector{resources: map[*tracev1.Span]string{}}
+	collector.server = httptest.NewServer(collector)
+	t.Cleanup(collector.server.Close)
+	return startCluster(t, devcluster.Options{SiteCount: 3, Deadline: longDeadline, EnableFaults: true, Tuning: devcluster.StableLeaderTuning,
+		Tracing: config.Tracing{Endpoint: collector.server.URL, SampleRatio: &sampleRatio}}), collector
+}
+
 func TestBookingIsOneTraceAcrossNodes(t *testing.T) {
 	t.Parallel()
-	collector := &traceCollector{resources: map[*tracev1.Span]string{}}
-	server := httptest.NewServer(collector)
-	t.Cleanup(server.Close)
-	c := startCluster(t, devcluster.Options{SiteCount: 3, Tracing: config.Tracing{Endpoint: server.URL, SampleRatio: new(1.0)}, Tuning: devcluster.StableLeaderTuning})
+	c, collector := startTracedCluster(t, 1)
 	callUntilAnswered(t, c.Nodes[0].URL, "Book", booking{id: "traced", voyage: "ample", sites: c.GetSites(), window: 1}.newRequest())
 	waitUntil(t, waitTimeout, func() error { return collector.findBookingTrace(len(c.Nodes)) })
 
-	server.Close()
+	collector.server.Close()
 	if status := callUntilAnswered(t, c.Nodes[0].URL, "Book", booking{id: "untraced", voyage: "ample", sites: c.GetSites()}.newRequest()).Status; status != statusCommitted {
 		t.Errorf("status without a collector is %s; expected %s", status, statusCommitted)
 	}

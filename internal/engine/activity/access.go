@@ -122,6 +122,9 @@ func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
 	}
 	a.getWaits().accesses = append(a.getWaits().accesses, wait)
 	a.tree.residency.Wait(&wait.Wait, a.tree.age)
+	if a.tree.isTraced() {
+		a.tree.runtime.tracer.AddEvent(a.getID(), "wait began", wait.describeWait())
+	}
 	if a.tree.flags&protocol.CallRequiredFailed != 0 {
 		wait.withdrawIfRequired()
 	}
@@ -144,6 +147,9 @@ func (w *accessWait) applyEffect() {
 	r := a.tree.runtime
 	a.waits.accesses = slices.Delete(a.waits.accesses, index, index+1)
 	a.recordResult(&w.Access)
+	if a.tree.isTraced() {
+		r.tracer.AddEvent(a.getID(), "wait ended", describeRecord(w.Operation.Key))
+	}
 	if w.Err != nil && w.Err.Code == txerror.Conflict {
 		r.env.Counters.Conflicts++
 	}
@@ -171,7 +177,7 @@ func (w *accessWait) withdrawRequest(cause *txerror.Error) {
 
 func (w *accessWait) cancelWait(cause *txerror.Error) {
 	if slices.Contains(w.activity.waits.accesses, w) {
-		w.withdrawRequest(cause)
+		w.withdrawRequest(appendWait(cause, w.describeWait()))
 		w.applyEffect()
 	}
 }

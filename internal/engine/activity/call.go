@@ -209,6 +209,9 @@ func (e *callEvents) Transmit(node ident.NodeID) {
 	message.Age, message.Quiesce, message.Release, message.TimeoutAt = t.getLockAge(), c.quiesce, c.release, c.timeoutAt
 	message.Ancestors, message.Facts = message.Ancestors[:0], c.getExtra().facts
 	message.Procedure, message.Arguments = c.procedure, c.payload
+	if t.isTraced() {
+		message.TraceID = t.runtime.tracer.GetTraceID(c.parent.getID())
+	}
 	for depth := range t.top.path.GetDepth() {
 		message.Ancestors = append(message.Ancestors, t.getNodeAtDepth(depth))
 	}

@@ -1,6 +1,8 @@
 package activity
 
 import (
+	"cmp"
+
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -37,7 +39,8 @@ func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Ca
 	t.knowledge, t.ancestors, t.timeoutAt = call.Facts, call.Ancestors, call.TimeoutAt
 	t.top.tree, t.top.path, t.top.payload, t.procedureBytes = t, call.Activity.Path, call.Arguments, call.ProcedureBytes
 	if t.isTraced() {
-		r.tracer.BeginSpan(call.Activity, getCallName(call.Flags, string(call.ProcedureBytes)), call.Shard)
+		remote := protocol.TraceParent{TraceID: *cmp.Or(call.TraceID, &protocol.TraceID{})}
+		r.tracer.BeginSpan(call.Activity, getCallName(call.Flags, string(call.ProcedureBytes)), call.Shard, remote)
 	}
 }
 

@@ -46,7 +46,7 @@ func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol
 	t := r.beginRoot(leader, request, request.Timeout, protocol.CallInteractive)
 	t.session = &session{principal: request.Principal, secret: r.env.Random.Uint64()}
 	t.session.token = r.newToken(t.session.secret)
-	t.observeStart("")
+	t.observeStart("", request.TraceParent)
 	t.renewDeadline()
 	return protocol.Response{Handle: protocol.Handle{Transaction: t.id, Token: t.session.token}, Age: t.age,
 		Outcome: protocol.OutcomeOpen, Deadline: r.env.Settings.Deadline}
@@ -180,7 +180,10 @@ func adaptOutcome(request *protocol.Request, ended protocol.Response) protocol.R
 // childTicket cancels a client's operation.
 type childTicket Child
 
-func (c *childTicket) Cancel() { (*Child)(c).interruptChild(errRequestCanceled) }
+func (c *childTicket) Cancel() {
+	child := (*Child)(c)
+	child.interruptChild(appendWait(errRequestCanceled, child.describeWait()))
+}
 
 // awaitResult calls onDone once a client's operation has a result.
 func (c *Child) awaitResult(onDone func()) Ticket {
@@ -198,7 +201,8 @@ func (c *Child) awaitResult(onDone func()) Ticket {
 type childTimeout Child
 
 func (c *childTimeout) HandleTimer() {
-	c.local.fenceActivity(txerror.New(txerror.Expired, "subtransaction %s reached its timeout", c.local.getID()))
+	cause := txerror.New(txerror.Expired, "subtransaction %s reached its timeout", c.local.getID())
+	c.local.fenceActivity(appendWait(cause, c.local.describeWait()))
 }
 
 func (a *Activity) beginChild(request *protocol.Request) protocol.Response {

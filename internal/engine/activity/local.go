@@ -3,6 +3,7 @@ package activity
 import (
 	"context"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -23,7 +24,7 @@ func (a *Activity) openLocal(c *Child, invalid *txerror.Error) {
 	c.local = &Activity{self: c, isHedged: a.isHedged}
 	c.local.registerInTree(a.tree, c.getPath())
 	if t := a.tree; t.isTraced() {
-		t.runtime.tracer.BeginSpan(c.local.getID(), "fencetx.subtransaction", t.shard)
+		t.runtime.tracer.BeginSpan(c.local.getID(), "fencetx.subtransaction", t.shard, protocol.TraceParent{})
 	}
 }
 

@@ -73,7 +73,7 @@ func (c *Child) newTimeoutError() *txerror.Error {
 	if c.hasContextTimeout {
 		code = txerror.Canceled
 	}
-	return txerror.NewTimeout(code, "call %s to shard %s timed out", c.getID(), c.getShardName())
+	return appendWait(txerror.NewTimeout(code, "call %s to shard %s timed out", c.getID(), c.getShardName()), c.describeTarget())
 }
 
 func (c *Child) newLossError() *txerror.Error {

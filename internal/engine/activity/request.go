@@ -108,7 +108,7 @@ func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol
 	r.oneShotCount++
 	t.acquireMemory()
 	t.stages.AdmissionDelay = admissionDelay
-	t.observeStart(request.GetProcedureName())
+	t.observeStart(request.GetProcedureName(), request.TraceParent)
 	t.listeners = append(t.listeners, done)
 	t.top.spawnBody(procedure, request.Arguments)
 	return t

@@ -110,7 +110,7 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 }
 
 // Cancel implements Ticket.
-func (t *root) Cancel() { t.fenceTree(errRequestCanceled) }
+func (t *root) Cancel() { t.fenceTree(appendWait(errRequestCanceled, t.top.describeWait())) }
 
 // GetFailures implements coordinator.Root.
 func (t *root) GetFailures() []nesting.Fact { return t.knowledge.GetFailures() }

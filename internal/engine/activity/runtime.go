@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
@@ -48,6 +49,8 @@ type Runtime struct {
 	scheduler  Scheduler
 	procedures map[string]Procedure
 	tracer     Tracer
+	// logTimes has, for each error code, the earliest time of the next logged abort. Index 0 is for slow commits.
+	logTimes [len(protocol.Counters{}.AbortsByCode)]time.Duration
 
 	effectQueue
 	activities activityIndex

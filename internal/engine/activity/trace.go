@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -8,13 +9,21 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+// interactiveName stands for the procedure of an interactive transaction.
+const interactiveName = "fencetx.interactive"
+
 // Tracer receives a span for each activity of a sampled transaction. Its methods are called concurrently,
 // under an executor's mutex, and must neither block nor call the engine.
 type Tracer interface {
 	// IsSampled is called once for each transaction, at the node of its root.
 	IsSampled(id ident.TransactionID) bool
 	// BeginSpan reports the start of an activity. shard is 0 in a root and its local children.
-	BeginSpan(id protocol.ActivityID, name string, shard ident.GroupID)
+	// remote has the client's span for a root, and the trace's ID for a call. It may be zero.
+	BeginSpan(id protocol.ActivityID, name string, shard ident.GroupID, remote protocol.TraceParent)
+	// GetTraceID returns nil unless the activity has an open span.
+	GetTraceID(id protocol.ActivityID) *protocol.TraceID
+	// AddEvent reports an instant within an activity.
+	AddEvent(id protocol.ActivityID, name, description string)
 	// EndSpan reports the end of an activity, with its error or nil. It may be repeated.
 	EndSpan(id protocol.ActivityID, err *txerror.Error)
 }
@@ -23,17 +32,22 @@ type Tracer interface {
 func (t *tree) isTraced() bool { return t.flags&protocol.CallSampled != 0 && t.runtime.tracer != nil }
 
 // observeStart follows the registration of a root. procedureName is empty in an interactive transaction.
-func (t *root) observeStart(procedureName string) {
+// parent may be nil.
+func (t *root) observeStart(procedureName string, parent *protocol.TraceParent) {
 	r := t.runtime
 	t.procedureName, t.stages.StartedAt = procedureName, r.env.Clock.GetElapsed()
-	if r.tracer == nil || !r.tracer.IsSampled(t.id) {
+	if r.tracer == nil {
+		return
+	}
+	remote := *cmp.Or(parent, &protocol.TraceParent{})
+	if !remote.IsSampled && !r.tracer.IsSampled(t.id) {
 		return
 	}
 	t.flags |= protocol.CallSampled
 	if t.session != nil {
-		procedureName = "fencetx.interactive"
+		procedureName = interactiveName
 	}
-	r.tracer.BeginSpan(t.top.getID(), procedureName, 0)
+	r.tracer.BeginSpan(t.top.getID(), procedureName, 0, remote)
 }
 
 // observeOutcome accounts for the outcome that the client receives.
@@ -42,6 +56,7 @@ func (t *root) observeOutcome(response *protocol.Response) {
 	switch duration := env.Clock.GetElapsed() - t.stages.StartedAt; {
 	case response.Outcome == protocol.OutcomeAborted || response.Outcome == protocol.OutcomeRecorded:
 		env.Counters.AbortsByCode[min(int(response.Err.Code), len(env.Counters.AbortsByCode)-1)]++
+		t.recordAbort(response.Err, duration)
 	case response.Outcome != protocol.OutcomeCommitted:
 	case t.isSnapshot():
 		env.Counters.SnapshotDuration.Observe(duration)
@@ -70,7 +85,11 @@ func (t *root) recordStages() {
 	if callee := env.Topology.GetNode(t.stages.Node); callee != nil {
 		roundTrip = env.Topology.GetRoundTrip(env.Topology.GetNode(env.Self).Site, callee.Site)
 	}
-	env.Stages.RecordCommit(t.procedureName, &t.stages, env.Clock.GetElapsed(), env.Self, roundTrip)
+	now := env.Clock.GetElapsed()
+	durations := env.Stages.RecordCommit(t.procedureName, &t.stages, now, env.Self, roundTrip)
+	if latency := t.stages.AdmissionDelay + now - t.stages.StartedAt; latency >= slowLatency {
+		t.logSlowCommit(latency, durations)
+	}
 }
 
 func (a *Activity) endSpan(err *txerror.Error) {

@@ -125,7 +125,7 @@ func (t *tree) checkFence() bool {
 		if !t.top.isFenced {
 			env.Counters.ExpiredActivities++
 		}
-		t.fenceTree(t.describeExpiry(now))
+		t.fenceTree(appendWait(t.describeExpiry(now), t.top.describeWait()))
 	case env.Revocations.CoversActivity(t.top.getID()):
 		t.fenceTree(txerror.New(txerror.Aborted, "activity %s is revoked", t.top.getID()))
 	case t.root == nil && !t.residency.HasLease():

@@ -110,24 +110,20 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	switch {
 	case access.Err != nil:
 	case e.others.inDoubt > 0:
-		access.Err = newConflict(record, "has an in-doubt intent, whose coordinator is unreachable")
+		access.Err = table.newConflict(access, "has an in-doubt intent, whose coordinator is unreachable")
 	case access.Operation.SkipsLocked && e.others.idle > 0 && e.others.writers > 0 && !e.repeatsPendingInsert():
 		// Any other holder may have ended, with its client answered, before the operation began (rule N2).
-		access.Err = newConflict(record, "is held by an open interactive transaction")
+		access.Err = table.newConflict(access, "is held by an open interactive transaction")
 		access.Err.Reason = protocol.ReasonSkipped
 	case e.others.idle > 0 && !t.IsInteractive && !e.awaitsOneShotHolders():
-		access.Err = newConflict(record, "is locked by an open interactive transaction")
+		access.Err = table.newConflict(access, "is locked by an open interactive transaction")
 		table.claimRecord(access)
 	case access.Operation.NoWait:
-		access.Err = newConflict(record, "is locked by another transaction")
+		access.Err = table.newConflict(access, "is locked by another transaction")
 	default:
 		return verdictBlocked
 	}
 	return verdictFinished
-}
-
-func newConflict(record *Record, state string) *txerror.Error {
-	return txerror.New(txerror.Conflict, "record %q %s", record.Key.Name, state)
 }
 
 // evaluation is the state of one record as one access sees it.

@@ -12,6 +12,8 @@ import (
 
 // Table tracks the locked records of one shard. The zero value is empty.
 type Table struct {
+	// ShardName appears in errors.
+	ShardName string
 	// Budget is shared with the table's owner, who renews it.
 	Budget Budget
 	// The owner sets Limits and MemoryPressure.

@@ -79,7 +79,7 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 		return
 	}
 	if request.isDeferred || locks.waiters.count >= maxWaiters {
-		request.isQueued, request.Err = false, newConflict(request.Record, "has "+strconv.Itoa(maxWaiters)+" waiters")
+		request.isQueued, request.Err = false, table.newConflict(&request.Access, "has "+strconv.Itoa(maxWaiters)+" waiters")
 		request.Err.RetryAfter = fullQueueRetryAfter
 		table.finished.PushBack(&request.listLink, request)
 		return
@@ -169,7 +169,7 @@ func (table *Table) inspectWaiters(locks *recordLocks, now clock.Timestamp) {
 	isDue := func(waiters *waiterSummary) bool { return waiters.hasHolder || now >= waiters.deadline }
 	for request := range locks.waiters.iterateWaiters(isDue) {
 		if now >= request.deadline {
-			request.Err = newConflict(request.Record, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
+			request.Err = table.newConflict(&request.Access, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
 			table.claimRecord(&request.Access)
 			table.finishWaiter(request)
 		} else if now.Sub(request.queriedAt) >= questionDelay {

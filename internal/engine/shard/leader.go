@@ -120,6 +120,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l.loads.byRecord = map[*lock.Record]*pendingLoad{}
 	l.versions.oldest = env.Clock.GetNow()
 	l.table.Budget.Limit, l.roundBudget.Limit = env.Settings.StepBudget, env.Settings.StepBudget
+	l.table.ShardName = l.getName()
 	l.table.Limits = env.Settings.ShardLimits
 	l.table.EpochPeriod = env.Settings.GetEpochPeriod()
 	l.continuePredecessor()

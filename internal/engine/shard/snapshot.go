@@ -115,7 +115,8 @@ func (l *Leader) readSnapshot(writers *ident.GroupSet, access *lock.Access, time
 		}
 		access.Value = l.readCommitted(writers, record, timestamp)
 	case writer.IsInDoubt():
-		access.Err = txerror.New(txerror.Conflict, "record %q has an in-doubt intent, whose coordinator is unreachable", access.Operation.Key.Name)
+		access.Err = txerror.New(txerror.Conflict, "record %q at shard %s has an in-doubt intent, whose coordinator is unreachable",
+			access.Operation.Key.Name, l.getName())
 	default:
 		l.undecided = writer.ID
 		return false

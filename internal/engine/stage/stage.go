@@ -8,7 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // Stage is a part of a transaction's latency. The last call is the call of the root whose reply came last.
@@ -65,7 +67,7 @@ type Totals struct {
 	LastNodeCounts []uint64
 }
 
-func (t *Totals) addTransaction(durations *[stageCount]time.Duration, node ident.NodeID) {
+func (t *Totals) addTransaction(durations *Durations, node ident.NodeID) {
 	t.Count++
 	for stage, duration := range durations {
 		t.Seconds[stage] += float64(duration) / float64(time.Second)
@@ -77,29 +79,47 @@ func (t *Totals) addTransaction(durations *[stageCount]time.Duration, node ident
 }
 
 // Procedure has the transactions of one top-level procedure.
-type Procedure struct{ All, Late Totals }
+type Procedure struct {
+	// All, Late and Duration describe the committed attempts.
+	All, Late    Totals
+	Duration     protocol.Histogram
+	AbortsByCode [len(protocol.Counters{}.AbortsByCode)]uint64
+}
 
 // Table has the transactions of one executor. The zero value is empty.
 type Table struct{ procedures map[string]*Procedure }
 
-// RecordCommit adds a transaction whose root ran on the node self, and which committed at now.
-func (t *Table) RecordCommit(name string, trace *Trace, now time.Duration, self ident.NodeID, roundTrip time.Duration) {
+// getOrCreateProcedure returns nil if the table is full.
+func (t *Table) getOrCreateProcedure(name string) *Procedure {
 	procedure := t.procedures[name]
-	if procedure == nil {
-		if len(t.procedures) == maxProcedureCount {
-			return
-		}
+	if procedure == nil && len(t.procedures) < maxProcedureCount {
 		if t.procedures == nil {
 			t.procedures = map[string]*Procedure{}
 		}
 		procedure = &Procedure{}
 		t.procedures[strings.Clone(name)] = procedure
 	}
+	return procedure
+}
+
+// RecordAbort adds an attempt that failed with code.
+func (t *Table) RecordAbort(name string, code txerror.Code) {
+	procedure := t.getOrCreateProcedure(name)
+	if procedure != nil {
+		procedure.AbortsByCode[min(int(code), len(procedure.AbortsByCode)-1)]++
+	}
+}
+
+// Durations has the time of one transaction in each Stage.
+type Durations [stageCount]time.Duration
+
+// RecordCommit adds a transaction whose root ran on the node self, and which committed at now.
+func (t *Table) RecordCommit(name string, trace *Trace, now time.Duration, self ident.NodeID, roundTrip time.Duration) Durations {
 	sentAt, repliedAt, node := max(trace.SentAt, trace.StartedAt), max(trace.RepliedAt, trace.StartedAt), trace.Node
 	wire := min(roundTrip, repliedAt-sentAt)
 	callee := min(max(trace.CalleeTime, 0), repliedAt-sentAt-wire)
 	credit := min(trace.CreditDelay, sentAt-trace.StartedAt)
-	durations := [stageCount]time.Duration{
+	durations := Durations{
 		Admission: trace.AdmissionDelay + credit, BeforeCall: sentAt - trace.StartedAt - credit,
 		Wire: wire, Callee: callee, CallOverhead: repliedAt - sentAt - wire - callee,
 		AfterCall: trace.DecidedAt - repliedAt, Decision: now - trace.DecidedAt,
@@ -108,10 +128,16 @@ func (t *Table) RecordCommit(name string, trace *Trace, now time.Duration, self 
 	if node == 0 || durations[AfterCall]+durations[Decision] > durations[Wire]+durations[Callee]+durations[CallOverhead] {
 		node = self
 	}
+	procedure, latency := t.getOrCreateProcedure(name), trace.AdmissionDelay+now-trace.StartedAt
+	if procedure == nil {
+		return durations
+	}
 	procedure.All.addTransaction(&durations, node)
-	if trace.AdmissionDelay+now-trace.StartedAt > LateLatency {
+	procedure.Duration.Observe(latency)
+	if latency > LateLatency {
 		procedure.Late.addTransaction(&durations, node)
 	}
+	return durations
 }
 
 // VisitProcedures calls visit for each procedure. visit must not keep its argument.

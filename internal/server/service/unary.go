@@ -43,6 +43,7 @@ func (s *Service) dispatchRequest(ctx context.Context, request protocol.Request)
 	if !isRepeatable(&request) && connecterror.IsTransportRetry(ctx) {
 		return s.refuseRetry(ctx, &request)
 	}
+	request.TraceParent = protocol.GetTraceParent(ctx)
 	return dispatch.Local[engine.Ticket]{Submitter: s.submitter}.Dispatch(ctx, request)
 }
 

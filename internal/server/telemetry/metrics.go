@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,10 +19,11 @@ import (
 const maxConcurrentScrapes = 4
 
 // NewMetricsHandler returns the handler of one node's /metrics. It calls each function once for each scrape.
-func NewMetricsHandler(getStatus func() engine.Status, getProcessStatus func() ProcessStatus) http.Handler {
+func NewMetricsHandler(getStatus func() engine.Status, getProcessStatus func() ProcessStatus, others ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(&collector{getStatus}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(processCollector(getProcessStatus))
+	registry.MustRegister(others...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
 }
 
@@ -133,11 +135,11 @@ func (s scrape) addReplica(name string, group consensus.GroupStatus) {
 	s.addGauge("replica_checkpoint_index", "Index of the last checkpointed log entry.", float64(group.CheckpointIndex), "group", name)
 }
 
-// newDescriptor takes no label, or the name and the value of one.
+// newDescriptor takes the name and the value of each label.
 func newDescriptor(name, help string, label []string) *prometheus.Desc {
-	var labels prometheus.Labels
-	if label != nil {
-		labels = prometheus.Labels{label[0]: label[1]}
+	labels := prometheus.Labels{}
+	for pair := range slices.Chunk(label, 2) {
+		labels[pair[0]] = pair[1]
 	}
 	return prometheus.NewDesc("fencetx_"+name, help, nil, labels)
 }

@@ -34,8 +34,8 @@ const (
 	maxStatusLength = 256
 )
 
-// Tracer implements activity.Tracer and exports over OTLP/HTTP. A span's ID and those of its trace and
-// its parent are hashes of the cluster's ID and the activity's, so a call carries only a flag.
+// Tracer implements activity.Tracer and exports over OTLP/HTTP. The IDs of a span and of its parent are hashes of the
+// cluster's ID and the activity's, so a call carries only the trace's ID. That is the client's, or another such hash.
 type Tracer struct {
 	clusterID string
 	cluster   *config.LiveCluster
@@ -76,25 +76,61 @@ func (t *Tracer) hashActivity(id protocol.ActivityID) [sha256.Size]byte {
 }
 
 // BeginSpan implements activity.Tracer.
-func (t *Tracer) BeginSpan(id protocol.ActivityID, name string, shard ident.GroupID) {
+func (t *Tracer) BeginSpan(id protocol.ActivityID, name string, shard ident.GroupID, remote protocol.TraceParent) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.spans) >= maxOpenSpans {
 		return
 	}
-	rootHash, hash := t.hashActivity(protocol.ActivityID{Transaction: id.Transaction}), t.hashActivity(id)
-	ids := spanIDs{trace.TraceID(rootHash[:16]), trace.SpanID(hash[16:])}
-	ctx := context.WithValue(context.Background(), contextIDs{}, ids)
-	if id.Path != "" {
-		parentPath, _ := id.Path.GetParent()
-		parentHash := t.hashActivity(protocol.ActivityID{Transaction: id.Transaction, Path: parentPath})
-		ctx = trace.ContextWithSpanContext(ctx, trace.NewSpanContext(trace.SpanContextConfig{TraceID: ids.trace, SpanID: trace.SpanID(parentHash[16:]), TraceFlags: trace.FlagsSampled}))
-	}
+	ctx := t.newSpanContext(id, remote)
 	attributes := []attribute.KeyValue{attribute.String("fencetx.transaction.id", id.Transaction.String()), attribute.String("fencetx.activity.path", id.Path.String())}
 	if group := t.cluster.GetTopology().GetGroup(shard); group != nil {
 		attributes = append(attributes, attribute.String("fencetx.shard", group.Name))
 	}
 	_, t.spans[id] = t.tracer.Start(ctx, copyText(name, protocol.MaxKeyBytes), trace.WithAttributes(attributes...))
+}
+
+// newSpanContext returns the context from which the SDK takes the IDs of a new span and of its parent.
+func (t *Tracer) newSpanContext(id protocol.ActivityID, remote protocol.TraceParent) context.Context {
+	parent := trace.SpanContextConfig{TraceID: trace.TraceID(remote.TraceID), SpanID: remote.SpanID, TraceFlags: trace.FlagsSampled}
+	if id.Path != "" {
+		parentID := id
+		parentID.Path, _ = id.Path.GetParent()
+		parentHash := t.hashActivity(parentID)
+		parent.SpanID = trace.SpanID(parentHash[16:])
+		if span := t.spans[parentID]; span != nil {
+			parent.TraceID = span.SpanContext().TraceID()
+		}
+	}
+	if !parent.TraceID.IsValid() {
+		rootHash := t.hashActivity(protocol.ActivityID{Transaction: id.Transaction})
+		parent.TraceID = trace.TraceID(rootHash[:16])
+	}
+	hash := t.hashActivity(id)
+	ctx := context.WithValue(context.Background(), contextIDs{}, spanIDs{parent.TraceID, trace.SpanID(hash[16:])})
+	if parent.SpanID.IsValid() {
+		ctx = trace.ContextWithSpanContext(ctx, trace.NewSpanContext(parent))
+	}
+	return ctx
+}
+
+// GetTraceID implements activity.Tracer.
+func (t *Tracer) GetTraceID(id protocol.ActivityID) *protocol.TraceID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if span := t.spans[id]; span != nil {
+		return new(protocol.TraceID(span.SpanContext().TraceID()))
+	}
+	return nil
+}
+
+// AddEvent implements activity.Tracer. The SDK keeps the last 128 events of a span.
+func (t *Tracer) AddEvent(id protocol.ActivityID, name, description string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if span := t.spans[id]; span != nil {
+		span.AddEvent(name, trace.WithAttributes(attribute.String("fencetx.description", copyText(description, maxStatusLength))))
+	}
 }
 
 // EndSpan implements activity.Tracer.
