@@ -117,7 +117,7 @@ func formatRecords(request *adminv1.GetLocksRequest, response *adminv1.GetLocksR
 	if len(sections) == 0 && request.IsPrefix {
 		text = fmt.Sprintf("No record that starts with %s is locked.\n", formatKey(request.Key))
 	} else if len(sections) == 0 {
-		text = fmt.Sprintf("Record %s is not locked.\n", formatKey(request.Key))
+		text = fmt.Sprintf("Record %s is not locked. Its committed value is %s.\n", formatKey(request.Key), cmp.Or(response.CommittedValue, "unknown"))
 	}
 	if len(response.LeaderlessShards) > 0 {
 		text += fmt.Sprintf("Incomplete: no leader of %s answered.\n", formatShards(response.LeaderlessShards))

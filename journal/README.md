@@ -12,5 +12,5 @@ figures describe the commit at which it was written; [the manual](../README.md#m
 | Speed | [baseline](baseline.md), [separate machines](separate-machines.md), [the cost of the fixes](release-comparison.md), [machines as they come](unchosen-machines.md), [slow machines](slow-machines.md), [three threads](engine-threads.md), [wake-ups](thread-wake-ups.md), [quote latency](quote-latency.md), [emulated delay](emulated-delay.md), [the monitor thread](monitor-thread.md), [clients, ports and roots](root-path.md), [long runs](long-runs.md), [CPU per booking](cpu-per-booking.md), [the cost of a call](call-path.md), [the shard's data path](shard-data-path.md), [direct calls, cold records and log bytes](direct-calls.md), [snapshot reads and decoding](snapshot-read-cost.md), [lock slots](lock-slots.md), [garbage collection](garbage-collection.md), [batching](batching.md), [admission](admission.md), [flow control](flow-control.md), [bulk data](bulk-data.md), [node runtime](node-runtime.md), [transport](transport.md), [uneven workloads](uneven-workloads.md), [scarce counters](scarce-counters.md), [sequences, rounds and JSON](sequences-and-rounds.md), [buffer reuse](buffer-reuse.md) |
 | Large clusters | [scaling](scaling.md), [relays](relaying.md) |
 | Operation | [limits and failures of the process](process-limits.md), [bounded work](bounded-work.md), [cluster version](cluster-version.md) |
-| Interfaces | [library](library-api.md), [change feed](change-feed.md), [ranges and indexes](finding.md), [a port for gRPC](grpc-port.md), [exact inputs](exact-inputs.md), [TypeScript client](typescript-client.md), [authentication](client-authentication.md), [observability](observability.md) |
+| Interfaces | [library](library-api.md), [change feed](change-feed.md), [ranges and indexes](finding.md), [a port for gRPC](grpc-port.md), [exact inputs](exact-inputs.md), [TypeScript client](typescript-client.md), [authentication](client-authentication.md), [observability](observability.md), [diagnosis for operators](operator-diagnosis.md) |
 | Checks | [reliable tests](reliable-tests.md), [queued effects and poison](invariants.md), [simulator findings](simulator-findings.md), [mutation run](mutation-run.md), [independent check](independent-check.md), [second independent check](second-independent-check.md), [load generator](benchmark-generator.md), [measuring tails](measuring-tails.md) |

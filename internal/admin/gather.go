@@ -199,6 +199,7 @@ func GatherLocks(ctx context.Context, cluster Cluster, request *adminv1.GetLocks
 			isAnswered[shard] = true
 		}
 		result.Records = append(result.Records, response.Records...)
+		result.CommittedValue = cmp.Or(result.CommittedValue, response.CommittedValue)
 		isTruncated = truncateList(&result.Records, MaxRecords, func(left, right *adminv1.LockedRecord) int {
 			return cmp.Compare(left.Key.GetName(), right.Key.GetName())
 		}) || isTruncated

@@ -126,6 +126,18 @@ func (e *Engine) FindLockedRecords(ctx context.Context, query RecordQuery) (reco
 	return records, true
 }
 
+// RequestCommittedValue is shard.Leader.RequestCommittedValue. isLoaded is false unless the node leads the shard.
+func (e *Engine) RequestCommittedValue(shard ident.GroupID, key protocol.Key) (value protocol.Value, isLoaded bool) {
+	executor := e.findExecutor(shard)
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
+	leader := executor.findShardLeader(shard)
+	if leader == nil {
+		return protocol.Value{}, false
+	}
+	return leader.RequestCommittedValue(key)
+}
+
 // FindHotRecords returns the limit records with the highest inspection.GetScore in the last seconds.
 func (e *Engine) FindHotRecords(limit int) (records []inspection.HotRecord) {
 	accesses := new(inspection.AccessLog)

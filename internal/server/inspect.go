@@ -25,6 +25,8 @@ import (
 const (
 	siteFaultTimeout     = 5 * time.Second
 	maxSiteFaultRequests = 128
+	valueReadTimeout     = time.Second
+	valuePollInterval    = 2 * time.Millisecond
 )
 
 // checkTarget keeps a stale address from reaching a node of another cluster. A nil target is valid.
@@ -120,11 +122,28 @@ func (a adminService) GetLocks(ctx context.Context, request *connect.Request[adm
 		if isLeader {
 			response.Shards, response.Records = append(response.Shards, group.Name), append(response.Records, container.ConvertSlice(records, s.convertRecord)...)
 		}
+		if isLeader && len(records) == 0 && !request.Msg.IsPrefix {
+			response.CommittedValue = s.readCommittedValue(ctx, shard, key)
+		}
 	}
 	if len(response.Records) > admin.MaxRecords {
 		response.Records, response.Coverage.IsTruncated = response.Records[:admin.MaxRecords], true
 	}
 	return connect.NewResponse(response), nil
+}
+
+// readCommittedValue returns "" if the shard does not serve, or its store is slower than valueReadTimeout.
+func (s *Server) readCommittedValue(ctx context.Context, shard ident.GroupID, key protocol.Key) string {
+	ctx, cancel := context.WithTimeout(ctx, valueReadTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		value, isLoaded := s.engine.RequestCommittedValue(shard, key)
+		if isLoaded {
+			return formatValue(value)
+		}
+		time.Sleep(valuePollInterval)
+	}
+	return ""
 }
 
 // locateRecords returns the shard-local key of request, and the shards that may own a record that it selects.

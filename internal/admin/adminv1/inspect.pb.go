@@ -1239,8 +1239,11 @@ type GetLocksResponse struct {
 	Shards           []string  `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	LeaderlessShards []string  `protobuf:"bytes,3,rep,name=leaderless_shards,json=leaderlessShards,proto3" json:"leaderless_shards,omitempty"`
 	Coverage         *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The value of a record that is not locked, in the form of LockedRecord.value. Empty with is_prefix, and if
+	// the shard's leader could not read it in time.
+	CommittedValue string `protobuf:"bytes,5,opt,name=committed_value,json=committedValue,proto3" json:"committed_value,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetLocksResponse) Reset() {
@@ -1299,6 +1302,13 @@ func (x *GetLocksResponse) GetCoverage() *Coverage {
 		return x.Coverage
 	}
 	return nil
+}
+
+func (x *GetLocksResponse) GetCommittedValue() string {
+	if x != nil {
+		return x.CommittedValue
+	}
+	return ""
 }
 
 type AbortTransactionRequest struct {
@@ -2151,12 +2161,13 @@ const file_fencetx_admin_v1_inspect_proto_rawDesc = "" +
 	"\x0fGetLocksRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12-\n" +
 	"\x03key\x18\x02 \x01(\v2\x1b.fencetx.admin.v1.RecordKeyR\x03key\x12\x1b\n" +
-	"\tis_prefix\x18\x03 \x01(\bR\bisPrefix\"\xc9\x01\n" +
+	"\tis_prefix\x18\x03 \x01(\bR\bisPrefix\"\xf2\x01\n" +
 	"\x10GetLocksResponse\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.fencetx.admin.v1.LockedRecordR\arecords\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12+\n" +
 	"\x11leaderless_shards\x18\x03 \x03(\tR\x10leaderlessShards\x126\n" +
-	"\bcoverage\x18\x04 \x01(\v2\x1a.fencetx.admin.v1.CoverageR\bcoverage\"[\n" +
+	"\bcoverage\x18\x04 \x01(\v2\x1a.fencetx.admin.v1.CoverageR\bcoverage\x12'\n" +
+	"\x0fcommitted_value\x18\x05 \x01(\tR\x0ecommittedValue\"[\n" +
 	"\x17AbortTransactionRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\x9d\x01\n" +

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
@@ -157,6 +158,17 @@ func (l *Leader) FindLockedRecord(key protocol.Key) *lock.Record {
 		return record
 	}
 	return nil
+}
+
+// RequestCommittedValue returns the value of key without a lock. If it is not in memory, a read of the store starts.
+func (l *Leader) RequestCommittedValue(key protocol.Key) (value protocol.Value, isLoaded bool) {
+	if !l.IsServing() {
+		return protocol.Value{}, false
+	}
+	record := l.requestRecord(key, readInBackground)
+	value = record.Value
+	value.Bytes = bytes.Clone(value.Bytes)
+	return value, !record.IsUnloaded && !l.isFailed
 }
 
 // GetCachedRecord returns the record in the cache's slot index, which has no lock if the slot is free.

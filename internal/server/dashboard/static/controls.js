@@ -1,12 +1,13 @@
 // The controls of a development cluster: the application's forms, and fault injection.
 
-import { callMethod, injectSiteFault } from "./api.js";
-import { createElement, getElement } from "./dom.js";
+import { injectSiteFault } from "./api.js";
+import { createElement, createNote, getElement, showOutput, updateChildren } from "./dom.js";
+import { ApplicationForm } from "./form.js";
 import { formatError } from "./format.js";
 
-/** @import {Field, Form} from "./api.js" */
+/** @import {Form, Overview} from "./api.js" */
 
-const repeatDelayMs = 25;
+const faultPrefix = "injected fault: ";
 
 const faults = [
   { label: "Cut links", fault: { link: { dropInbound: true, dropOutbound: true } } },
@@ -17,8 +18,6 @@ const faults = [
   { label: "Stall disk 5 s", fault: { disk: { stall: "5s" } } },
 ];
 
-let lastSerial = 0;
-
 /**
  * @param {string[]} siteNames
  * @param {Form[]} forms
@@ -26,75 +25,37 @@ let lastSerial = 0;
  */
 export function initializeControls(siteNames, forms, hasFaultInjection) {
   getElement("controls", HTMLElement).hidden = false;
-  getElement("application-forms", HTMLElement).append(...forms.map((form) => createForm(form, siteNames)));
+  getElement("application-forms", HTMLElement).append(...forms.map((form) => new ApplicationForm(form, siteNames).element));
   getElement("fault-hint", HTMLElement).hidden = hasFaultInjection;
   getElement("fault-controls", HTMLFieldSetElement).disabled = !hasFaultInjection;
   const siteSelect = getElement("fault-site", HTMLSelectElement);
   siteSelect.append(...siteNames.map((name) => new Option(name, name)));
   getElement("fault-buttons", HTMLElement).append(...faults.map(({ label, fault }) => {
     const button = createElement("button", {}, label);
-    button.addEventListener("click", () => {
-      const site = siteSelect.value;
-      void showResult(getElement("fault-result", HTMLOutputElement), injectSiteFault(site, fault).then(() => `${label}: applied to ${site}.`));
-    });
+    button.addEventListener("click", () => void applyFault(siteSelect.value, label, fault));
     return button;
   }));
 }
 
 /**
- * @param {HTMLOutputElement} output
- * @param {Promise<string>} result
+ * @param {string} site
+ * @param {string} label
+ * @param {object} fault
  */
-async function showResult(output, result) {
-  [output.value, output.className] = await result.then((text) => [text, ""], (error) => [formatError(error), "failure"]);
+async function applyFault(site, label, fault) {
+  const output = getElement("fault-result", HTMLOutputElement);
+  showOutput(output, "", "Sending…");
+  try {
+    await injectSiteFault(site, fault);
+    showOutput(output, "", `${label}: applied to ${site}.`);
+  } catch (error) {
+    showOutput(output, "failure", formatError(error));
+  }
 }
 
-/**
- * Returns a value that no earlier call, also before a reload, has returned.
- * @param {Field} field
- */
-function generateSerial({ value = "" }) {
-  lastSerial = Math.max(lastSerial + 1, Date.now());
-  return `${value}${lastSerial}`;
-}
-
-/**
- * @param {Form} form
- * @param {string[]} siteNames
- */
-function createForm({ title, fields, request, actions }, siteNames) {
-  let siteIndex = 0;
-  const inputs = fields.map((field) => {
-    if (field.kind !== "site") {
-      const isSerial = field.kind === "serial";
-      return { field, input: createElement("input", isSerial ? { placeholder: "automatic" } : { value: field.value ?? "" }) };
-    }
-    // Distinct defaults make the transaction span several sites.
-    const input = createElement("select", {}, ...siteNames.map((name) => new Option(name, name)));
-    input.selectedIndex = ++siteIndex % siteNames.length;
-    return { field, input };
-  });
-  const output = createElement("output", {});
-  const repeatBox = createElement("input", { type: "checkbox" });
-  const sendRequest = (/** @type {string} */ path) => {
-    const values = new Map(inputs.map(({ field, input }) => [`$${field.name}`, input.value || (field.kind === "serial" ? generateSerial(field) : "")]));
-    const body = JSON.parse(JSON.stringify(request), (_, value) => values.get(value) ?? value);
-    return showResult(output, callMethod(path, body).then((response) => JSON.stringify(response, null, 1)));
-  };
-  const buttons = actions.map(({ label, path }) => {
-    const button = createElement("button", {}, label);
-    button.addEventListener("click", async () => {
-      button.disabled = true;
-      await sendRequest(path);
-      while (repeatBox.checked) {
-        await new Promise((resolve) => setTimeout(resolve, repeatDelayMs));
-        await sendRequest(path);
-      }
-      button.disabled = false;
-    });
-    return button;
-  });
-  return createElement("div", { class: "panel" }, createElement("h2", {}, title),
-    createElement("div", { class: "fields" }, ...inputs.map(({ field, input }) => createElement("label", {}, field.label, input))),
-    createElement("div", { class: "buttons" }, ...buttons, createElement("label", {}, repeatBox, " Repeat")), output);
+/** @param {Overview} overview */
+export function renderActiveFaults({ problems = [] }) {
+  const items = problems.filter(({ description }) => description.startsWith(faultPrefix)).map(({ subject, description }) =>
+    createElement("p", {}, createElement("strong", {}, subject), ` ${description.slice(faultPrefix.length)}`));
+  updateChildren(getElement("active-faults", HTMLElement), items.length > 0 ? items : [createNote("No clock, link or disk fault is active.")]);
 }

@@ -42,12 +42,36 @@ export function createSvgElement(tag, attributes, ...children) {
 export function createTable(headings, rows) {
   return createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading)))),
-    createElement("tbody", {}, ...rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell))))));
+    createElement("tbody", {}, ...rows.map((cells) => createElement("tr", {}, ...cells.map((cell, index) =>
+      createElement("td", { "data-heading": headings[index] ?? "" }, cell))))));
 }
 
 /** @param {string} text */
 export function createNote(text) {
   return createElement("p", { class: "muted" }, text);
+}
+
+/**
+ * Returns a button that looks like a link. addLinkListener receives its value.
+ * @param {string} kind
+ * @param {string} value
+ * @param {string} text
+ */
+export function createLink(kind, value, text) {
+  return createElement("button", { class: "link", name: kind, value }, text);
+}
+
+/**
+ * Listens at the document, because a refresh may replace the links.
+ * @param {string} kind
+ * @param {(value: string) => void} handleClick
+ */
+export function addLinkListener(kind, handleClick) {
+  document.addEventListener("click", ({ target }) => {
+    if (target instanceof HTMLButtonElement && target.name === kind) {
+      handleClick(target.value);
+    }
+  });
 }
 
 /**
@@ -71,13 +95,27 @@ export function getElement(id, type) {
  * @param {Node[]} nodes
  */
 export function updateChildren(parent, nodes) {
+  const focused = document.activeElement;
+  mergeChildren(parent, nodes);
+  if (focused !== null && !focused.isConnected) {
+    // The focused link has moved to another row, or is gone.
+    const successor = [...parent.querySelectorAll("button")].find((button) => button.isEqualNode(focused));
+    /** @type {HTMLElement} */ (successor ?? parent).focus({ preventScroll: true });
+  }
+}
+
+/**
+ * @param {Element} parent
+ * @param {Node[]} nodes
+ */
+function mergeChildren(parent, nodes) {
   const existingNodes = [...parent.childNodes];
   for (const [index, node] of nodes.entries()) {
     const existing = existingNodes[index];
     if (existing === undefined) {
       parent.append(node);
     } else if (existing instanceof Element && node instanceof Element && existing.cloneNode().isEqualNode(node.cloneNode())) {
-      updateChildren(existing, [...node.childNodes]);
+      mergeChildren(existing, [...node.childNodes]);
     } else if (!existing.isEqualNode(node)) {
       existing.replaceWith(node);
     }
@@ -85,4 +123,14 @@ export function updateChildren(parent, nodes) {
   for (const surplus of existingNodes.slice(nodes.length)) {
     surplus.remove();
   }
+}
+
+/**
+ * @param {HTMLOutputElement} output
+ * @param {string} tone
+ * @param {(Node | string)[]} content
+ */
+export function showOutput(output, tone, ...content) {
+  output.className = tone;
+  output.replaceChildren(...content);
 }

@@ -33,3 +33,8 @@ export function formatCount(count, noun) {
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);
 }
+
+/** @param {string} duration A protobuf duration, such as "1.5s". */
+export function formatDuration(duration) {
+  return formatSeconds(Number.parseFloat(duration));
+}

@@ -1,13 +1,18 @@
 // Polls the node that served the page, while the page is visible.
 
 import { getApplication, getOverview } from "./api.js";
-import { initializeControls } from "./controls.js";
+import { initializeControls, renderActiveFaults } from "./controls.js";
 import { getElement } from "./dom.js";
 import { formatError } from "./format.js";
 import { renderOverview } from "./overview.js";
 import { initializeRecords, renderHotRecords } from "./records.js";
+import { initializeTransactions } from "./transactions.js";
+import { refreshViews } from "./view.js";
 
 /** @import {Overview, OverviewResponse} from "./api.js" */
+
+// It exceeds the 2 s for which a node waits on a silent peer.
+const staleTimeoutMs = 3000;
 
 /** @type {Overview | undefined} */
 let latestOverview;
@@ -17,6 +22,7 @@ async function initializePage({ overview, hasControls, hasFaultInjection = false
   const { recordKinds = [], forms = [] } = await getApplication();
   const siteNames = overview.sites.map((site) => site.name);
   initializeRecords(siteNames, recordKinds);
+  initializeTransactions();
   if (hasControls) {
     initializeControls(siteNames, forms, hasFaultInjection);
   }
@@ -40,7 +46,14 @@ function redrawOverview() {
   }
 }
 
+/** @param {string} cause */
+function showStale(cause) {
+  showHealth("unknown", "failure", `This node gave no overview (${cause}), so the data below is stale. Every node serves this page.`);
+}
+
 async function refreshPage() {
+  const staleTimer = setTimeout(() => showStale(`no answer within ${staleTimeoutMs / 1000} s`), staleTimeoutMs);
+  refreshViews();
   try {
     const response = await getOverview();
     if (latestOverview === undefined) {
@@ -48,11 +61,14 @@ async function refreshPage() {
     }
     latestOverview = response.overview;
     redrawOverview();
+    renderActiveFaults(latestOverview);
     renderHotRecords(latestOverview.hotRecords ?? []);
     getElement("cluster", HTMLElement).textContent = `${latestOverview.clusterId}, as ${response.node} sees it`;
     showHealth(latestOverview.isHealthy ? "healthy" : "degraded", latestOverview.isHealthy ? "healthy" : "warning", "");
   } catch (error) {
-    showHealth("unknown", "failure", `This node gave no overview (${formatError(error)}), so the data below is stale. Every node serves this page.`);
+    showStale(formatError(error));
+  } finally {
+    clearTimeout(staleTimer);
   }
 }
 

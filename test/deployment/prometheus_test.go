@@ -1,0 +1,101 @@
+package deployment_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+)
+
+const prometheusDirectory = "../../deploy/prometheus/"
+
+func skipWithoutProgram(t *testing.T, name string) {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil || testing.Short() {
+		t.Skipf("the test needs %s on PATH, and no -short", name)
+	}
+}
+
+func TestEveryAlertRuleFires(t *testing.T) {
+	t.Parallel()
+	skipWithoutProgram(t, "promtool")
+	output, err := exec.Command("promtool", "test", "rules", prometheusDirectory+"alerts_test.yml").CombinedOutput()
+	if err != nil {
+		t.Fatalf("promtool: %v\n%s", err, output)
+	}
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readFile(t, prometheusDirectory+"alerts.yml"), -1) {
+		checkContains(t, readFile(t, prometheusDirectory+"alerts_test.yml"), match[1])
+	}
+}
+
+// startPrometheus runs the shipped configuration with shorter intervals, and returns the server's address.
+func (d *deployment) startPrometheus() (address string) {
+	t, directory := d.t, d.t.TempDir()
+	d.issueToken("prometheus", "metrics")
+	for name, content := range map[string]string{
+		"prometheus.yml": strings.ReplaceAll(readFile(t, prometheusDirectory+"prometheus.yml"), "15s", "1s"),
+		"alerts.yml":     regexp.MustCompile(`for: \w+`).ReplaceAllString(readFile(t, prometheusDirectory+"alerts.yml"), "for: 0s"),
+		"targets.yml":    fmt.Sprintf("- targets: [%q, %q, %q]", d.nodes[0].address, d.nodes[1].address, d.nodes[2].address),
+		"metrics.token":  d.getToken("prometheus"),
+		"ca.pem":         readFile(t, d.getCAFile()),
+	} {
+		writeFile(t, filepath.Join(directory, name), content)
+	}
+	ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: len(sites)})
+	checkNoError(t, err)
+	address = ports.Config.Sites[0].Nodes[0].ClientAddress
+	server := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
+	server.Dir = directory
+	checkNoError(t, server.Start())
+	t.Cleanup(func() {
+		_ = server.Wait() // The end of the test's context has killed the process.
+		checkNoError(t, ports.Close())
+	})
+	return address
+}
+
+func waitForSeries(t *testing.T, address, query string) {
+	t.Helper()
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	waitUntil(t, func() error {
+		_, text := sendRequest(client, "http://"+address+"/api/v1/query?query="+url.QueryEscape(query), "")
+		var response struct{ Data struct{ Result []any } }
+		if err := json.Unmarshal([]byte(text), &response); err != nil || len(response.Data.Result) == 0 {
+			return fmt.Errorf("query %s returned %s; expected a series", query, text)
+		}
+		return nil
+	})
+}
+
+func TestPrometheusAlertsOnAWrongClockAndOnDeadSites(t *testing.T) {
+	t.Parallel()
+	skipWithoutProgram(t, "prometheus")
+	d := startDeployment(t, "enable-fault-injection = true", 0)
+	address := d.startPrometheus()
+	for _, metric := range regexp.MustCompile(`fencetx_\w+`).FindAllString(readFile(t, prometheusDirectory+"alerts.yml"), -1) {
+		waitForSeries(t, address, "count(count by (instance) ("+metric+")) == 3")
+	}
+	// Other programs may be filling the disk.
+	waitForSeries(t, address, `absent(ALERTS{alertname!="FencetxDiskFilling"})`)
+	waitForAlert := func(name, matcher string) {
+		t.Helper()
+		waitForSeries(t, address, fmt.Sprintf(`ALERTS{alertstate="firing",alertname="Fencetx%s",%s}`, name, matcher))
+	}
+	d.runAsOperator(0, "fault", "clock", "--step", "1h")
+	waitForAlert("ClockInDoubt", fmt.Sprintf("instance=%q", d.nodes[0].address))
+	checkContains(t, d.runAsOperator(1, "status", "--check"), "degraded")
+
+	d.signalNode(0, syscall.SIGKILL)
+	waitForAlert("NodeUnreachable", fmt.Sprintf("instance=%q", d.nodes[0].address))
+	waitForAlert("NodesNotReady", "")
+	d.signalNode(1, syscall.SIGKILL)
+	waitForAlert("GroupLeaderless", `group="antwerp/shard-1"`)
+}
