@@ -17,17 +17,19 @@ import (
 
 const prometheusDirectory = "../../deploy/prometheus/"
 
-func skipWithoutProgram(t *testing.T, name string) {
+// findProgram skips the test if name is not installed, and with -short.
+func findProgram(t *testing.T, name string) (path string) {
 	t.Helper()
-	if _, err := exec.LookPath(name); err != nil || testing.Short() {
+	path, err := exec.LookPath(name)
+	if err != nil || testing.Short() {
 		t.Skipf("the test needs %s on PATH, and no -short", name)
 	}
+	return path
 }
 
 func TestEveryAlertRuleFires(t *testing.T) {
 	t.Parallel()
-	skipWithoutProgram(t, "promtool")
-	output, err := exec.Command("promtool", "test", "rules", prometheusDirectory+"alerts_test.yml").CombinedOutput()
+	output, err := exec.Command(findProgram(t, "promtool"), "test", "rules", prometheusDirectory+"alerts_test.yml").CombinedOutput()
 	if err != nil {
 		t.Fatalf("promtool: %v\n%s", err, output)
 	}
@@ -37,7 +39,7 @@ func TestEveryAlertRuleFires(t *testing.T) {
 }
 
 // startPrometheus runs the shipped configuration with shorter intervals, and returns the server's address.
-func (d *deployment) startPrometheus() (address string) {
+func (d *deployment) startPrometheus(program string) (address string) {
 	t, directory := d.t, d.t.TempDir()
 	d.issueToken("prometheus", "metrics")
 	for name, content := range map[string]string{
@@ -52,7 +54,8 @@ func (d *deployment) startPrometheus() (address string) {
 	ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: len(sites)})
 	checkNoError(t, err)
 	address = ports.Config.Sites[0].Nodes[0].ClientAddress
-	server := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
+	server := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml",
+		"--storage.tsdb.path=data", "--web.listen-address="+address)
 	server.Dir = directory
 	checkNoError(t, server.Start())
 	t.Cleanup(func() {
@@ -77,9 +80,9 @@ func waitForSeries(t *testing.T, address, query string) {
 
 func TestPrometheusAlertsOnAWrongClockAndOnDeadSites(t *testing.T) {
 	t.Parallel()
-	skipWithoutProgram(t, "prometheus")
+	program := findProgram(t, "prometheus")
 	d := startDeployment(t, "enable-fault-injection = true", 0)
-	address := d.startPrometheus()
+	address := d.startPrometheus(program)
 	for _, metric := range regexp.MustCompile(`fencetx_\w+`).FindAllString(readFile(t, prometheusDirectory+"alerts.yml"), -1) {
 		waitForSeries(t, address, "count(count by (instance) ("+metric+")) == 3")
 	}

@@ -1,0 +1,44 @@
+package deployment_test
+
+import (
+	"cmp"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+)
+
+func TestPythonExampleBooksOnceAcrossAFailover(t *testing.T) {
+	t.Parallel()
+	python, stubDirectory := cmp.Or(os.Getenv("PYTHON"), "python3"), t.TempDir()
+	plugin := findProgram(t, "grpc_python_plugin")
+	if os.Getenv("PYTHON") == "" && exec.Command(python, "-c", "import grpc, google.protobuf").Run() != nil {
+		t.Skip("the test needs grpcio and protobuf in python3, or in the interpreter that PYTHON names")
+	}
+	output, err := exec.Command(findProgram(t, "protoc"), "-I../../proto", "--plugin=protoc-gen-grpc_python="+plugin,
+		"--python_out="+stubDirectory, "--grpc_python_out="+stubDirectory, "fencetx/freight/v1/freight.proto").CombinedOutput()
+	if err != nil {
+		t.Fatalf("protoc: %v\n%s", err, output)
+	}
+	d := startDeployment(t, "", 0)
+	runExample := func(expectedCode int, token string, arguments ...string) string {
+		t.Helper()
+		command := exec.CommandContext(newWaitContext(t), python, "../../examples/python/book.py", "--ca-file", d.getCAFile(),
+			"--token-file", d.getTokenFile(token), "--address", d.nodes[0].address, "--address", d.nodes[1].address, "--timeout", "50")
+		command.Args = append(command.Args, arguments...)
+		command.Env = append(os.Environ(), "PYTHONPATH="+stubDirectory, "no_grpc_proxy=127.0.0.1")
+		output, err := command.CombinedOutput()
+		if command.ProcessState.ExitCode() != expectedCode {
+			t.Fatalf("book.py %q: %v; expected exit code %d\n%s", arguments, err, expectedCode, output)
+		}
+		return string(output)
+	}
+	// The booking takes every slot, so a second execution would be rejected.
+	checkContains(t, runExample(0, "application", "bk-1", "hamburg", "V1", "1000000"), "booking bk-1: committed")
+	checkContains(t, runExample(1, "operator", "bk-2", "hamburg", "V1", "1"), "not booked")
+	d.stopNode(0)
+	checkContains(t, runExample(0, "application", "bk-1", "hamburg", "V1", "1000000"), "committed (repeat)")
+	checkContains(t, runExample(4, "application", "bk-2", "hamburg", "V1", "1"), "REJECTION_CAUSE_SOLD_OUT")
+	d.signalNode(1, syscall.SIGKILL)
+	checkContains(t, runExample(5, "application", "bk-3", "hamburg", "V1", "1", "--timeout", "0.3"), "outcome unknown")
+}
