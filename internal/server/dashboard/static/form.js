@@ -97,9 +97,11 @@ export class ApplicationForm {
     this.#setPending(true);
     showOutput(this.#output, "", "Sending…");
     await this.#sendRequest(button, path);
-    while (this.#repeatBox.checked && this.#undecidedButton === undefined) {
+    while (this.#repeatBox.checked) {
       await new Promise((resolve) => setTimeout(resolve, repeatDelayMs));
-      this.#renewSerials();
+      if (this.#undecidedButton === undefined) {
+        this.#renewSerials();
+      }
       await this.#sendRequest(button, path);
     }
     this.#setPending(false);

@@ -36,5 +36,5 @@ export function formatError(error) {
 
 /** @param {string} duration A protobuf duration, such as "1.5s". */
 export function formatDuration(duration) {
-  return formatSeconds(Number.parseFloat(duration));
+  return formatSeconds(Number.parseFloat(duration)).replace(" ", "\u00a0");
 }

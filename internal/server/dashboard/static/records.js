@@ -147,7 +147,8 @@ function describeRecord({ key, value, holderCount = 0, waiterCount = 0, locks = 
 
 /** @param {Lock} lock */
 export function formatChange({ value, delta }) {
-  return [value && `set to ${value}`, delta && `add ${delta}`].filter(Boolean).join(", ");
+  const isBinary = /\\x[0-9a-f]{2}/.test(value ?? "");
+  return [value && `set to ${isBinary ? "binary data" : value}`, delta && `add ${delta}`].filter(Boolean).join(", ");
 }
 
 /** @param {Lock} lock */
