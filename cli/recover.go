@@ -13,6 +13,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/container"
 )
 
 const (
@@ -60,7 +61,9 @@ type recovery struct {
 	groups []string
 	// instance is that of the node at --url.
 	instance string
-	report   *adminv1.RecoveryReport
+	// reachableNodes has the nodes whose status the plan in report used.
+	reachableNodes []string
+	report         *adminv1.RecoveryReport
 }
 
 // fetchNodes returns the reachable nodes of r.instance, and the names of all groups.
@@ -104,6 +107,7 @@ func (r *recovery) planGroups(ctx context.Context) error {
 	start, outageStarts := time.Now(), map[string]time.Time{}
 	return r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
 		r.report.Groups = admin.PlanRecovery(candidates, nodes)
+		r.reachableNodes = container.ConvertSlice(nodes, (*adminv1.NodeStatus).GetName)
 		isDone = time.Since(start) >= minObservationTime
 		previous := outageStarts
 		outageStarts = map[string]time.Time{}
@@ -134,7 +138,8 @@ func (r *recovery) startRecovery(ctx context.Context, group *adminv1.GroupRecove
 	if group.IsEmpty && len(r.groups) == 0 {
 		return fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group)
 	}
-	return r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node, Generation: group.Generation})
+	return r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node,
+		Generation: group.Generation, ReachableNodes: r.reachableNodes})
 }
 
 func (r *recovery) recoverGroups(ctx context.Context) (err error) {

@@ -42,3 +42,21 @@ func TestLossIsNotDatedAfterItsEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryPrefersTheLastGenerationToALongerLog(t *testing.T) {
+	const group = "site-01/shard-1"
+	nodes := []*adminv1.NodeStatus{
+		{Name: "earlier", Replicas: []*adminv1.ReplicaStatus{{Group: group, LastTerm: 9, LastIndex: 90}}},
+		{Name: "later", Replicas: []*adminv1.ReplicaStatus{{Group: group, LastTerm: 2, LastIndex: 20}},
+			ForcedRecoveries: map[string]*adminv1.ForcedRecovery{group: {Generation: 7}}},
+	}
+	plan := PlanRecovery([]string{group}, nodes)
+	if len(plan) != 1 || plan[0].Node != "later" || plan[0].Generation != 7 {
+		t.Fatalf("the plan is %v; expected the node later at generation 7", plan)
+	}
+	for _, source := range nodes {
+		if err := CheckRecovery(group, 7, source, nodes); (err == nil) != (source.Name == "later") {
+			t.Errorf("a recovery from the node %s has the error %v", source.Name, err)
+		}
+	}
+}

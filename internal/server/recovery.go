@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
@@ -30,11 +32,11 @@ func (a adminService) RecoverGroup(ctx context.Context,
 	case group == nil:
 		return nil, newArgumentError("group %.64q is unknown", request.Msg.Group)
 	case node.ID == s.config.ID:
-		err = s.forceRecovery(ctx, group, request.Msg.Generation)
+		err = s.forceRecovery(ctx, group, request.Msg)
 	default:
-		target := &adminv1.Target{ClusterId: s.config.Cluster.ID, Node: node.Name}
-		err = s.newAdminClient(node.ID).RecoverGroup(ctx,
-			&adminv1.RecoverGroupRequest{Target: target, Group: group.Name, Node: node.Name, Generation: request.Msg.Generation})
+		forwarded := proto.CloneOf(request.Msg)
+		forwarded.Target = &adminv1.Target{ClusterId: s.config.Cluster.ID, Node: node.Name}
+		err = s.newAdminClient(node.ID).RecoverGroup(ctx, forwarded)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
@@ -44,21 +46,36 @@ func (a adminService) RecoverGroup(ctx context.Context,
 
 // forceRecovery publishes a claim in the node's status before it reads the status of the others. Of two nodes that
 // reach each other, at least one therefore sees the other's claim, pending recovery or new generation, and refuses.
-func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, generation uint64) error {
+func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, request *adminv1.RecoverGroupRequest) error {
 	_, isClaimed := s.recoveryClaims.LoadOrStore(group.Name, true)
 	if isClaimed {
 		return fmt.Errorf("another recovery of group %s is in progress on node %s", group.Name, s.config.Name)
 	}
 	defer s.recoveryClaims.Delete(group.Name)
-	nodes := s.GetClusterStatus(ctx).Nodes
-	if ctx.Err() != nil {
-		// The nodes that did not answer may be running.
-		return ctx.Err()
+	nodes, err := s.fetchRequiredNodes(ctx, request)
+	if err != nil {
+		return err
 	}
-	if err := admin.CheckRecovery(group.Name, generation, s.getNodeStatus(), nodes); err != nil {
+	if err := admin.CheckRecovery(group.Name, request.Generation, s.getNodeStatus(), nodes); err != nil {
 		return err
 	}
 	return s.engine.ForceRecovery(group.ID)
+}
+
+// fetchRequiredNodes does not take a node that is merely slow for a lost one, because it may be recovering the group.
+func (s *Server) fetchRequiredNodes(ctx context.Context, request *adminv1.RecoverGroupRequest) (nodes []*adminv1.NodeStatus, err error) {
+	const maxAttemptCount = 5
+	isRequired := func(node *adminv1.UnreachableNode) bool { return slices.Contains(request.ReachableNodes, node.Name) }
+	for range maxAttemptCount {
+		status := s.GetClusterStatus(ctx)
+		index := slices.IndexFunc(status.UnreachableNodes, isRequired)
+		if index < 0 {
+			return status.Nodes, ctx.Err()
+		}
+		err = fmt.Errorf("node %s answered when the recovery of group %s was planned, but does not answer node %s",
+			status.UnreachableNodes[index].Name, request.Group, s.config.Name)
+	}
+	return nil, err
 }
 
 // listForcedRecoveries reads the claims first, because a claim ends only after the engine has its recovery.

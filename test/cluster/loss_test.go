@@ -119,8 +119,22 @@ func TestOverlappingRecoveryIsRefused(t *testing.T) {
 	waitUntil(t, waitTimeout, func() error {
 		return source.RecoverGroup(t.Context(), &adminv1.RecoverGroupRequest{Group: group, Node: c.Nodes[2].Name})
 	})
-	overlapping := &adminv1.RecoverGroupRequest{Group: group, Node: c.Nodes[3].Name}
-	checkContains(t, fmt.Sprint(rival.RecoverGroup(t.Context(), overlapping)), "is in progress on node "+c.Nodes[2].Name)
+	checkRefusal := func(reachableIndex int, expected string) {
+		t.Helper()
+		request := &adminv1.RecoverGroupRequest{Group: group, Node: c.Nodes[3].Name, ReachableNodes: []string{c.Nodes[reachableIndex].Name}}
+		waitUntil(t, waitTimeout, func() error {
+			err := rival.RecoverGroup(t.Context(), request)
+			if err == nil {
+				t.Fatalf("the second recovery started; expected the error %q", expected)
+			}
+			if strings.Contains(err.Error(), expected) {
+				return nil
+			}
+			return err
+		})
+	}
+	checkRefusal(0, "does not answer")
+	checkRefusal(2, "is in progress on node "+c.Nodes[2].Name)
 
 	checkNoError(t, source.InjectDiskFault(t.Context(), &adminv1.InjectDiskFaultRequest{}))
 	waitUntil(t, waitTimeout, func() error {
@@ -129,7 +143,7 @@ func TestOverlappingRecoveryIsRefused(t *testing.T) {
 		}
 		return nil
 	})
-	checkContains(t, fmt.Sprint(rival.RecoverGroup(t.Context(), overlapping)), "has already continued group "+group)
+	checkRefusal(2, "has already continued group "+group)
 	c.restartNodes(0, 1)
 	c.checkInventory(3, committed)
 }

@@ -670,7 +670,7 @@ type NodeStatus struct {
 	DetouredPeers []string `protobuf:"bytes,142,rep,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
 	// By group name, the forced recoveries that the node knows or has begun.
 	ForcedRecoveries map[string]*ForcedRecovery `protobuf:"bytes,180,rep,name=forced_recoveries,json=forcedRecoveries,proto3" json:"forced_recoveries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// A description of each injected fault that is in effect.
+	// A description of each injected clock fault, link fault and disk stall that is in effect.
 	InjectedFaults []string `protobuf:"bytes,181,rep,name=injected_faults,json=injectedFaults,proto3" json:"injected_faults,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1472,9 +1472,11 @@ type RecoverGroupRequest struct {
 	Group  string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	Node   string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	// GroupRecovery.generation. The request is refused if the group has been recovered since.
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The nodes that answered when node was selected. The request is refused if one no longer does.
+	ReachableNodes []string `protobuf:"bytes,5,rep,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverGroupRequest) Reset() {
@@ -1533,6 +1535,13 @@ func (x *RecoverGroupRequest) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *RecoverGroupRequest) GetReachableNodes() []string {
+	if x != nil {
+		return x.ReachableNodes
+	}
+	return nil
 }
 
 type RecoverGroupResponse struct {
@@ -3490,14 +3499,15 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x02 \x01(\bR\tisPending\"\x91\x01\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\"\xba\x01\n" +
 	"\x13RecoverGroupRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x16\n" +
+	"generation\x12'\n" +
+	"\x0freachable_nodes\x18\x05 \x03(\tR\x0ereachableNodes\"\x16\n" +
 	"\x14RecoverGroupResponse\"I\n" +
 	"\x0eRecoveryReport\x127\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xa1\x02\n" +
