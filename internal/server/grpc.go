@@ -6,7 +6,6 @@ import (
 	"net"
 	"syscall"
 
-	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/server/grpcport"
 )
 
@@ -28,7 +27,7 @@ func (s *Server) openGRPCPort() error {
 	s.grpcServer = grpcport.NewServer(grpcport.Config{
 		Listener: s.limitConnections(listener.(*net.TCPListener)), TLS: s.clientTLS, Logger: s.logger, Batches: &s.batches,
 		HandshakeTimeout: s.httpServer.ReadHeaderTimeout, IOTimeout: s.httpServer.ReadTimeout, IdleTimeout: idleTimeout,
-		MaxConcurrentStreams: maxConcurrentStreams, MaxHeaderBytes: maxHeaderBytes, MaxMessageBytes: exchange.MaxMessageBytes,
+		MaxConcurrentStreams: maxConcurrentStreams, MaxHeaderBytes: maxHeaderBytes,
 	})
 	return nil
 }

@@ -5,7 +5,7 @@ func listInputMutants() []mutant {
 		newMutant("transport-retry-runs-twice", disableCondition("server/service/unary.go", "connecterror.IsTransportRetry(ctx)")).
 			withTestDirectory("internal/server/service"),
 		newMutant("incomplete-requests-are-unbounded",
-			replaceText("server/grpcport/connection.go", "byteCount := int64(c.getPayloadLength())", "byteCount := int64(0)")).
+			replaceText("server/grpcport/request.go", "max(len(b.unread)-unchargedBytes, 0)", "0")).
 			withTestDirectory("internal/server/grpcport"),
 		newMutant("exact-repeat-refused-as-reuse",
 			disableCondition("builtin/idempotency/hash.go", "bytes.Equal(hash[:halfHashBytes], recorded[:halfHashBytes])")).

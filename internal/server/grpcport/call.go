@@ -4,134 +4,117 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"os"
 	"runtime/debug"
-	"strings"
-	"sync/atomic"
+	"time"
 
-	"connectrpc.com/connect"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-
-	"github.com/galloway-freight/fencetx/internal/server/limit"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
-// binarySuffix ends the name of a header that is base64 in HTTP and decoded in grpc-go.
-const binarySuffix = "-bin"
-
-// call is one request and its response. It is also the context by which it passes through grpc-go.
+// call is one stream: a request and its response.
 type call struct {
-	context.Context
 	connection *connection
 	streamID   uint32
-	method     string
-	metadata   metadata.MD
-	// isReceived is set once the whole request has arrived.
-	isReceived atomic.Bool
-	// connection.mutex protects bufferedBytes, the charge for an incomplete message, and refusals.
-	bufferedBytes int64
-	refusals      chan error
+	fields     []hpack.HeaderField
+	// ctx ends at the deadline of grpc-timeout, or when the stream closes.
+	ctx               context.Context
+	cancel            context.CancelFunc
+	hasInvalidTimeout bool
 
-	stream   grpc.ServerStream
+	// connection.mutex protects these fields.
+	isClosed bool
+	// sendWindowOffset is the sum of the stream's window updates less its sent bytes.
+	sendWindowOffset int64
+	windowSignals    chan struct{}
+	body             requestBody
+
 	url      url.URL
-	body     requestBody
 	response responseWriter
 }
 
-type callKey struct{}
-
-func (c *call) Value(key any) any {
-	if key == (callKey{}) {
-		return c
+func newCall(connection *connection, frame *http2.MetaHeadersFrame) *call {
+	c := &call{connection: connection, streamID: frame.StreamID, fields: frame.Fields}
+	c.body.call, c.body.isComplete, c.response.call = c, frame.StreamEnded(), c
+	for _, field := range frame.Fields {
+		if field.Name == timeoutField {
+			timeout, isValid := parseTimeout(field.Value)
+			c.hasInvalidTimeout = !isValid
+			if isValid {
+				c.ctx, c.cancel = context.WithTimeout(connection.baseContext, timeout)
+				return c
+			}
+		}
 	}
-	return c.Context.Value(key)
+	c.ctx, c.cancel = context.WithCancel(connection.baseContext)
+	return c
 }
 
-// getOrCreateRefusals returns the channel of the budget's one refusal. It requires connection.mutex.
-func (c *call) getOrCreateRefusals() chan error {
-	if c.refusals == nil {
-		c.refusals = make(chan error, 1)
-	}
-	return c.refusals
-}
-
-// releaseBufferedBytes ends the charge of the frames that have arrived. With isFinal, later ones get none.
-func (c *call) releaseBufferedBytes(isFinal bool) {
-	c.connection.mutex.Lock()
-	defer c.connection.mutex.Unlock()
-	c.connection.account.ReleaseReceivingBytes(c.bufferedBytes)
-	c.bufferedBytes = 0
-	if isFinal {
-		delete(c.connection.calls, c.streamID)
-	}
-}
-
-func (s *Server) serveCall(_ any, stream grpc.ServerStream) (err error) {
-	c := stream.Context().Value(callKey{}).(*call)
-	c.stream, c.body.call, c.response.call = stream, c, c
+func (c *call) runHandler() {
+	defer c.finishCall()
 	c.response.header = http.Header{}
-	s.pendingCallCount.Add(1)
-	defer func() {
-		s.pendingCallCount.Add(-1)
-		c.releaseBufferedBytes(true)
-		c.response.discardMessage()
-		// As in net/http, a handler's panic ends only its request.
-		if cause := recover(); cause != nil {
-			err = status.Error(codes.Internal, "the handler panicked")
-			if cause != any(http.ErrAbortHandler) {
-				s.config.Logger.Warn("a gRPC handler panicked", "method", c.method, "cause", cause, "stack", string(debug.Stack()))
-			}
-		}
-	}()
-	s.handler.ServeHTTP(&c.response, c.newRequest())
-	return c.response.finishResponse()
-}
-
-func (c *call) newRequest() *http.Request {
-	ctx, header := c.stream.Context(), convertMetadata(c.metadata)
-	if grpc.ServerTransportStreamFromContext(ctx).(interface{ RecvCompress() string }).RecvCompress() == gzipEncoding {
-		c.body.mayBeCompressed = true
-		header.Set("Grpc-Encoding", gzipEncoding)
-		// A copy that grpc-go compressed would not count as unsent. Every client accepts the identity.
-		_ = grpc.SetSendCompressor(ctx, encoding.Identity)
-	}
-	c.url.Path = c.method
-	request := http.Request{Method: http.MethodPost, URL: &c.url, RequestURI: c.method, Proto: "HTTP/2.0", ProtoMajor: 2,
-		Header: header, Body: &c.body, ContentLength: -1, RemoteAddr: c.connection.remoteAddress, TLS: c.connection.tlsState}
-	if authority := c.metadata[":authority"]; len(authority) > 0 {
-		request.Host = authority[0]
-	}
-	return request.WithContext(limit.WithConnection(ctx, c.connection.account))
-}
-
-func convertMetadata(source metadata.MD) http.Header {
-	header := make(http.Header, len(source))
-	for name, values := range source {
-		switch {
-		case name == ":authority", name == "grpc-accept-encoding":
-		case strings.HasSuffix(name, binarySuffix):
-			for _, value := range values {
-				header.Add(name, connect.EncodeBinaryHeader([]byte(value)))
-			}
-		default:
-			header[getCanonicalName(name)] = values
-		}
-	}
-	return header
-}
-
-// getCanonicalName spares the names that every call has a copy and a lookup.
-func getCanonicalName(name string) string {
-	switch name {
-	case "content-type":
-		return "Content-Type"
-	case "user-agent":
-		return "User-Agent"
-	case "authorization":
-		return "Authorization"
+	switch request := c.newRequest(); {
+	case c.ctx.Err() != nil:
+		return
+	case request.Method != http.MethodPost:
+		http.Error(&c.response, "the gRPC port accepts only the method POST", http.StatusMethodNotAllowed)
+	case !hasGRPCContentType(request.Header):
+		http.Error(&c.response, "the gRPC port accepts only the content type "+grpcContentType, http.StatusUnsupportedMediaType)
+	case request.URL == nil || c.hasInvalidTimeout:
+		http.Error(&c.response, "the request's :path or grpc-timeout is malformed", http.StatusBadRequest)
 	default:
-		return http.CanonicalHeaderKey(name)
+		c.connection.server.handler.ServeHTTP(&c.response, request)
+	}
+	c.response.finishResponse()
+}
+
+// finishCall is deferred. As in net/http, a handler's panic ends only its request.
+func (c *call) finishCall() {
+	connection, code := c.connection, http2.ErrCodeCancel
+	if cause := recover(); cause != nil {
+		code = http2.ErrCodeInternal
+		if cause != any(http.ErrAbortHandler) {
+			connection.server.config.Logger.Warn("a gRPC handler panicked", "method", c.url.Path, "cause", cause, "stack", string(debug.Stack()))
+		}
+	}
+	connection.server.pendingCallCount.Add(-1)
+	connection.mutex.Lock()
+	defer connection.unlockAndFlush()
+	connection.handlerCount--
+	if !c.isClosed {
+		connection.resetStream(c.streamID, code)
+	}
+}
+
+// closeStream and the methods below require connection.mutex.
+func (c *call) closeStream() {
+	c.isClosed = true
+	c.body.discardData(context.Canceled)
+	c.cancel()
+	delete(c.connection.calls, c.streamID)
+	if len(c.connection.calls) == 0 {
+		c.connection.idleSince = time.Now()
+	}
+}
+
+func (c *call) getSendWindow() int64 { return c.connection.initialStreamWindow + c.sendWindowOffset }
+
+// awaitClient unlocks connection.mutex until a signal. It sets a zero deadline to IOTimeout from now, and returns
+// os.ErrDeadlineExceeded after it.
+func (c *call) awaitClient(signals <-chan struct{}, deadline *time.Time) error {
+	if deadline.IsZero() {
+		*deadline = time.Now().Add(c.connection.server.config.IOTimeout)
+	}
+	timer := time.NewTimer(time.Until(*deadline))
+	defer timer.Stop()
+	c.connection.unlockAndFlush()
+	defer c.connection.mutex.Lock()
+	select {
+	case <-signals:
+		return nil
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	case <-timer.C:
+		return os.ErrDeadlineExceeded
 	}
 }

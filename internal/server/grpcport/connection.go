@@ -1,199 +1,204 @@
 package grpcport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
-	"maps"
+	"errors"
+	"io"
+	"math"
 	"net"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/tap"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 )
 
-// The layout of an HTTP/2 frame (RFC 9113, section 4.1).
 const (
-	// prefaceBytes precede the first frame. connection treats them as the payload of a frame of stream 0.
-	prefaceBytes     = 24
-	frameHeaderBytes = 9
-	frameTypeData    = 0
-	flagEndStream    = 1
-	streamIDMask     = 1<<31 - 1
+	// These are the initial settings of RFC 9113, section 6.5.2. The port keeps the last two.
+	initialWindowBytes = 1<<16 - 1
+	maxFrameBytes      = 16 << 10
+	headerTableBytes   = 4 << 10
+	// The receive windows are static. Each is renewed once a quarter of it is consumed.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 4 << 20
+	// closeTimeout bounds each of two waits for a client: for its answer to drainPing, and for its end of the connection.
+	closeTimeout = time.Second
 )
 
-// handshaker gives grpc-go a *connection for each *pacedSocket.
-type handshaker struct {
-	credentials.TransportCredentials
-	server *Server
-}
+// drainPing follows the first GOAWAY. Its acknowledgement proves that no new request is in transit.
+var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
 
-func (h handshaker) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	c := &connection{Conn: socket, server: h.server, account: socket.(*pacedSocket).Conn.(*limit.Connection),
-		remoteAddress: socket.RemoteAddr().String(), calls: map[uint32]*call{}, writePacer: h.server.newPacer(),
-		headerByteCount: frameHeaderBytes, remainingPayloadBytes: prefaceBytes}
-	if config := h.server.config.TLS; config != nil {
-		session := tls.Server(socket, config)
-		if err := session.Handshake(); err != nil {
-			return nil, nil, err
-		}
-		c.Conn, c.tlsState = session, new(session.ConnectionState())
-	}
-	return c, c, nil
-}
+// connectionState only increases.
+type connectionState uint8
 
-// connection is a client's connection above TLS. grpc-go reports neither an incomplete request nor an unsent
-// response, so connection finds the first in the frame headers, and the second as the pool of the responses' buffers.
+const (
+	stateOpen connectionState = iota
+	// stateDrainAnnounced still accepts streams.
+	stateDrainAnnounced
+	stateDraining
+	// stateClosing has no calls, and sends only what is already in the output.
+	stateClosing
+)
+
+// connection has one goroutine that reads and one that writes. Handlers encode their own frames into output.
 type connection struct {
-	net.Conn
-	server        *Server
-	writePacer    *pacer
-	account       *limit.Connection
+	server  *Server
+	account *limit.Connection
+	// transport is above TLS.
+	transport     net.Conn
 	tlsState      *tls.ConnectionState
 	remoteAddress string
+	// baseContext never ends, so the context of a call registers with no parent.
+	baseContext context.Context
+	writePacer  *pacer
 
-	// These fields describe the frame that grpc-go is reading or has just read. Only its reader goroutine uses them.
-	frameHeader           [frameHeaderBytes]byte
-	headerByteCount       int
-	remainingPayloadBytes int
+	// Only the reader uses these fields.
+	unstartedCalls []*call
+	consumedBytes  uint32
 
 	mutex sync.Mutex
-	// calls has the calls with an incomplete request, by stream ID.
-	calls               map[uint32]*call
-	unsentResponseCount int
-	// progressTime is when a response last left, or unsentResponseCount last rose from 0.
-	progressTime  time.Time
-	progressTimer *time.Timer
+	state connectionState
+	// calls has the open streams. handlerCount also counts the handlers that outlast theirs.
+	calls        map[uint32]*call
+	handlerCount int
+	lastStreamID uint32
+	idleSince    time.Time
+	// timer ends stateOpen after IdleTimeout, and stateDrainAnnounced after closeTimeout.
+	timer                           *time.Timer
+	sendWindow, initialStreamWindow int64
+	output                          outputBuffer
+	// frameWriter writes to output, and headerEncoder to headerBlock, so neither fails.
+	frameWriter      *http2.Framer
+	headerEncoder    *hpack.Encoder
+	headerBlock      bytes.Buffer
+	isWriteScheduled bool
+	// completedWriteCount counts the writes of handlers.
+	completedWriteCount uint64
+	// capacityChanged is closed when sendWindow grows or output shrinks. It is nil without a waiter.
+	capacityChanged chan struct{}
 }
 
-// AuthType implements credentials.AuthInfo, by which a call finds its connection.
-func (c *connection) AuthType() string { return "fencetx" }
-
-// Read stops at the end of each frame, so that frameHeader is that of the frame which grpc-go handles.
-func (c *connection) Read(buffer []byte) (count int, err error) {
-	if c.headerByteCount < frameHeaderBytes {
-		count, err = c.Conn.Read(buffer[:min(len(buffer), frameHeaderBytes-c.headerByteCount)])
-		c.headerByteCount += copy(c.frameHeader[c.headerByteCount:], buffer[:count])
-		c.remainingPayloadBytes = c.getPayloadLength()
-	} else {
-		count, err = c.Conn.Read(buffer[:min(len(buffer), c.remainingPayloadBytes)])
-		c.remainingPayloadBytes -= count
-	}
-	if c.headerByteCount == frameHeaderBytes && c.remainingPayloadBytes == 0 {
-		c.headerByteCount = 0
-		c.observeFrame()
-	}
-	return count, err
+func newConnection(server *Server, socket *limit.Connection) *connection {
+	c := &connection{server: server, account: socket, remoteAddress: socket.RemoteAddr().String(),
+		baseContext: limit.WithConnection(context.Background(), socket), writePacer: server.newPacer(), calls: map[uint32]*call{},
+		idleSince: time.Now(), sendWindow: initialWindowBytes, initialStreamWindow: initialWindowBytes}
+	c.transport = &pacedSocket{Connection: socket, pacer: server.newPacer(), finishBatch: c.startCalls, buffer: make([]byte, fullBatchBytes)}
+	c.frameWriter, c.headerEncoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
+	return c
 }
 
-func (c *connection) getPayloadLength() int {
-	return int(binary.BigEndian.Uint32(c.frameHeader[:]) >> 8)
-}
-
-func (c *connection) getStreamID() uint32 {
-	return binary.BigEndian.Uint32(c.frameHeader[5:]) & streamIDMask
-}
-
-func (c *connection) observeFrame() {
-	frameType, flags := c.frameHeader[3], c.frameHeader[4]
-	if frameType != frameTypeData {
+func (c *connection) serveClient() {
+	defer c.closeSocket()
+	cancelClose := context.AfterFunc(c.server.closeContext, c.closeSocket)
+	defer cancelClose()
+	if err := c.runHandshake(); err != nil {
+		c.server.config.Logger.Debug("a gRPC client's handshake failed", "client", c.remoteAddress, "error", err)
 		return
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	receiver := c.calls[c.getStreamID()]
-	if receiver == nil || receiver.Err() != nil {
-		return
+	c.timer = time.AfterFunc(math.MaxInt64, c.handleTimer)
+	defer c.timer.Stop()
+	if timeout := c.server.config.IdleTimeout; timeout > 0 {
+		c.timer.Reset(timeout)
 	}
-	if flags&flagEndStream != 0 {
-		receiver.isReceived.Store(true)
-		delete(c.calls, receiver.streamID)
-		return
-	}
-	byteCount := int64(c.getPayloadLength())
-	if err := c.account.AcquireReceivingBytes(byteCount); err != nil {
-		delete(c.calls, receiver.streamID)
-		receiver.getOrCreateRefusals() <- err
-		return
-	}
-	receiver.bufferedBytes += byteCount
+	cancelDrain := context.AfterFunc(c.server.drainContext, func() {
+		c.mutex.Lock()
+		defer c.unlockAndFlush()
+		c.announceDrain()
+	})
+	defer cancelDrain()
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(c.runWriter)
+	c.abortCalls(c.readFrames())
+	c.startCalls()
+	// Closing a socket with unread input resets it, and the client could lose the last frames. The writer sets the deadline.
+	_, _ = io.Copy(io.Discard, c.account)
 }
 
-// registerRequest runs on the reader goroutine, directly after the frames with a request's headers.
-func registerRequest(ctx context.Context, info *tap.Info) (context.Context, error) {
-	client, _ := peer.FromContext(ctx)
-	c := client.AuthInfo.(*connection)
-	started := &call{Context: ctx, connection: c, streamID: c.getStreamID(), method: info.FullMethodName, metadata: info.Header}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.calls) > 2*int(c.server.config.MaxConcurrentStreams) {
-		// grpc-go starts no handler for a request whose deadline has already passed.
-		maps.DeleteFunc(c.calls, func(_ uint32, other *call) bool { return other.Err() != nil })
+// closeSocket ends the reader, which releases the rest.
+func (c *connection) closeSocket() { _ = c.account.Close() }
+
+func (c *connection) runHandshake() error {
+	config := &c.server.config
+	if err := c.account.SetDeadline(time.Now().Add(config.HandshakeTimeout)); err != nil {
+		return err
 	}
-	c.calls[started.streamID] = started
-	return started, nil
+	if config.TLS != nil {
+		session := tls.Server(c.transport, config.TLS)
+		if err := session.Handshake(); err != nil {
+			return err
+		}
+		c.transport, c.tlsState = session, new(session.ConnectionState())
+	}
+	_ = c.frameWriter.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: config.MaxConcurrentStreams},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: config.MaxHeaderBytes})
+	_ = c.frameWriter.WriteWindowUpdate(0, connectionWindowBytes-initialWindowBytes)
+	if _, err := c.transport.Write(c.output); err != nil {
+		return err
+	}
+	c.output = c.output[:0]
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(c.transport, preface); err != nil {
+		return err
+	}
+	if string(preface) != http2.ClientPreface {
+		return errors.New("the connection does not start with the HTTP/2 preface")
+	}
+	return c.account.SetDeadline(time.Time{})
 }
 
-// Write delays grpc-go's writer after a partial batch, during which it collects the next one.
-func (c *connection) Write(data []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(c.server.config.IOTimeout)); err != nil {
-		return 0, err
-	}
-	count, err := c.Conn.Write(data)
-	if err != nil {
-		_ = c.account.Close() // grpc-go ends a connection only when a read fails.
-	} else if count < fullBatchBytes && c.writePacer.isLoaded() {
-		c.writePacer.awaitBatch()
-	}
-	return count, err
-}
-
-// Close also stops progressTimer, which would keep c in memory.
-func (c *connection) Close() error {
+// abortCalls ends the connection after the reader's error.
+func (c *connection) abortCalls(err error) {
 	c.mutex.Lock()
-	if c.progressTimer != nil {
-		c.progressTimer.Stop()
+	defer c.unlockAndFlush()
+	if errors.Is(err, http2.ErrFrameTooLarge) {
+		err = http2.ConnectionError(http2.ErrCodeFrameSize)
 	}
-	c.mutex.Unlock()
-	return c.Conn.Close()
-}
-
-func (c *connection) addUnsentResponse(byteCount int) {
-	c.account.AddUnsentBytes(int64(byteCount))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.unsentResponseCount == 0 {
-		c.progressTime = time.Now()
+	if code, isViolation := errors.AsType[http2.ConnectionError](err); isViolation && c.state < stateDraining {
+		_ = c.frameWriter.WriteGoAway(c.lastStreamID, http2.ErrCode(code), nil)
 	}
-	c.unsentResponseCount++
-	if c.progressTimer == nil {
-		c.progressTimer = time.AfterFunc(c.server.config.IOTimeout, c.checkProgress)
+	c.state = stateClosing
+	for _, open := range c.calls {
+		open.closeStream()
 	}
 }
 
-func (c *connection) removeUnsentResponse(byteCount int) {
-	c.account.AddUnsentBytes(-int64(byteCount))
+func (c *connection) handleTimer() {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.unsentResponseCount--
-	c.progressTime = time.Now()
-}
-
-// checkProgress closes the connection of a client that has accepted no waiting response for IOTimeout.
-func (c *connection) checkProgress() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	remainingTime := c.server.config.IOTimeout - time.Since(c.progressTime)
+	defer c.unlockAndFlush()
+	remainingTime := c.server.config.IdleTimeout
+	if len(c.calls) == 0 {
+		remainingTime -= time.Since(c.idleSince)
+	}
 	switch {
-	case c.unsentResponseCount == 0:
-		c.progressTimer = nil
+	case c.state != stateOpen:
+		c.refuseNewStreams()
 	case remainingTime > 0:
-		c.progressTimer.Reset(remainingTime)
+		c.timer.Reset(remainingTime)
 	default:
-		_ = c.account.Close() // The failing read releases the rest.
+		c.announceDrain()
+	}
+}
+
+// announceDrain starts the graceful shutdown of RFC 9113, section 6.8. It requires mutex.
+func (c *connection) announceDrain() {
+	if c.state == stateOpen {
+		c.state = stateDrainAnnounced
+		_ = c.frameWriter.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+		_ = c.frameWriter.WritePing(false, drainPing)
+		c.timer.Reset(closeTimeout)
+	}
+}
+
+// refuseNewStreams requires mutex.
+func (c *connection) refuseNewStreams() {
+	if c.state == stateDrainAnnounced {
+		c.state = stateDraining
+		_ = c.frameWriter.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,9 @@ import (
 const (
 	budgetBytes     = 16 << 20
 	maxMessageBytes = 4 << 20
+	maxStreamCount  = 1000
+	// blockingMethod reads nothing, and returns when its context ends.
+	blockingMethod = "/test.Service/Block"
 )
 
 // port is a Server with the echo service and no node.
@@ -37,22 +41,33 @@ type port struct {
 	*grpcport.Server
 	url    string
 	budget *limit.Budget
+	// blockedCount is the number of running handlers of blockingMethod.
+	blockedCount atomic.Int64
 }
 
-func startPort(t testing.TB, ioTimeout time.Duration) *port {
+func startPort(t testing.TB, ioTimeout time.Duration, options ...func(*grpcport.Config)) *port {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	p := &port{url: "http://" + listener.Addr().String(), budget: limit.NewBudget(budgetBytes)}
-	p.Server = grpcport.NewServer(grpcport.Config{
+	config := grpcport.Config{
 		Listener: &limit.Listener{TCPListener: listener, Budget: p.budget, MaxConnections: 1,
 			OnRefusal: func() {}, OnEviction: func(net.Addr, int64) {}},
 		Logger: slog.Default(), Batches: &batching.Schedule{}, HandshakeTimeout: time.Hour, IOTimeout: ioTimeout,
-		MaxConcurrentStreams: 1000, MaxHeaderBytes: 8 << 10, MaxMessageBytes: maxMessageBytes,
-	})
+		MaxConcurrentStreams: maxStreamCount, MaxHeaderBytes: 64 << 10,
+	}
+	for _, applyOption := range options {
+		applyOption(&config)
+	}
+	p.Server = grpcport.NewServer(config)
 	mux := http.NewServeMux()
 	mountEcho(mux, nil)
+	mux.HandleFunc(blockingMethod, func(_ http.ResponseWriter, request *http.Request) {
+		p.blockedCount.Add(1)
+		defer p.blockedCount.Add(-1)
+		<-request.Context().Done()
+	})
 	var server sync.WaitGroup
 	server.Go(func() {
 		if err := p.Serve(limit.Handler{Next: mux, Budget: p.budget, MaxBodyBytes: maxMessageBytes}); err != nil {
@@ -104,7 +119,7 @@ func (p *port) sendIncompleteRequest(ctx context.Context, client *http.Client, r
 	}
 }
 
-func TestIncompleteRequestsAreUnbounded(t *testing.T) {
+func TestIncompleteRequestsFail(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		ioTimeout    time.Duration
 		requestCount int

@@ -1,9 +1,6 @@
 package grpcport
 
 import (
-	"bufio"
-	"context"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +14,12 @@ const (
 	minPacedCalls    = 32
 	intervalPerCall  = 16 * time.Microsecond
 	maxBatchInterval = 4 * time.Millisecond
-	// fullBatchBytes is the size of a read or a write after which the next one does not wait.
+	// fullBatchBytes is the size of a batch that does not wait.
 	fullBatchBytes = 16 << 10
 )
 
 // pacer makes one direction of a loaded port's connection wait for iterations of the node's loop, so that one wake-up
-// and one system call serve many calls. It queues nothing: unread bytes stay in the socket, and unwritten ones in grpc-go.
+// and one system call serve many calls.
 type pacer struct {
 	pendingCallCount *atomic.Int64
 	alarm            *batching.Alarm
@@ -31,63 +28,55 @@ type pacer struct {
 
 func (s *Server) newPacer() *pacer {
 	p := &pacer{pendingCallCount: &s.pendingCallCount, signals: make(chan struct{}, 1)}
-	p.alarm = s.config.Batches.NewAlarm(func() { p.signals <- struct{}{} })
+	p.alarm = s.config.Batches.NewAlarm(func() { sendSignal(p.signals) })
 	return p
+}
+
+// sendSignal has no effect if signals is full or nil.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
 }
 
 func (p *pacer) isLoaded() bool { return p.pendingCallCount.Load() >= minPacedCalls }
 
+func (p *pacer) scheduleBatch() {
+	p.alarm.Set(min(time.Duration(p.pendingCallCount.Load())*intervalPerCall, maxBatchInterval))
+}
+
 // awaitBatch serves one goroutine at a time.
 func (p *pacer) awaitBatch() {
-	p.alarm.Set(min(time.Duration(p.pendingCallCount.Load())*intervalPerCall, maxBatchInterval))
+	p.scheduleBatch()
 	<-p.signals
 }
 
-type pacedListener struct {
-	net.Listener
-	server *Server
-}
-
-// Accept returns a *pacedSocket.
-func (l pacedListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &pacedSocket{
-		Conn:        socket,
-		reader:      bufio.NewReaderSize(&pacedReader{socket: socket.(*limit.Connection), pacer: l.server.newPacer()}, fullBatchBytes),
-		cancelClose: context.AfterFunc(l.server.closeContext, func() { _ = socket.Close() }),
-	}, nil
-}
-
-// pacedSocket is a connection below TLS, with a read buffer that holds one batch.
+// pacedSocket is a connection below TLS. It reads one batch at a time, and waits after one that has emptied the socket.
 type pacedSocket struct {
-	net.Conn
-	reader      *bufio.Reader
-	cancelClose func() bool
+	*limit.Connection
+	pacer *pacer
+	// finishBatch precedes each read of the socket.
+	finishBatch func()
+	isDrained   bool
+	unread      []byte
+	buffer      []byte
 }
 
-func (s *pacedSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
-
-func (s *pacedSocket) Close() error {
-	s.cancelClose()
-	return s.Conn.Close()
-}
-
-// pacedReader waits for the next batch after a read that has emptied the socket.
-type pacedReader struct {
-	socket    *limit.Connection
-	pacer     *pacer
-	isDrained bool
-}
-
-func (r *pacedReader) Read(buffer []byte) (int, error) {
-	if r.isDrained && r.pacer.isLoaded() {
-		r.socket.SuppressWakeups()
-		r.pacer.awaitBatch()
+func (s *pacedSocket) Read(buffer []byte) (int, error) {
+	if len(s.unread) == 0 {
+		s.finishBatch()
+		if s.isDrained && s.pacer.isLoaded() {
+			s.SuppressWakeups()
+			s.pacer.awaitBatch()
+		}
+		count, err := s.Connection.Read(s.buffer)
+		if count == 0 {
+			return 0, err
+		}
+		s.unread, s.isDrained = s.buffer[:count], count < len(s.buffer)
 	}
-	count, err := r.socket.Read(buffer)
-	r.isDrained = count < len(buffer)
-	return count, err
+	count := copy(buffer, s.unread)
+	s.unread = s.unread[count:]
+	return count, nil
 }

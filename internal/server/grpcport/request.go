@@ -1,126 +1,181 @@
 package grpcport
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
+	"cmp"
 	"io"
-	"os"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
 	"time"
 
-	"connectrpc.com/connect"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/status"
+	"golang.org/x/net/http2"
 
 	"github.com/galloway-freight/fencetx/connecterror"
 )
 
 const (
-	// Each message of a gRPC body follows a prefix: one byte of flags, and four of length.
-	prefixBytes    = 5
-	flagCompressed = 1
-	gzipEncoding   = "gzip"
+	grpcContentType = "application/grpc"
+	timeoutField    = "grpc-timeout"
+	// maxTimeoutLength is eight digits and a unit.
+	maxTimeoutLength = 9
+	// unchargedBytes of each stream's unread data need no budget, so a health check passes when that is exhausted.
+	unchargedBytes = 4 << 10
 )
 
-// gzipMagic starts every compressed message, and neither a protobuf nor a JSON one. grpc-go hides the flag itself.
-var gzipMagic = []byte{0x1f, 0x8b}
+var timeoutUnits = [256]time.Duration{'H': time.Hour, 'M': time.Minute, 'S': time.Second,
+	'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond}
 
-// rawCodec leaves the encoding of messages to the handler.
-type rawCodec struct{}
-
-func (rawCodec) Name() string { return "raw" }
-
-// Marshal adds the reference to message, a mem.Buffer, that grpc-go frees.
-func (rawCodec) Marshal(message any) (mem.BufferSlice, error) {
-	data := mem.BufferSlice{message.(mem.Buffer)}
-	data.Ref()
-	return data, nil
+func parseTimeout(text string) (timeout time.Duration, isValid bool) {
+	if text == "" || len(text) > maxTimeoutLength {
+		return 0, false
+	}
+	unit := timeoutUnits[text[len(text)-1]]
+	count, err := strconv.ParseUint(text[:len(text)-1], 10, 32)
+	if err != nil || unit == 0 {
+		return 0, false
+	}
+	return min(time.Duration(count), math.MaxInt64/unit) * unit, true
 }
 
-// Unmarshal stores data with its prefix in message, which is a *[]byte.
-func (rawCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	envelope := make([]byte, prefixBytes+data.Len())
-	binary.BigEndian.PutUint32(envelope[1:], uint32(data.Len()))
-	data.CopyTo(envelope[prefixBytes:])
-	*message.(*[]byte) = envelope
-	return nil
+func getFirstValue(header http.Header, canonicalName string) string {
+	if values := header[canonicalName]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
 }
 
-// rawDecompressor leaves decompression to the handler, which charges the budget first.
-type rawDecompressor struct{}
+func hasGRPCContentType(header http.Header) bool {
+	suffix, hasPrefix := strings.CutPrefix(getFirstValue(header, "Content-Type"), grpcContentType)
+	return hasPrefix && (suffix == "" || suffix[0] == '+' || suffix[0] == ';')
+}
 
-func (rawDecompressor) Type() string { return gzipEncoding }
+// newRequest returns a request whose URL is nil if :path is malformed.
+func (c *call) newRequest() *http.Request {
+	request := http.Request{Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}, Body: &c.body, ContentLength: -1,
+		RemoteAddr: c.connection.remoteAddress, TLS: c.connection.tlsState}
+	values := make([]string, 0, 3)
+	for _, field := range c.fields {
+		switch field.Name {
+		case ":method":
+			request.Method = field.Value
+		case ":path":
+			request.RequestURI = field.Value
+		case ":authority", "host":
+			request.Host = cmp.Or(request.Host, field.Value)
+		case ":scheme", "te", timeoutField:
+		case "grpc-accept-encoding", "accept-encoding":
+			// Every client accepts the identity, and compression costs more than a small call.
+		default:
+			name := getCanonicalName(field.Name)
+			if previous := request.Header[name]; previous != nil {
+				request.Header[name] = append(previous, field.Value)
+			} else {
+				values = append(values, field.Value)
+				request.Header[name] = values[len(values)-1 : len(values) : len(values)]
+			}
+		}
+	}
+	c.fields, c.url.Path, request.URL = nil, request.RequestURI, &c.url
+	if !strings.HasPrefix(request.RequestURI, "/") || strings.ContainsAny(request.RequestURI, "%?") {
+		request.URL, _ = url.ParseRequestURI(request.RequestURI)
+	}
+	return request.WithContext(c.ctx)
+}
 
-func (rawDecompressor) Do(reader io.Reader) ([]byte, error) { return io.ReadAll(reader) }
+// getCanonicalName spares the names that every call has a copy and a lookup.
+func getCanonicalName(name string) string {
+	switch name {
+	case "content-type":
+		return "Content-Type"
+	case "user-agent":
+		return "User-Agent"
+	case "authorization":
+		return "Authorization"
+	default:
+		return http.CanonicalHeaderKey(name)
+	}
+}
 
-// requestBody presents the messages of a call as the body of a gRPC request.
+// requestBody has the data of a stream until the handler reads it. connection.mutex protects it.
 type requestBody struct {
-	call            *call
-	mayBeCompressed bool
-	// deadline is set at the first wait for the client.
+	call       *call
+	unread     []byte
+	isComplete bool
+	// err replaces all unread and later data.
+	err error
+	// windowUsedBytes have arrived since the window was last renewed for them.
+	windowUsedBytes int
+	// chargedBytes is the part of unread that counts in the budget. The handler charges what it has read.
+	chargedBytes int64
+	// signals and deadline are set at the first wait for the client.
+	signals  chan struct{}
 	deadline time.Time
-	unread   []byte
-	err      error
+}
+
+func (b *requestBody) appendFrame(frame *http2.DataFrame) {
+	b.windowUsedBytes += int(frame.Length)
+	b.isComplete = frame.StreamEnded()
+	if b.err == nil {
+		b.unread = append(b.unread, frame.Data()...)
+		b.updateCharge()
+		b.renewWindow()
+		sendSignal(b.signals)
+	}
+}
+
+func (b *requestBody) updateCharge() {
+	account := b.call.connection.account
+	increase := int64(max(len(b.unread)-unchargedBytes, 0)) - b.chargedBytes
+	if increase < 0 {
+		account.ReleaseReceivingBytes(-increase)
+	} else if increase > 0 {
+		if err := account.AcquireReceivingBytes(increase); err != nil {
+			b.discardData(connecterror.Encode(err))
+			return
+		}
+	}
+	b.chargedBytes += increase
+}
+
+func (b *requestBody) renewWindow() {
+	if count := b.windowUsedBytes - len(b.unread); count >= streamWindowBytes/4 && !b.isComplete && b.err == nil {
+		_ = b.call.connection.frameWriter.WriteWindowUpdate(b.call.streamID, uint32(count))
+		b.windowUsedBytes -= count
+	}
+}
+
+func (b *requestBody) discardData(err error) {
+	if b.err == nil {
+		b.unread, b.err = nil, err
+		b.updateCharge()
+		sendSignal(b.signals)
+	}
 }
 
 func (b *requestBody) Close() error { return nil }
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
-	if len(b.unread) == 0 && b.err == nil {
-		b.err = b.receiveMessage()
+	b.call.connection.mutex.Lock()
+	defer b.call.connection.unlockAndFlush()
+	for len(b.unread) == 0 && !b.isComplete && b.err == nil {
+		if b.signals == nil {
+			b.signals = make(chan struct{}, 1)
+		}
+		if err := b.call.awaitClient(b.signals, &b.deadline); err != nil {
+			b.discardData(err)
+		}
 	}
 	count := copy(buffer, b.unread)
 	b.unread = b.unread[count:]
+	b.updateCharge()
+	b.renewWindow()
 	if len(b.unread) == 0 {
 		b.unread = nil
+		if b.isComplete && b.err == nil {
+			return count, io.EOF
+		}
 	}
 	return count, b.err
-}
-
-func (b *requestBody) receiveMessage() (err error) {
-	if b.call.isReceived.Load() {
-		err = convertReceiveError(b.call.stream.RecvMsg(&b.unread))
-	} else {
-		b.unread, err = b.awaitMessage()
-	}
-	if err != nil {
-		return err
-	}
-	// The handler charges the message as it reads it.
-	b.call.releaseBufferedBytes(false)
-	if b.mayBeCompressed && bytes.HasPrefix(b.unread[prefixBytes:], gzipMagic) {
-		b.unread[0] = flagCompressed
-	}
-	return nil
-}
-
-// awaitMessage receives on another goroutine, because only the end of the call interrupts RecvMsg.
-func (b *requestBody) awaitMessage() ([]byte, error) {
-	connection := b.call.connection
-	connection.mutex.Lock()
-	refusals := b.call.getOrCreateRefusals()
-	connection.mutex.Unlock()
-	if b.deadline.IsZero() {
-		b.deadline = time.Now().Add(connection.server.config.IOTimeout)
-	}
-	timer := time.NewTimer(time.Until(b.deadline))
-	defer timer.Stop()
-	var envelope []byte
-	results := make(chan error, 1)
-	go func() { results <- b.call.stream.RecvMsg(&envelope) }()
-	select {
-	case err := <-results:
-		return envelope, convertReceiveError(err)
-	case err := <-refusals:
-		return nil, connecterror.Encode(err)
-	case <-timer.C:
-		return nil, os.ErrDeadlineExceeded
-	}
-}
-
-func convertReceiveError(err error) error {
-	if err == nil || errors.Is(err, io.EOF) {
-		return err
-	}
-	return connect.NewError(connect.Code(status.Code(err)), err)
 }

@@ -3,20 +3,19 @@ package grpcport
 import (
 	"bytes"
 	"cmp"
-	"compress/gzip"
-	"encoding/binary"
-	"io"
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
 )
 
 const (
@@ -26,19 +25,19 @@ const (
 	maxErrorTextBytes = 512
 )
 
-// httpStatusCodes is how gRPC clients interpret an HTTP error. Any other is codes.Unknown.
-var httpStatusCodes = map[int]codes.Code{
-	http.StatusBadRequest:         codes.Internal,
-	http.StatusUnauthorized:       codes.Unauthenticated,
-	http.StatusForbidden:          codes.PermissionDenied,
-	http.StatusNotFound:           codes.Unimplemented,
-	http.StatusTooManyRequests:    codes.Unavailable,
-	http.StatusBadGateway:         codes.Unavailable,
-	http.StatusServiceUnavailable: codes.Unavailable,
-	http.StatusGatewayTimeout:     codes.Unavailable,
+// httpStatusCodes is how gRPC clients interpret an HTTP error. Any other is connect.CodeUnknown.
+var httpStatusCodes = map[int]connect.Code{
+	http.StatusBadRequest:         connect.CodeInternal,
+	http.StatusUnauthorized:       connect.CodeUnauthenticated,
+	http.StatusForbidden:          connect.CodePermissionDenied,
+	http.StatusNotFound:           connect.CodeUnimplemented,
+	http.StatusTooManyRequests:    connect.CodeUnavailable,
+	http.StatusBadGateway:         connect.CodeUnavailable,
+	http.StatusServiceUnavailable: connect.CodeUnavailable,
+	http.StatusGatewayTimeout:     connect.CodeUnavailable,
 }
 
-// responseWriter converts a handler's gRPC response to grpc-go's headers, messages and status.
+// responseWriter encodes a handler's response as frames.
 type responseWriter struct {
 	call   *call
 	header http.Header
@@ -46,172 +45,174 @@ type responseWriter struct {
 	statusCode int
 	// hasOnlyTrailers marks a failure before any header, which is the only kind that a gRPC retry policy repeats.
 	hasOnlyTrailers bool
-	isHeaderSent    bool
 	errorText       []byte
-
-	prefix          [prefixBytes]byte
-	prefixByteCount int
-	// message is nil until prefix is complete. unwritten is the part of it that the handler has yet to write.
-	message   *responseBuffer
-	unwritten []byte
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
 
-// SetWriteDeadline serves http.ResponseController. It has no effect, because the connection times every response.
+// SetWriteDeadline serves http.ResponseController. It has no effect, because IOTimeout bounds every write.
 func (w *responseWriter) SetWriteDeadline(time.Time) error { return nil }
+
+// Flush implements http.Flusher. Every write leaves with the connection's next batch.
+func (w *responseWriter) Flush() { w.WriteHeader(http.StatusOK) }
 
 func (w *responseWriter) WriteHeader(statusCode int) {
 	if w.statusCode != 0 {
 		return
 	}
 	w.statusCode = statusCode
-	w.hasOnlyTrailers = statusCode != http.StatusOK || len(w.header[headerStatus]) > 0
-	if !w.hasOnlyTrailers {
-		_ = w.call.stream.SetHeader(convertHeader(w.header, "")) // It fails only after the end of the call.
+	w.hasOnlyTrailers = statusCode != http.StatusOK || len(w.header[headerStatus]) > 0 || !hasGRPCContentType(w.header)
+	if w.hasOnlyTrailers {
+		return
+	}
+	connection := w.call.connection
+	connection.mutex.Lock()
+	defer connection.unlockAndFlush()
+	if _, err := w.awaitCapacity(0, &writeTimeout{}); err == nil {
+		connection.encodeField(":status", "200")
+		w.encodeFields("")
+		connection.writeHeaderBlock(w.call.streamID, false)
 	}
 }
 
 func (w *responseWriter) Write(data []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
-	for remaining := data; len(remaining) > 0; {
-		if w.statusCode != http.StatusOK || !strings.HasPrefix(w.getHeader("Content-Type"), "application/grpc") {
-			w.errorText = append(w.errorText, data[:min(len(data), maxErrorTextBytes-len(w.errorText))]...)
-			break
-		}
-		count := copy(w.prefix[w.prefixByteCount:], remaining)
-		w.prefixByteCount += count
-		remaining = remaining[count:]
-		if w.prefixByteCount < prefixBytes {
-			break
-		}
-		if w.message == nil {
-			w.message = newResponseBuffer(w.call.connection, int(binary.BigEndian.Uint32(w.prefix[1:])))
-			w.unwritten = w.message.data
-		}
-		count = copy(w.unwritten, remaining)
-		w.unwritten, remaining = w.unwritten[count:], remaining[count:]
-		if len(w.unwritten) > 0 {
-			break
-		}
-		if err := w.sendMessage(); err != nil {
-			return 0, err
-		}
+	if w.hasOnlyTrailers {
+		w.errorText = append(w.errorText, data[:min(len(data), maxErrorTextBytes-len(w.errorText))]...)
+		return len(data), nil
 	}
+	connection := w.call.connection
+	connection.mutex.Lock()
+	defer connection.unlockAndFlush()
+	var timeout writeTimeout
+	for offset := 0; offset < len(data); {
+		count, err := w.awaitCapacity(min(len(data)-offset, maxFrameBytes), &timeout)
+		if err != nil {
+			return offset, err
+		}
+		_ = connection.frameWriter.WriteData(w.call.streamID, false, data[offset:offset+count])
+		connection.sendWindow -= int64(count)
+		w.call.sendWindowOffset -= int64(count)
+		offset += count
+	}
+	connection.completedWriteCount++
 	return len(data), nil
 }
 
-func (w *responseWriter) sendMessage() error {
-	if w.prefix[0]&flagCompressed != 0 {
-		if err := w.decompressMessage(); err != nil {
-			return err
+// writeTimeout is zero until a write first waits.
+type writeTimeout struct {
+	deadline            time.Time
+	completedWriteCount uint64
+}
+
+// awaitCapacity waits until the stream may send a frame, and returns how much of dataBytes the windows allow.
+// After an error the stream is closed. It requires connection.mutex.
+func (w *responseWriter) awaitCapacity(dataBytes int, timeout *writeTimeout) (int, error) {
+	c, connection := w.call, w.call.connection
+	for !c.isClosed {
+		var signals chan struct{}
+		switch {
+		case dataBytes > 0 && c.getSendWindow() <= 0:
+			if c.windowSignals == nil {
+				c.windowSignals = make(chan struct{}, 1)
+			}
+			signals = c.windowSignals
+		case dataBytes > 0 && connection.sendWindow <= 0, len(connection.output) > maxResponseOutputBytes:
+			signals = connection.watchCapacity()
+		default:
+			return int(min(int64(dataBytes), c.getSendWindow(), connection.sendWindow)), nil
+		}
+		if timeout.deadline.IsZero() {
+			timeout.completedWriteCount = connection.completedWriteCount
+		}
+		if err := c.awaitClient(signals, &timeout.deadline); err != nil && !c.isClosed {
+			connection.resetStream(c.streamID, http2.ErrCodeCancel)
+			if errors.Is(err, os.ErrDeadlineExceeded) && connection.completedWriteCount == timeout.completedWriteCount {
+				connection.closeSocket() // The client has accepted no other response either.
+			}
+			return 0, err
 		}
 	}
-	message := w.message
-	buffer := mem.NewBuffer(&message.data, message)
-	defer buffer.Free()
-	w.message, w.unwritten, w.prefixByteCount, w.isHeaderSent = nil, nil, 0, true
-	err := w.call.stream.SendMsg(buffer)
-	if w.call.Err() != nil {
-		// grpc-go never frees a message that it queued after the reset of its stream.
-		message.releaseCharge()
-	}
-	return err
+	return 0, context.Canceled
 }
 
-// decompressMessage undoes the compression with which a handler answers a compressed request, because grpc-go
-// cannot send a message that is already compressed.
-func (w *responseWriter) decompressMessage() error {
-	reader, err := gzip.NewReader(bytes.NewReader(w.message.data))
-	if err != nil {
-		return err
-	}
-	data, err := io.ReadAll(reader)
-	w.discardMessage()
-	w.message = newResponseBuffer(w.call.connection, len(data))
-	copy(w.message.data, data)
-	return err
-}
-
-func (w *responseWriter) discardMessage() {
-	if w.message != nil {
-		w.message.Put(nil)
-		w.message, w.unwritten = nil, nil
-	}
-}
-
-// Flush implements http.Flusher. A message needs no flush, so it only sends the headers.
-func (w *responseWriter) Flush() {
-	w.WriteHeader(http.StatusOK)
-	if !w.isHeaderSent && !w.hasOnlyTrailers {
-		w.isHeaderSent = true
-		_ = w.call.stream.SendHeader(nil) // The next Write reports a failure.
-	}
-}
-
-func (w *responseWriter) getHeader(canonicalName string) string {
-	if values := w.header[canonicalName]; len(values) > 0 {
-		return values[0]
-	}
-	return ""
-}
-
-// finishResponse sets the trailers, which include an error's details, and returns the status.
-func (w *responseWriter) finishResponse() error {
+// finishResponse sends the trailers, and closes the stream.
+func (w *responseWriter) finishResponse() {
 	w.Flush()
-	if w.hasOnlyTrailers {
-		w.call.stream.SetTrailer(convertHeader(w.header, ""))
+	w.completeTrailers()
+	c, connection := w.call, w.call.connection
+	connection.mutex.Lock()
+	defer connection.unlockAndFlush()
+	if _, err := w.awaitCapacity(0, &writeTimeout{}); err != nil {
+		return
 	}
+	if w.hasOnlyTrailers {
+		// Only a client that does not use gRPC gets an HTTP error.
+		if w.statusCode != http.StatusMethodNotAllowed && w.statusCode != http.StatusUnsupportedMediaType {
+			w.statusCode = http.StatusOK
+		}
+		if !hasGRPCContentType(w.header) {
+			w.header.Set("Content-Type", grpcContentType)
+		}
+		connection.encodeField(":status", strconv.Itoa(w.statusCode))
+		w.encodeFields("")
+	}
+	w.encodeFields(http.TrailerPrefix)
+	connection.writeHeaderBlock(c.streamID, true)
+	if c.body.isComplete {
+		c.closeStream()
+	} else {
+		connection.resetStream(c.streamID, http2.ErrCodeNo)
+	}
+}
+
+// completeTrailers gives the declared trailers http.TrailerPrefix, and converts an HTTP error to a gRPC status.
+func (w *responseWriter) completeTrailers() {
 	for _, names := range w.header["Trailer"] {
 		for name := range strings.SplitSeq(names, ",") {
 			name = http.CanonicalHeaderKey(strings.TrimSpace(name))
-			if values := w.header[name]; len(values) > 0 && w.isHeaderSent {
+			if values := w.header[name]; len(values) > 0 {
 				w.header[http.TrailerPrefix+name] = values
+				delete(w.header, name)
 			}
 		}
 	}
-	w.call.stream.SetTrailer(convertHeader(w.header, http.TrailerPrefix))
-	code, err := strconv.ParseUint(cmp.Or(w.getHeader(http.TrailerPrefix+headerStatus), w.getHeader(headerStatus)), 10, 32)
-	if err != nil {
-		return status.Errorf(cmp.Or(httpStatusCodes[w.statusCode], codes.Unknown), "HTTP status %d: %s", w.statusCode, bytes.TrimSpace(w.errorText))
+	if len(w.header[http.TrailerPrefix+headerStatus]) == 0 && (!w.hasOnlyTrailers || len(w.header[headerStatus]) == 0) {
+		code := cmp.Or(httpStatusCodes[w.statusCode], connect.CodeUnknown)
+		message := fmt.Sprintf("HTTP status %d: %s", w.statusCode, bytes.TrimSpace(w.errorText))
+		w.header[http.TrailerPrefix+headerStatus] = []string{strconv.Itoa(int(code))}
+		w.header[http.TrailerPrefix+headerMessage] = []string{url.PathEscape(message)}
 	}
-	if codes.Code(code) == codes.OK {
-		return nil
-	}
-	message := cmp.Or(w.getHeader(http.TrailerPrefix+headerMessage), w.getHeader(headerMessage))
-	if decoded, err := url.PathUnescape(message); err == nil {
-		message = decoded
-	}
-	return status.Error(codes.Code(code), message)
 }
 
-// convertHeader returns the fields whose names start with prefix, except those that grpc-go writes itself.
-func convertHeader(header http.Header, prefix string) (converted metadata.MD) {
-	for prefixedName, values := range header {
+// encodeFields encodes the valid fields whose names start with prefix. It requires connection.mutex.
+func (w *responseWriter) encodeFields(prefix string) {
+	for prefixedName, values := range w.header {
 		name, hasPrefix := strings.CutPrefix(prefixedName, prefix)
-		if !hasPrefix || strings.HasPrefix(name, http.TrailerPrefix) || isTransportHeader(name) {
+		if !hasPrefix {
 			continue
 		}
-		if converted == nil {
-			converted = metadata.MD{}
-		}
-		name = strings.ToLower(name)
+		name = getWireName(name)
 		for _, value := range values {
-			if strings.HasSuffix(name, binarySuffix) {
-				decoded, _ := connect.DecodeBinaryHeader(value) // A client could not decode the rest either.
-				value = string(decoded)
+			if name != "" && httpguts.ValidHeaderFieldValue(value) {
+				w.call.connection.encodeField(name, value)
 			}
-			converted[name] = append(converted[name], value)
 		}
 	}
-	return converted
 }
 
-func isTransportHeader(name string) bool {
-	switch name {
-	case headerStatus, headerMessage, "Content-Type", "Content-Length", "Connection", "Trailer", "Grpc-Encoding", "Grpc-Accept-Encoding":
-		return true
-	default:
-		return false
+// getWireName returns "" for a name that a response must not have.
+func getWireName(canonicalName string) string {
+	switch canonicalName {
+	case "Content-Type":
+		return "content-type"
+	case headerStatus:
+		return "grpc-status"
+	case "Content-Length", "Connection", "Keep-Alive", "Proxy-Connection", "Transfer-Encoding", "Upgrade", "Trailer":
+		return ""
 	}
+	if !httpguts.ValidHeaderFieldName(canonicalName) {
+		return ""
+	}
+	return strings.ToLower(canonicalName)
 }
