@@ -108,23 +108,34 @@ func decodeWindow[Message windowMessage](message Message) freight.BerthWindow {
 }
 
 func encodeWindows(windows []freight.BerthWindow) []*freightv1.BerthWindow {
-	return convertList(windows, func(window freight.BerthWindow) *freightv1.BerthWindow {
-		return &freightv1.BerthWindow{Site: window.Site, Berth: window.Berth, Window: window.Window}
+	return encodeList(windows, func(message *freightv1.BerthWindow, window *freight.BerthWindow, _ int) {
+		message.Site, message.Berth, message.Window = window.Site, window.Berth, window.Window
 	})
 }
 
 func encodeQuote(query *freight.Query, quote *freight.Quote) *freightv1.QuoteResponse {
-	response := &freightv1.QuoteResponse{Timestamp: int64(quote.Timestamp)}
-	for index, voyage := range query.Voyages {
-		response.Voyages = append(response.Voyages, &freightv1.VoyageQuote{Site: voyage.Site, Voyage: voyage.ID, Quantity: &quote.Voyages[index]})
+	return &freightv1.QuoteResponse{
+		Timestamp: int64(quote.Timestamp),
+		Voyages: encodeList(query.Voyages, func(message *freightv1.VoyageQuote, voyage *freight.Record, index int) {
+			message.Site, message.Voyage, message.Quantity = voyage.Site, voyage.ID, &quote.Voyages[index]
+		}),
+		Berths: encodeList(query.Berths, func(message *freightv1.BerthQuote, window *freight.BerthWindow, index int) {
+			message.Site, message.Berth, message.Window, message.BookingId = window.Site, window.Berth, window.Window, quote.Berths[index]
+		}),
+		Accounts: encodeList(query.Accounts, func(message *freightv1.AccountQuote, account *freight.Record, index int) {
+			message.Site, message.Account, message.Quantity = account.Site, account.ID, &quote.Accounts[index]
+		}),
 	}
-	for index, window := range query.Berths {
-		response.Berths = append(response.Berths, &freightv1.BerthQuote{Site: window.Site, Berth: window.Berth, Window: window.Window, BookingId: quote.Berths[index]})
+}
+
+// encodeList allocates the messages of all values together.
+func encodeList[Value, Message any](values []Value, setFields func(message *Message, value *Value, index int)) []*Message {
+	messages, pointers := make([]Message, len(values)), make([]*Message, len(values))
+	for index := range values {
+		pointers[index] = &messages[index]
+		setFields(pointers[index], &values[index], index)
 	}
-	for index, account := range query.Accounts {
-		response.Accounts = append(response.Accounts, &freightv1.AccountQuote{Site: account.Site, Account: account.ID, Quantity: &quote.Accounts[index]})
-	}
-	return response
+	return pointers
 }
 
 func convertList[From, To any](values []From, convert func(From) To) []To {

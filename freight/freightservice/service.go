@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/directgrpc"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/freightv1"
 	"github.com/galloway-freight/fencetx/strictjson"
@@ -51,28 +53,26 @@ func Mount(mux *http.ServeMux, client *fencetx.Client) {
 		_, _ = writer.Write(dashboardDescription) // A failure means that the browser has gone.
 	})
 	// Compressing a response of a few hundred bytes costs more CPU than the booking.
-	mux.Handle(freightv1.NewFreightServiceHandler(service{freight.NewClient(client)},
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithCompressMinBytes(math.MaxInt32),
-		strictjson.WithCodec(CheckRequiredFields), connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptRequest))))
+	mux.Handle(directgrpc.NewHandler[freightv1.FreightServiceHandler](freightv1.NewFreightServiceHandler, service{freight.NewClient(client)},
+		directgrpc.Options{MaxRequestBytes: MaxRequestBytes, MinCompressedBytes: math.MaxInt32,
+			JSONChecks: []strictjson.Check{CheckRequiredFields}, Interceptor: interceptRequest}))
 }
 
 // interceptRequest applies DefaultTimeout and gives each error its code and retry class.
-func interceptRequest(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
-			defer cancel()
-		}
-		if err := checkPayment(request.Any()); err != nil {
-			return nil, connecterror.Encode(err)
-		}
-		response, err := next(ctx, request)
-		if err != nil && isUndecided(request.Any(), err) {
-			return nil, connecterror.EncodeUndecided(ctx, err)
-		}
-		return response, connecterror.Encode(err)
+func interceptRequest(ctx context.Context, request proto.Message, invoke func(context.Context) error) error {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
+		defer cancel()
 	}
+	if err := checkPayment(request); err != nil {
+		return connecterror.Encode(err)
+	}
+	err := invoke(ctx)
+	if err != nil && isUndecided(request, err) {
+		return connecterror.EncodeUndecided(ctx, err)
+	}
+	return connecterror.Encode(err)
 }
 
 // isUndecided reports whether an earlier attempt of request may commit although this one has failed with err.

@@ -14,8 +14,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/server/batching"
 
-	"connectrpc.com/connect"
-
+	"github.com/galloway-freight/fencetx/directgrpc"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
@@ -27,7 +26,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
-	"github.com/galloway-freight/fencetx/strictjson"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -69,8 +67,8 @@ func New(submitter dispatch.Submitter[engine.Ticket], node *config.Node, policy 
 
 // Mount adds the service's routes to mux.
 func (s *Service) Mount(mux *http.ServeMux) {
-	mux.Handle(rpc.NewTransactionServiceHandler(s, connect.WithReadMaxBytes(exchange.MaxMessageBytes), connect.WithCompressMinBytes(minCompressedBytes),
-		strictjson.WithCodec()))
+	mux.Handle(directgrpc.NewHandler[rpc.TransactionServiceHandler](rpc.NewTransactionServiceHandler, s,
+		directgrpc.Options{MaxRequestBytes: exchange.MaxMessageBytes, MinCompressedBytes: minCompressedBytes}))
 	mux.HandleFunc("GET "+exchange.Path, s.serveStream)
 }
 
