@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -25,6 +26,11 @@ const (
 	// freeRetryCount retries of each request are exempt. They cover a failover.
 	freeRetryCount = 3
 )
+
+// A handler starts no retry in the last maxResponseMargin before its caller's deadline, or in the last
+// 1/responseMarginDivisor of the time that its first backoff found, if that is shorter. The caller then receives the
+// refusal. Its own timeout would be an unknown outcome.
+const maxResponseMargin, responseMarginDivisor = time.Second, 4
 
 // retryBudget counts the retries that wait after an outage or a refusal.
 type retryBudget struct{ waiterCount atomic.Int64 }
@@ -47,6 +53,7 @@ type retrier struct {
 
 	failureCount      int
 	firstConflictTime time.Time
+	responseMargin    time.Duration
 	// lastErr is the latest retryable error, and unknownErr the first with an unknown outcome.
 	lastErr, unknownErr error
 }
@@ -90,14 +97,22 @@ func (r *retrier) isConflictFinal(err error) bool {
 	return time.Since(r.firstConflictTime) >= r.conflictTimeout
 }
 
-// waitForBackoff reports whether the delay after err passed before ctx ended.
+// waitForBackoff reports whether the delay after err passed before ctx ended and before its response margin.
 func (r *retrier) waitForBackoff(ctx context.Context, err error) bool {
 	limit := min(minBackoff<<min(r.failureCount-1, 16), maxBackoff)
 	if r.budget != nil && r.failureCount > freeRetryCount && !errors.Is(err, ErrConflict) {
 		limit = max(limit, r.budget.addWaiter())
 		defer r.budget.removeWaiter()
 	}
-	timer := time.NewTimer(txerror.Convert(err).RetryAfter + rand.N(limit))
+	delay := txerror.Convert(err).RetryAfter + rand.N(limit)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Value(hosting.RemoteCallerKey{}) != nil {
+		remainingTime := time.Until(deadline)
+		r.responseMargin = max(r.responseMargin, min(remainingTime/responseMarginDivisor, maxResponseMargin))
+		if r.unknownErr == nil && delay > remainingTime-r.responseMargin {
+			return false
+		}
+	}
+	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	select {
 	case <-timer.C:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -204,6 +205,21 @@ func TestRetriesInAnOutageStayWithinTheBudget(t *testing.T) {
 		budget := int64(duration / budgetInterval)
 		if count := d.requestCount.Load() - (1+freeRetryCount)*requestCount; count < budget/2 || count > budget*5/4 {
 			t.Errorf("%d retries in %s, expected about %d", count, duration, budget)
+		}
+	})
+}
+
+func TestHandlerReturnsRefusalBeforeItsCallerTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for timeout, maxDuration := range map[time.Duration]time.Duration{5 * time.Second: 4 * time.Second, time.Second: 750 * time.Millisecond} {
+			client, dispatcher := newScriptedClient(CodeOverloaded)
+			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), hosting.RemoteCallerKey{}, true), timeout)
+			startTime := time.Now()
+			_, err := emptyProcedure.Run(ctx, client, struct{}{})
+			cancel()
+			if duration := time.Since(startTime); getCode(err) != CodeOverloaded || duration > maxDuration || len(dispatcher.requests) < 5 {
+				t.Errorf("%d attempts took %s of the timeout %s, and returned %v", len(dispatcher.requests), duration, timeout, err)
+			}
 		}
 	})
 }

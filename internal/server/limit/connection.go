@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/socket"
 )
 
@@ -73,7 +74,7 @@ func WithConnection(ctx context.Context, connection net.Conn) context.Context {
 	if session, isTLS := connection.(*tls.Conn); isTLS {
 		connection = session.NetConn()
 	}
-	return context.WithValue(ctx, connectionKey{}, connection)
+	return context.WithValue(context.WithValue(ctx, hosting.RemoteCallerKey{}, true), connectionKey{}, connection)
 }
 
 // GetConnection returns the connection of the request that ctx derives from, or nil.
