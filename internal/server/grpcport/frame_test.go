@@ -249,3 +249,11 @@ func FuzzConnection(f *testing.F) {
 		client.readUntil(io.EOF.Error())
 	})
 }
+
+func TestUnknownCompressionGetsNoEmptyEncoding(t *testing.T) {
+	client := startPort(t, time.Hour).dialFrames(t)
+	client.sendFrames(func(s *frameScript) { s.callEcho(1, "grpc-encoding", "deflate") })
+	if received := client.readUntil("1 grpc-status 12"); strings.Contains(received, "grpc-encoding") {
+		t.Errorf("the refusal has a grpc-encoding: %q", received)
+	}
+}

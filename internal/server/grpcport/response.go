@@ -189,7 +189,8 @@ func (w *responseWriter) completeTrailers() {
 func (w *responseWriter) encodeFields(prefix string) {
 	for prefixedName, values := range w.header {
 		name, hasPrefix := strings.CutPrefix(prefixedName, prefix)
-		if !hasPrefix {
+		// Connect refuses an unknown compression with an empty Grpc-Encoding, which gRPC's C core cannot parse.
+		if !hasPrefix || name == "Grpc-Encoding" && getFirstValue(w.header, name) == "" {
 			continue
 		}
 		name = getWireName(name)
