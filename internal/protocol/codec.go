@@ -35,7 +35,7 @@ func getNode(r *wire.Reader) ident.NodeID { return ident.NodeID(r.GetUint32()) }
 func PutPath(w *wire.Writer, path ident.Path) { w.PutString(string(path)) }
 
 // GetPath decodes the result of PutPath.
-func GetPath(r *wire.Reader) ident.Path { return ident.Path(r.GetString()) }
+func GetPath(r *wire.Reader) ident.Path { return ident.CopyPath(r.GetBytes()) }
 
 // PutKey encodes key.
 func PutKey(w *wire.Writer, key Key) {

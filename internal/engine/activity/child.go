@@ -2,6 +2,7 @@ package activity
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -115,6 +116,10 @@ func (a *Activity) checkChildLimits() *txerror.Error {
 
 func (a *Activity) appendChild(c *Child) {
 	c.parent, c.index = a, uint32(len(a.children))
+	if len(a.children) == 2 {
+		// A third child probably belongs to a fan-out.
+		a.children = slices.Grow(a.children, pooledFanOut/2)
+	}
 	a.children = append(a.children, c)
 	if a.runningCount >= narrowFanOut {
 		a.tree.runtime.wideChildCount++

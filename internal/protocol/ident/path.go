@@ -11,11 +11,34 @@ import (
 // The root's path is empty.
 type Path string
 
+// sharedParentCount is the number of the root's children that have the paths of their own first children in sharedPaths.
+const sharedParentCount = 4
+
+var sharedPaths = func() Path {
+	var paths []byte
+	for position := range sharedParentCount * 0x80 {
+		paths = append(paths, byte(position/0x80), byte(position%0x80))
+	}
+	return Path(paths)
+}()
+
+// CopyPath is Path(encoded). It needs no allocation for the calls of a run with an idempotency key.
+func CopyPath(encoded []byte) Path {
+	if len(encoded) != 2 || encoded[0] >= sharedParentCount || encoded[1] >= 0x80 {
+		return Path(encoded)
+	}
+	offset := 2 * (int(encoded[0])*0x80 + int(encoded[1]))
+	return sharedPaths[offset : offset+2]
+}
+
 // AppendChild returns the path of the child of p that has the given index.
 func (p Path) AppendChild(index uint32) Path {
 	if p == "" && index < 0x80 {
 		// The runtime has every one-byte string, so the root's first children need no allocation.
 		return Path([]byte{byte(index)})
+	}
+	if len(p) == 1 && index < 0x80 {
+		return CopyPath([]byte{p[0], byte(index)})
 	}
 	var buffer [binary.MaxVarintLen32]byte
 	return p + Path(buffer[:binary.PutUvarint(buffer[:], uint64(index))])
