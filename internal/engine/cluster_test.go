@@ -33,6 +33,8 @@ type lockstepCluster struct {
 
 func (c *lockstepCluster) Spawn(task activity.Task) { c.tasks = append(c.tasks, task) }
 
+func (c *lockstepCluster) SpawnNext(task activity.Task) { c.Spawn(task) }
+
 func (*lockstepCluster) HasRunnableTasks() bool { return false }
 
 func startLockstepCluster(t *testing.T, settings protocol.Settings) *lockstepCluster {

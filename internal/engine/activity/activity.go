@@ -51,6 +51,8 @@ type Activity struct {
 	isBodyRunning bool
 	// hasTask reports that the body counts in taskCount until it ends.
 	hasTask bool
+	// isKeyedRun marks the root of a run with an idempotency key.
+	isKeyedRun bool
 	// isSelecting marks a selector without a successful alternative, and isHedged any selector and its local descendants.
 	isSelecting, isHedged bool
 	indexLink             container.Link[*Activity]
@@ -128,7 +130,12 @@ func (a *Activity) spawnBody(procedure Procedure, arguments []byte) {
 	}
 	a.procedure, a.payload, a.hasTask = procedure, arguments, true
 	a.tree.runtime.taskCount++
-	a.tree.runtime.scheduler.Spawn((*bodyTask)(a))
+	if a.self != nil && a.self.parent.isKeyedRun {
+		// Its calls then get credit together with the insert of the key, and not as a later round.
+		a.tree.runtime.scheduler.SpawnNext((*bodyTask)(a))
+	} else {
+		a.tree.runtime.scheduler.Spawn((*bodyTask)(a))
+	}
 }
 
 // runBody runs the procedure on the calling goroutine. A panic or a Goexit fails only the activity.

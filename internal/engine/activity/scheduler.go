@@ -8,6 +8,8 @@ type Scheduler interface {
 	// Spawn runs task later, concurrently with other tasks. It is called under an executor's mutex.
 	// A task may block indefinitely, and that must not delay other tasks.
 	Spawn(task Task)
+	// SpawnNext is Spawn for a task that should precede the queued ones.
+	SpawnNext(task Task)
 	// NewParker returns a Parker for the calling task.
 	NewParker() Parker
 	// HasRunnableTasks reports that a task waits for the executor's processor.

@@ -107,6 +107,22 @@ func (s *Scheduler) Spawn(task activity.Task) {
 	s.mutex.Unlock()
 }
 
+// SpawnNext implements activity.Scheduler. The caller is usually a task, whose own position in the queue is then free.
+func (s *Scheduler) SpawnNext(task activity.Task) {
+	s.mutex.Lock()
+	if s.head == 0 {
+		s.mutex.Unlock()
+		s.Spawn(task)
+		return
+	}
+	s.head--
+	s.queue[s.head] = task
+	if s.isParallel {
+		s.ensureSpare()
+	}
+	s.mutex.Unlock()
+}
+
 // ensureSpare wakes a worker for the queued tasks or the due step, unless one is on its way. The caller holds the mutex.
 func (s *Scheduler) ensureSpare() {
 	if s.hasSpare || s.head == len(s.queue) && !s.isStepDue() {

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -168,6 +169,15 @@ func (s scheduler) Spawn(body activity.Task) {
 		return
 	}
 	s.node.cluster.spawnTask(s.process, body.Run)
+}
+
+// SpawnNext implements activity.Scheduler.
+func (s scheduler) SpawnNext(body activity.Task) {
+	if s.node.processor.TaskCost > 0 {
+		s.queuedTasks[s.index] = slices.Insert(s.queuedTasks[s.index], 0, body)
+	} else {
+		s.Spawn(body)
+	}
 }
 
 // NewParker implements activity.Scheduler.
