@@ -17,6 +17,8 @@ listing by them could cost `mix` about 1.5%, which is 7 µs a booking over three
 Only the last was built. Its implied locks would accumulate under refused writes, so each inspection drops those without a waiter. A range lock never waits: the read stops at a
 record with a writer and takes an ordinary lock there, which also keeps a stream of readers from starving a waiting writer.
 
+The simulator found one livelock. A commit in steps removed an implied lock, and the waiter created it again before the next step. A transaction now implies no lock once its commit has begun.
+
 ## Affinities
 
 A tag inside the name, as in Redis Cluster, would move any existing record whose name has the tag's syntax, because names are arbitrary bytes. A field of `Key` with two new key spaces

@@ -39,6 +39,7 @@ func (t *Transaction) GetLastRecord() *Record { return t.holders[len(t.holders)-
 // CommitLastRecord is Commit and Release for one record. The caller logs the write and the changes of t atomically.
 func (table *Table) CommitLastRecord(t *Transaction, decision Decision, onWrite WriteHandler) {
 	h := t.holders[len(t.holders)-1]
+	t.isInstalling = true
 	h.installWrites(decision, onWrite)
 	table.Budget.Spend(1 + (2*len(h.record.Key.Name)+len(h.record.Value.Bytes))/BytesPerUnit)
 	table.logRemoval(t, h.record.Key)

@@ -66,3 +66,18 @@ func TestRangeLockOfTransactionInDoubtBlocksNothing(t *testing.T) {
 	f.table.SetInDoubt(reader, true)
 	f.requireResult(writer, succeeded)
 }
+
+// The waiter would otherwise give the transaction a new implied lock after each step, which the next step removes.
+func TestCommitInStepsEndsBesideWaiterInItsRange(t *testing.T) {
+	f, reader := newFixture(t, 10), newTransaction(1)
+	f.lockRange(reader, newRangeRecord("c", "d"))
+	writer := f.requireWaiting(f.submitOperation(newTransaction(2), "", newPut(1)))
+	for range reader.GetRecordCount() {
+		f.table.CommitLastRecord(reader, Decision{}, nil)
+		f.table.Advance()
+	}
+	if reader.HasLocks() {
+		t.Errorf("the transaction has %d locks after a step for each", reader.GetRecordCount())
+	}
+	f.requireResult(writer, succeeded)
+}

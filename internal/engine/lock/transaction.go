@@ -34,6 +34,8 @@ type Transaction struct {
 	// hasUndoneWrites reports that an undone blind write has left no lock.
 	hasUndoneWrites bool
 	isReleased      bool
+	// isInstalling reports a call of CommitLastRecord. The commit timestamp is then in the past, so its reads need no lock.
+	isInstalling bool
 	// inlineHolder is in use if its transaction is set. Most transactions need no other at a shard.
 	inlineHolder holder
 
