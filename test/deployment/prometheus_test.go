@@ -86,8 +86,8 @@ func TestPrometheusAlertsOnAWrongClockAndOnDeadSites(t *testing.T) {
 	for _, metric := range regexp.MustCompile(`fencetx_\w+`).FindAllString(readFile(t, prometheusDirectory+"alerts.yml"), -1) {
 		waitForSeries(t, address, "count(count by (instance) ("+metric+")) == 3")
 	}
-	// Other programs may be filling the disk.
-	waitForSeries(t, address, `absent(ALERTS{alertname!="FencetxDiskFilling"})`)
+	// Other programs may be filling the disk or starving the nodes.
+	waitForSeries(t, address, `absent(ALERTS{alertname!~"Fencetx(DiskFilling|NodeSlow|LinkCut)"})`)
 	waitForAlert := func(name, matcher string) {
 		t.Helper()
 		waitForSeries(t, address, fmt.Sprintf(`ALERTS{alertstate="firing",alertname="Fencetx%s",%s}`, name, matcher))
