@@ -28,4 +28,4 @@ The 51st `Add` fails only once all 50 siblings are accepted, and the shard asked
 Without delay the test passed. A wait of 150 ms now asks about all of them. Doing that at once would accept siblings that a short wait does not need.
 
 With 1,000 children, every call carries the facts of all the others, and a profile showed a shard spending half its time on them. A call needs only the failures and the settled children
-of its own ancestors. That filter was not built.
+of its own ancestors. That filter [came later](first-success.md#facts-of-parallel-children).

@@ -106,7 +106,7 @@ func TestReplyOfCancelledCallIsData(t *testing.T) {
 	child.returnFromBody(nil)
 	s.cutLink(nodeA, nodeX)
 	child.child.Cancel()
-	s.runFor(deadline / 2)
+	// The reply arrives before the call is revoked.
 	releaseLinks()
 	first.err = child.receiveReply()
 	s.commitWriter(x, y)

@@ -123,6 +123,9 @@ func checkTransportRetries(t *testing.T, f *grpcFixture) {
 	var child rpc.BeginChildResponse
 	f.expectCode(codes.OK, "BeginChild", &rpc.BeginChildRequest{Handle: handle}, &child)
 	expectAfterLoss(codes.Aborted, "Call", &rpc.CallRequest{Handle: child.Handle, Procedure: "increment", Arguments: []byte("0")})
+	f.expectCode(codes.OK, "BeginChild", &rpc.BeginChildRequest{Handle: handle}, &child)
+	alternatives := []*rpc.Alternative{{Procedure: "increment", Arguments: []byte("0")}}
+	expectAfterLoss(codes.Aborted, "CallFirst", &rpc.CallFirstRequest{Handle: child.Handle, Alternatives: alternatives})
 	f.expectCode(codes.OK, "Commit", &rpc.CommitRequest{Handle: handle}, ignored)
 
 	f.expectCode(codes.OK, "Run", newRun("increment", fencetx.MaxPayloadBytes), ignored)
