@@ -15,7 +15,8 @@ var (
 	ErrTargetNotEmpty error = backup.ErrTargetNotEmpty
 )
 
-// BackupSummary has the ID, Timestamp, CreatedAt, RecordCount and ByteCount of a backup.
+// BackupSummary has the ID, Timestamp, CreatedAt, RecordCount and ByteCount of a backup, and the BaseID and
+// RemovalCount of an incremental one.
 type BackupSummary = backup.Summary
 
 // ProgressFunc receives the number of records that a phase of a backup or restore has passed, one call
@@ -36,17 +37,33 @@ func (c *Client) getBackupCluster(onProgress ProgressFunc) backup.Cluster {
 // operator rights. After an error, such as ErrSnapshotLost, the output is incomplete and Restore refuses
 // it. onProgress may be nil.
 func (c *Client) WriteBackup(ctx context.Context, output io.Writer, onProgress ProgressFunc) (BackupSummary, error) {
-	return c.getBackupCluster(onProgress).Write(ctx, output)
+	return c.WriteIncrementalBackup(ctx, output, nil, onProgress)
+}
+
+// WriteIncrementalBackup is WriteBackup, but writes only the differences from the last backup of chain. A chain is a
+// full backup and incremental ones, each based on the one before. It still reads every record of the cluster and of chain.
+func (c *Client) WriteIncrementalBackup(ctx context.Context, output io.Writer, chain []io.Reader, onProgress ProgressFunc) (BackupSummary, error) {
+	return c.getBackupCluster(onProgress).Write(ctx, output, chain)
 }
 
 // CheckBackup reads a whole backup, and fails with ErrBackupDamaged unless it is complete and intact.
 func CheckBackup(ctx context.Context, input io.Reader, onProgress ProgressFunc) (BackupSummary, error) {
-	return backup.Check(ctx, input, onProgress.reportProgress)
+	return CheckBackupChain(ctx, []io.Reader{input}, onProgress)
+}
+
+// CheckBackupChain is CheckBackup for a chain. The summary counts the records at its end, and the bytes of all its backups.
+func CheckBackupChain(ctx context.Context, chain []io.Reader, onProgress ProgressFunc) (BackupSummary, error) {
+	return backup.Check(ctx, chain, onProgress.reportProgress)
 }
 
 // Restore writes a backup into an empty cluster that has its sites, with any number of shards. It needs
 // operator rights. It checks the input and the cluster before it changes anything, and reads the records
 // back afterwards. Repeat it after an interruption. The cluster refuses applications until it succeeds.
 func (c *Client) Restore(ctx context.Context, input io.ReadSeeker, onProgress ProgressFunc) (BackupSummary, error) {
-	return c.getBackupCluster(onProgress).Restore(ctx, input)
+	return c.RestoreChain(ctx, []io.ReadSeeker{input}, onProgress)
+}
+
+// RestoreChain is Restore for the state at the last backup of chain. A prefix of a chain restores an earlier state.
+func (c *Client) RestoreChain(ctx context.Context, chain []io.ReadSeeker, onProgress ProgressFunc) (BackupSummary, error) {
+	return c.getBackupCluster(onProgress).Restore(ctx, chain)
 }

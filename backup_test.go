@@ -42,7 +42,7 @@ type rereadNotifier struct {
 }
 
 func (r *rereadNotifier) Seek(offset int64, whence int) (int64, error) {
-	r.isRereading = true
+	r.isRereading = whence == io.SeekStart
 	return r.Reader.Seek(offset, whence)
 }
 

@@ -183,6 +183,12 @@ func (b *Batch) GetValue(index int) ([]byte, error) {
 	return bytes.Clone(value.Bytes), err
 }
 
+// AppendValue is GetValue into buffer.
+func (b *Batch) AppendValue(buffer []byte, index int) ([]byte, error) {
+	value, err := b.decodeValue(index, protocol.ValueBytes)
+	return append(buffer, value.Bytes...), err
+}
+
 // GetCounter returns the result of the QueueGet at index, as Tx.GetCounter would.
 func (b *Batch) GetCounter(index int) (int64, error) {
 	value, err := b.decodeValue(index, protocol.ValueCounter)

@@ -44,19 +44,22 @@ func (c *Client) Locate(key Key) (ShardID, error) {
 	return ShardID(shard), err
 }
 
-// DeleteIdempotencyKey removes the record of key, if there is one. A later Procedure.Run with the key
-// takes effect again, so delete a key only when no attempt with it can still arrive.
+// DeleteIdempotencyKey replaces the record of key, if there is one, with a tombstone. A later Procedure.Run with the
+// key fails with ErrIDExpired.
 func (c *Client) DeleteIdempotencyKey(ctx context.Context, key string) error {
 	request := protocol.Request{Kind: protocol.RequestRun, Procedure: idempotency.DeleteProcedure, Arguments: []byte(key)}
 	_, err := c.runRequest(ctx, request, &runSettings{isIdempotent: true})
 	return err
 }
 
-// PruneIdempotencyKeys is DeleteIdempotencyKey for every key that committed before cutoff, by the wall clock
-// of its coordinator. It needs operator rights, and refuses a cutoff in the future. After another error, which may
-// match ErrSnapshotLost, call it again. deletedCount omits the keys of a transaction whose response was lost.
-func (c *Client) PruneIdempotencyKeys(ctx context.Context, cutoff time.Time) (deletedCount int64, err error) {
-	return idempotency.Prune(ctx, c.runOperatorProcedure, c.getLayout().GetShards(""), cutoff)
+// PruneIdempotencyKeys is FreeFinished for IdempotencyKeyRule. It frees the keys that are a UUIDv7 from before cutoff,
+// and the others that committed before it. A later Procedure.Run with such a key fails with ErrIDExpired.
+func (c *Client) PruneIdempotencyKeys(ctx context.Context, cutoff time.Time) (freedCount int64, err error) {
+	if cutoff.IsZero() {
+		return 0, nil
+	}
+	summary, err := c.FreeFinished(ctx, RetentionRequest{Rule: IdempotencyKeyRule, Before: cutoff})
+	return summary.DeletedCount + summary.TombstoneCount, err
 }
 
 // Close ends the Client's connections and renewals. Running requests fail, and open transactions

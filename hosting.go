@@ -23,10 +23,18 @@ func init() {
 
 func copyRegistry(registry *Registry) (map[string]hosting.Procedure[Tx], hosting.Policy) {
 	if registry == nil {
-		return nil, hosting.Policy{}
+		registry = NewRegistry()
 	}
 	policy := registry.policy
 	policy.IsPublic, policy.Topics = maps.Clone(policy.IsPublic), maps.Clone(policy.Topics)
 	policy.Indexes = slices.Clone(policy.Indexes)
-	return maps.Clone(registry.handlers), policy
+	var all Registry
+	for name, rule := range registry.retentionRules.registerProcedures(&all) {
+		if !rule.IsArchived && !rule.AtSites {
+			policy.ExpirableRules = append(policy.ExpirableRules, name)
+		}
+	}
+	slices.Sort(policy.ExpirableRules)
+	maps.Copy(all.handlers, registry.handlers)
+	return all.handlers, policy
 }

@@ -59,6 +59,7 @@ func newApplication() fencetx.Application {
 	})
 	echoProcedure.RegisterPublic(registry, func(_ context.Context, _ *fencetx.Tx, input []byte) ([]byte, error) { return input, nil })
 	wordIndex.Register(registry, "text/", extractWords)
+	registry.RegisterRetention(orderRule)
 	return fencetx.Application{Registry: registry}
 }
 

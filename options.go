@@ -105,8 +105,8 @@ func WithMaxStaleness(maxStaleness time.Duration) RunOption {
 
 // WithIdempotencyKey makes Procedure.Run take effect at most once for key, from any client. The
 // procedure's output or error is recorded: a repeat returns it, and another procedure or input fails with
-// ErrIdempotencyKeyReused. A conflict, a timeout or a panic is not recorded. The record stays until
-// Client.DeleteIdempotencyKey or Client.PruneIdempotencyKeys. The option implies WithIdempotent.
+// ErrIdempotencyKeyReused. A conflict, a timeout or a panic is not recorded. Once the record has been
+// freed, a repeat fails with ErrIDExpired. Prefer a key from NewID. The option implies WithIdempotent.
 func WithIdempotencyKey(key string) RunOption {
 	return func(s runSettings) runSettings {
 		s.isIdempotent, s.hasIdempotencyKey, s.idempotencyKey = true, true, key

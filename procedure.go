@@ -46,6 +46,11 @@ func NewProcedure[In, Out any](name string) *Procedure[In, Out] {
 	if strings.HasPrefix(name, reservedPrefix) {
 		panic(fmt.Sprintf("fencetx: procedure name %q has the reserved prefix %q", name, reservedPrefix))
 	}
+	return newProcedure[In, Out](name)
+}
+
+// newProcedure also declares a built-in procedure.
+func newProcedure[In, Out any](name string) *Procedure[In, Out] {
 	return &Procedure[In, Out]{name: name, input: newCodec[In](), output: newOutputCodec[Out](),
 		runFrames: &sync.Pool{New: func() any { return new(runFrame[In]) }}}
 }

@@ -26,8 +26,9 @@ type Application struct {
 // The restrictions apply to Clients from Dial and to the transaction service. Procedures and the node's
 // own Client reach everything.
 type Registry struct {
-	handlers map[string]hosting.Procedure[Tx]
-	policy   hosting.Policy
+	handlers       map[string]hosting.Procedure[Tx]
+	policy         hosting.Policy
+	retentionRules retentionRules
 }
 
 // NewRegistry returns an empty Registry.

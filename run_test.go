@@ -170,7 +170,8 @@ func testIdempotencyKey(ctx context.Context, t *testing.T, cluster *fencetxtest.
 	checkError(t, err, fencetx.ErrIdempotencyKeyReused)
 	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 1, {Name: "a"}: absent})
 	requireNoError(t, client.DeleteIdempotencyKey(ctx, "a"))
-	checkIncrement(client, 2)
+	_, err = incrementProcedure.Run(ctx, client, increment{key, 1}, fencetx.WithIdempotencyKey("a"))
+	checkError(t, err, fencetx.ErrIDExpired)
 }
 
 func TestPruneDeletesOnlyKeysBeforeCutoff(t *testing.T) {
@@ -196,9 +197,9 @@ func TestPruneDeletesOnlyKeysBeforeCutoff(t *testing.T) {
 			t.Errorf("deleted %d keys, with error %v; expected %d", deletedCount, err, expected)
 		}
 	}
-	requireNoError(t, runWithKey("old-7", "7"))
+	checkError(t, runWithKey("old-7", "7"), fencetx.ErrIDExpired)
 	requireNoError(t, runWithKey("new", "new"))
-	checkCounters(ctx, t, client, map[fencetx.Key]int64{{Name: "7"}: 2, {Name: "8"}: 1, {Name: "new"}: 1})
+	checkCounters(ctx, t, client, map[fencetx.Key]int64{{Name: "7"}: 1, {Name: "8"}: 1, {Name: "new"}: 1})
 }
 
 func testConcurrentRepeats(ctx context.Context, t *testing.T, cluster *fencetxtest.Cluster) {

@@ -73,6 +73,10 @@ func amendAtShard(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 	if !stored.Status.IsActive() {
 		return bookingState{}, newError(ErrRejected, bookingEndedFormat, booking.ID, stored.Status)
 	}
+	if stored.IsArchived {
+		return bookingState{}, newBookingArchivedError(booking.ID)
+	}
+	previous := stored.Booking
 	rounds := [][]operation{
 		appendReleases(planCounterChanges(&stored.Booking, booking), &stored.Booking),
 		appendBerthOperations(nil, &keyBuilder{}, booking),
@@ -82,7 +86,8 @@ func amendAtShard(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 	stored.Revision++
 	choices := make([]byte, len(booking.Berths))
 	var rejection error
-	for _, operations := range rounds {
+	var released, closed []BerthWindow
+	for round, operations := range rounds {
 		outcomes, err := executeWithID(ctx, tx, operations, &idInsert{booking: *booking}, nil)
 		err = interpretOutcomes(booking, operations, outcomes, err, choices)
 		// As in a booking, an unknown berth overrides a shortage.
@@ -90,11 +95,20 @@ func amendAtShard(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 			return bookingState{}, err
 		}
 		rejection = cmp.Or(rejection, err)
+		if round == 0 {
+			released = listReleasedWindows(&previous, operations, outcomes)
+		}
+		closed = listClosedChoices(booking, operations, outcomes)
 	}
 	if rejection != nil {
 		return bookingState{}, rejection
 	}
 	err = claimOverlapping(ctx, tx, booking, choices)
+	if err == nil {
+		// The booking may keep a closed window that it holds.
+		closed = slices.DeleteFunc(closed, func(window BerthWindow) bool { return slices.Contains(released, window) })
+		err = checkOpenWindows(booking, choices, closed)
+	}
 	if err == nil {
 		err = putBookingWithChoices(ctx, tx, &stored, string(choices))
 	}

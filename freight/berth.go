@@ -162,28 +162,39 @@ func newReleaseOperation(booking *Booking, requestIndex int) operation {
 }
 
 // releaseWindow touches no choice but the one that was taken, because a hold may have locked the others.
-func releaseWindow(ctx context.Context, tx *fencetx.Tx, op *operation) error {
+func releaseWindow(ctx context.Context, tx *fencetx.Tx, op *operation) (choiceIndex byte, _ error) {
 	claim, err := decodeBerthClaim(op.data)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if len(claim.choices) == 1 {
-		return tx.Delete(ctx, op.key)
+		return 0, tx.Delete(ctx, op.key)
 	}
 	fallbackKey := getFallbackKey(claim.bookingID, claim.requestIndex, claim.choices)
 	fallback, err := tx.Get(ctx, fallbackKey, fencetx.ForUpdate())
 	if errors.Is(err, fencetx.ErrNotFound) {
-		return tx.Delete(ctx, op.key)
+		return 0, tx.Delete(ctx, op.key)
 	} else if err != nil {
-		return err
+		return 0, err
 	}
 	if len(fallback) != 1 || int(fallback[0]) >= len(claim.choices) {
-		return newFallbackError(fallbackKey, fallback)
+		return 0, newFallbackError(fallbackKey, fallback)
 	}
 	if err := tx.Delete(ctx, fallbackKey); err != nil {
-		return err
+		return 0, err
 	}
-	return tx.Delete(ctx, GetWindowKey(claim.choices[fallback[0]]))
+	return fallback[0], tx.Delete(ctx, GetWindowKey(claim.choices[fallback[0]]))
+}
+
+// listReleasedWindows returns the windows that the operations of appendReleases have freed.
+func listReleasedWindows(booking *Booking, operations []operation, outcomes []outcome) []BerthWindow {
+	choices := make([]byte, len(booking.Berths))
+	for _, result := range outcomes {
+		if op := &operations[result.index]; op.kind == operationRelease {
+			choices[op.entryIndex] = byte(result.number)
+		}
+	}
+	return selectWindows(booking.Berths, string(choices))
 }
 
 // appendFallbackReads appends a read of the fallback record of each berth request that can have one.

@@ -55,6 +55,9 @@ func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest) (book
 	if err == nil {
 		err = claimOverlapping(ctx, tx, booking, choices)
 	}
+	if err == nil {
+		err = checkOpenWindows(booking, choices, listClosedChoices(booking, plan.operations, outcomes))
+	}
 	if errors.Is(err, ErrRejected) {
 		err = plan.id.RecordError(encodeRejection(booking, err.Error()), err)
 	}
@@ -101,7 +104,7 @@ func appendBerthOperations(operations []operation, keys *keyBuilder, booking *Bo
 	for requestIndex, berth := range booking.Berths {
 		// Every choice is checked, so that an unknown berth is an error whether or not the fallback reaches it.
 		for choiceIndex, choice := range berth.Choices {
-			operations = append(operations, operation{kind: operationCheck, entryIndex: int32(requestIndex),
+			operations = append(operations, operation{kind: operationCheckBerth, entryIndex: int32(requestIndex),
 				choiceIndex: uint8(choiceIndex), key: keys.buildKey(choice.Site, berthPrefix, choice.Berth)})
 		}
 		if !overlapsEarlierRequest(booking.Berths, requestIndex) {
@@ -127,9 +130,12 @@ func appendCounterOperations(operations []operation, keys *keyBuilder, booking *
 }
 
 // interpretOutcomes stores the index of each window taken in choices. Its error does not depend on the order
-// of the replies: an unknown record overrides callErr, the error of a failed call, which overrides a rejection,
-// which overrides the conflict of a counter.
+// of the replies: an expired ID overrides an unknown record, which overrides callErr, the error of a failed call, which
+// overrides a rejection, which overrides the conflict of a counter.
 func interpretOutcomes(booking *Booking, operations []operation, outcomes []outcome, callErr error, choices []byte) error {
+	if callErr != nil && errors.Is(callErr, fencetx.ErrIDExpired) {
+		return callErr
+	}
 	var rejection, conflict, withdrawal error
 	for _, result := range outcomes {
 		op := &operations[result.index]
@@ -141,8 +147,9 @@ func interpretOutcomes(booking *Booking, operations []operation, outcomes []outc
 				Message: fmt.Sprintf("site %q: %s", op.key.Site, result.data)}
 		case result.status == outcomeWithdrawn:
 			withdrawal = fencetx.ErrWithdrawn
-		case result.status == outcomeDone:
+		case result.status == outcomeDone && op.kind == operationClaim:
 			choices[op.entryIndex] = byte(result.number)
+		case result.status == outcomeDone:
 		case op.number > 0:
 			return newOverflowError(op.key, op.number)
 		case rejection != nil:
@@ -182,7 +189,7 @@ func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (b
 		return bookingState{}, nil
 	}
 	stored, err := matchBookingRecord(booking, values[0].data)
-	if err != nil || !stored.Status.IsActive() {
+	if err != nil || !stored.hasWindows() {
 		return newBookingState(&stored, ""), err
 	}
 	if stored.Revision > 0 {

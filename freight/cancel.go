@@ -25,6 +25,9 @@ func cancelAtShard(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (tr
 	if err != nil || !stored.Status.IsActive() {
 		return transition{status: stored.Status, isRepeat: true}, err
 	}
+	if stored.IsArchived {
+		return transition{}, newBookingArchivedError(stored.Booking.ID)
+	}
 	if stored.Status == StatusReserved {
 		return transition{status: StatusCancelled}, cancelReservation(ctx, tx, &stored)
 	}

@@ -123,17 +123,21 @@ func (c *Client) GetBooking(ctx context.Context, bookingID string) (Result, erro
 		return Result{}, err
 	}
 	result.setStoredBooking(&stored)
-	result.Booking = &stored.Booking
+	result.Booking, result.IsArchived = &stored.Booking, stored.IsArchived
 	return result, nil
 }
 
 // decodeExistingBooking decodes the output of readBookings for one ID, or returns ErrBookingNotFound.
 func decodeExistingBooking(bookingID string, output stringList) (StoredBooking, error) {
 	stored, err := decodeStoredBooking(bookingID, output[0], output[1])
-	if err == nil && stored.Status == StatusAbsent {
-		err = newBookingNotFoundError(bookingID)
+	switch {
+	case err != nil || stored.Status != StatusAbsent:
+		return stored, err
+	case stored.IsArchived:
+		return stored, fencetx.NewIDExpiredError(bookingID)
+	default:
+		return stored, newBookingNotFoundError(bookingID)
 	}
-	return stored, err
 }
 
 // ReadBookings returns the state and content of up to MaxRecords bookings from one snapshot, in order.

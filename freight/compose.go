@@ -45,12 +45,13 @@ type Adjustment struct {
 
 // Outcome has the fields of a Result that are known before the commit.
 type Outcome struct {
-	Status    Status        `json:"status"`
-	Berths    []BerthWindow `json:"berths,omitempty"`
-	Booking   *Booking      `json:"booking,omitempty"`
-	ExpiresAt time.Time     `json:"expiresAt,omitzero"`
-	Revision  int64         `json:"revision,omitempty"`
-	IsRepeat  bool          `json:"isRepeat,omitempty"`
+	Status     Status        `json:"status"`
+	Berths     []BerthWindow `json:"berths,omitempty"`
+	Booking    *Booking      `json:"booking,omitempty"`
+	ExpiresAt  time.Time     `json:"expiresAt,omitzero"`
+	Revision   int64         `json:"revision,omitempty"`
+	IsRepeat   bool          `json:"isRepeat,omitempty"`
+	IsArchived bool          `json:"isArchived,omitempty"`
 }
 
 // composer implements the exported procedures.
@@ -131,7 +132,8 @@ func (c *composer) getBooking(ctx context.Context, tx *fencetx.Tx, bookingID str
 		return Outcome{}, err
 	}
 	stored, err := decodeExistingBooking(bookingID, output)
-	return Outcome{Status: stored.Status, Berths: stored.Berths, Booking: &stored.Booking, ExpiresAt: stored.ExpiresAt, Revision: stored.Revision}, err
+	return Outcome{Status: stored.Status, Berths: stored.Berths, Booking: &stored.Booking, ExpiresAt: stored.ExpiresAt, Revision: stored.Revision,
+		IsArchived: stored.IsArchived}, err
 }
 
 func (c *composer) newResolver(tx *fencetx.Tx) resolver {

@@ -16,6 +16,10 @@ var (
 	ErrIDReused = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "id_reused", Message: "ID committed with other content"}
 	// ErrBookingNotFound is a booking ID that has not committed.
 	ErrBookingNotFound = &fencetx.Error{Code: fencetx.CodeNotFound, Reason: "booking_not_found", Message: "booking not found"}
+	// ErrBookingArchived is a cancel or an amendment of a committed booking that has been archived.
+	ErrBookingArchived = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "booking_archived", Message: "booking archived"}
+	// ErrWindowClosed is a berth request whose first free choice is a past window, which archiving has closed.
+	ErrWindowClosed = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "window_closed", Message: "window closed"}
 	// ErrRejected is how a procedure reports a rejection. GetRejection returns its fields. A Client returns a Result instead.
 	ErrRejected = fencetx.NewError("rejected", "rejected")
 	// ErrAlreadyCommitted is how a procedure reports the repeat of an ID. A Client returns a Result instead.
@@ -38,6 +42,10 @@ func newInvalidError(format string, arguments ...any) error {
 
 func newBookingNotFoundError(bookingID string) error {
 	return newError(ErrBookingNotFound, "booking %q has not committed", bookingID)
+}
+
+func newBookingArchivedError(bookingID string) error {
+	return newError(ErrBookingArchived, "booking %q has committed and is archived, so it cannot change", bookingID)
 }
 
 // newUnknownRecordError describes the failed operation on a voyage, berth or account. entry is the

@@ -37,6 +37,9 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 	case operationCheck:
 		_, err := tx.Get(ctx, op.key)
 		return classifyError(outcome{}, err)
+	case operationCheckBerth:
+		record, err := tx.Get(ctx, op.key)
+		return classifyError(outcome{number: decodeFirstOpenWindow(record)}, err)
 	case operationReadCounter:
 		quantity, err := tx.GetCounter(ctx, op.key)
 		return classifyError(outcome{number: quantity}, err)
@@ -45,7 +48,13 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 	case operationAddRequired:
 		return classifyRequiredError(tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, fencetx.Required()))
 	case operationRelease:
-		return outcome{}, releaseWindow(ctx, tx, op)
+		choiceIndex, err := releaseWindow(ctx, tx, op)
+		return outcome{number: int64(choiceIndex)}, err
+	case operationDelete:
+		if _, err := tx.Get(ctx, op.key); err != nil {
+			return classifyError(outcome{}, err)
+		}
+		return outcome{}, tx.Delete(ctx, op.key)
 	case operationCreate:
 		return createRecord(ctx, tx, op)
 	case operationAdjust:
@@ -55,7 +64,7 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 	}
 }
 
-// queueOperation adds op, whose kind is at most operationAddRequired, to batch as a step that needs no procedure.
+// queueOperation adds op, whose kind is at most operationCheckBerth, to batch as a step that needs no procedure.
 func queueOperation(batch *fencetx.Batch, op *operation) {
 	switch op.kind {
 	case operationAdd:
@@ -80,6 +89,9 @@ func getStepOutcome(batch *fencetx.Batch, stepIndex int, kind operationKind) (ou
 		}
 		value, err := batch.GetValue(stepIndex)
 		return classifyError(outcome{data: string(value)}, err)
+	case operationCheckBerth:
+		record, err := batch.AppendValue(make([]byte, 0, 16), stepIndex)
+		return classifyError(outcome{number: decodeFirstOpenWindow(record)}, err)
 	case operationReadCounter:
 		quantity, err := batch.GetCounter(stepIndex)
 		return classifyError(outcome{number: quantity}, err)

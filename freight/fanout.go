@@ -25,7 +25,8 @@ const (
 	operationAdd
 	// operationAddRequired is operationAdd under fencetx.Required.
 	operationAddRequired
-	_
+	// operationCheckBerth is operationCheck with the berth's first open window in outcome.number.
+	operationCheckBerth
 	// operationClaim takes the first free window of the berth request at entryIndex of idInsert.booking.
 	// outcome.number is the index of the choice at which it stopped.
 	operationClaim
@@ -35,6 +36,8 @@ const (
 	operationCreate
 	// operationAdjust is operationAdd, but creates an absent record unless number is negative.
 	operationAdjust
+	// operationDelete deletes a record, and writes nothing if that is absent.
+	operationDelete
 )
 
 // operation is one step that a procedure sends to the shard of key.

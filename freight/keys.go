@@ -11,7 +11,7 @@ import (
 const (
 	voyagePrefix     = "v/" // counter
 	accountPrefix    = "a/" // counter
-	berthPrefix      = "b/" // the record version; never changed
+	berthPrefix      = "b/" // the record version and, once archiving has closed windows, the first open one
 	windowPrefix     = "w/" // the holder's booking ID; absent if the window is free
 	fallbackPrefix   = "f/" // one byte: the index of the choice that was taken; absent for index 0
 	bookingPrefix    = "k/" // global: see appendBookingRecord and encodeRejection

@@ -63,5 +63,6 @@ func Register(registry *fencetx.Registry) {
 	confirmAtShardProcedure.Register(registry, confirmAtShard)
 	expireAtShardProcedure.Register(registry, expireAtShard)
 	expireProcedure.Register(registry, newTransitionRoot(expireAtShardProcedure))
+	registerRetention(registry)
 	(&composer{}).registerProcedures(registry)
 }

@@ -20,6 +20,9 @@ func readBookings(ctx context.Context, tx *fencetx.Tx, bookingIDs stringList) (s
 		reads[index] = operation{kind: operationRead, key: GetBookingKey(bookingID)}
 	}
 	records, err := readValues(ctx, tx, reads)
+	if err == nil {
+		err = markExpiredIDs(ctx, tx, bookingIDs, records)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,12 +5,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/galloway-freight/fencetx"
 )
 
 // Invariant: runBooking inserts a booking's record, and only putBookingWithChoices changes it. Both emit a Change.
+// Archiving frees the record, and emits none.
 
 const (
 	// recordVersion is the first byte of every stored adjustment, amendment, berth and rejection, and of a booking
@@ -18,6 +20,11 @@ const (
 	recordVersion = 1
 	// extendedRecordVersion is the first byte of any other booking.
 	extendedRecordVersion = 2
+	// tombstoneVersion is the first byte of an archived booking. Its status and the start of its first content's digest follow.
+	tombstoneVersion     = 3
+	tombstoneDigestBytes = 14
+	// expiredRecord stands for an absent record below the floor in the output of readBookings. It is never stored.
+	expiredRecord = string(rune(tombstoneVersion)) + string(rune(StatusAbsent))
 )
 
 // typicalRecordBytes sizes the buffers of a booking record. A longer one costs another allocation.
@@ -69,14 +76,27 @@ func encodeRejection(booking *Booking, reason string) []byte {
 	return append([]byte{recordVersion, byte(StatusRejected)}, computeDigest(booking)+reason...)
 }
 
-// decodeBookingRecord is the inverse of appendBookingRecord and encodeRejection. A rejected booking has not
-// committed, so its record gives StatusAbsent.
+func encodeTombstone(stored *StoredBooking) []byte {
+	return append([]byte{tombstoneVersion, byte(stored.Status)}, stored.getOriginalDigest()[:tombstoneDigestBytes]...)
+}
+
+func isTombstone(record []byte) bool { return len(record) > 0 && record[0] == tombstoneVersion }
+
+// hasWindows reports whether an answer about the booking lists its windows.
+func (s *StoredBooking) hasWindows() bool { return s.Status.IsActive() && !s.IsArchived }
+
+// decodeBookingRecord is the inverse of appendBookingRecord, encodeRejection and encodeTombstone. A rejected booking
+// has not committed, so its record gives StatusAbsent.
 func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
 	d := decoder{data: record}
 	version := d.readByte()
+	if version == tombstoneVersion {
+		status := Status(d.readByte())
+		return StoredBooking{Status: status, Booking: Booking{ID: bookingID}, IsArchived: true, originalDigest: d.data}, nil
+	}
 	if version != recordVersion && version != extendedRecordVersion {
 		return StoredBooking{}, newInvalidError("the record of booking %q has version %d; this program reads versions up to %d",
-			bookingID, version, extendedRecordVersion)
+			bookingID, version, tombstoneVersion)
 	}
 	stored := StoredBooking{Status: Status(d.readByte()), Booking: Booking{ID: bookingID}}
 	if stored.Status == StatusRejected && len(d.data) >= sha256.Size {
@@ -100,7 +120,7 @@ func matchBookingRecord(booking *Booking, record string) (StoredBooking, error) 
 	stored, err := decodeBookingRecord(booking.ID, record)
 	switch {
 	case err != nil:
-	case stored.getOriginalDigest() != computeDigest(booking):
+	case !strings.HasPrefix(computeDigest(booking), stored.getOriginalDigest()):
 		err = newError(ErrIDReused, "id %q belongs to a booking with other content", booking.ID)
 	case stored.Status == StatusAbsent:
 		err = newError(errAlreadyRejected, "%s", stored.Rejection)
@@ -119,7 +139,7 @@ func (s *StoredBooking) getOriginalDigest() string {
 func lockBooking(ctx context.Context, tx *fencetx.Tx, bookingID string) (StoredBooking, error) {
 	record, err := tx.Get(ctx, GetBookingKey(bookingID), fencetx.ForUpdate())
 	if errors.Is(err, fencetx.ErrNotFound) {
-		return StoredBooking{}, newBookingNotFoundError(bookingID)
+		return StoredBooking{}, newAbsenceError(ctx, tx, bookingID)
 	} else if err != nil {
 		return StoredBooking{}, err
 	}

@@ -18,8 +18,10 @@ const repeatMessagePrefix = "the ID has already committed; its state is "
 // answerRepeat returns the error of a booking whose ID has a record. outcomes and callErr are those of its first round.
 func (p *bookingPlan) answerRepeat(outcomes []outcome, callErr error) error {
 	stored, err := matchBookingRecord(&p.id.booking, string(p.id.Existing))
-	state, isKnown := bookingState{status: stored.Status}, !stored.Status.IsActive()
-	if stored.Status.IsActive() && callErr == nil && len(p.operations) > 0 {
+	state, isKnown := bookingState{status: stored.Status}, !stored.hasWindows()
+	// A claim does not stop at the booking's own window if archiving has freed that.
+	hasClosedChoice := len(listClosedChoices(&p.id.booking, p.operations, outcomes)) > 0
+	if stored.hasWindows() && callErr == nil && len(p.operations) > 0 && !hasClosedChoice {
 		state.choices, isKnown = p.findHeldChoices(outcomes)
 	}
 	if err != nil || !isKnown || !stored.isPlain() {

@@ -90,7 +90,8 @@ func cancelReservation(ctx context.Context, tx *fencetx.Tx, stored *StoredBookin
 // expireAtShard runs at the booking's record when its timer fires.
 func expireAtShard(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
 	stored, err := lockBooking(ctx, tx, string(bookingID))
-	if errors.Is(err, ErrBookingNotFound) {
+	// A confirmation that expires the booking leaves its timer, which may fire after the booking was archived.
+	if errors.Is(err, ErrBookingNotFound) || errors.Is(err, fencetx.ErrIDExpired) {
 		return transition{}, nil
 	}
 	if err != nil || stored.Status != StatusReserved {

@@ -41,7 +41,7 @@ func (s *Snapshot) IterateInventory(ctx context.Context) iter.Seq2[Item, error] 
 	}
 }
 
-// IterateBookings yields each booking that has committed, whatever its status, ordered by ID. It keeps in memory one key for
+// IterateBookings yields each booking that has committed and is not archived, ordered by ID. It keeps in memory one key for
 // each berth request of a committed booking that did not get its first choice.
 func (s *Snapshot) IterateBookings(ctx context.Context) iter.Seq2[StoredBooking, error] {
 	return func(yield func(StoredBooking, error) bool) {
@@ -55,7 +55,7 @@ func (s *Snapshot) IterateBookings(ctx context.Context) iter.Seq2[StoredBooking,
 			if err == nil {
 				stored, err = joinFallbacks(record, fallbacks)
 			}
-			if err == nil && stored.Status == StatusAbsent {
+			if err == nil && (stored.Status == StatusAbsent || stored.IsArchived) {
 				continue
 			}
 			if !yield(stored, err) || err != nil {

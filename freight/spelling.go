@@ -14,8 +14,8 @@ import (
 )
 
 // Invariant: a Client creates a record only under a normalized ID, and only if it finds no other spelling. Records with
-// other spellings are from release 0.1.0. No record is ever deleted, so an ID always resolves to the same spelling, and
-// the lookup needs no lock.
+// other spellings are from release 0.1.0. Only the record of a UUIDv7, which is normalized, is ever deleted. So an ID always
+// resolves to the same spelling, and the lookup needs no lock.
 
 const (
 	lookupBatchSize    = 1000

@@ -119,6 +119,8 @@ type Result struct {
 	Rejection Rejection
 	// Booking is the current content. Only GetBooking sets it.
 	Booking *Booking
+	// IsArchived is that of StoredBooking. Only GetBooking sets it.
+	IsArchived bool
 	// ExpiresAt and Revision are those of StoredBooking. A request that has only a booking ID, other than GetBooking, omits them.
 	ExpiresAt time.Time
 	Revision  int64
@@ -146,6 +148,8 @@ type StoredBooking struct {
 	ExpiresAt time.Time
 	// Revision counts the booking's amendments.
 	Revision int64
+	// IsArchived reports that only the ID and Status remain. With StatusAbsent the ID has expired, and its outcome is unknown.
+	IsArchived bool
 
 	// originalDigest is that of the ID's first request. It is empty if Booking still has that content.
 	originalDigest string

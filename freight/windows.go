@@ -68,17 +68,18 @@ func (c *composer) findFreeWindows(ctx context.Context, tx *fencetx.Tx, query Wi
 	limit, end := cmp.Or(query.Limit, fencetx.DefaultPageLimit), cmp.Or(query.EndWindow, math.MaxInt64)
 	page, batchLength := WindowPage{Windows: []int64{}, NextWindow: query.StartWindow}, int64(limit+limit/4+8)
 	for range maxWindowRounds {
-		isFree, err := readFreeWindows(ctx, tx, berth, page.NextWindow, min(batchLength, end-page.NextWindow))
+		isFree, firstOpen, err := readFreeWindows(ctx, tx, berth, page.NextWindow, min(batchLength, end-page.NextWindow))
 		if err != nil {
 			return WindowPage{}, err
 		}
 		for index := 0; index < len(isFree) && len(page.Windows) < limit; index++ {
-			if isFree[index] {
+			if isFree[index] && page.NextWindow >= firstOpen {
 				page.Windows = append(page.Windows, page.NextWindow)
 			}
 			page.NextWindow++
 		}
-		if page.NextWindow == end {
+		page.NextWindow = max(page.NextWindow, firstOpen)
+		if page.NextWindow >= end {
 			return WindowPage{Windows: page.Windows}, nil
 		}
 		if len(page.Windows) == limit {
@@ -90,8 +91,8 @@ func (c *composer) findFreeWindows(ctx context.Context, tx *fencetx.Tx, query Wi
 }
 
 // readFreeWindows reads count windows from start on, and fails if the berth does not exist.
-func readFreeWindows(ctx context.Context, tx *fencetx.Tx, berth Record, start, count int64) (isFree []bool, _ error) {
-	reads := []operation{{kind: operationCheck, key: GetBerthKey(berth.Site, berth.ID)}}
+func readFreeWindows(ctx context.Context, tx *fencetx.Tx, berth Record, start, count int64) (isFree []bool, firstOpen int64, _ error) {
+	reads := []operation{{kind: operationCheckBerth, key: GetBerthKey(berth.Site, berth.ID)}}
 	var keys keyBuilder
 	for offset := range count {
 		window := BerthWindow{Site: berth.Site, Berth: berth.ID, Window: start + offset}
@@ -103,8 +104,10 @@ func readFreeWindows(ctx context.Context, tx *fencetx.Tx, berth Record, start, c
 		if result.index > 0 {
 			isFree[result.index-1] = result.status == outcomeAbsent
 		} else if result.isUnknownRecord() {
-			return nil, newUnknownRecordError("request", "berth", reads[0].key, result.status)
+			return nil, 0, newUnknownRecordError("request", "berth", reads[0].key, result.status)
+		} else {
+			firstOpen = result.number
 		}
 	}
-	return isFree, err
+	return isFree, firstOpen, err
 }

@@ -5,7 +5,9 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"sync"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
@@ -34,6 +36,9 @@ func Start(ctx context.Context, configPath string, application fencetx.Applicati
 		return nil, err
 	}
 	policy := host.CopyPolicy(application.Registry)
+	if err := checkRetention(nodeConfig.Retention, policy.ExpirableRules); err != nil {
+		return nil, fmt.Errorf("%s: %w", configPath, err)
+	}
 	runtime, err := server.Start(nodeConfig, host.BindProcedures(application.Registry, nodeConfig.Live.GetTopology), policy.Indexes...)
 	if err != nil {
 		return nil, err
@@ -46,9 +51,16 @@ func Start(ctx context.Context, configPath string, application fencetx.Applicati
 		stopped: make(chan struct{}),
 	}
 	n.service.IsSlow = runtime.IsSlow
+	retentionContext, stopRetention := context.WithCancel(context.Background())
+	var retentionRuns sync.WaitGroup
+	for rule, retention := range nodeConfig.Retention {
+		retentionRuns.Go(func() { n.expireRecords(retentionContext, rule, retention.Duration) })
+	}
 	go func() {
 		defer close(n.stopped)
 		n.err = runtime.Wait()
+		stopRetention()
+		retentionRuns.Wait()
 		stopRenewals()
 		n.service.Close()
 	}()

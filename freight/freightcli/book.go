@@ -229,7 +229,9 @@ func newGetBookingCommand() *cobra.Command {
 			return err
 		}
 		text := formatStatus(request.BookingId, response.Status, response.Berths) + formatExpiry(response.Status, response.ExpiresAt)
-		if *showsContent {
+		if response.IsArchived {
+			text += ", archived"
+		} else if *showsContent {
 			text += formatContent(response)
 		}
 		return cli.PrintResult(command, response, text)

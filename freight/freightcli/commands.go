@@ -36,7 +36,7 @@ const statusPrefix = "BOOKING_STATUS_"
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{newLoadCommand(), newBookCommand(), newAmendCommand(), newReserveCommand(), newConfirmCommand(),
 		newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newListBookingsCommand(), newFreeWindowsCommand(),
-		newChangesCommand(), newExportCommand()}
+		newChangesCommand(), newExportCommand(), newArchiveCommand()}
 }
 
 // serviceMethod is a method expression of freightv1.FreightServiceClient.

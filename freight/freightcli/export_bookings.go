@@ -13,50 +13,6 @@ import (
 	"github.com/galloway-freight/fencetx/freight/inventory"
 )
 
-// These types give a booking the JSON form of the HTTP API. Package protojson varies its white space
-// between builds, so exports would not be comparable.
-type (
-	slotObject struct {
-		Site   string `json:"site"`
-		Voyage string `json:"voyage"`
-		Count  int64  `json:"count,string"`
-	}
-	windowObject struct {
-		Site   string `json:"site"`
-		Berth  string `json:"berth"`
-		Window int64  `json:"window,string"`
-	}
-	berthObject struct {
-		Choices []windowObject `json:"choices"`
-	}
-	paymentObject struct {
-		Site    string `json:"site"`
-		Account string `json:"account"`
-		Amount  int64  `json:"amount,string"`
-	}
-	bookingObject struct {
-		ID       string            `json:"id"`
-		Slots    []slotObject      `json:"slots,omitempty"`
-		Berths   []berthObject     `json:"berths,omitempty"`
-		Payment  paymentObject     `json:"payment,omitzero"`
-		Metadata map[string]string `json:"metadata,omitempty"`
-	}
-	storedBookingObject struct {
-		Booking   bookingObject  `json:"booking"`
-		Status    string         `json:"status"`
-		Berths    []windowObject `json:"berths,omitempty"`
-		Revision  int64          `json:"revision,omitzero,string"`
-		ExpiresAt time.Time      `json:"expiresAt,omitzero"`
-	}
-)
-
-func convertWindows(windows []freight.BerthWindow) (objects []windowObject) {
-	for _, window := range windows {
-		objects = append(objects, windowObject(window))
-	}
-	return objects
-}
-
 func newJSONEncoder(output io.Writer) *json.Encoder {
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
@@ -64,21 +20,11 @@ func newJSONEncoder(output io.Writer) *json.Encoder {
 }
 
 func writeBookingsJSONLines(output io.Writer, bookings iter.Seq2[freight.StoredBooking, error]) error {
-	encoder := newJSONEncoder(output)
 	for stored, err := range bookings {
+		if err == nil {
+			_, err = io.WriteString(output, stored.FormatDocument()+"\n")
+		}
 		if err != nil {
-			return err
-		}
-		booking := bookingObject{ID: stored.Booking.ID, Payment: paymentObject(stored.Booking.Payment), Metadata: stored.Booking.Metadata}
-		for _, slot := range stored.Booking.Slots {
-			booking.Slots = append(booking.Slots, slotObject(slot))
-		}
-		for _, request := range stored.Booking.Berths {
-			booking.Berths = append(booking.Berths, berthObject{convertWindows(request.Choices)})
-		}
-		status := statusPrefix + strings.ToUpper(stored.Status.String())
-		object := storedBookingObject{booking, status, convertWindows(stored.Berths), stored.Revision, stored.ExpiresAt}
-		if err := encoder.Encode(object); err != nil {
 			return err
 		}
 	}

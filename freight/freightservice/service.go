@@ -107,7 +107,8 @@ func (s service) GetBooking(ctx context.Context, request *connect.Request[freigh
 		return nil, err
 	}
 	return connect.NewResponse(&freightv1.GetBookingResponse{Status: statuses[result.Status], Berths: encodeWindows(result.Berths),
-		Booking: encodeBooking(result.Booking), Revision: result.Revision, ExpiresAt: encodeTime(result.ExpiresAt)}), nil
+		Booking: encodeBooking(result.Booking), Revision: result.Revision, ExpiresAt: encodeTime(result.ExpiresAt),
+		IsArchived: result.IsArchived}), nil
 }
 
 func (s service) Amend(ctx context.Context, request *connect.Request[freightv1.AmendRequest]) (*connect.Response[freightv1.AmendResponse], error) {

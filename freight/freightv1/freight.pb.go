@@ -739,7 +739,9 @@ type GetBookingResponse struct {
 	// The number of amendments.
 	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The deadline of a reservation that was not confirmed.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// Only the status remains. The rest is in the archive's files.
+	IsArchived    bool `protobuf:"varint,6,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *GetBookingResponse) GetExpiresAt() *timestamppb.Timestamp {
 		return x.ExpiresAt
 	}
 	return nil
+}
+
+func (x *GetBookingResponse) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
 }
 
 type AmendRequest struct {
@@ -3004,14 +3013,16 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\tis_repeat\x18\x06 \x01(\bR\bisRepeat\"2\n" +
 	"\x11GetBookingRequest\x12\x1d\n" +
 	"\n" +
-	"booking_id\x18\x01 \x01(\tR\tbookingId\"\x96\x02\n" +
+	"booking_id\x18\x01 \x01(\tR\tbookingId\"\xb7\x02\n" +
 	"\x12GetBookingResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x127\n" +
 	"\x06berths\x18\x02 \x03(\v2\x1f.fencetx.freight.v1.BerthWindowR\x06berths\x125\n" +
 	"\abooking\x18\x03 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x129\n" +
 	"\n" +
-	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"h\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1f\n" +
+	"\vis_archived\x18\x06 \x01(\bR\n" +
+	"isArchived\"h\n" +
 	"\fAmendRequest\x12!\n" +
 	"\famendment_id\x18\x01 \x01(\tR\vamendmentId\x125\n" +
 	"\abooking\x18\x02 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\"\xbc\x02\n" +

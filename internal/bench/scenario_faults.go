@@ -65,7 +65,7 @@ func (o *options) shortenReplacementDelay() {
 	}
 }
 
-// planFaults adds random faults, holds, reservations, amendments, late requests and probes to the mix.
+// planFaults adds random faults, holds, reservations, amendments, archiving, late requests and probes to the mix.
 func planFaults(r *run) error {
 	details := r.addDetails()
 	details.FaultCounts = map[string]int{}
@@ -92,6 +92,7 @@ func planFaults(r *run) error {
 		streams.Go(func() {
 			lifecycleErr = lifecycle.RunGroups(ctx, lifecycle.Config{
 				Clients: r.clients, Sites: r.bed.Sites, History: r.history, Seed: r.seed, Interval: r.getScaledInterval(lifecycleRate),
+				ClusterClients: slices.Concat(r.siteClients...),
 			}, stop)
 		})
 		err = r.injectFaults(ctx, kinds)

@@ -302,6 +302,9 @@ func (damagedRecords) Get([]byte) ([]byte, error) { return nil, storage.ErrDamag
 // BeginGet implements Records.
 func (damagedRecords) BeginGet([]byte) *storage.Read { return nil }
 
+// ReportGarbage implements Records.
+func (damagedRecords) ReportGarbage(int) {}
+
 // NewIterator implements Records.
 func (damagedRecords) NewIterator(storage.KeyRange) (storage.Iterator, error) {
 	return nil, storage.ErrDamaged

@@ -41,6 +41,8 @@ type Records interface {
 	Get(key []byte) ([]byte, error)
 	// BeginGet is storage.Store.BeginGet. After a failed read, the caller calls Get.
 	BeginGet(key []byte) *storage.Read
+	// ReportGarbage is storage.Store.ReportGarbage for the group's records.
+	ReportGarbage(byteCount int)
 	// NewIterator returns the group's records in keyRange. A nil Upper has no bound.
 	NewIterator(keyRange storage.KeyRange) (storage.Iterator, error)
 }

@@ -86,6 +86,11 @@ func (r *sectionReader) BeginGet(key []byte) *storage.Read {
 	return r.group.host.config.Store.BeginGet(r.getAbsoluteKey(key))
 }
 
+// ReportGarbage implements Records.
+func (r *sectionReader) ReportGarbage(byteCount int) {
+	r.group.host.config.Store.ReportGarbage(r.section, byteCount)
+}
+
 // Get implements Records.
 func (r *sectionReader) Get(key []byte) ([]byte, error) {
 	value, err := r.group.host.config.Store.Get(r.getAbsoluteKey(key))

@@ -45,9 +45,6 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 		idempotency.DeleteProcedure: func(a *activity.Activity, key []byte) ([]byte, error) {
 			return nil, keyedrun.DeleteKey(a, getLayout(), string(key))
 		},
-		idempotency.PruneProcedure: func(a *activity.Activity, arguments []byte) ([]byte, error) {
-			return idempotency.RunPrune(activity.Builtin{Activity: a}, getLayout(), arguments)
-		},
 		membership.ProcedureName: membership.RunProcedure,
 		scan.ProcedureName:       activity.AdaptBuiltin(scan.RunProcedure),
 		query.ShardProcedureName: activity.AdaptBuiltin(query.RunAtShard),

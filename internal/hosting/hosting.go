@@ -51,6 +51,8 @@ type Policy struct {
 	IsPublic map[string]bool
 	// PublicPrefixes and ReservedPrefixes select records by the start of their names.
 	PublicPrefixes, ReservedPrefixes []string
+	// ExpirableRules has the names of the retention rules that a node's configuration may run.
+	ExpirableRules []string
 	// Topics has an entry for each registered topic.
 	Topics  map[string]TopicAccess
 	Indexes []protocol.IndexDefinition

@@ -20,6 +20,8 @@ const (
 	// SpaceSiteAffinity and SpaceGlobalAffinity have the records that an affinity places. NewApplicationKey returns their keys.
 	SpaceSiteAffinity
 	SpaceGlobalAffinity
+	// SpaceFloor has the floors of request IDs, which are placed like global records. Package idfloor returns their keys.
+	SpaceFloor
 	// SpaceCount is the number of spaces that have records.
 	SpaceCount
 	// SpaceRange has no records. A lock on one of its keys locks a range of another space.

@@ -80,6 +80,15 @@ const (
 	// TransactionServiceReadFeedProcedure is the fully-qualified name of the TransactionService's
 	// ReadFeed RPC.
 	TransactionServiceReadFeedProcedure = "/fencetx.v1.TransactionService/ReadFeed"
+	// TransactionServiceRaiseFloorProcedure is the fully-qualified name of the TransactionService's
+	// RaiseFloor RPC.
+	TransactionServiceRaiseFloorProcedure = "/fencetx.v1.TransactionService/RaiseFloor"
+	// TransactionServiceListFinishedProcedure is the fully-qualified name of the TransactionService's
+	// ListFinished RPC.
+	TransactionServiceListFinishedProcedure = "/fencetx.v1.TransactionService/ListFinished"
+	// TransactionServiceFreeFinishedProcedure is the fully-qualified name of the TransactionService's
+	// FreeFinished RPC.
+	TransactionServiceFreeFinishedProcedure = "/fencetx.v1.TransactionService/FreeFinished"
 )
 
 // TransactionServiceClient is a client for the fencetx.v1.TransactionService service.
@@ -120,6 +129,13 @@ type TransactionServiceClient interface {
 	Emit(context.Context, *connect.Request[EmitRequest]) (*connect.Response[EmitResponse], error)
 	// ReadFeed returns the next committed transactions that have events, in commit order.
 	ReadFeed(context.Context, *connect.Request[ReadFeedRequest]) (*connect.Response[ReadFeedResponse], error)
+	// RaiseFloor starts a run of a retention rule. From then on, a UUIDv7 from before the cutoff that has no record
+	// gives id_expired. It and the next two methods are idempotent, and need the operator right.
+	RaiseFloor(context.Context, *connect.Request[RaiseFloorRequest]) (*connect.Response[RaiseFloorResponse], error)
+	// ListFinished returns a page of the finished records of one shard.
+	ListFinished(context.Context, *connect.Request[ListFinishedRequest]) (*connect.Response[ListFinishedResponse], error)
+	// FreeFinished frees the listed records that still have the same documents. Store the documents durably first.
+	FreeFinished(context.Context, *connect.Request[FreeFinishedRequest]) (*connect.Response[FreeFinishedResponse], error)
 }
 
 // NewTransactionServiceClient constructs a client for the fencetx.v1.TransactionService service. By
@@ -241,6 +257,24 @@ func NewTransactionServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(transactionServiceMethods.ByName("ReadFeed")),
 			connect.WithClientOptions(opts...),
 		),
+		raiseFloor: connect.NewClient[RaiseFloorRequest, RaiseFloorResponse](
+			httpClient,
+			baseURL+TransactionServiceRaiseFloorProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("RaiseFloor")),
+			connect.WithClientOptions(opts...),
+		),
+		listFinished: connect.NewClient[ListFinishedRequest, ListFinishedResponse](
+			httpClient,
+			baseURL+TransactionServiceListFinishedProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("ListFinished")),
+			connect.WithClientOptions(opts...),
+		),
+		freeFinished: connect.NewClient[FreeFinishedRequest, FreeFinishedResponse](
+			httpClient,
+			baseURL+TransactionServiceFreeFinishedProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("FreeFinished")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -264,6 +298,9 @@ type transactionServiceClient struct {
 	renew           *connect.Client[RenewRequest, RenewResponse]
 	emit            *connect.Client[EmitRequest, EmitResponse]
 	readFeed        *connect.Client[ReadFeedRequest, ReadFeedResponse]
+	raiseFloor      *connect.Client[RaiseFloorRequest, RaiseFloorResponse]
+	listFinished    *connect.Client[ListFinishedRequest, ListFinishedResponse]
+	freeFinished    *connect.Client[FreeFinishedRequest, FreeFinishedResponse]
 }
 
 // DescribeCluster calls fencetx.v1.TransactionService.DescribeCluster.
@@ -356,6 +393,21 @@ func (c *transactionServiceClient) ReadFeed(ctx context.Context, req *connect.Re
 	return c.readFeed.CallUnary(ctx, req)
 }
 
+// RaiseFloor calls fencetx.v1.TransactionService.RaiseFloor.
+func (c *transactionServiceClient) RaiseFloor(ctx context.Context, req *connect.Request[RaiseFloorRequest]) (*connect.Response[RaiseFloorResponse], error) {
+	return c.raiseFloor.CallUnary(ctx, req)
+}
+
+// ListFinished calls fencetx.v1.TransactionService.ListFinished.
+func (c *transactionServiceClient) ListFinished(ctx context.Context, req *connect.Request[ListFinishedRequest]) (*connect.Response[ListFinishedResponse], error) {
+	return c.listFinished.CallUnary(ctx, req)
+}
+
+// FreeFinished calls fencetx.v1.TransactionService.FreeFinished.
+func (c *transactionServiceClient) FreeFinished(ctx context.Context, req *connect.Request[FreeFinishedRequest]) (*connect.Response[FreeFinishedResponse], error) {
+	return c.freeFinished.CallUnary(ctx, req)
+}
+
 // TransactionServiceHandler is an implementation of the fencetx.v1.TransactionService service.
 type TransactionServiceHandler interface {
 	// DescribeCluster lists the sites and nodes.
@@ -394,6 +446,13 @@ type TransactionServiceHandler interface {
 	Emit(context.Context, *connect.Request[EmitRequest]) (*connect.Response[EmitResponse], error)
 	// ReadFeed returns the next committed transactions that have events, in commit order.
 	ReadFeed(context.Context, *connect.Request[ReadFeedRequest]) (*connect.Response[ReadFeedResponse], error)
+	// RaiseFloor starts a run of a retention rule. From then on, a UUIDv7 from before the cutoff that has no record
+	// gives id_expired. It and the next two methods are idempotent, and need the operator right.
+	RaiseFloor(context.Context, *connect.Request[RaiseFloorRequest]) (*connect.Response[RaiseFloorResponse], error)
+	// ListFinished returns a page of the finished records of one shard.
+	ListFinished(context.Context, *connect.Request[ListFinishedRequest]) (*connect.Response[ListFinishedResponse], error)
+	// FreeFinished frees the listed records that still have the same documents. Store the documents durably first.
+	FreeFinished(context.Context, *connect.Request[FreeFinishedRequest]) (*connect.Response[FreeFinishedResponse], error)
 }
 
 // NewTransactionServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -511,6 +570,24 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 		connect.WithSchema(transactionServiceMethods.ByName("ReadFeed")),
 		connect.WithHandlerOptions(opts...),
 	)
+	transactionServiceRaiseFloorHandler := connect.NewUnaryHandler(
+		TransactionServiceRaiseFloorProcedure,
+		svc.RaiseFloor,
+		connect.WithSchema(transactionServiceMethods.ByName("RaiseFloor")),
+		connect.WithHandlerOptions(opts...),
+	)
+	transactionServiceListFinishedHandler := connect.NewUnaryHandler(
+		TransactionServiceListFinishedProcedure,
+		svc.ListFinished,
+		connect.WithSchema(transactionServiceMethods.ByName("ListFinished")),
+		connect.WithHandlerOptions(opts...),
+	)
+	transactionServiceFreeFinishedHandler := connect.NewUnaryHandler(
+		TransactionServiceFreeFinishedProcedure,
+		svc.FreeFinished,
+		connect.WithSchema(transactionServiceMethods.ByName("FreeFinished")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fencetx.v1.TransactionService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TransactionServiceDescribeClusterProcedure:
@@ -549,6 +626,12 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 			transactionServiceEmitHandler.ServeHTTP(w, r)
 		case TransactionServiceReadFeedProcedure:
 			transactionServiceReadFeedHandler.ServeHTTP(w, r)
+		case TransactionServiceRaiseFloorProcedure:
+			transactionServiceRaiseFloorHandler.ServeHTTP(w, r)
+		case TransactionServiceListFinishedProcedure:
+			transactionServiceListFinishedHandler.ServeHTTP(w, r)
+		case TransactionServiceFreeFinishedProcedure:
+			transactionServiceFreeFinishedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -628,4 +711,16 @@ func (UnimplementedTransactionServiceHandler) Emit(context.Context, *connect.Req
 
 func (UnimplementedTransactionServiceHandler) ReadFeed(context.Context, *connect.Request[ReadFeedRequest]) (*connect.Response[ReadFeedResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.ReadFeed is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) RaiseFloor(context.Context, *connect.Request[RaiseFloorRequest]) (*connect.Response[RaiseFloorResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.RaiseFloor is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) ListFinished(context.Context, *connect.Request[ListFinishedRequest]) (*connect.Response[ListFinishedResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.ListFinished is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) FreeFinished(context.Context, *connect.Request[FreeFinishedRequest]) (*connect.Response[FreeFinishedResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.v1.TransactionService.FreeFinished is not implemented"))
 }

@@ -9,6 +9,7 @@ package rpc
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -2825,12 +2826,502 @@ func (x *Change) GetEvents() []*Event {
 	return nil
 }
 
+// RetentionCriteria selects the records of one run of a retention rule.
+type RetentionCriteria struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rule  string                 `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
+	// The cutoff. It must not be in the future.
+	Before *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	// The rule's own input.
+	Parameters string `protobuf:"bytes,3,opt,name=parameters,proto3" json:"parameters,omitempty"`
+	// Limits the run, but not its floor, to the IDs that start with it.
+	IdPrefix string `protobuf:"bytes,4,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
+	// Unless empty, limits the run and its floor.
+	Shards        []uint32 `protobuf:"varint,5,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionCriteria) Reset() {
+	*x = RetentionCriteria{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionCriteria) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionCriteria) ProtoMessage() {}
+
+func (x *RetentionCriteria) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionCriteria.ProtoReflect.Descriptor instead.
+func (*RetentionCriteria) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *RetentionCriteria) GetRule() string {
+	if x != nil {
+		return x.Rule
+	}
+	return ""
+}
+
+func (x *RetentionCriteria) GetBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *RetentionCriteria) GetParameters() string {
+	if x != nil {
+		return x.Parameters
+	}
+	return ""
+}
+
+func (x *RetentionCriteria) GetIdPrefix() string {
+	if x != nil {
+		return x.IdPrefix
+	}
+	return ""
+}
+
+func (x *RetentionCriteria) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type RaiseFloorRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Criteria *RetentionCriteria     `protobuf:"bytes,1,opt,name=criteria,proto3" json:"criteria,omitempty"`
+	// In place of criteria.before: the cutoff is the cluster time minus this.
+	OlderThan *durationpb.Duration `protobuf:"bytes,2,opt,name=older_than,json=olderThan,proto3" json:"older_than,omitempty"`
+	// Only validates the request and resolves the cutoff.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFloorRequest) Reset() {
+	*x = RaiseFloorRequest{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFloorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFloorRequest) ProtoMessage() {}
+
+func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFloorRequest.ProtoReflect.Descriptor instead.
+func (*RaiseFloorRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *RaiseFloorRequest) GetCriteria() *RetentionCriteria {
+	if x != nil {
+		return x.Criteria
+	}
+	return nil
+}
+
+func (x *RaiseFloorRequest) GetOlderThan() *durationpb.Duration {
+	if x != nil {
+		return x.OlderThan
+	}
+	return nil
+}
+
+func (x *RaiseFloorRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type RaiseFloorResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The criteria with their cutoff, for the requests that follow.
+	Criteria *RetentionCriteria `protobuf:"bytes,1,opt,name=criteria,proto3" json:"criteria,omitempty"`
+	// The first cursor of each shard. They may be followed in parallel.
+	Cursors []string `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Whether the rule's records have documents.
+	IsArchived    bool `protobuf:"varint,3,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFloorResponse) Reset() {
+	*x = RaiseFloorResponse{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFloorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFloorResponse) ProtoMessage() {}
+
+func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFloorResponse.ProtoReflect.Descriptor instead.
+func (*RaiseFloorResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *RaiseFloorResponse) GetCriteria() *RetentionCriteria {
+	if x != nil {
+		return x.Criteria
+	}
+	return nil
+}
+
+func (x *RaiseFloorResponse) GetCursors() []string {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *RaiseFloorResponse) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
+}
+
+type ListFinishedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Criteria      *RetentionCriteria     `protobuf:"bytes,1,opt,name=criteria,proto3" json:"criteria,omitempty"`
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFinishedRequest) Reset() {
+	*x = ListFinishedRequest{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFinishedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFinishedRequest) ProtoMessage() {}
+
+func (x *ListFinishedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFinishedRequest.ProtoReflect.Descriptor instead.
+func (*ListFinishedRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ListFinishedRequest) GetCriteria() *RetentionCriteria {
+	if x != nil {
+		return x.Criteria
+	}
+	return nil
+}
+
+func (x *ListFinishedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// FinishedRecord is a record that FreeFinished can free.
+type FinishedRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One line of JSON, or empty if the rule is not archived.
+	Document      string `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	Token         []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishedRecord) Reset() {
+	*x = FinishedRecord{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishedRecord) ProtoMessage() {}
+
+func (x *FinishedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishedRecord.ProtoReflect.Descriptor instead.
+func (*FinishedRecord) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *FinishedRecord) GetDocument() string {
+	if x != nil {
+		return x.Document
+	}
+	return ""
+}
+
+func (x *FinishedRecord) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+type ListFinishedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000. Any page may be empty.
+	Records []*FinishedRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Empty after the shard's last page.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFinishedResponse) Reset() {
+	*x = ListFinishedResponse{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFinishedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFinishedResponse) ProtoMessage() {}
+
+func (x *ListFinishedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFinishedResponse.ProtoReflect.Descriptor instead.
+func (*ListFinishedResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ListFinishedResponse) GetRecords() []*FinishedRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ListFinishedResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type FreeFinishedRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Criteria *RetentionCriteria     `protobuf:"bytes,1,opt,name=criteria,proto3" json:"criteria,omitempty"`
+	// At most 1,000, all from one shard's pages.
+	Tokens        [][]byte `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreeFinishedRequest) Reset() {
+	*x = FreeFinishedRequest{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeFinishedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeFinishedRequest) ProtoMessage() {}
+
+func (x *FreeFinishedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeFinishedRequest.ProtoReflect.Descriptor instead.
+func (*FreeFinishedRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *FreeFinishedRequest) GetCriteria() *RetentionCriteria {
+	if x != nil {
+		return x.Criteria
+	}
+	return nil
+}
+
+func (x *FreeFinishedRequest) GetTokens() [][]byte {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+// FreeFinishedResponse does not mention a record that an earlier request has freed.
+type FreeFinishedResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	DeletedCount   uint32                 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	TombstoneCount uint32                 `protobuf:"varint,2,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
+	// The unchanged records that the rule could not free yet.
+	KeptCount uint32 `protobuf:"varint,3,opt,name=kept_count,json=keptCount,proto3" json:"kept_count,omitempty"`
+	// The tokens whose records stay because they have changed. Their documents are obsolete.
+	ChangedIndexes []uint32 `protobuf:"varint,4,rep,packed,name=changed_indexes,json=changedIndexes,proto3" json:"changed_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FreeFinishedResponse) Reset() {
+	*x = FreeFinishedResponse{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeFinishedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeFinishedResponse) ProtoMessage() {}
+
+func (x *FreeFinishedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeFinishedResponse.ProtoReflect.Descriptor instead.
+func (*FreeFinishedResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *FreeFinishedResponse) GetDeletedCount() uint32 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *FreeFinishedResponse) GetTombstoneCount() uint32 {
+	if x != nil {
+		return x.TombstoneCount
+	}
+	return 0
+}
+
+func (x *FreeFinishedResponse) GetKeptCount() uint32 {
+	if x != nil {
+		return x.KeptCount
+	}
+	return 0
+}
+
+func (x *FreeFinishedResponse) GetChangedIndexes() []uint32 {
+	if x != nil {
+		return x.ChangedIndexes
+	}
+	return nil
+}
+
 var File_fencetx_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x1cfencetx/v1/transaction.proto\x12\n" +
-	"fencetx.v1\x1a\x16fencetx/v1/error.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"I\n" +
+	"fencetx.v1\x1a\x16fencetx/v1/error.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"I\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -3019,13 +3510,49 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
-	"\x06events\x18\x03 \x03(\v2\x11.fencetx.v1.EventR\x06events*u\n" +
+	"\x06events\x18\x03 \x03(\v2\x11.fencetx.v1.EventR\x06events\"\xb0\x01\n" +
+	"\x11RetentionCriteria\x12\x12\n" +
+	"\x04rule\x18\x01 \x01(\tR\x04rule\x122\n" +
+	"\x06before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\x12\x1e\n" +
+	"\n" +
+	"parameters\x18\x03 \x01(\tR\n" +
+	"parameters\x12\x1b\n" +
+	"\tid_prefix\x18\x04 \x01(\tR\bidPrefix\x12\x16\n" +
+	"\x06shards\x18\x05 \x03(\rR\x06shards\"\xa1\x01\n" +
+	"\x11RaiseFloorRequest\x129\n" +
+	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x128\n" +
+	"\n" +
+	"older_than\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tolderThan\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x8a\x01\n" +
+	"\x12RaiseFloorResponse\x129\n" +
+	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x12\x18\n" +
+	"\acursors\x18\x02 \x03(\tR\acursors\x12\x1f\n" +
+	"\vis_archived\x18\x03 \x01(\bR\n" +
+	"isArchived\"h\n" +
+	"\x13ListFinishedRequest\x129\n" +
+	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"B\n" +
+	"\x0eFinishedRecord\x12\x1a\n" +
+	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"d\n" +
+	"\x14ListFinishedResponse\x124\n" +
+	"\arecords\x18\x01 \x03(\v2\x1a.fencetx.v1.FinishedRecordR\arecords\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"h\n" +
+	"\x13FreeFinishedRequest\x129\n" +
+	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x12\x16\n" +
+	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"\xac\x01\n" +
+	"\x14FreeFinishedResponse\x12#\n" +
+	"\rdeleted_count\x18\x01 \x01(\rR\fdeletedCount\x12'\n" +
+	"\x0ftombstone_count\x18\x02 \x01(\rR\x0etombstoneCount\x12\x1d\n" +
+	"\n" +
+	"kept_count\x18\x03 \x01(\rR\tkeptCount\x12'\n" +
+	"\x0fchanged_indexes\x18\x04 \x03(\rR\x0echangedIndexes*u\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x01\x12\x10\n" +
 	"\fOUTCOME_OPEN\x10\x02\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x042\xc1\t\n" +
+	"\x0fOUTCOME_ABORTED\x10\x042\xb4\v\n" +
 	"\x12TransactionService\x12Z\n" +
 	"\x0fDescribeCluster\x12\".fencetx.v1.DescribeClusterRequest\x1a#.fencetx.v1.DescribeClusterResponse\x126\n" +
 	"\x03Run\x12\x16.fencetx.v1.RunRequest\x1a\x17.fencetx.v1.RunResponse\x12<\n" +
@@ -3046,7 +3573,11 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"GetOutcome\x12\x1d.fencetx.v1.GetOutcomeRequest\x1a\x1e.fencetx.v1.GetOutcomeResponse\x12<\n" +
 	"\x05Renew\x12\x18.fencetx.v1.RenewRequest\x1a\x19.fencetx.v1.RenewResponse\x129\n" +
 	"\x04Emit\x12\x17.fencetx.v1.EmitRequest\x1a\x18.fencetx.v1.EmitResponse\x12E\n" +
-	"\bReadFeed\x12\x1b.fencetx.v1.ReadFeedRequest\x1a\x1c.fencetx.v1.ReadFeedResponseB2Z0github.com/galloway-freight/fencetx/internal/rpcb\x06proto3"
+	"\bReadFeed\x12\x1b.fencetx.v1.ReadFeedRequest\x1a\x1c.fencetx.v1.ReadFeedResponse\x12K\n" +
+	"\n" +
+	"RaiseFloor\x12\x1d.fencetx.v1.RaiseFloorRequest\x1a\x1e.fencetx.v1.RaiseFloorResponse\x12Q\n" +
+	"\fListFinished\x12\x1f.fencetx.v1.ListFinishedRequest\x1a .fencetx.v1.ListFinishedResponse\x12Q\n" +
+	"\fFreeFinished\x12\x1f.fencetx.v1.FreeFinishedRequest\x1a .fencetx.v1.FreeFinishedResponseB2Z0github.com/galloway-freight/fencetx/internal/rpcb\x06proto3"
 
 var (
 	file_fencetx_v1_transaction_proto_rawDescOnce sync.Once
@@ -3061,7 +3592,7 @@ func file_fencetx_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                    // 0: fencetx.v1.Outcome
 	(*Key)(nil),                     // 1: fencetx.v1.Key
@@ -3110,8 +3641,17 @@ var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(*ReadFeedRequest)(nil),         // 44: fencetx.v1.ReadFeedRequest
 	(*ReadFeedResponse)(nil),        // 45: fencetx.v1.ReadFeedResponse
 	(*Change)(nil),                  // 46: fencetx.v1.Change
-	(*Error)(nil),                   // 47: fencetx.v1.Error
-	(*timestamppb.Timestamp)(nil),   // 48: google.protobuf.Timestamp
+	(*RetentionCriteria)(nil),       // 47: fencetx.v1.RetentionCriteria
+	(*RaiseFloorRequest)(nil),       // 48: fencetx.v1.RaiseFloorRequest
+	(*RaiseFloorResponse)(nil),      // 49: fencetx.v1.RaiseFloorResponse
+	(*ListFinishedRequest)(nil),     // 50: fencetx.v1.ListFinishedRequest
+	(*FinishedRecord)(nil),          // 51: fencetx.v1.FinishedRecord
+	(*ListFinishedResponse)(nil),    // 52: fencetx.v1.ListFinishedResponse
+	(*FreeFinishedRequest)(nil),     // 53: fencetx.v1.FreeFinishedRequest
+	(*FreeFinishedResponse)(nil),    // 54: fencetx.v1.FreeFinishedResponse
+	(*Error)(nil),                   // 55: fencetx.v1.Error
+	(*timestamppb.Timestamp)(nil),   // 56: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 57: google.protobuf.Duration
 }
 var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	5,  // 0: fencetx.v1.DescribeClusterResponse.sites:type_name -> fencetx.v1.Site
@@ -3136,52 +3676,65 @@ var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	0,  // 19: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
 	40, // 20: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
 	0,  // 21: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
-	47, // 22: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
+	55, // 22: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
 	41, // 23: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
 	46, // 24: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
-	48, // 25: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
+	56, // 25: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
 	41, // 26: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
-	3,  // 27: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
-	7,  // 28: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
-	10, // 29: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
-	12, // 30: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
-	14, // 31: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
-	17, // 32: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
-	19, // 33: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
-	21, // 34: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
-	23, // 35: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
-	25, // 36: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
-	27, // 37: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
-	30, // 38: fencetx.v1.TransactionService.CallFirst:input_type -> fencetx.v1.CallFirstRequest
-	32, // 39: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
-	34, // 40: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
-	36, // 41: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
-	38, // 42: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
-	42, // 43: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
-	44, // 44: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
-	4,  // 45: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
-	9,  // 46: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
-	11, // 47: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
-	13, // 48: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
-	15, // 49: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
-	18, // 50: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
-	20, // 51: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
-	22, // 52: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
-	24, // 53: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
-	26, // 54: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
-	28, // 55: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
-	31, // 56: fencetx.v1.TransactionService.CallFirst:output_type -> fencetx.v1.CallFirstResponse
-	33, // 57: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
-	35, // 58: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
-	37, // 59: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
-	39, // 60: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
-	43, // 61: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
-	45, // 62: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
-	45, // [45:63] is the sub-list for method output_type
-	27, // [27:45] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	56, // 27: fencetx.v1.RetentionCriteria.before:type_name -> google.protobuf.Timestamp
+	47, // 28: fencetx.v1.RaiseFloorRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	57, // 29: fencetx.v1.RaiseFloorRequest.older_than:type_name -> google.protobuf.Duration
+	47, // 30: fencetx.v1.RaiseFloorResponse.criteria:type_name -> fencetx.v1.RetentionCriteria
+	47, // 31: fencetx.v1.ListFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	51, // 32: fencetx.v1.ListFinishedResponse.records:type_name -> fencetx.v1.FinishedRecord
+	47, // 33: fencetx.v1.FreeFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	3,  // 34: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
+	7,  // 35: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
+	10, // 36: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
+	12, // 37: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
+	14, // 38: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
+	17, // 39: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
+	19, // 40: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
+	21, // 41: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
+	23, // 42: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
+	25, // 43: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
+	27, // 44: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
+	30, // 45: fencetx.v1.TransactionService.CallFirst:input_type -> fencetx.v1.CallFirstRequest
+	32, // 46: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
+	34, // 47: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
+	36, // 48: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
+	38, // 49: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
+	42, // 50: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
+	44, // 51: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
+	48, // 52: fencetx.v1.TransactionService.RaiseFloor:input_type -> fencetx.v1.RaiseFloorRequest
+	50, // 53: fencetx.v1.TransactionService.ListFinished:input_type -> fencetx.v1.ListFinishedRequest
+	53, // 54: fencetx.v1.TransactionService.FreeFinished:input_type -> fencetx.v1.FreeFinishedRequest
+	4,  // 55: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
+	9,  // 56: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
+	11, // 57: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
+	13, // 58: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
+	15, // 59: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
+	18, // 60: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
+	20, // 61: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
+	22, // 62: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
+	24, // 63: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
+	26, // 64: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
+	28, // 65: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
+	31, // 66: fencetx.v1.TransactionService.CallFirst:output_type -> fencetx.v1.CallFirstResponse
+	33, // 67: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
+	35, // 68: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
+	37, // 69: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
+	39, // 70: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
+	43, // 71: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
+	45, // 72: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
+	49, // 73: fencetx.v1.TransactionService.RaiseFloor:output_type -> fencetx.v1.RaiseFloorResponse
+	52, // 74: fencetx.v1.TransactionService.ListFinished:output_type -> fencetx.v1.ListFinishedResponse
+	54, // 75: fencetx.v1.TransactionService.FreeFinished:output_type -> fencetx.v1.FreeFinishedResponse
+	55, // [55:76] is the sub-list for method output_type
+	34, // [34:55] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_v1_transaction_proto_init() }
@@ -3202,7 +3755,7 @@ func file_fencetx_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_v1_transaction_proto_rawDesc), len(file_fencetx_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -263,6 +263,19 @@ func (s *Server) GetClientURL(id ident.NodeID) string {
 	return s.config.Live.GetCluster().GetMember(id).GetClientURL()
 }
 
+// ListLedShards returns the shards whose leader is this node.
+func (s *Server) ListLedShards() []ident.GroupID {
+	groups := s.engine.GetStatus().Groups
+	return slices.DeleteFunc(s.GetTopology().GetShards(""), func(shard ident.GroupID) bool {
+		return !slices.ContainsFunc(groups, func(group consensus.GroupStatus) bool {
+			return group.Group == shard && group.Role == consensus.RoleLeader
+		})
+	})
+}
+
+// GetLogger returns the node's logger.
+func (s *Server) GetLogger() *slog.Logger { return s.logger }
+
 // GetBudget returns the memory limit that the pending requests of all clients share.
 func (s *Server) GetBudget() *limit.Budget { return s.budget }
 

@@ -80,6 +80,8 @@ type Store interface {
 	NewIterator(keyRange KeyRange) (Iterator, error)
 	// EstimateBytes returns the approximate size of the visible pairs in keyRange.
 	EstimateBytes(keyRange KeyRange) (int, error)
+	// ReportGarbage says that durable batches have deleted or replaced about byteCount bytes in keyRange, for good.
+	ReportGarbage(keyRange KeyRange, byteCount int)
 	// Commit starts to write batch.
 	Commit(batch Batch) Ticket
 	// GetDurable returns the highest ticket up to which all batches are durable. An error is

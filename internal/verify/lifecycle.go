@@ -24,6 +24,8 @@ const (
 type lifecycleGroup struct {
 	items []history.Item
 	steps []lifecycleStep
+	// expiredSteps has the late repeats with history.StatusIDExpired, which have no effect.
+	expiredSteps []lifecycleStep
 }
 
 type lifecycleStep struct {
@@ -46,15 +48,20 @@ func (c *checker) addLifecycleEntry(line int, entry history.Entry) error {
 		hasRequest = entry.Query != nil
 	case history.OperationBook, history.OperationReserve, history.OperationAmend:
 		hasRequest = entry.Booking != nil
-	case history.OperationConfirm, history.OperationCancel, history.OperationGetBooking, history.OperationListBookings, history.OperationFinal:
+	case history.OperationConfirm, history.OperationCancel, history.OperationGetBooking, history.OperationListBookings, history.OperationFinal,
+		history.OperationArchived:
 		hasRequest = entry.BookingID != ""
 	}
 	if !hasRequest || entry.Response == nil {
 		return fmt.Errorf("op %q of group %d is unknown, or lacks its request or response", entry.Operation, entry.Group)
 	}
 	c.report.OperationCount++
+	if entry.IsLate && entry.Booking != nil && entry.Response.Status == history.StatusIDExpired {
+		group.expiredSteps = append(group.expiredSteps, lifecycleStep{&entry, line, false})
+		return nil
+	}
 	group.steps = append(group.steps, lifecycleStep{&entry, line, false})
-	if entry.Response.IsRepeat {
+	if entry.Response.IsRepeat && !entry.IsLate {
 		group.steps = append(group.steps, lifecycleStep{&entry, line, true})
 	}
 	if len(group.steps) > maxGroupSteps {
@@ -184,6 +191,10 @@ func (s *lifecycleSearch) applyStep(step lifecycleStep, state lifecycleState, de
 		next.setStatus(step.BookingID, history.StatusExpired)
 	}
 	expected := next.applyRequest(step.Entry, s.items)
+	if step.IsLate && step.Response.Berths == nil && step.Response.Revision == 0 {
+		// A tombstone has neither.
+		expected.Berths, expected.Revision = nil, 0
+	}
 	if step.isUnanswered || matchesResponse(*step.Response, expected) {
 		return next, true
 	}

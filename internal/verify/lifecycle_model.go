@@ -99,7 +99,8 @@ func (s lifecycleState) applyRequest(entry *history.Entry, items []history.Item)
 	}
 	before := s.bookings[entry.BookingID]
 	switch {
-	case entry.Operation == history.OperationGetBooking, entry.Operation == history.OperationListBookings, entry.Operation == history.OperationFinal:
+	case entry.Operation == history.OperationGetBooking, entry.Operation == history.OperationListBookings, entry.Operation == history.OperationFinal,
+		entry.Operation == history.OperationArchived:
 		return history.Response{Status: before.status, Berths: before.berths, Revision: before.revision, Booking: before.content}
 	case entry.Operation == history.OperationCancel && before.isActive():
 		s.setStatus(entry.BookingID, history.StatusCancelled)

@@ -76,6 +76,9 @@ type Report struct {
 	GroupCount     int `json:"groups"`
 	AmendmentCount int `json:"amendments"`
 	ExpiryCount    int `json:"expiries"`
+	// ArchivedCount counts the archived bookings, and ExpiredIDCount the late repeats that got id_expired.
+	ArchivedCount  int `json:"archived"`
+	ExpiredIDCount int `json:"expired_ids"`
 	// ChangeCount counts the changes that the consumers of the feed received.
 	ChangeCount int `json:"feed_changes"`
 
@@ -160,6 +163,7 @@ func Check(ctx context.Context, reader io.Reader) (*Report, error) {
 	if err := c.checkLifecycles(); err != nil {
 		return nil, err
 	}
+	c.checkArchives()
 	c.checkFeed()
 	// A violation stands in a history that was cut short, but its absence does not.
 	if err := c.checkCompleteness(); err != nil && c.report.ViolationCount == 0 {
@@ -207,7 +211,8 @@ func (r *Report) FormatText() string {
 			fmt.Sprintf("cleanup: longest orphan %.2f s, %d lock tests (%d in doubt)", r.MaxOrphanLifetime, r.LockTestCount, r.InDoubtCount))
 	}
 	if r.GroupCount > 0 {
-		lines = append(lines, fmt.Sprintf("reservations: %d groups, %d amendments, %d expiries", r.GroupCount, r.AmendmentCount, r.ExpiryCount))
+		lines = append(lines, fmt.Sprintf("reservations: %d groups, %d amendments, %d expiries, %d archived, %d repeats of expired IDs",
+			r.GroupCount, r.AmendmentCount, r.ExpiryCount, r.ArchivedCount, r.ExpiredIDCount))
 	}
 	for _, violation := range r.Violations {
 		lines = append(lines, violation.String())

@@ -131,8 +131,8 @@ func checkHistory(t *testing.T, path string) {
 	if t.Log(report.FormatText()); !report.IsVerified || min(report.CommitCount, report.QuoteCount, report.RejectionCount, report.AbortedViewCount, report.RefusalCount, report.ChangeCount) == 0 {
 		t.Error("expected a verified history with commits, quotes, rejections, views of aborted activities, refused operations and changes")
 	}
-	if min(report.AmendmentCount, report.ExpiryCount) == 0 {
-		t.Error("expected amendments and expired reservations")
+	if min(report.AmendmentCount, report.ExpiryCount, report.ArchivedCount, report.ExpiredIDCount) == 0 {
+		t.Error("expected amendments, expired reservations, archived bookings and repeats of expired IDs")
 	}
 	content, err := os.ReadFile(path)
 	checkNoError(t, err)

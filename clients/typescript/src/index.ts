@@ -7,5 +7,6 @@ export { FencetxError, isFencetxError, type ErrorCode, type RetryClass } from ".
 export { decodeEvent, defineTopic, type FeedOptions, type Topic } from "./feed.js";
 export { bytesCodec, createJsonCodec, createProtobufCodec, defineProcedure, type Codec, type Procedure } from "./procedure.js";
 export type { Lookup, PageSelection, Range } from "./query.js";
+export { createId, freeFinished, type RetentionRequest, type RetentionSummary } from "./retention.js";
 export type { RetryOptions, RetryPolicy } from "./retry.js";
 export type { AddOptions, Alternative, CallOptions, Key, LockOptions, ReadOptions, Transaction } from "./transaction.js";

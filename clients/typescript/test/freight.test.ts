@@ -5,7 +5,7 @@ import { after, before, test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { BookingStatus, createFreightClient, RejectionCause } from "../src/freight.js";
-import { Client, type ClientOptions } from "../src/index.js";
+import { Client, createId, freeFinished, type ClientOptions } from "../src/index.js";
 import { Cluster, runCommand, waitUntil } from "./cluster.js";
 
 const cluster = new Cluster();
@@ -121,6 +121,23 @@ test("wrong credentials fail without a retry", async (t) => {
   await assert.rejects(createClient(t, { caFile: undefined }).describeCluster(), { code: "unauthenticated", message: /certificate/ });
   assert.throws(() => createClient(t, { tokenFile: cluster.getDeploymentPath("absent") }), { code: "invalid_argument", message: /ENOENT/ });
   assert.throws(() => createClient(t, { token: "two tokens" }), { code: "invalid_argument" });
+});
+
+test("an archived booking is stored, and its ID expires", async (t) => {
+  const { freight, createRequest, getFreeSlotCount } = await createVoyage(t, "archived");
+  // The epoch is years before that of any other test's ID.
+  const request = createRequest(`0150${createId().slice(4)}`);
+  await freight.book(request);
+  const operator = createClient(t, { tokenFile: cluster.getDeploymentPath("tokens/operator.token") });
+  const retention = { rule: "freight-bookings", olderThanMs: 86_400_500, parameters: JSON.stringify({ departedVoyages: [{ site: "site-02", id: "archived" }] }) };
+  const stored: string[] = [];
+  const storeDocuments = async (documents: string[]) => void stored.push(...documents);
+  await assert.rejects(freeFinished(operator, retention), { code: "invalid_argument" });
+  await assert.rejects(freeFinished(createClient(t), { ...retention, storeDocuments }), { code: "permission_denied" });
+  await freeFinished(operator, { ...retention, storeDocuments });
+  assert.equal(stored.filter((document) => JSON.parse(document).booking.id === request.booking.id).length, 1);
+  await assert.rejects(freight.book(request), { code: "invalid_argument", reason: "id_expired" });
+  assert.equal(await getFreeSlotCount(), initialSlotCount - 1n);
 });
 
 test("a handle works only with the token that began its transaction", async (t) => {

@@ -45,6 +45,8 @@ const (
 	OperationGetBooking = "get_booking"
 	// OperationListBookings has what the listing of a group's account says about BookingID.
 	OperationListBookings = "list_bookings"
+	// OperationArchived has the document of BookingID in the archive of its group.
+	OperationArchived = "archived"
 	// OperationKeepAlive has HoldIDs, and Response.Ended.
 	OperationKeepAlive  = "keep_alive"
 	OperationCommitHold = "commit_hold"
@@ -71,6 +73,8 @@ const (
 	StatusAborted   = "aborted"
 	StatusReserved  = "reserved"
 	StatusExpired   = "expired"
+	// StatusIDExpired stands for the error id_expired of a request with IsLate.
+	StatusIDExpired = "id_expired"
 )
 
 // Entry is one line. An operation includes the client's retries, and has Response or Error.
@@ -100,6 +104,8 @@ type Entry struct {
 	Group       int           `json:"group,omitempty"`
 	AmendmentID string        `json:"amendment_id,omitempty"`
 	Timeout     time.Duration `json:"timeout_ns,omitempty"`
+	// IsLate marks a repeat that follows the final state of its group, during or after the archiving.
+	IsLate bool `json:"is_late,omitempty"`
 	// WallClockErrors bounds, by node, the error that a fault adds to a wall clock from Start on.
 	WallClockErrors map[string]time.Duration `json:"wall_clock_errors_ns,omitempty"`
 

@@ -1,4 +1,5 @@
-// Package lifecycle sends racing reservations, amendments, confirmations and cancels for the history checker.
+// Package lifecycle sends racing reservations, amendments, confirmations and cancels for the history checker, and
+// archives some of the bookings.
 //
 // Invariant: a group has records of its own, and each of its requests is repeated until it has an answer, so that
 // the checker can search all orders of a group.
@@ -39,11 +40,12 @@ var errFinalTimeout = errors.New("finalTimeout has passed")
 
 // Config is the input of RunGroups.
 type Config struct {
-	Clients  []*freight.Client
-	Sites    []string
-	History  *history.Writer
-	Seed     uint64
-	Interval time.Duration
+	Clients        []*freight.Client
+	ClusterClients []*fencetx.Client
+	Sites          []string
+	History        *history.Writer
+	Seed           uint64
+	Interval       time.Duration
 }
 
 // RunGroups starts a group at each interval, and a last one when stop is closed. It returns when all have ended.
@@ -53,14 +55,30 @@ func RunGroups(ctx context.Context, config Config, stop <-chan struct{}) error {
 	var groups errgroup.Group
 	groups.SetLimit(maxRunningGroups)
 	runID, ticks := rand.Uint32(), time.Tick(config.Interval)
+	turn := newArchiveTurn()
+	hasExpired, err := turn.hasExpired(ctx, &config)
+	if err != nil {
+		return err
+	}
 	for number := 1; ; number++ {
-		g := newGroup(&config, runID, number)
+		var next *archiveTurn
+		if !hasExpired {
+			next = turn.newSuccessor()
+		}
 		select {
 		case <-stop:
 			defer time.AfterFunc(finalTimeout, func() { cancel(errFinalTimeout) }).Stop()
-			return errors.Join(g.runExpiry(ctx), groups.Wait())
+			g := newGroup(&config, runID, number, next)
+			return errors.Join(g.runAndArchive(ctx, g.runExpiry), groups.Wait())
 		case <-ticks:
-			groups.TryGo(func() error { return g.runRaces(ctx) })
+			if number%archivePeriod != 0 {
+				next = nil
+			}
+			g := newGroup(&config, runID, number, next)
+			isStarted := groups.TryGo(func() error { return g.runAndArchive(ctx, g.runRaces) })
+			if isStarted && next != nil {
+				turn = next
+			}
 		}
 	}
 }
@@ -74,10 +92,16 @@ type group struct {
 	random       *rand.Rand
 	query        freight.Query
 	attemptCount atomic.Int64
+	// turn is nil unless the group is archived. Its name and its amendment IDs are then UUIDv7s.
+	turn        *archiveTurn
+	lateRepeats []step
 }
 
-func newGroup(config *Config, runID uint32, number int) *group {
+func newGroup(config *Config, runID uint32, number int, turn *archiveTurn) *group {
 	g := &group{Config: config, number: number, name: fmt.Sprintf("group-%x-%d", runID, number), random: rand.New(rand.NewPCG(config.Seed, uint64(number)))}
+	if turn != nil {
+		g.turn, g.name = turn, turn.newID()
+	}
 	drawRecord := func(suffix string) freight.Record {
 		return freight.Record{Site: g.Sites[g.random.IntN(len(g.Sites))], ID: g.name + suffix}
 	}

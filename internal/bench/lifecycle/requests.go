@@ -70,6 +70,9 @@ func (g *group) sendQuote(ctx context.Context) error {
 }
 
 func (g *group) newStep(entry history.Entry, send func(context.Context, *freight.Client) (freight.Result, error)) step {
+	if entry.Booking != nil {
+		g.addLateRepeat(entry, send)
+	}
 	return func(ctx context.Context) error {
 		return g.recordExchange(ctx, entry, func(ctx context.Context, client *freight.Client) (*history.Response, error) {
 			result, err := send(ctx, client)
@@ -95,6 +98,9 @@ func (g *group) newReserve(booking freight.Booking, timeout time.Duration) step 
 func (g *group) newAmend(booking freight.Booking) step {
 	entry := history.Entry{Operation: history.OperationAmend, Booking: request.DescribeBooking(booking),
 		AmendmentID: fmt.Sprintf("%s-%x", g.name, g.random.Uint64())}
+	if g.turn != nil {
+		entry.AmendmentID = g.turn.newID()
+	}
 	return g.newStep(entry, func(ctx context.Context, client *freight.Client) (freight.Result, error) {
 		return client.Amend(ctx, entry.AmendmentID, booking)
 	})

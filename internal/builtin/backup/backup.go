@@ -45,30 +45,45 @@ func (c Cluster) visitRecords(ctx context.Context, snapshot *scan.Snapshot, visi
 	})
 }
 
-// Write writes every record of the cluster at one timestamp. After an error, output has no trailer.
-func (c Cluster) Write(ctx context.Context, output io.Writer) (Summary, error) {
+// Write writes every record of the cluster at one timestamp or, unless baseChain is empty, the differences from
+// the end of that chain. After an error, output has no trailer.
+func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Reader) (Summary, error) {
+	base, baseID, err := c.readBase(ctx, baseChain)
+	if err != nil {
+		return Summary{}, err
+	}
 	snapshot, err := scan.OpenCluster(ctx, c.Run, c.Layout)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer snapshot.Close()
-	e, err := newEncoder(output, header{ID: rand.Text(), Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: time.Now().UTC().Truncate(time.Second)})
+	createdAt := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
+	e, err := newEncoder(output, Header{ID: rand.Text(), BaseID: baseID, Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: createdAt})
 	if err != nil {
 		return Summary{}, err
 	}
+	var readCount int64
 	err = c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
-		c.OnProgress(PhaseRead, e.summary.RecordCount+int64(len(records)), -1)
+		readCount += int64(len(records))
+		c.OnProgress(PhaseRead, readCount, -1)
+		records = base.removeUnchanged(site, records)
+		if len(records) == 0 {
+			return nil
+		}
 		return e.writeRecords(site, records)
 	})
+	if err == nil {
+		err = e.writeRemovals(base.listRemovals())
+	}
 	if err == nil {
 		err = e.writeTrailer()
 	}
 	return e.summary, err
 }
 
-// Check reads a whole backup, and fails with ErrDamaged unless it is complete and intact.
-func Check(ctx context.Context, input io.Reader, onProgress ProgressFunc) (Summary, error) {
-	return decodeStream(input, func(done Summary, _ string, _ []protocol.Record) error {
+// Check reads a whole chain, and fails with ErrDamaged unless it is complete and intact.
+func Check(ctx context.Context, chain []io.Reader, onProgress ProgressFunc) (Summary, error) {
+	return decodeChain(chain, func(done Summary, _ string, _ []protocol.Record) error {
 		onProgress(PhaseCheck, done.RecordCount, -1)
 		return ctx.Err()
 	})

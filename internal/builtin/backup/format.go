@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -23,8 +24,9 @@ import (
 
 const (
 	// Magic starts every backup.
-	Magic         = "FENCEBAK"
-	formatVersion = 1
+	Magic = "FENCEBAK"
+	// A full backup has fullVersion, so that release 0.1.0 reads it, and refuses only an increment.
+	fullVersion, incrementVersion = 1, 2
 	// maxFrameBytes is above a page with a last record of the maximum size.
 	maxFrameBytes = 4 << 20
 )
@@ -34,6 +36,7 @@ const (
 	frameHeader byte = iota + 1
 	frameRecords
 	frameTrailer
+	frameRemovals
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -41,20 +44,31 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // ErrDamaged matches the error for a stream that is not a complete backup that this release can read.
 var ErrDamaged = &txerror.Error{Code: txerror.InvalidArgument, Reason: "backup_damaged", Message: "backup damaged"}
 
-// header is the content of the first frame.
-type header struct {
+// Header is the content of the first frame.
+type Header struct {
 	// ID is random. It tells the repeat of a restore from the restore of another backup.
 	ID string `json:"id"`
-	// Timestamp is that of the snapshot, and CreatedAt the client's wall clock at that moment.
+	// BaseID is empty for a full backup.
+	BaseID string `json:"baseId,omitempty"`
+	// Timestamp is that of the snapshot, and CreatedAt the client's wall clock just after that was opened.
 	Timestamp int64     `json:"timestamp,string"`
 	CreatedAt time.Time `json:"createdAt"`
 }
 
+func (h Header) getVersion() uint32 {
+	if h.BaseID == "" {
+		return fullVersion
+	}
+	return incrementVersion
+}
+
 // Summary describes a backup, or in a progress report the part that is done.
 type Summary struct {
-	header
+	Header
 	RecordCount int64 `json:"recordCount"`
 	ByteCount   int64 `json:"byteCount"`
+	// RemovalCount counts the records of its base that an increment just written deletes or replaces.
+	RemovalCount int64 `json:"removalCount,omitempty"`
 }
 
 // encoder writes frames. Each checksum covers every earlier byte, so a lost or moved frame is detected.
@@ -65,13 +79,13 @@ type encoder struct {
 	frame    wire.Writer
 }
 
-func newEncoder(output io.Writer, content header) (*encoder, error) {
-	e := &encoder{output: output, summary: Summary{header: content}}
+func newEncoder(output io.Writer, content Header) (*encoder, error) {
+	e := &encoder{output: output, summary: Summary{Header: content}}
 	payload, err := json.Marshal(content)
 	if err != nil {
 		return nil, err
 	}
-	if err := e.writeBytes(binary.LittleEndian.AppendUint32([]byte(Magic), formatVersion)); err != nil {
+	if err := e.writeBytes(binary.LittleEndian.AppendUint32([]byte(Magic), content.getVersion())); err != nil {
 		return nil, err
 	}
 	return e, e.writeFrame(frameHeader, payload)
@@ -117,6 +131,17 @@ func getRecords(r *wire.Reader) (site string, records []protocol.Record) {
 		}
 	}
 	return site, records
+}
+
+// writeRemovals writes concatenated fingerprints.
+func (e *encoder) writeRemovals(removals []byte) error {
+	e.summary.RemovalCount = int64(len(removals) / fingerprintBytes)
+	for payload := range slices.Chunk(removals, maxFrameBytes) {
+		if err := e.writeFrame(frameRemovals, payload); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *encoder) writeTrailer() error {
@@ -173,41 +198,51 @@ func (d *decoder) readHeader() error {
 	if err != nil {
 		return err
 	}
-	if version := binary.LittleEndian.Uint32(start[len(Magic):]); version != formatVersion {
-		return newDamaged("the backup has format version %d; this release reads version %d", version, formatVersion)
+	if version := binary.LittleEndian.Uint32(start[len(Magic):]); version != fullVersion && version != incrementVersion {
+		return newDamaged("the backup has format version %d; this release reads versions up to %d", version, incrementVersion)
 	}
 	d.checksum = crc32.Checksum(start, castagnoliTable)
 	kind, payload, err := d.readFrame()
-	if err == nil && (kind != frameHeader || json.Unmarshal(payload, &d.summary.header) != nil || d.summary.ID == "") {
+	if err == nil && (kind != frameHeader || json.Unmarshal(payload, &d.summary.Header) != nil || d.summary.ID == "") {
 		return newDamaged("the backup is damaged: its header is malformed")
 	}
 	return err
 }
 
-// decodeStream calls visit for each page, with the part that has been read. Only a nil error shows that
-// the pages are all of the backup. visit may keep records.
-func decodeStream(input io.Reader, visit func(done Summary, site string, records []protocol.Record) error) (Summary, error) {
+// newDecoder reads the header.
+func newDecoder(input io.Reader) (*decoder, error) {
 	d := &decoder{input: bufio.NewReader(input)}
-	if err := d.readHeader(); err != nil {
-		return Summary{}, err
-	}
+	return d, d.readHeader()
+}
+
+// ReadHeader reads only the start of a backup.
+func ReadHeader(input io.Reader) (Header, error) {
+	d, err := newDecoder(input)
+	return d.summary.Header, err
+}
+
+// readPages calls visit for each page, and returns the concatenated fingerprints of the removed records.
+func (d *decoder) readPages(visit func(site string, records []protocol.Record) error) (removals []byte, _ error) {
 	for {
 		offset := d.summary.ByteCount
 		kind, payload, err := d.readFrame()
-		if err != nil {
-			return Summary{}, err
-		}
 		r := &wire.Reader{Data: payload}
-		if kind == frameTrailer {
-			return d.summary, d.checkTrailer(r)
+		switch {
+		case err != nil:
+			return nil, err
+		case kind == frameTrailer:
+			return removals, d.checkTrailer(r)
+		case kind == frameRemovals && len(payload)%fingerprintBytes == 0:
+			removals = append(removals, payload...)
+			continue
 		}
 		site, records := getRecords(r)
 		if kind != frameRecords || r.Err != nil {
-			return Summary{}, newDamaged("the backup is damaged: the frame of kind %d at byte %d is malformed", kind, offset)
+			return nil, newDamaged("the backup is damaged: the frame of kind %d at byte %d is malformed", kind, offset)
 		}
 		d.summary.RecordCount += int64(len(records))
-		if err := visit(d.summary, site, records); err != nil {
-			return Summary{}, err
+		if err := visit(site, records); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -22,7 +22,7 @@ var samplePages = [][]protocol.Record{
 // encodePages returns a backup and the offset of each frame after the header.
 func encodePages(t testing.TB, pages [][]protocol.Record) (stream []byte, offsets []int) {
 	var output bytes.Buffer
-	e, err := newEncoder(&output, header{ID: "id", Timestamp: 9})
+	e, err := newEncoder(&output, Header{ID: "id", Timestamp: 9})
 	for _, page := range pages {
 		offsets = append(offsets, output.Len())
 		err = errors.Join(err, e.writeRecords("site", page))
@@ -35,7 +35,7 @@ func encodePages(t testing.TB, pages [][]protocol.Record) (stream []byte, offset
 }
 
 func decodePages(input io.Reader) (summary Summary, pages [][]protocol.Record, err error) {
-	summary, err = decodeStream(input, func(_ Summary, _ string, records []protocol.Record) error {
+	summary, err = decodeChain([]io.Reader{input}, func(_ Summary, _ string, records []protocol.Record) error {
 		pages = append(pages, records)
 		return nil
 	})
@@ -45,7 +45,7 @@ func decodePages(input io.Reader) (summary Summary, pages [][]protocol.Record, e
 func TestStreamRoundTrips(t *testing.T) {
 	stream, _ := encodePages(t, samplePages)
 	summary, pages, err := decodePages(bytes.NewReader(stream))
-	if expected := (Summary{header{ID: "id", Timestamp: 9}, 3, int64(len(stream))}); err != nil || summary != expected || !reflect.DeepEqual(pages, samplePages) {
+	if expected := (Summary{Header{ID: "id", Timestamp: 9}, 3, int64(len(stream)), 0}); err != nil || summary != expected || !reflect.DeepEqual(pages, samplePages) {
 		t.Errorf("decoded %+v and %v with error %v, expected %+v and %v", summary, pages, err, expected, samplePages)
 	}
 }
@@ -76,7 +76,7 @@ func TestErrorNamesTheDamage(t *testing.T) {
 	}{
 		"other file":       {[]byte("kind,site,id,quantity\n"), "not a backup"},
 		"empty file":       {nil, "not a backup"},
-		"newer version":    {slices.Concat([]byte(Magic), []byte{2, 0, 0, 0}), "format version 2"},
+		"newer version":    {slices.Concat([]byte(Magic), []byte{3, 0, 0, 0}), "format version 3"},
 		"no trailer":       {slices.Concat(start, first, second), "incomplete"},
 		"missing frame":    {slices.Concat(start, second, trailer), "checksum"},
 		"reordered frames": {slices.Concat(start, second, first, trailer), "checksum"},

@@ -59,12 +59,20 @@ func getOwner(site string, key protocol.Key) string {
 	return ""
 }
 
-// Restore writes the records of a backup into an empty cluster, or into one that has an unfinished
-// restore of the same backup. It reads input twice.
-func (c Cluster) Restore(ctx context.Context, input io.ReadSeeker) (Summary, error) {
-	summary, expected, err := c.checkInput(ctx, input)
-	if err == nil {
-		_, err = input.Seek(-summary.ByteCount, io.SeekCurrent)
+// Restore writes the records at the end of chain into an empty cluster, or into one that has an unfinished
+// restore of the same backup. It reads chain twice.
+func (c Cluster) Restore(ctx context.Context, chain []io.ReadSeeker) (Summary, error) {
+	offsets := make([]int64, len(chain))
+	for index, input := range chain {
+		var err error
+		offsets[index], err = input.Seek(0, io.SeekCurrent)
+		if err != nil {
+			return Summary{}, err
+		}
+	}
+	summary, expected, err := c.checkInput(ctx, chain)
+	for index := 0; index < len(chain) && err == nil; index++ {
+		_, err = chain[index].Seek(offsets[index], io.SeekStart)
 	}
 	if err == nil {
 		err = retryScan(func() error { return c.checkTarget(ctx, summary.ID) })
@@ -74,7 +82,7 @@ func (c Cluster) Restore(ctx context.Context, input io.ReadSeeker) (Summary, err
 	}
 	err = c.startRestore(ctx, summary.ID)
 	if err == nil {
-		err = c.writeRecords(ctx, input, summary)
+		err = c.writeRecords(ctx, chain, summary)
 	}
 	if err == nil {
 		err = retryScan(func() error { return c.compareRecords(ctx, summary.ID, expected) })
@@ -99,8 +107,8 @@ func retryScan(runScan func() error) error {
 	}
 }
 
-func (c Cluster) checkInput(ctx context.Context, input io.Reader) (summary Summary, content digest, err error) {
-	summary, err = decodeStream(input, func(done Summary, site string, records []protocol.Record) error {
+func (c Cluster) checkInput(ctx context.Context, chain []io.ReadSeeker) (summary Summary, content digest, err error) {
+	summary, err = decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
 		if c.Layout.FindSite(site) == nil && slices.ContainsFunc(records, func(record protocol.Record) bool { return getOwner(site, record.Key) != "" }) {
 			return txerror.New(txerror.InvalidArgument, "the backup has records of site %.64q, which is not a site of this cluster", site)
 		}
@@ -173,10 +181,10 @@ func (c Cluster) setMarker(ctx context.Context, state protocol.RestoreState, bac
 	return nil
 }
 
-func (c Cluster) writeRecords(ctx context.Context, input io.Reader, summary Summary) error {
+func (c Cluster) writeRecords(ctx context.Context, chain []io.ReadSeeker, summary Summary) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBatches)
-	_, readErr := decodeStream(input, func(done Summary, site string, records []protocol.Record) error {
+	_, readErr := decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
 		for batch := range slices.Chunk(records, batchLength) {
 			group.Go(func() error {
 				// The ID is the one just read, so the marker refuses an input that was replaced after the check.

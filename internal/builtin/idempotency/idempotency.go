@@ -1,4 +1,4 @@
-// Package idempotency encodes the requests and records of idempotency keys, and deletes old records.
+// Package idempotency encodes the requests and records of idempotency keys.
 //
 // Package keyedrun implements RunProcedure and DeleteProcedure.
 package idempotency
@@ -15,7 +15,7 @@ import (
 const (
 	// RunProcedure takes the arguments that WrapRequest encodes.
 	RunProcedure = protocol.KeyedRunProcedure
-	// DeleteProcedure takes a key as its arguments and deletes the key's record.
+	// DeleteProcedure takes a key as its arguments and replaces the key's record with Tombstone.
 	DeleteProcedure = "fencetx.delete_idempotency_key"
 )
 

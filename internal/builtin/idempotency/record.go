@@ -7,12 +7,19 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // RecordOverheadBytes is the size of a record without its result.
 const RecordOverheadBytes = sha256.Size + 8
+
+// Tombstone is the value of a key whose outcome is no longer known, and that no floor covers (rule N6).
+const Tombstone = "\x00"
+
+// IsTombstone reports whether value is Tombstone.
+func IsTombstone(value []byte) bool { return string(value) == Tombstone }
 
 // errorFlag is the bit of the stored creation time that marks a record with an error.
 const errorFlag = 1 << 63
@@ -41,6 +48,9 @@ func (r Record) Encode() []byte {
 
 // DecodeRecord is the inverse of Encode. The result aliases value.
 func DecodeRecord(key string, value []byte) (Record, error) {
+	if IsTombstone(value) {
+		return Record{}, idfloor.NewExpiredError(key)
+	}
 	if len(value) < RecordOverheadBytes {
 		return Record{}, txerror.New(txerror.Internal, "record of idempotency key %.64q has %d bytes, expected at least %d", key, len(value), RecordOverheadBytes)
 	}

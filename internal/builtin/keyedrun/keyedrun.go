@@ -89,7 +89,12 @@ func DeleteKey(a *activity.Activity, layout *topology.Topology, name string) err
 		return err
 	}
 	shard, key := locateRecord(layout, name)
-	_, err := a.Access(a.GetContext(), shard, protocol.Operation{Kind: protocol.OperationPut, Key: key})
+	stored, err := a.Access(a.GetContext(), shard, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: key})
+	if err != nil || stored.Kind == protocol.ValueAbsent {
+		return err
+	}
+	tombstone := protocol.Value{Kind: protocol.ValueBytes, Bytes: []byte(idempotency.Tombstone)}
+	_, err = a.Access(a.GetContext(), shard, protocol.Operation{Kind: protocol.OperationPut, Key: key, Value: tombstone})
 	return err
 }
 

@@ -48,6 +48,8 @@ type Node struct {
 	EnableDashboardControls bool    `toml:"enable-dashboard-controls,omitempty"`
 	Tracing                 Tracing `toml:"tracing,omitzero"`
 	Tuning                  Tuning  `toml:"tuning,omitzero"`
+	// Retention has, by the name of a retention rule, the age above which the node frees the records of the shards that it leads.
+	Retention map[string]Duration `toml:"retention,omitempty"`
 
 	// Cluster is the content of ClusterPath, and ID is this node's ID in its topology.
 	Cluster *Cluster     `toml:"-"`
@@ -132,7 +134,7 @@ func LoadNode(path string) (*Node, error) {
 	if err := node.resolveAddresses(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := cmp.Or(node.validateTuning(), node.validateTelemetry()); err != nil {
+	if err := cmp.Or(node.validateTuning(), node.validateTelemetry(), node.validateRetention()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return node, nil
@@ -220,6 +222,18 @@ func (n *Node) validateAuthentication(isLoopback bool) error {
 func (n *Node) IsDevelopment() bool {
 	host, _ := parseHost(n.ClientListenAddress)
 	return IsLoopbackHost(host) && !n.Cluster.AuthenticateClients && !n.AllowUnauthenticatedClients
+}
+
+// MinRetention is the lowest value of Node.Retention. With 0, a new ID could expire before its first request.
+const MinRetention = time.Second
+
+func (n *Node) validateRetention() error {
+	for rule, retention := range n.Retention {
+		if retention.Duration < MinRetention {
+			return fmt.Errorf("retention.%s %s is below the minimum %s; omit the key to keep the records", rule, retention, MinRetention)
+		}
+	}
+	return nil
 }
 
 func (n *Node) validateTuning() error {

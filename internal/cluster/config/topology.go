@@ -42,6 +42,8 @@ type Topology struct {
 	LogFormat                   string     `toml:"log-format"`
 	Tracing                     Tracing    `toml:"tracing"`
 	Tuning                      Tuning     `toml:"tuning"`
+
+	Retention map[string]Duration `toml:"retention,omitempty"`
 }
 
 // LoadTopology reads and validates the topology file at path.
@@ -110,7 +112,7 @@ func (t *Topology) validateNodes() error {
 	}
 	node := t.NewNode(t.members[0])
 	node.Cluster = &t.Cluster
-	return cmp.Or(checkHosts(t.members), node.validateTuning(), node.validateTelemetry())
+	return cmp.Or(checkHosts(t.members), node.validateTuning(), node.validateTelemetry(), node.validateRetention())
 }
 
 // CheckNodeName returns an error unless name is safe as the name of a directory.
@@ -124,7 +126,7 @@ func CheckNodeName(name string) error {
 // NewNode returns the file of member, without the paths of the cluster file and the certificates.
 func (t *Topology) NewNode(member Member) Node {
 	node := Node{Name: member.Name, DataDirectory: "data", AllowUnauthenticatedClients: t.AllowUnauthenticatedClients,
-		EnableFaults: t.EnableFaults, LogLevel: t.LogLevel, LogFormat: t.LogFormat, Tracing: t.Tracing, Tuning: t.Tuning}
+		EnableFaults: t.EnableFaults, LogLevel: t.LogLevel, LogFormat: t.LogFormat, Tracing: t.Tracing, Tuning: t.Tuning, Retention: t.Retention}
 	if t.DataDirectory != "" {
 		node.DataDirectory = filepath.Join(t.DataDirectory, member.Name)
 	}

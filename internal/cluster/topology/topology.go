@@ -243,7 +243,7 @@ func (t *Topology) FindSite(name string) *Site {
 // partitions. The result is 0 if site is unknown.
 func (t *Topology) LocateKey(site, name string) ident.GroupID {
 	if site == "" {
-		return t.partitions[hashName(name)%PartitionCount]
+		return t.partitions[GetPartition(name)]
 	}
 	entry, exists := t.siteEntries[site]
 	if !exists || entry.onlyShard != 0 {
@@ -252,6 +252,9 @@ func (t *Topology) LocateKey(site, name string) ident.GroupID {
 	shards := t.Sites[entry.index].Shards
 	return shards[uint64(hashName(name))*uint64(len(shards))>>32]
 }
+
+// GetPartition returns the partition of a global record. One shard has all records of a partition.
+func GetPartition(name string) int { return int(hashName(name) % PartitionCount) }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 

@@ -36,7 +36,7 @@ func newCalleeFixture(t *testing.T, siteCount int, extraFlags protocol.CallFlags
 	f := &calleeFixture{node: node, disk: memdisk.New(), replica: shard.NewReplica(&node.Environment, environmenttest.Shard), extraFlags: extraFlags,
 		runtime: activity.NewRuntime(activity.Config{Environment: &node.Environment, Mutex: &sync.Mutex{}}),
 		replies: map[protocol.ActivityID]protocol.Reply{}}
-	if err := f.replica.Restore(nil, f.disk.GetStore()); err != nil {
+	if err := f.replica.Restore(nil, storeRecords{f.disk.GetStore()}); err != nil {
 		t.Fatal(err)
 	}
 	f.replica.BecomeLeader(1)
@@ -122,3 +122,8 @@ func TestDirectCallsReplyLikeActivities(t *testing.T) {
 		}
 	}
 }
+
+// storeRecords implements consensus.Records.
+type storeRecords struct{ *memdisk.Store }
+
+func (storeRecords) ReportGarbage(int) {}

@@ -163,7 +163,7 @@ func (c *slotComparison) changeLeader(term uint64) {
 			state, changes := f.replica.BeginCheckpoint()
 			f.disk.GetStore().Commit(storage.Batch{DeferredWrites: changes})
 			f.disk.CompleteStore()
-			if err := f.replica.Restore(bytes.Join(state, nil), f.disk.GetStore()); err != nil {
+			if err := f.replica.Restore(bytes.Join(state, nil), storeRecords{f.disk.GetStore()}); err != nil {
 				c.Fatal(err)
 			}
 		}

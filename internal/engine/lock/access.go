@@ -6,6 +6,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -94,6 +95,11 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	}
 	if access.isBlockedBySibling {
 		return verdictSibling
+	}
+	// A pending insert of another transaction may precede the floor, so its outcome comes first.
+	if e.others.writers == 0 && e.value.Kind == protocol.ValueAbsent && table.CreatesExpiredID(access) {
+		access.Err = idfloor.NewExpiredError(record.Key.Name)
+		return verdictFinished
 	}
 	var granted entry
 	if e.others.writers == 0 && e.decideGrant(&granted) {

@@ -19,6 +19,8 @@ type Table struct {
 	// The owner sets Limits and MemoryPressure.
 	Limits         protocol.ShardLimits
 	MemoryPressure protocol.MemoryPressure
+	// IsExpired, unless nil, reports whether a key is an ID below its floor. It must not call the table.
+	IsExpired func(key protocol.Key) bool
 	// EpochPeriod is the interval at which a scarce counter admits increases. With 0, no counter becomes scarce.
 	EpochPeriod time.Duration
 	// now is the argument of the last SetTime, and epochStart the last multiple of EpochPeriod up to it.

@@ -123,6 +123,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l.table.ShardName = l.getName()
 	l.table.Limits = env.Settings.ShardLimits
 	l.table.EpochPeriod = env.Settings.GetEpochPeriod()
+	l.table.IsExpired = l.isExpired
 	l.continuePredecessor()
 	l.beginRestoration()
 	return l

@@ -316,3 +316,5 @@ func TestStepsOfPrefixScanFollowItsRange(t *testing.T) {
 		t.Errorf("the leader keeps the order of its keys after %s without a scan", keyOrderIdleTimeout)
 	}
 }
+
+func (unboundedRecords) ReportGarbage(int) {}

@@ -25,6 +25,8 @@ type emptyRecords struct{ consensus.Records }
 
 func (emptyRecords) Get([]byte) ([]byte, error) { return nil, nil }
 
+func (emptyRecords) ReportGarbage(int) {}
+
 func (emptyRecords) BeginGet([]byte) *storage.Read { return nil }
 
 // testReplica is a replica whose proposals commit when the test says so.

@@ -102,6 +102,8 @@ func (o *origin) planSlots(call *protocol.Call, earlier []uint16) (plan []planne
 			return nil, false
 		case planned.kind.IsMutation() && l.table.IsInLockedRange(access.Operation.Key):
 			return nil, false
+		case planned.kind == lock.SlotWrite && l.table.CreatesExpiredID(access):
+			return nil, false
 		case call.Flags&protocol.CallSequence == 0 || !r.HasMore():
 			return l.direct.plan[:count], hasWrites
 		case r.Data[0] != protocol.FallbackMarker:

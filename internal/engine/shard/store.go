@@ -36,6 +36,9 @@ type recordStore struct {
 	checkpointCount uint64
 	gate            restoreGate
 	timers          timerBound
+	floors          *floorCache
+	// freedBytes sums the values of protocol.FreedBytesKey in dirty, and flushingFreedBytes those in flushing.
+	freedBytes, flushingFreedBytes int
 }
 
 func appendStoredKey(buffer []byte, key protocol.Key) []byte {
@@ -74,6 +77,12 @@ func (s *recordStore) stageWrite(key, value []byte) {
 	}
 	if len(key) > 0 && protocol.Space(key[0]) == protocol.SpaceMetadata {
 		s.gate.isOpen, s.gate.isLoaded = false, false
+		if string(key[1:]) == protocol.FreedBytesKey.Name {
+			s.freedBytes += int(protocol.GetValue(&wire.Reader{Data: value}).Counter)
+		}
+	}
+	if len(key) > 0 && protocol.Space(key[0]) == protocol.SpaceFloor {
+		s.floors = nil
 	}
 	if len(key) > 0 && protocol.Space(key[0]) == protocol.SpaceTimer && value != nil {
 		s.timers.addTimer(key[1:])
@@ -134,12 +143,16 @@ func decodeStoredValue(key, stored []byte) (protocol.Value, error) {
 
 func (s *recordStore) beginCheckpoint() iter.Seq[storage.Write] {
 	s.flushing, s.dirty = s.dirty, writeSet{}
+	s.flushingFreedBytes, s.freedBytes = s.freedBytes, 0
 	s.dirty.index.Reserve(s.flushing.index.GetCount())
 	return s.flushing.iterateWrites()
 }
 
 // endCheckpoint keeps at most maxBytes of flushed write sets. With isUnaliased it may reuse the memory of the others.
 func (s *recordStore) endCheckpoint(maxBytes int, isUnaliased bool) {
+	if s.flushingFreedBytes > 0 {
+		s.checkpointed.ReportGarbage(s.flushingFreedBytes)
+	}
 	s.flushing.order, s.flushing.spareBlocks = nil, nil
 	s.flushing.terms = nil
 	s.checkpointCount++

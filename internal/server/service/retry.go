@@ -13,7 +13,8 @@ import (
 func isRepeatable(request *protocol.Request) bool {
 	switch request.Kind {
 	case protocol.RequestRun:
-		return request.Procedure == idempotency.RunProcedure
+		name := request.Procedure
+		return name == idempotency.RunProcedure || name == protocol.RaiseFloorProcedure || name == protocol.FreeFinishedProcedure
 	case protocol.RequestAccess:
 		return request.Operation.Kind != protocol.OperationAdd
 	case protocol.RequestCall:

@@ -55,6 +55,9 @@ func (s *Store) EstimateBytes(keyRange storage.KeyRange) (byteCount int, err err
 	return byteCount, s.err
 }
 
+// ReportGarbage implements storage.Store. A Store keeps no replaced value.
+func (*Store) ReportGarbage(storage.KeyRange, int) {}
+
 // Commit implements storage.Store. It panics if two writes of batch have the same key.
 func (s *Store) Commit(batch storage.Batch) storage.Ticket {
 	last := s.getVersion(len(s.pending))

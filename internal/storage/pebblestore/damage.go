@@ -102,6 +102,7 @@ func (s *Store) confineDamage() error {
 		return nil
 	}
 	defer s.options.OnDurable()
+	s.stopGarbageCompaction()
 	s.isReopening.Store(true)
 	s.dbMutex.Lock()
 	defer s.dbMutex.Unlock()

@@ -51,12 +51,15 @@ type Store struct {
 	tableSizes map[string]int64
 	// reportedTables has the reason for each table name that confineDamage has yet to handle.
 	reportedTables map[string]string
+	// garbageBytes sums the arguments of ReportGarbage since the last compaction of each range.
+	garbageBytes map[garbageRange]int
 
 	// These are owned by the background goroutine.
 	scan        filterScan
 	writeBuffer []storage.Write
 	sorter      writeSorter
 	slice       timeSlice
+	compaction  *garbageCompaction
 
 	// filter has every visible key. It is nil until the first scan has finished.
 	filter  atomic.Pointer[keyFilter]
@@ -182,6 +185,7 @@ func newStore(directory string, options Options) *Store {
 		iterators:      map[*iterator]struct{}{},
 		tableSizes:     map[string]int64{},
 		reportedTables: map[string]string{},
+		garbageBytes:   map[garbageRange]int{},
 	}
 	s.abandonDatabase = sync.OnceFunc(func() { close(s.abandoned) })
 	s.pebbleOptions = s.newPebbleOptions()
@@ -237,6 +241,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) runWriter() {
+	defer s.stopGarbageCompaction()
 	for isOpen := true; isOpen && s.getFailure() == nil; {
 		hasScanned, err := s.advanceFilterScan()
 		if err != nil {
@@ -263,7 +268,7 @@ func (s *Store) ingestQueue() error {
 		}
 		batch, ok := s.dequeueBatch()
 		if !ok {
-			break
+			return s.advanceGarbageCompaction()
 		}
 		s.options.BeforeWrite()
 		// manifestFS reports a failed write of the manifest only as the store's failure.

@@ -6,15 +6,15 @@ import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobu
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Error } from "./error_pb.js";
 import { file_fencetx_v1_error } from "./error_pb.js";
-import type { Timestamp } from "@bufbuild/protobuf/wkt";
-import { file_google_protobuf_timestamp } from "@bufbuild/protobuf/wkt";
+import type { Duration, Timestamp } from "@bufbuild/protobuf/wkt";
+import { file_google_protobuf_duration, file_google_protobuf_timestamp } from "@bufbuild/protobuf/wkt";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file fencetx/v1/transaction.proto.
  */
 export const file_fencetx_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUiSAoGUmVjb3JkEhwKA2tleRgBIAEoCzIPLmZlbmNldHgudjEuS2V5EiAKBXZhbHVlGAIgASgLMhEuZmVuY2V0eC52MS5WYWx1ZSLGAQoQUmVhZFJhbmdlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSDAoEc2l0ZRgCIAEoCRIQCghhZmZpbml0eRgDIAEoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEg0KBWxpbWl0GAcgASgNEg4KBmN1cnNvchgIIAEoCRIPCgdub193YWl0GAkgASgIEiYKCHNuYXBzaG90GAogASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkUmFuZ2VSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyKEAQoQUmVhZEluZGV4UmVxdWVzdBINCgVpbmRleBgBIAEoCRIMCgRzaXRlGAIgASgJEgwKBHRlcm0YAyABKAwSDQoFbGltaXQYBCABKA0SDgoGY3Vyc29yGAUgASgJEiYKCHNuYXBzaG90GAYgASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkSW5kZXhSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyJtCgpQdXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgDIAEoCzIRLmZlbmNldHgudjEuVmFsdWUSDwoHbm9fd2FpdBgEIAEoCCINCgtQdXRSZXNwb25zZSJOCg1EZWxldGVSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIPCgdub193YWl0GAMgASgIIhAKDkRlbGV0ZVJlc3BvbnNlIosBCgpBZGRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRINCgVkZWx0YRgDIAEoAxINCgVmbG9vchgEIAEoAxIUCgdjZWlsaW5nGAUgASgDSACIAQESDwoHbm9fd2FpdBgGIAEoCEIKCghfY2VpbGluZyINCgtBZGRSZXNwb25zZSKKAQoLQ2FsbFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhsKAmF0GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAMgASgJEhEKCWFyZ3VtZW50cxgEIAEoDBISCgp0aW1lb3V0X21zGAUgASgNEhQKDGxvbmdfcnVubmluZxgGIAEoCCIeCgxDYWxsUmVzcG9uc2USDgoGcmVzdWx0GAEgASgMInoKC0FsdGVybmF0aXZlEhsKAmF0GAEgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAIgASgJEhEKCWFyZ3VtZW50cxgDIAEoDBISCgp0aW1lb3V0X21zGAQgASgNEhQKDGxvbmdfcnVubmluZxgFIAEoCCJRChBDYWxsRmlyc3RSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRItCgxhbHRlcm5hdGl2ZXMYAiADKAsyFy5mZW5jZXR4LnYxLkFsdGVybmF0aXZlIkEKEUNhbGxGaXJzdFJlc3BvbnNlEhIKBWluZGV4GAEgASgNSACIAQESDgoGcmVzdWx0GAIgASgMQggKBl9pbmRleCIfCg1Db21taXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSIjCg5Db21taXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiHgoMQWJvcnRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSI1Cg1BYm9ydFJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUiIwoRR2V0T3V0Y29tZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIk0KEkdldE91dGNvbWVSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEhEKCXRpbWVzdGFtcBgCIAEoAyIfCgxSZW5ld1JlcXVlc3QSDwoHaGFuZGxlcxgBIAMoCSJSCg1SZW5ld1Jlc3BvbnNlEiwKCGZhaWx1cmVzGAEgAygLMhouZmVuY2V0eC52MS5SZW5ld2FsRmFpbHVyZRITCgtkZWFkbGluZV9tcxgCIAEoDSJoCg5SZW5ld2FsRmFpbHVyZRIOCgZoYW5kbGUYASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZRIgCgVjYXVzZRgDIAEoCzIRLmZlbmNldHgudjEuRXJyb3IiMgoFRXZlbnQSDQoFdG9waWMYASABKAkSCwoDa2V5GAIgASgJEg0KBXZhbHVlGAMgASgMIj8KC0VtaXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIgCgVldmVudBgCIAEoCzIRLmZlbmNldHgudjEuRXZlbnQiDgoMRW1pdFJlc3BvbnNlIpYBCg9SZWFkRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEQoJcGFydGl0aW9uGAQgASgNEhcKD3BhcnRpdGlvbl9jb3VudBgFIAEoDRIXCg9hZnRlcl90aW1lc3RhbXAYBiABKAMSDgoGdG9waWNzGAcgAygJIlkKEFJlYWRGZWVkUmVzcG9uc2USIwoHY2hhbmdlcxgBIAMoCzISLmZlbmNldHgudjEuQ2hhbmdlEg4KBmN1cnNvchgCIAEoCRIQCghoYXNfbW9yZRgDIAEoCCJoCgZDaGFuZ2USEQoJdGltZXN0YW1wGAEgASgDEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiEKBmV2ZW50cxgDIAMoCzIRLmZlbmNldHgudjEuRXZlbnQqdQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEwoPT1VUQ09NRV9VTktOT1dOEAESEAoMT1VUQ09NRV9PUEVOEAISFQoRT1VUQ09NRV9DT01NSVRURUQQAxITCg9PVVRDT01FX0FCT1JURUQQBDLBCQoSVHJhbnNhY3Rpb25TZXJ2aWNlEloKD0Rlc2NyaWJlQ2x1c3RlchIiLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVxdWVzdBojLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USNgoDUnVuEhYuZmVuY2V0eC52MS5SdW5SZXF1ZXN0GhcuZmVuY2V0eC52MS5SdW5SZXNwb25zZRI8CgVCZWdpbhIYLmZlbmNldHgudjEuQmVnaW5SZXF1ZXN0GhkuZmVuY2V0eC52MS5CZWdpblJlc3BvbnNlEksKCkJlZ2luQ2hpbGQSHS5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXF1ZXN0Gh4uZmVuY2V0eC52MS5CZWdpbkNoaWxkUmVzcG9uc2USNgoDR2V0EhYuZmVuY2V0eC52MS5HZXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5HZXRSZXNwb25zZRJICglSZWFkUmFuZ2USHC5mZW5jZXR4LnYxLlJlYWRSYW5nZVJlcXVlc3QaHS5mZW5jZXR4LnYxLlJlYWRSYW5nZVJlc3BvbnNlEkgKCVJlYWRJbmRleBIcLmZlbmNldHgudjEuUmVhZEluZGV4UmVxdWVzdBodLmZlbmNldHgudjEuUmVhZEluZGV4UmVzcG9uc2USNgoDUHV0EhYuZmVuY2V0eC52MS5QdXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5QdXRSZXNwb25zZRI/CgZEZWxldGUSGS5mZW5jZXR4LnYxLkRlbGV0ZVJlcXVlc3QaGi5mZW5jZXR4LnYxLkRlbGV0ZVJlc3BvbnNlEjYKA0FkZBIWLmZlbmNldHgudjEuQWRkUmVxdWVzdBoXLmZlbmNldHgudjEuQWRkUmVzcG9uc2USOQoEQ2FsbBIXLmZlbmNldHgudjEuQ2FsbFJlcXVlc3QaGC5mZW5jZXR4LnYxLkNhbGxSZXNwb25zZRJICglDYWxsRmlyc3QSHC5mZW5jZXR4LnYxLkNhbGxGaXJzdFJlcXVlc3QaHS5mZW5jZXR4LnYxLkNhbGxGaXJzdFJlc3BvbnNlEj8KBkNvbW1pdBIZLmZlbmNldHgudjEuQ29tbWl0UmVxdWVzdBoaLmZlbmNldHgudjEuQ29tbWl0UmVzcG9uc2USPAoFQWJvcnQSGC5mZW5jZXR4LnYxLkFib3J0UmVxdWVzdBoZLmZlbmNldHgudjEuQWJvcnRSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlc3BvbnNlEjwKBVJlbmV3EhguZmVuY2V0eC52MS5SZW5ld1JlcXVlc3QaGS5mZW5jZXR4LnYxLlJlbmV3UmVzcG9uc2USOQoERW1pdBIXLmZlbmNldHgudjEuRW1pdFJlcXVlc3QaGC5mZW5jZXR4LnYxLkVtaXRSZXNwb25zZRJFCghSZWFkRmVlZBIbLmZlbmNldHgudjEuUmVhZEZlZWRSZXF1ZXN0GhwuZmVuY2V0eC52MS5SZWFkRmVlZFJlc3BvbnNlQjJaMGdpdGh1Yi5jb20vZ2FsbG93YXktZnJlaWdodC9mZW5jZXR4L2ludGVybmFsL3JwY2IGcHJvdG8z", [file_fencetx_v1_error, file_google_protobuf_timestamp]);
+  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUiSAoGUmVjb3JkEhwKA2tleRgBIAEoCzIPLmZlbmNldHgudjEuS2V5EiAKBXZhbHVlGAIgASgLMhEuZmVuY2V0eC52MS5WYWx1ZSLGAQoQUmVhZFJhbmdlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSDAoEc2l0ZRgCIAEoCRIQCghhZmZpbml0eRgDIAEoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEg0KBWxpbWl0GAcgASgNEg4KBmN1cnNvchgIIAEoCRIPCgdub193YWl0GAkgASgIEiYKCHNuYXBzaG90GAogASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkUmFuZ2VSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyKEAQoQUmVhZEluZGV4UmVxdWVzdBINCgVpbmRleBgBIAEoCRIMCgRzaXRlGAIgASgJEgwKBHRlcm0YAyABKAwSDQoFbGltaXQYBCABKA0SDgoGY3Vyc29yGAUgASgJEiYKCHNuYXBzaG90GAYgASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkSW5kZXhSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyJtCgpQdXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgDIAEoCzIRLmZlbmNldHgudjEuVmFsdWUSDwoHbm9fd2FpdBgEIAEoCCINCgtQdXRSZXNwb25zZSJOCg1EZWxldGVSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIPCgdub193YWl0GAMgASgIIhAKDkRlbGV0ZVJlc3BvbnNlIosBCgpBZGRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRINCgVkZWx0YRgDIAEoAxINCgVmbG9vchgEIAEoAxIUCgdjZWlsaW5nGAUgASgDSACIAQESDwoHbm9fd2FpdBgGIAEoCEIKCghfY2VpbGluZyINCgtBZGRSZXNwb25zZSKKAQoLQ2FsbFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhsKAmF0GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAMgASgJEhEKCWFyZ3VtZW50cxgEIAEoDBISCgp0aW1lb3V0X21zGAUgASgNEhQKDGxvbmdfcnVubmluZxgGIAEoCCIeCgxDYWxsUmVzcG9uc2USDgoGcmVzdWx0GAEgASgMInoKC0FsdGVybmF0aXZlEhsKAmF0GAEgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAIgASgJEhEKCWFyZ3VtZW50cxgDIAEoDBISCgp0aW1lb3V0X21zGAQgASgNEhQKDGxvbmdfcnVubmluZxgFIAEoCCJRChBDYWxsRmlyc3RSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRItCgxhbHRlcm5hdGl2ZXMYAiADKAsyFy5mZW5jZXR4LnYxLkFsdGVybmF0aXZlIkEKEUNhbGxGaXJzdFJlc3BvbnNlEhIKBWluZGV4GAEgASgNSACIAQESDgoGcmVzdWx0GAIgASgMQggKBl9pbmRleCIfCg1Db21taXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSIjCg5Db21taXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiHgoMQWJvcnRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSI1Cg1BYm9ydFJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUiIwoRR2V0T3V0Y29tZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIk0KEkdldE91dGNvbWVSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEhEKCXRpbWVzdGFtcBgCIAEoAyIfCgxSZW5ld1JlcXVlc3QSDwoHaGFuZGxlcxgBIAMoCSJSCg1SZW5ld1Jlc3BvbnNlEiwKCGZhaWx1cmVzGAEgAygLMhouZmVuY2V0eC52MS5SZW5ld2FsRmFpbHVyZRITCgtkZWFkbGluZV9tcxgCIAEoDSJoCg5SZW5ld2FsRmFpbHVyZRIOCgZoYW5kbGUYASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZRIgCgVjYXVzZRgDIAEoCzIRLmZlbmNldHgudjEuRXJyb3IiMgoFRXZlbnQSDQoFdG9waWMYASABKAkSCwoDa2V5GAIgASgJEg0KBXZhbHVlGAMgASgMIj8KC0VtaXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIgCgVldmVudBgCIAEoCzIRLmZlbmNldHgudjEuRXZlbnQiDgoMRW1pdFJlc3BvbnNlIpYBCg9SZWFkRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEQoJcGFydGl0aW9uGAQgASgNEhcKD3BhcnRpdGlvbl9jb3VudBgFIAEoDRIXCg9hZnRlcl90aW1lc3RhbXAYBiABKAMSDgoGdG9waWNzGAcgAygJIlkKEFJlYWRGZWVkUmVzcG9uc2USIwoHY2hhbmdlcxgBIAMoCzISLmZlbmNldHgudjEuQ2hhbmdlEg4KBmN1cnNvchgCIAEoCRIQCghoYXNfbW9yZRgDIAEoCCJoCgZDaGFuZ2USEQoJdGltZXN0YW1wGAEgASgDEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiEKBmV2ZW50cxgDIAMoCzIRLmZlbmNldHgudjEuRXZlbnQihAEKEVJldGVudGlvbkNyaXRlcmlhEgwKBHJ1bGUYASABKAkSKgoGYmVmb3JlGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBISCgpwYXJhbWV0ZXJzGAMgASgJEhEKCWlkX3ByZWZpeBgEIAEoCRIOCgZzaGFyZHMYBSADKA0ihAEKEVJhaXNlRmxvb3JSZXF1ZXN0Ei8KCGNyaXRlcmlhGAEgASgLMh0uZmVuY2V0eC52MS5SZXRlbnRpb25Dcml0ZXJpYRItCgpvbGRlcl90aGFuGAIgASgLMhkuZ29vZ2xlLnByb3RvYnVmLkR1cmF0aW9uEg8KB2RyeV9ydW4YAyABKAgiawoSUmFpc2VGbG9vclJlc3BvbnNlEi8KCGNyaXRlcmlhGAEgASgLMh0uZmVuY2V0eC52MS5SZXRlbnRpb25Dcml0ZXJpYRIPCgdjdXJzb3JzGAIgAygJEhMKC2lzX2FyY2hpdmVkGAMgASgIIlYKE0xpc3RGaW5pc2hlZFJlcXVlc3QSLwoIY3JpdGVyaWEYASABKAsyHS5mZW5jZXR4LnYxLlJldGVudGlvbkNyaXRlcmlhEg4KBmN1cnNvchgCIAEoCSIxCg5GaW5pc2hlZFJlY29yZBIQCghkb2N1bWVudBgBIAEoCRINCgV0b2tlbhgCIAEoDCJTChRMaXN0RmluaXNoZWRSZXNwb25zZRIrCgdyZWNvcmRzGAEgAygLMhouZmVuY2V0eC52MS5GaW5pc2hlZFJlY29yZBIOCgZjdXJzb3IYAiABKAkiVgoTRnJlZUZpbmlzaGVkUmVxdWVzdBIvCghjcml0ZXJpYRgBIAEoCzIdLmZlbmNldHgudjEuUmV0ZW50aW9uQ3JpdGVyaWESDgoGdG9rZW5zGAIgAygMInMKFEZyZWVGaW5pc2hlZFJlc3BvbnNlEhUKDWRlbGV0ZWRfY291bnQYASABKA0SFwoPdG9tYnN0b25lX2NvdW50GAIgASgNEhIKCmtlcHRfY291bnQYAyABKA0SFwoPY2hhbmdlZF9pbmRleGVzGAQgAygNKnUKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhMKD09VVENPTUVfVU5LTk9XThABEhAKDE9VVENPTUVfT1BFThACEhUKEU9VVENPTUVfQ09NTUlUVEVEEAMSEwoPT1VUQ09NRV9BQk9SVEVEEAQytAsKElRyYW5zYWN0aW9uU2VydmljZRJaCg9EZXNjcmliZUNsdXN0ZXISIi5mZW5jZXR4LnYxLkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QaIy5mZW5jZXR4LnYxLkRlc2NyaWJlQ2x1c3RlclJlc3BvbnNlEjYKA1J1bhIWLmZlbmNldHgudjEuUnVuUmVxdWVzdBoXLmZlbmNldHgudjEuUnVuUmVzcG9uc2USPAoFQmVnaW4SGC5mZW5jZXR4LnYxLkJlZ2luUmVxdWVzdBoZLmZlbmNldHgudjEuQmVnaW5SZXNwb25zZRJLCgpCZWdpbkNoaWxkEh0uZmVuY2V0eC52MS5CZWdpbkNoaWxkUmVxdWVzdBoeLmZlbmNldHgudjEuQmVnaW5DaGlsZFJlc3BvbnNlEjYKA0dldBIWLmZlbmNldHgudjEuR2V0UmVxdWVzdBoXLmZlbmNldHgudjEuR2V0UmVzcG9uc2USSAoJUmVhZFJhbmdlEhwuZmVuY2V0eC52MS5SZWFkUmFuZ2VSZXF1ZXN0Gh0uZmVuY2V0eC52MS5SZWFkUmFuZ2VSZXNwb25zZRJICglSZWFkSW5kZXgSHC5mZW5jZXR4LnYxLlJlYWRJbmRleFJlcXVlc3QaHS5mZW5jZXR4LnYxLlJlYWRJbmRleFJlc3BvbnNlEjYKA1B1dBIWLmZlbmNldHgudjEuUHV0UmVxdWVzdBoXLmZlbmNldHgudjEuUHV0UmVzcG9uc2USPwoGRGVsZXRlEhkuZmVuY2V0eC52MS5EZWxldGVSZXF1ZXN0GhouZmVuY2V0eC52MS5EZWxldGVSZXNwb25zZRI2CgNBZGQSFi5mZW5jZXR4LnYxLkFkZFJlcXVlc3QaFy5mZW5jZXR4LnYxLkFkZFJlc3BvbnNlEjkKBENhbGwSFy5mZW5jZXR4LnYxLkNhbGxSZXF1ZXN0GhguZmVuY2V0eC52MS5DYWxsUmVzcG9uc2USSAoJQ2FsbEZpcnN0EhwuZmVuY2V0eC52MS5DYWxsRmlyc3RSZXF1ZXN0Gh0uZmVuY2V0eC52MS5DYWxsRmlyc3RSZXNwb25zZRI/CgZDb21taXQSGS5mZW5jZXR4LnYxLkNvbW1pdFJlcXVlc3QaGi5mZW5jZXR4LnYxLkNvbW1pdFJlc3BvbnNlEjwKBUFib3J0EhguZmVuY2V0eC52MS5BYm9ydFJlcXVlc3QaGS5mZW5jZXR4LnYxLkFib3J0UmVzcG9uc2USSwoKR2V0T3V0Y29tZRIdLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlcXVlc3QaHi5mZW5jZXR4LnYxLkdldE91dGNvbWVSZXNwb25zZRI8CgVSZW5ldxIYLmZlbmNldHgudjEuUmVuZXdSZXF1ZXN0GhkuZmVuY2V0eC52MS5SZW5ld1Jlc3BvbnNlEjkKBEVtaXQSFy5mZW5jZXR4LnYxLkVtaXRSZXF1ZXN0GhguZmVuY2V0eC52MS5FbWl0UmVzcG9uc2USRQoIUmVhZEZlZWQSGy5mZW5jZXR4LnYxLlJlYWRGZWVkUmVxdWVzdBocLmZlbmNldHgudjEuUmVhZEZlZWRSZXNwb25zZRJLCgpSYWlzZUZsb29yEh0uZmVuY2V0eC52MS5SYWlzZUZsb29yUmVxdWVzdBoeLmZlbmNldHgudjEuUmFpc2VGbG9vclJlc3BvbnNlElEKDExpc3RGaW5pc2hlZBIfLmZlbmNldHgudjEuTGlzdEZpbmlzaGVkUmVxdWVzdBogLmZlbmNldHgudjEuTGlzdEZpbmlzaGVkUmVzcG9uc2USUQoMRnJlZUZpbmlzaGVkEh8uZmVuY2V0eC52MS5GcmVlRmluaXNoZWRSZXF1ZXN0GiAuZmVuY2V0eC52MS5GcmVlRmluaXNoZWRSZXNwb25zZUIyWjBnaXRodWIuY29tL2dhbGxvd2F5LWZyZWlnaHQvZmVuY2V0eC9pbnRlcm5hbC9ycGNiBnByb3RvMw", [file_fencetx_v1_error, file_google_protobuf_duration, file_google_protobuf_timestamp]);
 
 /**
  * Key names a record.
@@ -1337,6 +1337,253 @@ export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
   messageDesc(file_fencetx_v1_transaction, 45);
 
 /**
+ * RetentionCriteria selects the records of one run of a retention rule.
+ *
+ * @generated from message fencetx.v1.RetentionCriteria
+ */
+export type RetentionCriteria = Message<"fencetx.v1.RetentionCriteria"> & {
+  /**
+   * @generated from field: string rule = 1;
+   */
+  rule: string;
+
+  /**
+   * The cutoff. It must not be in the future.
+   *
+   * @generated from field: google.protobuf.Timestamp before = 2;
+   */
+  before?: Timestamp;
+
+  /**
+   * The rule's own input.
+   *
+   * @generated from field: string parameters = 3;
+   */
+  parameters: string;
+
+  /**
+   * Limits the run, but not its floor, to the IDs that start with it.
+   *
+   * @generated from field: string id_prefix = 4;
+   */
+  idPrefix: string;
+
+  /**
+   * Unless empty, limits the run and its floor.
+   *
+   * @generated from field: repeated uint32 shards = 5;
+   */
+  shards: number[];
+};
+
+/**
+ * Describes the message fencetx.v1.RetentionCriteria.
+ * Use `create(RetentionCriteriaSchema)` to create a new message.
+ */
+export const RetentionCriteriaSchema: GenMessage<RetentionCriteria> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 46);
+
+/**
+ * @generated from message fencetx.v1.RaiseFloorRequest
+ */
+export type RaiseFloorRequest = Message<"fencetx.v1.RaiseFloorRequest"> & {
+  /**
+   * @generated from field: fencetx.v1.RetentionCriteria criteria = 1;
+   */
+  criteria?: RetentionCriteria;
+
+  /**
+   * In place of criteria.before: the cutoff is the cluster time minus this.
+   *
+   * @generated from field: google.protobuf.Duration older_than = 2;
+   */
+  olderThan?: Duration;
+
+  /**
+   * Only validates the request and resolves the cutoff.
+   *
+   * @generated from field: bool dry_run = 3;
+   */
+  dryRun: boolean;
+};
+
+/**
+ * Describes the message fencetx.v1.RaiseFloorRequest.
+ * Use `create(RaiseFloorRequestSchema)` to create a new message.
+ */
+export const RaiseFloorRequestSchema: GenMessage<RaiseFloorRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 47);
+
+/**
+ * @generated from message fencetx.v1.RaiseFloorResponse
+ */
+export type RaiseFloorResponse = Message<"fencetx.v1.RaiseFloorResponse"> & {
+  /**
+   * The criteria with their cutoff, for the requests that follow.
+   *
+   * @generated from field: fencetx.v1.RetentionCriteria criteria = 1;
+   */
+  criteria?: RetentionCriteria;
+
+  /**
+   * The first cursor of each shard. They may be followed in parallel.
+   *
+   * @generated from field: repeated string cursors = 2;
+   */
+  cursors: string[];
+
+  /**
+   * Whether the rule's records have documents.
+   *
+   * @generated from field: bool is_archived = 3;
+   */
+  isArchived: boolean;
+};
+
+/**
+ * Describes the message fencetx.v1.RaiseFloorResponse.
+ * Use `create(RaiseFloorResponseSchema)` to create a new message.
+ */
+export const RaiseFloorResponseSchema: GenMessage<RaiseFloorResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 48);
+
+/**
+ * @generated from message fencetx.v1.ListFinishedRequest
+ */
+export type ListFinishedRequest = Message<"fencetx.v1.ListFinishedRequest"> & {
+  /**
+   * @generated from field: fencetx.v1.RetentionCriteria criteria = 1;
+   */
+  criteria?: RetentionCriteria;
+
+  /**
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+};
+
+/**
+ * Describes the message fencetx.v1.ListFinishedRequest.
+ * Use `create(ListFinishedRequestSchema)` to create a new message.
+ */
+export const ListFinishedRequestSchema: GenMessage<ListFinishedRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 49);
+
+/**
+ * FinishedRecord is a record that FreeFinished can free.
+ *
+ * @generated from message fencetx.v1.FinishedRecord
+ */
+export type FinishedRecord = Message<"fencetx.v1.FinishedRecord"> & {
+  /**
+   * One line of JSON, or empty if the rule is not archived.
+   *
+   * @generated from field: string document = 1;
+   */
+  document: string;
+
+  /**
+   * @generated from field: bytes token = 2;
+   */
+  token: Uint8Array;
+};
+
+/**
+ * Describes the message fencetx.v1.FinishedRecord.
+ * Use `create(FinishedRecordSchema)` to create a new message.
+ */
+export const FinishedRecordSchema: GenMessage<FinishedRecord> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 50);
+
+/**
+ * @generated from message fencetx.v1.ListFinishedResponse
+ */
+export type ListFinishedResponse = Message<"fencetx.v1.ListFinishedResponse"> & {
+  /**
+   * At most 1,000. Any page may be empty.
+   *
+   * @generated from field: repeated fencetx.v1.FinishedRecord records = 1;
+   */
+  records: FinishedRecord[];
+
+  /**
+   * Empty after the shard's last page.
+   *
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+};
+
+/**
+ * Describes the message fencetx.v1.ListFinishedResponse.
+ * Use `create(ListFinishedResponseSchema)` to create a new message.
+ */
+export const ListFinishedResponseSchema: GenMessage<ListFinishedResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 51);
+
+/**
+ * @generated from message fencetx.v1.FreeFinishedRequest
+ */
+export type FreeFinishedRequest = Message<"fencetx.v1.FreeFinishedRequest"> & {
+  /**
+   * @generated from field: fencetx.v1.RetentionCriteria criteria = 1;
+   */
+  criteria?: RetentionCriteria;
+
+  /**
+   * At most 1,000, all from one shard's pages.
+   *
+   * @generated from field: repeated bytes tokens = 2;
+   */
+  tokens: Uint8Array[];
+};
+
+/**
+ * Describes the message fencetx.v1.FreeFinishedRequest.
+ * Use `create(FreeFinishedRequestSchema)` to create a new message.
+ */
+export const FreeFinishedRequestSchema: GenMessage<FreeFinishedRequest> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 52);
+
+/**
+ * FreeFinishedResponse does not mention a record that an earlier request has freed.
+ *
+ * @generated from message fencetx.v1.FreeFinishedResponse
+ */
+export type FreeFinishedResponse = Message<"fencetx.v1.FreeFinishedResponse"> & {
+  /**
+   * @generated from field: uint32 deleted_count = 1;
+   */
+  deletedCount: number;
+
+  /**
+   * @generated from field: uint32 tombstone_count = 2;
+   */
+  tombstoneCount: number;
+
+  /**
+   * The unchanged records that the rule could not free yet.
+   *
+   * @generated from field: uint32 kept_count = 3;
+   */
+  keptCount: number;
+
+  /**
+   * The tokens whose records stay because they have changed. Their documents are obsolete.
+   *
+   * @generated from field: repeated uint32 changed_indexes = 4;
+   */
+  changedIndexes: number[];
+};
+
+/**
+ * Describes the message fencetx.v1.FreeFinishedResponse.
+ * Use `create(FreeFinishedResponseSchema)` to create a new message.
+ */
+export const FreeFinishedResponseSchema: GenMessage<FreeFinishedResponse> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 53);
+
+/**
  * Outcome is the state of a top-level transaction.
  *
  * @generated from enum fencetx.v1.Outcome
@@ -1562,6 +1809,37 @@ export const TransactionService: GenService<{
     methodKind: "unary";
     input: typeof ReadFeedRequestSchema;
     output: typeof ReadFeedResponseSchema;
+  },
+  /**
+   * RaiseFloor starts a run of a retention rule. From then on, a UUIDv7 from before the cutoff that has no record
+   * gives id_expired. It and the next two methods are idempotent, and need the operator right.
+   *
+   * @generated from rpc fencetx.v1.TransactionService.RaiseFloor
+   */
+  raiseFloor: {
+    methodKind: "unary";
+    input: typeof RaiseFloorRequestSchema;
+    output: typeof RaiseFloorResponseSchema;
+  },
+  /**
+   * ListFinished returns a page of the finished records of one shard.
+   *
+   * @generated from rpc fencetx.v1.TransactionService.ListFinished
+   */
+  listFinished: {
+    methodKind: "unary";
+    input: typeof ListFinishedRequestSchema;
+    output: typeof ListFinishedResponseSchema;
+  },
+  /**
+   * FreeFinished frees the listed records that still have the same documents. Store the documents durably first.
+   *
+   * @generated from rpc fencetx.v1.TransactionService.FreeFinished
+   */
+  freeFinished: {
+    methodKind: "unary";
+    input: typeof FreeFinishedRequestSchema;
+    output: typeof FreeFinishedResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_fencetx_v1_transaction, 0);

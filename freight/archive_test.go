@@ -1,0 +1,134 @@
+package freight_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/freight"
+)
+
+// newCutoff returns a time after the epoch of every ID so far.
+func newCutoff() time.Time {
+	time.Sleep(2 * time.Millisecond)
+	return time.Now()
+}
+
+func (f *fixture) archiveBookings(horizon freight.Horizon, expectedCount int64) freight.ArchiveSummary {
+	f.Helper()
+	directory := f.TempDir()
+	summary, err := f.client.Archive(f.ctx, fencetx.RetentionRequest{Before: newCutoff(), Directory: directory}, horizon)
+	files, checkErr := fencetx.CheckArchive(f.ctx, directory)
+	if err != nil || checkErr != nil || files.RecordCount != expectedCount {
+		f.Fatalf("archived %+v into %+v with errors %v and %v, expected %d bookings", summary, files, err, checkErr, expectedCount)
+	}
+	return summary
+}
+
+func (f *fixture) expectRecordCount(prefix fencetx.Key, expected int) {
+	f.Helper()
+	page, err := f.cluster.GetClient(0).ReadRange(f.ctx, fencetx.Range{Site: prefix.Site, Prefix: prefix.Name})
+	if err != nil || len(page.Records) != expected {
+		f.Errorf("prefix %s has the records %v with error %v, expected %d", prefix, page.Records, err, expected)
+	}
+}
+
+func withNewID(booking *freight.Booking) { booking.ID = fencetx.NewID() }
+
+func newArchiveFixture(t *testing.T) *fixture {
+	return newFixture(t, startCluster(t, fencetxtest.Options{NodesPerSite: 2, StableLeaders: true, Deadline: time.Minute}))
+}
+
+func TestArchivedIDsNeverTakeEffectAgain(t *testing.T) {
+	f := newArchiveFixture(t)
+	voyage, windows := f.createVoyage(siteA, "V", 100), f.createWindows(siteB, siteB, siteB, siteB)
+	slots := withSlots(voyage, 1)
+	forgotten, plain := f.newBooking("", withNewID, slots, withBerth(windows[0])), f.newBooking("plain", slots, withBerth(windows[:2]...))
+	cancelled, rejected := f.newBooking("cancelled", slots), f.newBooking("", withNewID, withSlots(voyage, 101))
+	future, reserved := f.newBooking("", withNewID, slots, withBerth(windows[3])), f.newBooking("", withNewID, slots)
+	f.commitBooking(forgotten, windows[0])
+	f.commitBooking(plain, windows[1])
+	f.commitBooking(cancelled)
+	f.commitBooking(future, windows[3])
+	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, cancelled.ID))
+	f.expectStatus(freight.StatusReserved)(f.client.Reserve(f.ctx, reserved, time.Hour))
+	f.expectRejection(rejected)
+	amendmentID, adjustmentID := fencetx.NewID(), fencetx.NewID()
+	restock := []freight.Item{{Kind: freight.KindVoyage, Site: voyage.Site, ID: voyage.ID, Quantity: 100}}
+	f.expectStatus(freight.StatusCommitted, windows[3])(f.client.Amend(f.ctx, amendmentID, future))
+	f.expectStatus(freight.StatusCommitted)(f.client.AdjustInventory(f.ctx, adjustmentID, restock))
+
+	f.archiveBookings(freight.Horizon{}, 1)
+	f.archiveBookings(freight.Horizon{BeforeWindow: 3, DepartedVoyages: []freight.Record{voyage}}, 2)
+	f.expectRejection(rejected)
+	for _, rule := range []string{freight.RejectionRule, freight.AmendmentRule, freight.AdjustmentRule} {
+		summary, err := f.cluster.GetClient(0).FreeFinished(f.ctx, fencetx.RetentionRequest{Rule: rule, Before: newCutoff()})
+		if err != nil || summary.DeletedCount != 1 {
+			t.Fatalf("rule %s has the summary %+v and error %v, expected one deletion", rule, summary, err)
+		}
+	}
+	expectExpired := f.expectError(fencetx.ErrIDExpired)
+	for _, booking := range []freight.Booking{forgotten, rejected} {
+		expectExpired(f.client.Book(f.ctx, booking))
+		expectExpired(f.client.Hold(f.ctx, booking))
+		expectExpired(f.client.Reserve(f.ctx, booking, time.Hour))
+		expectExpired(f.client.Amend(f.ctx, fencetx.NewID(), booking))
+		expectExpired(f.client.GetBooking(f.ctx, booking.ID))
+		expectExpired(f.client.Cancel(f.ctx, booking.ID))
+		expectExpired(f.client.Confirm(f.ctx, booking.ID))
+	}
+	expectExpired(f.client.Amend(f.ctx, amendmentID, future))
+	expectExpired(f.client.AdjustInventory(f.ctx, adjustmentID, restock))
+	// A timer that fails runs again for ever.
+	if _, err := fencetx.NewProcedure[[]byte, []byte]("freight.expire").Run(f.ctx, f.cluster.GetClient(0), []byte(forgotten.ID)); err != nil {
+		t.Errorf("the expiry of a forgotten booking failed: %v", err)
+	}
+	f.expectError(freight.ErrBookingNotFound)(f.client.GetBooking(f.ctx, fencetx.NewID()))
+
+	if !f.commitBooking(plain).IsRepeat || !f.expectStatus(freight.StatusCommitted)(f.client.GetBooking(f.ctx, plain.ID)).IsArchived {
+		t.Error("the tombstone's answers are not a repeat and an archived booking")
+	}
+	f.expectStatus(freight.StatusCommitted)(f.client.Hold(f.ctx, plain))
+	f.expectStatus(freight.StatusCancelled)(f.client.Book(f.ctx, cancelled))
+	f.expectError(freight.ErrIDReused)(f.client.Book(f.ctx, f.newBooking("plain", slots)))
+	f.expectError(freight.ErrBookingArchived)(f.client.Cancel(f.ctx, plain.ID))
+	f.expectError(freight.ErrBookingArchived)(f.client.Amend(f.ctx, "late", plain))
+
+	f.expectSlots(voyage, 196)
+	f.expectRecordCount(fencetx.Key{Site: siteB, Name: "w/"}, 1)
+	f.expectRecordCount(fencetx.Key{Site: siteB, Name: "f/"}, 0)
+	if page, err := f.client.ListBookings(f.ctx, freight.BookingQuery{Voyage: voyage}); err != nil || len(page.Bookings) != 2 {
+		t.Errorf("the listing is %+v with error %v, expected the two bookings that are not archived", page, err)
+	}
+	// A booking below the floor keeps working for as long as it has its record.
+	f.commitBooking(future, windows[3])
+	f.expectStatus(freight.StatusCommitted)(f.client.Confirm(f.ctx, reserved.ID))
+	f.archiveBookings(freight.Horizon{DepartedVoyages: []freight.Record{voyage}}, 1)
+}
+
+func TestFreedWindowIsSoldAgain(t *testing.T) {
+	f := newArchiveFixture(t)
+	windows := f.createWindows(siteB, siteB, siteB, siteB)
+	mixed, other := f.newBooking("mixed", withBerth(windows[1], windows[2]), withBerth(windows[3])), f.newBooking("other", withBerth(windows[2]))
+	f.commitBooking(mixed, windows[1], windows[3])
+	hold := f.expectStatus(freight.StatusHeld, windows[2])(f.client.Hold(f.ctx, other))
+	if summary := f.archiveBookings(freight.Horizon{BeforeWindow: 2}, 0); summary.Windows.KeptCount != 1 {
+		t.Errorf("summary is %+v, expected that the hold's berth keeps its window", summary)
+	}
+	f.expectStatus(freight.StatusCommitted)(f.client.CommitHold(f.ctx, hold.HoldID))
+	for keptCount := int64(1); keptCount > 0; {
+		keptCount = f.archiveBookings(freight.Horizon{BeforeWindow: 2}, 0).Windows.KeptCount
+	}
+	f.expectHolders(windows, "", "", other.ID, mixed.ID)
+
+	f.expectError(freight.ErrWindowClosed, "berths[0].choices[1]")(f.client.Book(f.ctx, f.newBooking("late", withBerth(windows[2], windows[1]))))
+	f.expectError(freight.ErrWindowClosed)(f.client.Amend(f.ctx, "takes", f.newBooking("other", withBerth(windows[1]))))
+	f.commitBooking(mixed, windows[1], windows[3])
+	f.expectStatus(freight.StatusCommitted, windows[1], windows[3])(f.client.Amend(f.ctx, "keeps", mixed))
+	page, err := f.client.FindFreeWindows(f.ctx, freight.WindowQuery{Site: siteB, Berth: windows[0].Berth, EndWindow: 5})
+	if err != nil || !slices.Equal(page.Windows, []int64{4}) {
+		t.Errorf("the free windows are %v with error %v, expected [4]", page.Windows, err)
+	}
+}

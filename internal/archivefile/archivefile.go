@@ -1,0 +1,186 @@
+// Package archivefile writes the files of an archive. docs/formats.md describes them.
+//
+// Invariant: a record is freed only while a synced file with the right digest has its document, and a document leaves
+// the files only if its record stays. A crash at any point leaves a manifest from which Finish continues.
+package archivefile
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galloway-freight/fencetx/internal/durablefile"
+	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+const (
+	dataExtension, manifestExtension = ".jsonl", ".pending"
+	fileMode, directoryMode          = 0o600, 0o700
+)
+
+// namePattern matches a file of a segment. Its groups are the stem, the rule, the digest of the data and the extension.
+var namePattern = regexp.MustCompile(`^(([a-z0-9-]+)_\w+)_([0-9a-f]{64})(\.jsonl|\.pending)$`)
+
+// ErrDamaged matches the error for a file that differs from what was written.
+var ErrDamaged = &txerror.Error{Code: txerror.InvalidArgument, Reason: "archive_damaged", Message: "archive damaged"}
+
+// Segment is a file of documents, and a manifest with the request that frees their records.
+type Segment struct {
+	// stem is the path up to the digest.
+	stem, digest string
+}
+
+func (s *Segment) getPath(extension string) string { return s.stem + "_" + s.digest + extension }
+
+func computeDigest(lines []byte) string { return fmt.Sprintf("%x", sha256.Sum256(lines)) }
+
+// CreateSegment writes the manifest and then lines, which has one line for each token of request.
+func CreateSegment(directory string, request *rpc.FreeFinishedRequest, lines []byte) (*Segment, error) {
+	name := strings.Join([]string{request.Criteria.Rule, time.Now().UTC().Format("20060102T150405Z"), rand.Text()[:8]}, "_")
+	segment := &Segment{stem: filepath.Join(directory, name), digest: computeDigest(lines)}
+	manifest, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := durablefile.ReplaceContent(segment.getPath(manifestExtension), fileMode, manifest); err != nil {
+		return nil, err
+	}
+	return segment, durablefile.ReplaceContent(segment.getPath(dataExtension), fileMode, lines)
+}
+
+// listSegments returns the segments of rule, or of every rule if that is empty, that have a file with extension.
+func listSegments(directory, rule, extension string) (segments []*Segment, _ error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		groups := namePattern.FindStringSubmatch(entry.Name())
+		if groups != nil && groups[4] == extension && (rule == "" || groups[2] == rule) {
+			segments = append(segments, &Segment{stem: filepath.Join(directory, groups[1]), digest: groups[3]})
+		}
+	}
+	return segments, err
+}
+
+// LockDirectory creates directory if necessary, and excludes other runs until the result is closed.
+func LockDirectory(directory string) (io.Closer, error) {
+	if err := durablefile.CreateDirectory(directory, directoryMode); err != nil {
+		return nil, err
+	}
+	return durablefile.LockDirectory(directory)
+}
+
+// ListUnfinished returns the segments of rule that have a manifest.
+func ListUnfinished(directory, rule string) ([]*Segment, error) {
+	return listSegments(directory, rule, manifestExtension)
+}
+
+// readLines returns the verified content of the data file.
+func (s *Segment) readLines() ([][]byte, error) {
+	content, err := os.ReadFile(s.getPath(dataExtension))
+	if digest := computeDigest(content); err == nil && digest != s.digest {
+		return nil, fmt.Errorf("%w: %s has the SHA-256 digest %s", ErrDamaged, s.getPath(dataExtension), digest)
+	}
+	return slices.Collect(bytes.Lines(content)), err
+}
+
+// Finish verifies the data file, calls free, drops the documents of the records that have changed, and removes the manifest.
+func (s *Segment) Finish(free func(*rpc.FreeFinishedRequest) (isChanged []bool, _ error)) error {
+	manifestPath := s.getPath(manifestExtension)
+	lines, err := s.readLines()
+	if errors.Is(err, fs.ErrNotExist) {
+		// The crash preceded the data file, or followed dropLines.
+		return durablefile.Remove(manifestPath)
+	} else if err != nil {
+		return err
+	}
+	manifest, err := os.ReadFile(manifestPath)
+	if err != nil {
+		return err
+	}
+	request := &rpc.FreeFinishedRequest{}
+	if err := proto.Unmarshal(manifest, request); err != nil || !slices.EqualFunc(request.Tokens, lines, matchesLine) {
+		return fmt.Errorf("%w: %s does not match its %d documents", ErrDamaged, manifestPath, len(lines))
+	}
+	isChanged, err := free(request)
+	if err == nil && slices.Contains(isChanged, true) {
+		err = s.dropLines(lines, isChanged)
+	}
+	if err != nil {
+		return err
+	}
+	return durablefile.Remove(manifestPath)
+}
+
+// TokenDigestBytes is the length of the result of ComputeTokenDigest.
+const TokenDigestBytes = 16
+
+// ComputeTokenDigest returns the bytes with which the token of document ends.
+func ComputeTokenDigest(document []byte) []byte {
+	digest := sha256.Sum256(document)
+	return digest[:TokenDigestBytes]
+}
+
+func matchesLine(token, line []byte) bool {
+	return bytes.HasSuffix(token, ComputeTokenDigest(line[:len(line)-1]))
+}
+
+// dropLines replaces the data file. It removes the old one only after it has verified the new one.
+func (s *Segment) dropLines(lines [][]byte, isDropped []bool) error {
+	var content []byte
+	for index, line := range lines {
+		if !isDropped[index] {
+			content = append(content, line...)
+		}
+	}
+	if len(content) > 0 {
+		replacement := &Segment{stem: s.stem, digest: computeDigest(content)}
+		if err := durablefile.ReplaceContent(replacement.getPath(dataExtension), fileMode, content); err != nil {
+			return err
+		}
+		if _, err := replacement.readLines(); err != nil {
+			return err
+		}
+	}
+	return durablefile.Remove(s.getPath(dataExtension))
+}
+
+// Summary describes the files of a directory. UnfinishedCount counts those whose records may not all be freed.
+type Summary struct {
+	FileCount       int   `json:"fileCount"`
+	RecordCount     int64 `json:"recordCount"`
+	ByteCount       int64 `json:"byteCount"`
+	UnfinishedCount int   `json:"unfinishedCount"`
+}
+
+// CheckDirectory verifies every data file.
+func CheckDirectory(ctx context.Context, directory string) (Summary, error) {
+	segments, err := listSegments(directory, "", dataExtension)
+	if err != nil {
+		return Summary{}, err
+	}
+	unfinished, err := listSegments(directory, "", manifestExtension)
+	summary := Summary{FileCount: len(segments), UnfinishedCount: len(unfinished)}
+	for _, segment := range segments {
+		lines, err := segment.readLines()
+		if err != nil || ctx.Err() != nil {
+			return summary, errors.Join(err, ctx.Err())
+		}
+		for _, line := range lines {
+			summary.RecordCount, summary.ByteCount = summary.RecordCount+1, summary.ByteCount+int64(len(line))
+		}
+	}
+	return summary, err
+}

@@ -1,0 +1,69 @@
+package archivefile
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
+)
+
+func createSample(t *testing.T) (directory string, _ *Segment) {
+	directory = t.TempDir()
+	request := &rpc.FreeFinishedRequest{Criteria: &rpc.RetentionCriteria{Rule: "some-rule"},
+		Tokens: [][]byte{ComputeTokenDigest([]byte("1")), ComputeTokenDigest([]byte("22"))}}
+	segment, err := CreateSegment(directory, request, []byte("1\n22\n"))
+	storagetest.RequireNoError(t, err)
+	return directory, segment
+}
+
+func TestArchiveSkipsVerification(t *testing.T) {
+	for _, extension := range []string{dataExtension, manifestExtension} {
+		directory, segment := createSample(t)
+		content, err := os.ReadFile(segment.getPath(extension))
+		content[len(content)-1]++
+		storagetest.RequireNoError(t, errors.Join(err, os.WriteFile(segment.getPath(extension), content, fileMode)))
+		err = segment.Finish(func(*rpc.FreeFinishedRequest) ([]bool, error) { return nil, errors.New("records were freed") })
+		_, checkErr := CheckDirectory(t.Context(), directory)
+		if !errors.Is(err, ErrDamaged) || errors.Is(checkErr, ErrDamaged) != (extension == dataExtension) {
+			t.Errorf("with a damaged %s file, Finish returned %v and CheckDirectory %v", extension, err, checkErr)
+		}
+	}
+}
+
+func TestFinishResumesAfterEachStep(t *testing.T) {
+	isChanged := []bool{true, false}
+	for name, testCase := range map[string]struct {
+		interrupt func(*Segment) error
+		expected  Summary
+	}{
+		"after the manifest": {func(s *Segment) error {
+			return os.Rename(s.getPath(dataExtension), s.getPath(dataExtension)+".1.partial")
+		}, Summary{}},
+		"after the data": {func(*Segment) error { return nil }, Summary{FileCount: 1, RecordCount: 1, ByteCount: 3}},
+		"after the replacement": {func(s *Segment) error {
+			return os.WriteFile(s.stem+"_"+computeDigest([]byte("22\n"))+dataExtension, []byte("22\n"), fileMode)
+		}, Summary{FileCount: 1, RecordCount: 1, ByteCount: 3}},
+		"after the removal": {func(s *Segment) error {
+			return s.dropLines([][]byte{[]byte("1\n"), []byte("22\n")}, isChanged)
+		}, Summary{FileCount: 1, RecordCount: 1, ByteCount: 3}},
+	} {
+		directory, segment := createSample(t)
+		storagetest.RequireNoError(t, testCase.interrupt(segment))
+		lock, err := LockDirectory(directory)
+		storagetest.RequireNoError(t, err)
+		if _, err := LockDirectory(directory); err == nil {
+			t.Errorf("%s: a second run has locked the directory", name)
+		}
+		unfinished, err := ListUnfinished(directory, "some-rule")
+		storagetest.RequireNoError(t, err)
+		storagetest.RequireNoError(t, unfinished[0].Finish(func(*rpc.FreeFinishedRequest) ([]bool, error) { return isChanged, nil }))
+		summary, err := CheckDirectory(t.Context(), directory)
+		paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+		if errors.Join(err, lock.Close()) != nil || summary != testCase.expected || len(paths) != summary.FileCount {
+			t.Errorf("%s: summary is %+v with error %v and files %q, expected %+v", name, summary, err, paths, testCase.expected)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// A chain is a full backup and increments, each based on the one before. An increment has the records that its base
+// lacks, and the fingerprints of those that only its base has. A changed record is one of each.
+
+const fingerprintBytes = 16
+
+// fingerprint identifies a record with its site and its value.
+type fingerprint [fingerprintBytes]byte
+
+func compareFingerprints(left, right fingerprint) int { return bytes.Compare(left[:], right[:]) }
+
+// fingerprinter has the buffer of computeFingerprint.
+type fingerprinter struct{ buffer wire.Writer }
+
+// computeFingerprint is part of the file format. record is in a page of site.
+func (f *fingerprinter) computeFingerprint(site string, record protocol.Record) fingerprint {
+	f.buffer.Data = f.buffer.Data[:0]
+	f.buffer.PutString(getOwner(site, record.Key))
+	protocol.PutRecord(&f.buffer, record)
+	sum := sha256.Sum256(f.buffer.Data)
+	return fingerprint(sum[:])
+}
+
+// pageVisitor receives a page, with the part that has been read. It may keep records.
+type pageVisitor func(done Summary, site string, records []protocol.Record) error
+
+// decodeChain calls visit for the records at the timestamp of the last backup of chain. The summary has that backup's
+// header, the number of those records, and the bytes of all backups. Only a nil error shows that the pages are complete.
+func decodeChain[Input io.Reader](chain []Input, visit pageVisitor) (total Summary, _ error) {
+	if len(chain) == 0 {
+		return total, newDamaged("the chain has no backup")
+	}
+	var f fingerprinter
+	var later Header
+	isRemoved := map[fingerprint]bool{}
+	for _, input := range slices.Backward(chain) {
+		d, err := newDecoder(input)
+		switch {
+		case err != nil:
+			return Summary{}, err
+		case later.ID == "":
+			total.Header = d.summary.Header
+		case later.BaseID != d.summary.ID:
+			return Summary{}, newDamaged("backup %s is not based on backup %s, which precedes it in the chain", later.ID, d.summary.ID)
+		}
+		removals, err := d.readPages(func(site string, records []protocol.Record) error {
+			if len(isRemoved) > 0 {
+				records = slices.DeleteFunc(records, func(record protocol.Record) bool { return isRemoved[f.computeFingerprint(site, record)] })
+			}
+			total.RecordCount += int64(len(records))
+			return visit(total, site, records)
+		})
+		if err != nil {
+			return Summary{}, err
+		}
+		for removal := range slices.Chunk(removals, fingerprintBytes) {
+			isRemoved[fingerprint(removal)] = true
+		}
+		later, total.ByteCount = d.summary.Header, total.ByteCount+d.summary.ByteCount
+	}
+	if later.BaseID != "" {
+		return Summary{}, newDamaged("backup %s is incremental, and its base %s is missing; give the directory that has the whole chain", later.ID, later.BaseID)
+	}
+	return total, nil
+}
+
+// baseState is the records of the base of an increment.
+type baseState struct {
+	fingerprinter
+	// sorted has the fingerprints, and isUnchanged an element for each.
+	sorted      []fingerprint
+	isUnchanged []bool
+}
+
+// readBase returns the state at the end of chain, and the ID of that backup. Both are empty for an empty chain.
+func (c Cluster) readBase(ctx context.Context, chain []io.Reader) (_ *baseState, baseID string, _ error) {
+	base := &baseState{}
+	if len(chain) == 0 {
+		return base, "", nil
+	}
+	summary, err := decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
+		for _, record := range records {
+			base.sorted = append(base.sorted, base.computeFingerprint(site, record))
+		}
+		c.OnProgress(PhaseCheck, done.RecordCount, -1)
+		return ctx.Err()
+	})
+	slices.SortFunc(base.sorted, compareFingerprints)
+	base.isUnchanged = make([]bool, len(base.sorted))
+	return base, summary.ID, err
+}
+
+// removeUnchanged returns the records that the base lacks, and marks the others.
+func (b *baseState) removeUnchanged(site string, records []protocol.Record) []protocol.Record {
+	if len(b.sorted) == 0 {
+		return records
+	}
+	return slices.DeleteFunc(records, func(record protocol.Record) bool {
+		index, exists := slices.BinarySearchFunc(b.sorted, b.computeFingerprint(site, record), compareFingerprints)
+		if exists {
+			b.isUnchanged[index] = true
+		}
+		return exists
+	})
+}
+
+// listRemovals concatenates the fingerprints that removeUnchanged has not marked.
+func (b *baseState) listRemovals() (removals []byte) {
+	for index, isUnchanged := range b.isUnchanged {
+		if !isUnchanged {
+			removals = append(removals, b.sorted[index][:]...)
+		}
+	}
+	return removals
+}

@@ -1,0 +1,12 @@
+package protocol
+
+// The built-in procedures of retention. Their inputs and outputs are the messages of the transaction service's methods.
+const (
+	RaiseFloorProcedure   = OperatorPrefix + "raise_floor"
+	ListFinishedProcedure = OperatorPrefix + "list_finished"
+	FreeFinishedProcedure = OperatorPrefix + "free_finished"
+)
+
+// FreedBytesKey names a counter in each shard. A transaction that frees records stores their size in it, from which
+// each replica learns when a compaction would return disk space.
+var FreedBytesKey = Key{Space: SpaceMetadata, Name: "freed"}

@@ -1,0 +1,221 @@
+package fencetx
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/galloway-freight/fencetx/internal/archivefile"
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+const (
+	// maxParallelShards and maxParallelFrees, which is for each shard, hide the wide-area round trips.
+	maxParallelShards, maxParallelFrees = 32, 2
+	// A segment, which is one file of an archive, ends with the page that reaches either of these.
+	maxSegmentRecords, maxSegmentBytes = 10_000, 4 << 20
+)
+
+// ErrArchiveDamaged means that a file of an archive differs from what was written.
+var ErrArchiveDamaged error = archivefile.ErrDamaged
+
+// RetentionRequest describes one run of a RetentionRule.
+type RetentionRequest struct {
+	Rule string
+	// Before is the cutoff. If it is zero, the cutoff is the cluster time minus OlderThan. Once the run has freed a record,
+	// any UUIDv7 from before the cutoff that has no record gives ErrIDExpired. That cannot be undone.
+	Before    time.Time
+	OlderThan time.Duration
+	// Parameters is the rule's own input.
+	Parameters string
+	// IDPrefix limits the run, but not its floor, to the IDs that start with it.
+	IDPrefix string
+	// Shards, unless empty, limits the run and its floor.
+	Shards []ShardID
+	// Directory receives the files of an archived rule, and must be empty for any other rule.
+	Directory string
+	// IsDryRun only counts the finished records.
+	IsDryRun bool
+	// OnProgress may be nil.
+	OnProgress ProgressFunc
+}
+
+// RetentionSummary counts the records of one run. It omits those of a transaction whose response was lost.
+type RetentionSummary struct {
+	Cutoff         time.Time `json:"cutoff"`
+	FinishedCount  int64     `json:"finishedCount"`
+	DeletedCount   int64     `json:"deletedCount"`
+	TombstoneCount int64     `json:"tombstoneCount"`
+	// KeptCount counts the finished records that changed during the run, or that the rule's Release has kept.
+	KeptCount int64 `json:"keptCount"`
+}
+
+// String formats the counts.
+func (s RetentionSummary) String() string {
+	return fmt.Sprintf("%d finished, %d deleted, %d replaced by tombstones, %d kept", s.FinishedCount, s.DeletedCount, s.TombstoneCount, s.KeptCount)
+}
+
+// ArchiveSummary has the FileCount, RecordCount and ByteCount of an archive, and its UnfinishedCount of files.
+type ArchiveSummary = archivefile.Summary
+
+// CheckArchive reads every file of an archive, and fails with ErrArchiveDamaged unless each has the digest in its name.
+func CheckArchive(ctx context.Context, directory string) (ArchiveSummary, error) {
+	return archivefile.CheckDirectory(ctx, directory)
+}
+
+// FreeFinished frees the finished records of a rule while transactions go on. It needs operator rights. For an archived
+// rule it frees a record only after its document is in a file that it has synced and read back. After an error or a crash,
+// call it again with the same Directory.
+func (c *Client) FreeFinished(ctx context.Context, request RetentionRequest) (RetentionSummary, error) {
+	raise := &rpc.RaiseFloorRequest{DryRun: true, Criteria: &rpc.RetentionCriteria{Rule: request.Rule, Parameters: request.Parameters,
+		IdPrefix: request.IDPrefix, Shards: container.ConvertSlice(request.Shards, func(shard ShardID) uint32 { return uint32(shard) })}}
+	if request.Before.IsZero() {
+		raise.OlderThan = durationpb.New(request.OlderThan)
+	} else {
+		raise.Criteria.Before = timestamppb.New(request.Before)
+	}
+	plan, err := runAsOperator(ctx, c, raiseFloorProcedure, raise)
+	if err != nil {
+		return RetentionSummary{}, err
+	}
+	run := &retentionRun{RetentionRequest: request, client: c, criteria: plan.Criteria}
+	run.summary.Cutoff = plan.Criteria.Before.AsTime().Truncate(time.Millisecond)
+	run.raiseFloor = sync.OnceValue(func() error {
+		_, err := runAsOperator(ctx, c, raiseFloorProcedure, &rpc.RaiseFloorRequest{Criteria: plan.Criteria})
+		return err
+	})
+	switch {
+	case request.IsDryRun:
+	case plan.IsArchived == (request.Directory == ""):
+		return run.summary, txerror.New(CodeInvalidArgument, "rule %q has IsArchived=%t, and the directory is %q; exactly an archived rule needs one",
+			request.Rule, plan.IsArchived, request.Directory)
+	case plan.IsArchived:
+		lock, err := archivefile.LockDirectory(request.Directory)
+		if err != nil {
+			return run.summary, err
+		}
+		defer func() { _ = lock.Close() }() // Nothing is written through it.
+		if err := run.resumeSegments(ctx); err != nil {
+			return run.summary, err
+		}
+	}
+	workers, workerContext := errgroup.WithContext(ctx)
+	workers.SetLimit(maxParallelShards)
+	for _, cursor := range plan.Cursors {
+		workers.Go(func() error { return run.followCursor(workerContext, cursor) })
+	}
+	err = workers.Wait()
+	return run.summary, err
+}
+
+// runAsOperator runs an idempotent built-in procedure, with retries for operatorTimeout.
+func runAsOperator[In, Out any](ctx context.Context, c *Client, procedure *Procedure[In, Out], input In, options ...RunOption) (Out, error) {
+	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	defer cancel()
+	return procedure.Run(ctx, c, input, append(options, WithIdempotent())...)
+}
+
+// retentionRun is the state of one Client.FreeFinished.
+type retentionRun struct {
+	RetentionRequest
+	client   *Client
+	criteria *rpc.RetentionCriteria
+	// raiseFloor runs only if there is a record to free, so a configured rule leaves an empty cluster ready for a restore.
+	raiseFloor func() error
+	mutex      sync.Mutex
+	summary    RetentionSummary
+}
+
+// resumeSegments finishes the segments of an interrupted run.
+func (r *retentionRun) resumeSegments(ctx context.Context) error {
+	unfinished, err := archivefile.ListUnfinished(r.Directory, r.Rule)
+	for index := 0; index < len(unfinished) && err == nil; index++ {
+		err = r.finishSegment(ctx, unfinished[index])
+	}
+	return err
+}
+
+// followCursor frees the records of one shard. It lists each segment while it frees the previous one.
+func (r *retentionRun) followCursor(ctx context.Context, cursor string) error {
+	frees, ctx := errgroup.WithContext(ctx)
+	frees.SetLimit(1)
+	for cursor != "" {
+		request := &rpc.FreeFinishedRequest{Criteria: r.criteria}
+		var lines []byte
+		for cursor != "" && len(request.Tokens) < maxSegmentRecords && len(lines) < maxSegmentBytes {
+			page, err := runAsOperator(ctx, r.client, listFinishedProcedure, &rpc.ListFinishedRequest{Criteria: r.criteria, Cursor: cursor}, WithSnapshot())
+			if err != nil {
+				return cmp.Or(frees.Wait(), err)
+			}
+			for _, record := range page.Records {
+				request.Tokens, lines = append(request.Tokens, record.Token), append(append(lines, record.Document...), '\n')
+			}
+			cursor = page.Cursor
+			r.addCounts(len(page.Records), nil)
+		}
+		frees.Go(func() error { return r.freeSegment(ctx, request, lines) })
+	}
+	return frees.Wait()
+}
+
+func (r *retentionRun) freeSegment(ctx context.Context, request *rpc.FreeFinishedRequest, lines []byte) error {
+	if r.IsDryRun || len(request.Tokens) == 0 {
+		return nil
+	}
+	if r.Directory == "" {
+		_, err := r.freeRecords(ctx, request)
+		return err
+	}
+	segment, err := archivefile.CreateSegment(r.Directory, request, lines)
+	if err != nil {
+		return err
+	}
+	return r.finishSegment(ctx, segment)
+}
+
+func (r *retentionRun) finishSegment(ctx context.Context, segment *archivefile.Segment) error {
+	return segment.Finish(func(request *rpc.FreeFinishedRequest) ([]bool, error) { return r.freeRecords(ctx, request) })
+}
+
+// freeRecords reports for each token whether its record stays, with another document.
+func (r *retentionRun) freeRecords(ctx context.Context, request *rpc.FreeFinishedRequest) (isChanged []bool, _ error) {
+	if err := r.raiseFloor(); err != nil {
+		return nil, err
+	}
+	isChanged = make([]bool, len(request.Tokens))
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(maxParallelFrees)
+	for batchIndex, tokens := range slices.Collect(slices.Chunk(request.Tokens, maxFreedRecords)) {
+		workers.Go(func() error {
+			response, err := runAsOperator(ctx, r.client, freeFinishedProcedure, &rpc.FreeFinishedRequest{Criteria: request.Criteria, Tokens: tokens})
+			for _, index := range response.GetChangedIndexes() {
+				isChanged[batchIndex*maxFreedRecords+int(index)] = true
+			}
+			r.addCounts(0, response)
+			return err
+		})
+	}
+	return isChanged, workers.Wait()
+}
+
+// addCounts accepts a nil response.
+func (r *retentionRun) addCounts(finishedCount int, response *rpc.FreeFinishedResponse) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.summary.FinishedCount += int64(finishedCount)
+	r.summary.DeletedCount += int64(response.GetDeletedCount())
+	r.summary.TombstoneCount += int64(response.GetTombstoneCount())
+	r.summary.KeptCount += int64(response.GetKeptCount()) + int64(len(response.GetChangedIndexes()))
+	if r.OnProgress != nil {
+		r.OnProgress(r.Rule, r.summary.FinishedCount, -1)
+	}
+}

@@ -1,0 +1,287 @@
+package fencetx_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/rpc"
+)
+
+const orderPrefix = "order/"
+
+// orderRule archives the orders whose value starts with "done".
+var orderRule = fencetx.RetentionRule{
+	Name: "orders", Prefix: orderPrefix, IsArchived: true,
+	IsTombstone: func(value []byte) bool { return len(value) == 0 },
+	Select: func(_ context.Context, _ *fencetx.Tx, _ fencetx.Criteria, candidates []fencetx.Candidate) error {
+		for index := range candidates {
+			order := &candidates[index]
+			order.IsFinished = bytes.HasPrefix(order.Value, []byte("done"))
+			order.Document = fmt.Sprintf(`{"id":%q,"state":%q}`, order.ID, order.Value)
+		}
+		return nil
+	},
+}
+
+// testEpoch is the creation time of the results of newOldID.
+var testEpoch = time.UnixMilli(0x0150_0000_0000)
+
+func newOldID(number int) string { return fmt.Sprintf("01500000-0000-7000-8000-%012X", number) }
+
+// retentionFixture is a cluster with orderRule, and the directory of its archive.
+type retentionFixture struct {
+	*testing.T
+	ctx       context.Context
+	cluster   *fencetxtest.Cluster
+	client    *fencetx.Client
+	directory string
+}
+
+func newRetentionFixture(t *testing.T, options fencetxtest.Options) *retentionFixture {
+	options.StableLeaders = true
+	ctx, cluster := startCluster(t, options)
+	return &retentionFixture{T: t, ctx: ctx, cluster: cluster, client: cluster.Dial(), directory: t.TempDir()}
+}
+
+func (f *retentionFixture) insertOrder(id, value string) (exists bool, err error) {
+	err = runRoot(f.ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
+		insertion, err := tx.Insert(ctx, fencetx.Key{Name: orderPrefix + id}, []byte(value))
+		if insertion.Exists {
+			return errSoldOut
+		}
+		return err
+	})
+	if errors.Is(err, errSoldOut) {
+		return true, nil
+	}
+	return false, err
+}
+
+func (f *retentionFixture) putOrder(id, value string) error {
+	return f.client.RunTransaction(f.ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+		return tx.Put(ctx, fencetx.Key{Name: orderPrefix + id}, []byte(value))
+	})
+}
+
+func (f *retentionFixture) checkInsert(id string, expectedExists bool) {
+	f.Helper()
+	if exists, err := f.insertOrder(id, "done"); err != nil || exists != expectedExists {
+		f.Fatalf("the insert of %s has exists=%t and error %v, expected exists=%t", id, exists, err, expectedExists)
+	}
+}
+
+// checkExpired tries a one-shot insert, which gets a slot, and an interactive write, which goes through the lock table.
+func (f *retentionFixture) checkExpired(id string) {
+	f.Helper()
+	_, err := f.insertOrder(id, "again")
+	checkError(f.T, err, fencetx.ErrIDExpired)
+	checkError(f.T, f.putOrder(id, "again"), fencetx.ErrIDExpired)
+}
+
+func (f *retentionFixture) archiveOrders(before time.Time, onProgress fencetx.ProgressFunc) fencetx.RetentionSummary {
+	f.Helper()
+	summary, err := f.client.FreeFinished(f.ctx, fencetx.RetentionRequest{Rule: orderRule.Name, Before: before, Directory: f.directory, OnProgress: onProgress})
+	requireNoError(f.T, err)
+	return summary
+}
+
+func (f *retentionFixture) checkDocuments(expectedStates map[string]string) {
+	f.Helper()
+	var expected, actual []string
+	for id, state := range expectedStates {
+		expected = append(expected, fmt.Sprintf(`{"id":%q,"state":%q}`, id, state))
+	}
+	paths, _ := filepath.Glob(filepath.Join(f.directory, "*"))
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireNoError(f.T, err)
+		actual = append(actual, strings.Fields(string(content))...)
+	}
+	slices.Sort(expected)
+	slices.Sort(actual)
+	if !slices.Equal(actual, expected) {
+		f.Fatalf("the archive has %q, expected %q", actual, expected)
+	}
+}
+
+func TestSlotIgnoresFloor(t *testing.T) {
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	old, recent := newOldID(0xab), fencetx.NewID()
+	for _, id := range []string{old, recent, "plain"} {
+		f.checkInsert(id, false)
+	}
+	requireNoError(t, f.putOrder(newOldID(1), "open"))
+	if summary := f.archiveOrders(testEpoch, nil); summary.TombstoneCount != 1 || summary.DeletedCount != 0 {
+		t.Errorf("summary is %+v, expected only a tombstone, because an epoch at the cutoff is not below it", summary)
+	}
+	f.checkInsert(newOldID(2), false)
+	f.archiveOrders(testEpoch.Add(time.Millisecond), nil)
+	f.checkDocuments(map[string]string{old: "done", newOldID(2): "done", "plain": "done"})
+	f.checkExpired(old)
+	f.checkExpired(newOldID(3))
+	for _, id := range []string{recent, "plain", newOldID(1)} {
+		f.checkInsert(id, true)
+	}
+	requireNoError(t, f.putOrder(newOldID(1), "changed"))
+	f.checkInsert("other-prefix/"+old, false)
+}
+
+func TestFloorFalls(t *testing.T) {
+	f := checkArchivedOrderExpires(t)
+	f.checkInsert("plain", false)
+	f.archiveOrders(testEpoch.Add(-time.Hour), nil)
+	f.checkExpired(newOldID(0))
+}
+
+// checkArchivedOrderExpires archives an ID whose floor the leader has read before.
+func checkArchivedOrderExpires(t *testing.T) *retentionFixture {
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	f.checkInsert(newOldID(0), false)
+	f.archiveOrders(testEpoch.Add(time.Hour), nil)
+	f.checkExpired(newOldID(0))
+	return f
+}
+
+func TestLockIgnoresFloor(t *testing.T) { checkArchivedOrderExpires(t) }
+
+func TestDeletionPrecedesFloor(t *testing.T) {
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	f.checkInsert(newOldID(0), false)
+	transport := &http.Transport{Protocols: &http.Protocols{}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	service := rpc.NewTransactionServiceClient(&http.Client{Transport: transport}, f.cluster.GetGRPCURL(0), connect.WithGRPC(),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(retryRequests)))
+	criteria := &rpc.RetentionCriteria{Rule: orderRule.Name, Before: timestamppb.New(testEpoch.Add(time.Hour))}
+	plan, err := service.RaiseFloor(f.ctx, connect.NewRequest(&rpc.RaiseFloorRequest{Criteria: criteria, DryRun: true}))
+	requireNoError(t, err)
+	free := &rpc.FreeFinishedRequest{Criteria: criteria}
+	for _, cursor := range plan.Msg.Cursors {
+		page, err := service.ListFinished(f.ctx, connect.NewRequest(&rpc.ListFinishedRequest{Criteria: criteria, Cursor: cursor}))
+		requireNoError(t, err)
+		for _, record := range page.Msg.Records {
+			free.Tokens = append(free.Tokens, record.Token)
+		}
+	}
+	_, err = service.FreeFinished(f.ctx, connect.NewRequest(free))
+	checkError(t, connecterror.Decode(err, true), fencetx.ErrInvalidArgument)
+	f.checkInsert(newOldID(0), true)
+}
+
+// retryRequests repeats an idempotent request until it has an answer.
+func retryRequests(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		for {
+			response, err := next(ctx, request)
+			if err == nil || ctx.Err() != nil || fencetx.GetRetryClass(connecterror.Decode(err, true)) == fencetx.RetryNever {
+				return response, err
+			}
+		}
+	}
+}
+
+// An insert from before the floor may still commit, so a repeat must not learn that the ID has expired.
+func TestExpiryPrecedesPendingInsert(t *testing.T) {
+	f := newRetentionFixture(t, fencetxtest.Options{Deadline: time.Minute})
+	session, err := f.client.Begin(f.ctx)
+	requireNoError(t, err)
+	_, err = session.Insert(f.ctx, fencetx.Key{Name: orderPrefix + newOldID(0)}, []byte("open"))
+	requireNoError(t, err)
+	f.archiveOrders(testEpoch.Add(time.Hour), nil)
+	checkError(t, runRoot(f.ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
+		return tx.Put(ctx, fencetx.Key{Name: orderPrefix + newOldID(0)}, nil)
+	}, fencetx.WithConflictTimeout(time.Millisecond)), fencetx.ErrConflict)
+	_, err = session.Commit(f.ctx)
+	requireNoError(t, err)
+	f.checkInsert(newOldID(0), true)
+}
+
+func TestLeaderKeepsCachedFloor(t *testing.T) { checkArchivedOrderExpires(t) }
+
+func TestFreeIgnoresChangedDocument(t *testing.T) {
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	f.checkInsert(newOldID(0), false)
+	// The progress report follows the listing of the record, and precedes its file.
+	summary := f.archiveOrders(testEpoch.Add(time.Hour), func(_ string, recordCount, _ int64) {
+		if recordCount > 0 && f.putOrder(newOldID(0), "done-later") != nil {
+			t.Error("the record was freed with an obsolete document")
+		}
+	})
+	if summary.KeptCount != 1 {
+		t.Errorf("summary is %+v, expected one kept record", summary)
+	}
+	f.checkDocuments(nil)
+	f.archiveOrders(testEpoch.Add(time.Hour), nil)
+	f.checkDocuments(map[string]string{newOldID(0): "done-later"})
+}
+
+func TestPlainKeyLosesTombstone(t *testing.T) {
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	counter := fencetx.Key{Name: "counter"}
+	runWithKey := func(key string) error {
+		_, err := incrementProcedure.Run(f.ctx, f.client, increment{counter, 1}, fencetx.WithIdempotencyKey(key))
+		return err
+	}
+	// The record of future is as old as the others, but its ID is not.
+	keys, future := []string{"plain", newOldID(0)}, "0fff0000-0000-7000-8000-000000000000"
+	for _, key := range append(keys, future) {
+		requireNoError(t, runWithKey(key))
+	}
+	time.Sleep(2 * time.Millisecond)
+	if freedCount, err := f.client.PruneIdempotencyKeys(f.ctx, time.Now()); err != nil || freedCount != 2 {
+		t.Errorf("freed %d keys with error %v, expected 2", freedCount, err)
+	}
+	for _, key := range keys {
+		checkError(t, runWithKey(key), fencetx.ErrIDExpired)
+	}
+	requireNoError(t, runWithKey(future))
+	checkCounters(f.ctx, t, f.client, map[fencetx.Key]int64{counter: 3})
+}
+
+// The target has other shards, and each partition's floor must arrive with its records.
+func TestBackupOmitsFloor(t *testing.T) {
+	source, target := checkArchivedOrderExpires(t), newRetentionFixture(t, fencetxtest.Options{SiteCount: 4})
+	requireNoError(t, restoreBackup(target.ctx, target.client, writeBackup(source.ctx, t, source.client), nil))
+	for number := range 20 {
+		target.checkExpired(newOldID(number))
+	}
+}
+
+func TestRestoreObeysFloor(t *testing.T) {
+	source := newRetentionFixture(t, fencetxtest.Options{})
+	source.checkInsert(newOldID(0), false)
+	requireNoError(t, source.putOrder(newOldID(1), "open"))
+	full := writeBackup(source.ctx, t, source.client)
+	source.archiveOrders(testEpoch.Add(time.Hour), nil)
+	increment := writeIncrement(source.ctx, t, source.client, full)
+
+	target := newRetentionFixture(t, fencetxtest.Options{})
+	// The first attempt writes the increment, which has the floors, and fails before the older records.
+	_, err := target.client.RestoreChain(target.ctx, []io.ReadSeeker{singlePassReader{bytes.NewReader(full)}, bytes.NewReader(increment)}, nil)
+	checkError(t, err, fencetx.ErrBackupDamaged)
+	_, err = target.client.RestoreChain(target.ctx, openChain[io.ReadSeeker](full, increment), nil)
+	requireNoError(t, err)
+	target.checkInsert(newOldID(1), true)
+	target.checkExpired(newOldID(0))
+}
+
+// singlePassReader ignores Seek.
+type singlePassReader struct{ io.Reader }
+
+func (singlePassReader) Seek(int64, int) (int64, error) { return 0, nil }

@@ -1,0 +1,26 @@
+package main
+
+func listRetentionMutants() []mutant {
+	inRootPackage := func(name string, edits ...edit) mutant { return newMutant(name, edits...).withTestDirectory(".") }
+	return []mutant{
+		inRootPackage("slot-ignores-floor", disableCondition("engine/shard/slot.go", "l.table.CreatesExpiredID(access)")),
+		inRootPackage("lock-ignores-floor", disableCondition("engine/lock/access.go", "table.CreatesExpiredID(access)")),
+		inRootPackage("expiry-precedes-pending-insert", replaceText("engine/lock/access.go", "e.others.writers == 0 && e.value.Kind", "e.value.Kind")),
+		inRootPackage("leader-keeps-cached-floor", replaceText("engine/shard/store.go", "s.floors = nil", "")),
+		inRootPackage("floor-falls", replaceText("protocol/idfloor/idfloor.go", "max(current, floor)", "max(0*current, floor)")),
+		inRootPackage("deletion-precedes-floor", disableCondition("../retention_procedures.go", "!isExpired[index]")),
+		inRootPackage("plain-key-loses-tombstone",
+			replaceText("../retention_procedures.go", "Kind: protocol.ValueBytes, Bytes: bytes.Clone(candidate.Tombstone)", "")),
+		inRootPackage("free-ignores-changed-document", replaceText("archivefile/archivefile.go", "sha256.Sum256(document)", "sha256.Sum256(nil)")),
+		inRootPackage("backup-omits-floor", replaceText("builtin/backup/backup.go", "record.Key.Space == protocol.SpaceMetadata",
+			"record.Key.Space == protocol.SpaceMetadata || record.Key.Space == protocol.SpaceFloor")),
+		inRootPackage("restore-obeys-floor", replaceText("engine/shard/floors.go", "return !marker.IsUnfinished()", "return !marker.IsUnfinished() || true")),
+		inRootPackage("increment-keeps-removed-record", disableCondition("builtin/backup/chain.go", "!isUnchanged")),
+		newMutant("floor-leaves-its-partition", replaceText("protocol/idfloor/idfloor.go", "getNames()[partition]", "strconv.Itoa(partition)")).
+			withTestDirectory("internal/protocol/idfloor"),
+		newMutant("archive-skips-verification", disableCondition("archivefile/archivefile.go", "digest != s.digest")).
+			withTestDirectory("internal/archivefile"),
+		newMutant("freed-window-is-sold-again", disableCondition("../freight/closedwindows.go", "slices.Contains(closed, window)")).
+			withTestDirectory("freight"),
+	}
+}
