@@ -203,6 +203,7 @@ func TestExpiryPrecedesPendingInsert(t *testing.T) {
 	requireNoError(t, err)
 	_, err = session.Insert(f.ctx, fencetx.Key{Name: orderPrefix + newOldID(0)}, []byte("open"))
 	requireNoError(t, err)
+	f.checkInsert(newOldID(1), false)
 	f.archiveOrders(testEpoch.Add(time.Hour), nil)
 	checkError(t, runRoot(f.ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
 		return tx.Put(ctx, fencetx.Key{Name: orderPrefix + newOldID(0)}, nil)

@@ -37,6 +37,7 @@ type ArchiveSummary struct {
 }
 
 // Archive runs BookingRule and then WindowRule, as fencetx.Client.FreeFinished does. It sets request.Rule and request.Parameters.
+// For WindowRule, request.IDPrefix selects berths.
 func (c *Client) Archive(ctx context.Context, request fencetx.RetentionRequest, horizon Horizon) (summary ArchiveSummary, err error) {
 	parameters, err := json.Marshal(horizon)
 	if err != nil {

@@ -158,9 +158,9 @@ func TestRecordFormatIsStable(t *testing.T) {
 }
 
 func TestBookingRecordOfLaterVersionIsRefused(t *testing.T) {
-	record := "\x03" + string(appendBookingRecord(nil, &StoredBooking{Status: StatusCommitted, Booking: exampleBooking}))[1:]
-	if _, err := decodeBookingRecord("bk-1", record); err == nil || !strings.Contains(err.Error(), "version 3") {
-		t.Fatalf("error is %v, expected one that names version 3", err)
+	record := "\x04" + string(appendBookingRecord(nil, &StoredBooking{Status: StatusCommitted, Booking: exampleBooking}))[1:]
+	if _, err := decodeBookingRecord("bk-1", record); err == nil || !strings.Contains(err.Error(), "version 4") {
+		t.Fatalf("error is %v, expected one that names version 4", err)
 	}
 }
 

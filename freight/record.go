@@ -92,7 +92,9 @@ func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
 	version := d.readByte()
 	if version == tombstoneVersion {
 		status := Status(d.readByte())
-		return StoredBooking{Status: status, Booking: Booking{ID: bookingID}, IsArchived: true, originalDigest: d.data}, nil
+		stored := StoredBooking{Status: status, Booking: Booking{ID: bookingID}, IsArchived: true, originalDigest: d.data}
+		d.data, d.isFailed = "", len(d.data) != tombstoneDigestBytes && record != expiredRecord
+		return stored, d.finishDecoding("tombstone")
 	}
 	if version != recordVersion && version != extendedRecordVersion {
 		return StoredBooking{}, newInvalidError("the record of booking %q has version %d; this program reads versions up to %d",
