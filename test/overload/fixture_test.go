@@ -34,6 +34,8 @@ type fixture struct {
 	bodies map[string]func(*activity.Activity) ([]byte, error)
 	// closedNode, unless nil, is one to which the clients have closed their connections.
 	closedNode *harness.Node
+	// retriesEveryRefusal makes the clients ignore maxRetryAfter, as Procedure.Run does by default.
+	retriesEveryRefusal bool
 }
 
 // startFixture gives each site a shard and a coordinator, on one node or, with hasRelays, on three nodes behind a relay.
@@ -170,7 +172,7 @@ func (f *fixture) runTransaction(site int, principal string, body func(*activity
 	for backoff := 10 * time.Millisecond; f.GetTime() < deadline; backoff = min(2*backoff, 320*time.Millisecond) {
 		response = f.getHomeNode(site).Submit(&protocol.Request{Kind: protocol.RequestRun, Procedure: "run", Arguments: arguments,
 			Principal: principal, Timeout: deadline - f.GetTime(), Age: response.Age}).WaitForResponse()
-		if err := response.Err; err == nil || err.GetRetryClass() == txerror.RetryNever || err.RetryAfter > maxRetryAfter {
+		if err := response.Err; err == nil || err.GetRetryClass() == txerror.RetryNever || err.RetryAfter > maxRetryAfter && !f.retriesEveryRefusal {
 			break
 		}
 		f.Sleep(response.Err.RetryAfter + f.DrawDuration(backoff))

@@ -20,12 +20,15 @@ type creditState struct {
 	creditWait *creditWait
 	// principalShare is the result of admission.Gate.CountTransaction in a root.
 	principalShare float32
+	// priority is the last result of admission.Gate.DrawPriority. With keepsPriority, it serves the later waits too.
+	priority      admission.Priority
+	keepsPriority bool
 	// isKeySampled is the result of admission.KeySketch.SampleTransaction in a root.
 	isKeySampled           bool
 	isRetry, hasDispatched bool
 }
 
-// creditWait has calls that start together or not at all.
+// creditWait has calls that start together or not at all. Without calls, it is the wait of root.startBody.
 type creditWait struct {
 	admission.Waiter
 	tree *tree
@@ -101,7 +104,10 @@ func (c *Child) waitForCredit() {
 func (t *tree) startCreditWait() *creditWait {
 	w, gate := t.runtime.creditWaitPool.Get(), t.runtime.env.Gate
 	w.Owner, w.tree, w.IsRetry = w, t, t.isRetry
-	w.basePriority = gate.DrawPriority(cmp.Or(t.principalShare, 1))
+	if !t.keepsPriority {
+		t.priority = gate.DrawPriority(cmp.Or(t.principalShare, 1))
+	}
+	w.basePriority = t.priority
 	if t.root == nil || t.hasDispatched {
 		w.basePriority += admission.ContinuationBonus
 	}
@@ -138,7 +144,10 @@ func (w *creditWait) HandleAdmission(delay time.Duration, refusal admission.Refu
 	if refusal.RetryAfter > 0 {
 		cause = r.RefuseCalls(refusal)
 	} else if t.root != nil && !t.hasDispatched {
-		t.root.stages.CreditDelay = delay
+		t.root.stages.CreditDelay += delay
+	}
+	if len(w.calls) == 0 {
+		w.finishReadmission(refusal, cause)
 	}
 	for _, c := range w.calls {
 		if c.creditWait != w {
@@ -152,7 +161,7 @@ func (w *creditWait) HandleAdmission(delay time.Duration, refusal admission.Refu
 			// The client of an interactive transaction may repeat a refused request.
 			c.cancelCall(cause)
 		default:
-			t.fenceTree(cause)
+			w.refuseTree(refusal, cause)
 		}
 	}
 	clear(w.calls)

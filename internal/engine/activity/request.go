@@ -108,9 +108,10 @@ func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol
 	r.oneShotCount++
 	t.acquireMemory()
 	t.stages.AdmissionDelay = admissionDelay
+	t.top.isKeyedRun = request.Procedure == protocol.KeyedRunProcedure
 	t.observeStart(request.GetProcedureName(), request.TraceParent)
 	t.listeners = append(t.listeners, done)
-	t.top.spawnBody(procedure, request.Arguments)
+	t.startBody(procedure, request.Arguments)
 	return t
 }
 

@@ -63,7 +63,9 @@ type Runtime struct {
 	snapshotSequence uint64
 	abortCauses      container.RecentMap[ident.TransactionID, abortCause]
 	// deadlockCounts has the number of deadlocks among siblings for the age of each transaction whose retries are serial.
-	deadlockCounts  container.RecentMap[clock.Timestamp, int]
+	deadlockCounts container.RecentMap[clock.Timestamp, int]
+	// refusedFanOuts is indexed by age.
+	refusedFanOuts  container.RecentMap[clock.Timestamp, refusedFanOut]
 	pendingReleases map[ident.TransactionID]*pendingRelease
 
 	// These messages and lists are reused, because each is encoded as soon as it is filled.
