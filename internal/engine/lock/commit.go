@@ -33,8 +33,13 @@ func (table *Table) Commit(t *Transaction, decision Decision, onWrite WriteHandl
 	table.Budget.Spend(t.changedBytes / BytesPerUnit)
 }
 
-// GetLastRecord returns the record of the next CommitLastRecord. t must have a lock.
-func (t *Transaction) GetLastRecord() *Record { return t.holders[len(t.holders)-1].record }
+// GetRecordFromEnd returns the record that CommitLastRecord commits after offset others, or nil if t has too few.
+func (t *Transaction) GetRecordFromEnd(offset int) *Record {
+	if offset >= len(t.holders) {
+		return nil
+	}
+	return t.holders[len(t.holders)-1-offset].record
+}
 
 // CommitLastRecord is Commit and Release for one record. The caller logs the write and the changes of t atomically.
 func (table *Table) CommitLastRecord(t *Transaction, decision Decision, onWrite WriteHandler) {

@@ -20,11 +20,7 @@ type Wait struct {
 // Try executes access, of which the caller sets Path and Operation, and reports whether it has a
 // result. Otherwise the caller passes it to Wait. timestamp is that of a snapshot transaction.
 func (r *Residency) Try(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
-	mode := readInBackground
-	if r.awaitedLoadCount >= maxAwaitedLoads {
-		mode = readBlocking
-	}
-	access.Record = r.leader.requestRecord(access.Operation.Key, mode)
+	access.Record = r.leader.requestRecord(access.Operation.Key, readInBackground)
 	if access.Record.IsUnloaded {
 		return false
 	}
@@ -54,7 +50,7 @@ func (r *Residency) executeAccess(access *lock.Access, timestamp clock.Timestamp
 func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 	l := r.leader
 	if wait.Record.IsUnloaded {
-		r.waitForLoad(wait, timestamp)
+		wait.load = l.waitForLoad(wait.Record, func() { r.repeatAccess(wait, timestamp) })
 		return
 	}
 	if r.transaction == nil {
@@ -70,7 +66,7 @@ func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 // Cancel withdraws wait, whose OnFinish is then not called. It reports false if wait already has its result.
 func (r *Residency) Cancel(wait *Wait) bool {
 	if wait.IsLoading() {
-		wait.load.wait, wait.load = nil, nil
+		wait.load.onLoad, wait.load = nil, nil
 		return true
 	}
 	if wait.ticket != 0 {

@@ -10,10 +10,10 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// storeReadUnits is the cost of a read from the store, in units of lock.Budget.
-const storeReadUnits = 16
+// maxReadAheadCount is the number of a pending commit's records whose reads from the store start together.
+const maxReadAheadCount = 32
 
-// pendingCommit is a commit that exceeded the budget of its step, and is installed record by record.
+// pendingCommit is a commit that is installed record by record, because it exceeded its step's budget or may need the store.
 //
 // Until it has finished, the shard behaves as if the outcome had not arrived: the transaction is a prepared holder of
 // its remaining records, and the closed timestamp that snapshots use, that the log has and that is acknowledged stays
@@ -78,6 +78,11 @@ func (l *Leader) canAdvanceCommits() bool {
 func (l *Leader) advanceCommits() {
 	for l.canAdvanceCommits() && l.table.Budget.CanAfford(1) {
 		c := l.commits.PopFront()
+		l.loadLastRecords(c.transaction)
+		if needsLoad(c.transaction) {
+			l.waitForLoad(c.transaction.GetRecordFromEnd(0), func() { l.commits.PushBack(&c.leaderLink, c) })
+			continue
+		}
 		l.installRecords(c)
 		if c.transaction.HasLocks() {
 			l.commits.PushBack(&c.leaderLink, c)
@@ -97,16 +102,29 @@ func (l *Leader) advanceCommits() {
 	}
 }
 
+// needsLoad reports whether the record that the commit of t installs next is unloaded.
+func needsLoad(t *transaction) bool { return t.HasLocks() && t.GetRecordFromEnd(0).IsUnloaded }
+
+// loadLastRecords loads the records that the commit of t installs next, or starts their reads.
+func (l *Leader) loadLastRecords(t *transaction) {
+	for offset := 0; offset < maxReadAheadCount && l.table.Budget.CanAfford(1); offset++ {
+		record := t.GetRecordFromEnd(offset)
+		if record == nil {
+			return
+		}
+		if record.IsUnloaded {
+			l.loadValue(record, readInBackground)
+			l.table.Budget.Spend(1 + len(record.Value.Bytes)/lock.BytesPerUnit)
+		}
+	}
+}
+
 // installRecords logs the writes and the removal of their locks in one entry, so that no successor repeats a delta.
 func (l *Leader) installRecords(c *pendingCommit) {
 	t := c.transaction
 	w := l.beginTimedRecords()
 	l.table.Budget.Spend(1)
-	for hasBudget := true; hasBudget && t.HasLocks(); hasBudget = l.table.Budget.CanAfford(1) {
-		if record := t.GetLastRecord(); record.IsUnloaded {
-			l.loadValue(record, readBlocking)
-			l.table.Budget.Spend(storeReadUnits + len(record.Value.Bytes)/lock.BytesPerUnit)
-		}
+	for hasBudget := true; hasBudget && t.HasLocks() && !needsLoad(t); hasBudget = l.table.Budget.CanAfford(1) {
 		l.table.CommitLastRecord(&t.Transaction, c.decision, func(record *lock.Record, previous protocol.Value, isDelta bool) {
 			l.recordChange(record, previous, isDelta, t.ID.Coordinator, c.timestamp)
 			l.logWrite(w, record)

@@ -40,7 +40,7 @@ type unconfirmedRead struct {
 	isHot     bool
 }
 
-// directReads has the direct reads without a result. Each is in unconfirmed, in early, in hot, or waits for a writer.
+// directReads has the direct reads without a result. Each is in unconfirmed, in early, in hot, or waits for a writer or the store.
 type directReads struct {
 	// all is in the order of arrival.
 	all         container.List[*directRead]
@@ -112,10 +112,14 @@ func (l *Leader) startDirectReads(heap *container.Heap[clock.Timestamp, *directR
 		}
 		l.prefetchDirectReads(due)
 		for _, read := range due {
-			if read.link.IsLinked() {
-				read.continueRead(l, read.timestamp)
-			}
+			read.continueUnlessEnded(l)
 		}
+	}
+}
+
+func (read *directRead) continueUnlessEnded(l *Leader) {
+	if read.link.IsLinked() {
+		read.continueRead(l, read.timestamp)
 	}
 }
 
@@ -131,6 +135,10 @@ func (read *directRead) continueRead(l *Leader, timestamp clock.Timestamp) {
 	access := lock.Access{Record: read.record, Operation: protocol.Operation{Key: read.key}}
 	l.refreshRecord(&access)
 	read.record = access.Record
+	if read.record.IsUnloaded {
+		l.waitForLoad(read.record, func() { read.continueUnlessEnded(l) })
+		return
+	}
 	isFinished := l.readSnapshot(writers, &access, timestamp)
 	if isFinished {
 		l.finishDirectRead(read, &access)

@@ -86,7 +86,7 @@ type Leader struct {
 	stepBytes int
 	// restoration is nil once the table has the locks of the log.
 	restoration *restoration
-	// commits has the pending commits of all coordinators.
+	// commits has the pending commits of all coordinators, except those that wait for the store.
 	commits container.List[*pendingCommit]
 	// rounds has the unfinished extension rounds of all coordinators.
 	rounds      container.Queue[*extensionRound]

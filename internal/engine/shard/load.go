@@ -10,10 +10,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// maxAwaitedLoads is the number of background reads that one residency waits for. Each costs it a step of the engine,
-// so a procedure that walks through thousands of cold records reads the rest on its own task.
-const maxAwaitedLoads = 8
-
 // readMode says how a record that is not in memory is read.
 type readMode bool
 
@@ -27,12 +23,8 @@ type pendingLoad struct {
 	waiters []*loadWaiter
 }
 
-// loadWaiter is an access that waits for a pendingLoad. wait is nil if it was cancelled.
-type loadWaiter struct {
-	wait      *Wait
-	residency *Residency
-	timestamp clock.Timestamp
-}
+// loadWaiter is an access or a commit that waits for a pendingLoad. onLoad is nil if it was cancelled.
+type loadWaiter struct{ onLoad func() }
 
 type pendingLoads struct {
 	queue    container.Queue[*pendingLoad]
@@ -80,8 +72,8 @@ func (l *Leader) advanceLoads() {
 		}
 		l.table.Budget.Spend(1 + len(load.waiters) + len(load.record.Value.Bytes)/lock.BytesPerUnit)
 		for _, waiter := range load.waiters {
-			if waiter.wait != nil {
-				waiter.repeatAccess()
+			if waiter.onLoad != nil {
+				waiter.onLoad()
 			}
 		}
 	}
@@ -100,21 +92,19 @@ func (l *Leader) installLoad(load *pendingLoad) {
 	}
 }
 
-// waitForLoad follows a Try that has left the record of wait unloaded.
-func (r *Residency) waitForLoad(wait *Wait, timestamp clock.Timestamp) {
-	r.awaitedLoadCount++
-	load := r.leader.loads.byRecord[wait.Record]
-	wait.load = &loadWaiter{wait: wait, residency: r, timestamp: timestamp}
-	load.waiters = append(load.waiters, wait.load)
+// waitForLoad calls onLoad in the step that ends the pendingLoad of record.
+func (l *Leader) waitForLoad(record *lock.Record, onLoad func()) *loadWaiter {
+	load, waiter := l.loads.byRecord[record], &loadWaiter{onLoad: onLoad}
+	load.waiters = append(load.waiters, waiter)
+	return waiter
 }
 
-func (w *loadWaiter) repeatAccess() {
-	wait, r := w.wait, w.residency
+func (r *Residency) repeatAccess(wait *Wait, timestamp clock.Timestamp) {
 	wait.load = nil
 	if r.transaction != nil {
 		wait.Err = r.transaction.CheckWaiter(&wait.Access)
 	}
-	isFinished := wait.Err != nil || r.executeAccess(&wait.Access, w.timestamp)
+	isFinished := wait.Err != nil || r.executeAccess(&wait.Access, timestamp)
 	if isFinished {
 		wait.OnFinish()
 		return
@@ -122,7 +112,7 @@ func (w *loadWaiter) repeatAccess() {
 	if r.transaction != nil {
 		r.leader.observeAccess(&wait.Access, false)
 	}
-	r.Wait(wait, w.timestamp)
+	r.Wait(wait, timestamp)
 }
 
 // IsLoading reports whether the operation waits for the store.

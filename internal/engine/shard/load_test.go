@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -77,10 +78,10 @@ func TestAccessesShareOneBackgroundReadAndKeepTheirOrder(t *testing.T) {
 func TestLateLoadOverwritesCommit(t *testing.T) {
 	f := newLoadFixture(t)
 	f.resident.Cancel(f.startAccess(newIncrement(0, 1)))
-	f.resident.awaitedLoadCount = maxAwaitedLoads
+	f.leader.loadRecord(getCounterKey(0))
 	access := &lock.Access{Operation: newIncrement(0, 1)}
 	if !f.resident.Try(access, 0) {
-		t.Fatalf("setup: the access waits after %d background reads", maxAwaitedLoads)
+		t.Fatal("setup: the access waits for a loaded record")
 	}
 	expected := access.Record.Value.Counter + 1
 	f.resident.Prepare()
@@ -109,5 +110,90 @@ func TestLoadGrantsEndedActivity(t *testing.T) {
 	f.finishReads()
 	if len(f.finished) != 1 || wait.Err == nil || wait.HasWritten {
 		t.Errorf("%d accesses finished with error %v and HasWritten=%t, expected one refusal", len(f.finished), wait.Err, wait.HasWritten)
+	}
+}
+
+func (f *loadFixture) checkReadCounts(expectedBackgroundCount int) {
+	f.test.Helper()
+	if len(f.records.reads) != expectedBackgroundCount || f.records.readCount != 0 {
+		f.test.Fatalf("the store had %d background and %d blocking reads, expected %d and 0",
+			len(f.records.reads), f.records.readCount, expectedBackgroundCount)
+	}
+}
+
+func TestProcedureReadsAllColdRecordsInBackground(t *testing.T) {
+	const recordCount = 100
+	f := newLoadFixture(t)
+	for index := range recordCount {
+		f.startAccess(newIncrement(index, 1))
+		f.finishReads()
+	}
+	f.checkReadCounts(recordCount)
+	if len(f.finished) != recordCount {
+		t.Errorf("%d accesses finished, expected %d", len(f.finished), recordCount)
+	}
+}
+
+func TestRestoredCommitWaitsForStalledStore(t *testing.T) {
+	const recordCount = maxReadAheadCount + 3
+	f := newLoadFixture(t)
+	for index := range recordCount {
+		f.startAccess(newIncrement(index, 1))
+	}
+	f.finishReads()
+	expected := f.finished[0].Record.Value.Counter + 1
+	f.resident.Prepare()
+	f.resident.WaitDurable(f.resident)
+	f.commitProposals()
+	f.StepDown()
+	f.BecomeLeader(2)
+	f.records.reads = nil
+	f.deliverCommit()
+	f.commitProposals()
+	f.checkReadCounts(maxReadAheadCount)
+	hasMore := f.leader.Advance()
+	if closed := f.closed[testID.Coordinator]; hasMore || closed != 0 {
+		t.Fatalf("during the stall hasMore=%t and the logged closed timestamp is %d, expected false and 0", hasMore, closed)
+	}
+	for range 2 {
+		f.finishReads()
+		f.commitProposals()
+	}
+	for index := range recordCount {
+		if actual := f.leader.loadRecord(getCounterKey(index)).Value.Counter; actual != expected {
+			t.Errorf("counter %d is %d, expected %d", index, actual, expected)
+		}
+	}
+	f.checkReadCounts(recordCount)
+	if f.closed[testID.Coordinator] == 0 {
+		t.Error("the finished commit logged no closed timestamp")
+	}
+}
+
+func TestSnapshotReadReloadsEvictedRecordInBackground(t *testing.T) {
+	f := newLoadFixture(t)
+	l, key := f.leader, getCounterKey(0)
+	record := l.loadRecord(key)
+	expected := record.Value.Counter
+	l.cache.removeRecord(record.Reference)
+	f.records.readCount = 0
+	wait, cancelled, timestamp := &Wait{}, &Wait{}, f.node.Clock.GetNow()
+	for _, w := range []*Wait{wait, cancelled} {
+		w.Record, w.Operation.Key, w.OnFinish = record, key, func() { f.finished = append(f.finished, w) }
+		w.continueRead(l, timestamp)
+	}
+	direct := &directRead{record: record, key: key, timestamp: timestamp, quiesce: timestamp.Add(time.Hour), caller: f.node.Self}
+	l.direct.reads.all.PushBack(&direct.link, direct)
+	direct.continueRead(l, timestamp)
+	f.resident.Cancel(cancelled)
+	f.commitProposals()
+	f.checkReadCounts(1)
+	if len(f.finished) != 0 || !direct.link.IsLinked() {
+		t.Fatal("a read finished during the stall")
+	}
+	f.finishReads()
+	if !slices.Equal(f.finished, []*Wait{wait}) || wait.Value.Counter != expected || direct.link.IsLinked() {
+		t.Errorf("%d reads finished with counter %d, and the direct read is pending: %t; expected 1, %d and false",
+			len(f.finished), wait.Value.Counter, direct.link.IsLinked(), expected)
 	}
 }

@@ -207,7 +207,7 @@ func (p *Pin) copyOrderedCells(budget int) {
 	}
 }
 
-// sweepCache stops at a record with an undecided writer, and returns its key.
+// sweepCache stops at a record with an undecided writer or whose value it must load, and returns its key.
 func (p *Pin) sweepCache(budget int) (undecided *protocol.Key, isComplete bool) {
 	l, timestamp := p.view.leader, p.view.id.Timestamp
 	for record := range p.iterateRecords {
@@ -228,8 +228,10 @@ func (p *Pin) sweepCache(budget int) (undecided *protocol.Key, isComplete bool) 
 		}
 		if isChanged && record.IsUnloaded {
 			// Its versions are from a handover.
-			l.loadValue(record, readBlocking)
-			budget -= storeReadUnits * captureUnits
+			l.loadValue(record, readInBackground)
+		}
+		if isChanged && record.IsUnloaded {
+			return new(record.CopyKey()), false
 		}
 		if isChanged {
 			value := l.versions.readVersion(record, timestamp, p.writers)

@@ -185,7 +185,10 @@ func (r *RangeRead) readEntry(entry *layerEntry, access *lock.Access) (isFinishe
 		return true
 	}
 	if record.IsUnloaded {
-		l.loadValue(record, readBlocking)
+		l.loadValue(record, readInBackground)
+	}
+	if record.IsUnloaded {
+		return false
 	}
 	if r.residency.transaction == nil || record.MayBlockRead() {
 		return r.residency.executeAccess(access, r.timestamp)

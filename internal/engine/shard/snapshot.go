@@ -180,10 +180,10 @@ func (o *origin) retrySnapshotReads() {
 	l.readBuffer = decided[:0]
 }
 
-// refreshRecord replaces the record of a snapshot read if it was evicted during a wait.
+// refreshRecord replaces the record of a snapshot read if it was evicted during a wait. The new one may be unloaded.
 func (l *Leader) refreshRecord(access *lock.Access) {
 	if access.Record.Key != access.Operation.Key || access.Record.IsUnloaded {
-		access.Record = l.loadRecord(access.Operation.Key)
+		access.Record = l.requestRecord(access.Operation.Key, readInBackground)
 	}
 }
 
@@ -200,7 +200,12 @@ func (l *Leader) retrySnapshotRead(read *snapshotRead) {
 func (w *Wait) prefetchReader() { prefetch.Value(w) }
 
 func (w *Wait) continueRead(l *Leader, timestamp clock.Timestamp) {
+	w.load = nil
 	l.refreshRecord(&w.Access)
+	if w.Record.IsUnloaded {
+		w.load = l.waitForLoad(w.Record, func() { w.continueRead(l, timestamp) })
+		return
+	}
 	isFinished := l.readSnapshot(w.writers, &w.Access, timestamp)
 	if isFinished {
 		w.OnFinish()
