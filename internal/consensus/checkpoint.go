@@ -111,7 +111,7 @@ func (g *group) loadCheckpoint() {
 	}
 	// The replicas of a new cluster would otherwise stay in step for many periods.
 	g.checkpointAt = g.host.getJitter(g.host.config.CheckpointInterval)
-	g.digestEntryAt = g.host.now + g.checkpointAt
+	g.digestEntryAt = g.host.now + g.checkpointAt*(g.host.config.DigestInterval/g.host.config.CheckpointInterval)
 	g.checkpointBytes = 1 + g.host.config.Random.IntN(g.host.config.CheckpointBytes)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -22,7 +23,7 @@ const (
 	// digestBytesPerInterval is the stored size of a checkpoint that adds one DigestInterval between digests.
 	digestBytesPerInterval = 8 << 20
 	maxDigestIntervals     = 360
-	// A node hashes at most this much in one tick, which takes about 0.1 ms.
+	// A node hashes at most this much in one tick, in the background.
 	digestPairsPerTick, digestBytesPerTick = 256, 64 << 10
 	// digestRepeatCount is the number of times for each DigestInterval that a replica sends its digest.
 	digestRepeatCount = 4
@@ -51,6 +52,9 @@ type digestScan struct {
 	iterator storage.Iterator
 	hash     hash.Hash
 	pairs    wire.Writer
+	// mutex is locked from the request of a hashPairs to its end. It guards hash, pairs, isFinished and the use of iterator.
+	mutex      sync.Mutex
+	isFinished bool
 }
 
 func (h *Host) advanceDigests() {
@@ -102,8 +106,10 @@ func (g *group) openDigestScan() {
 	}
 }
 
-func (g *group) advanceDigestScan() {
-	s, hasMore := g.digestScan, true
+// hashPairs hashes the pairs of one tick, and unlocks s.mutex.
+func (s *digestScan) hashPairs() {
+	defer s.mutex.Unlock()
+	hasMore := true
 	s.pairs.Data = s.pairs.Data[:0]
 	for count := 0; hasMore && count < digestPairsPerTick && len(s.pairs.Data) < digestBytesPerTick; count++ {
 		var key, value []byte
@@ -113,9 +119,20 @@ func (g *group) advanceDigestScan() {
 		}
 	}
 	s.hash.Write(s.pairs.Data)
-	if hasMore {
+	s.isFinished = !hasMore
+}
+
+func (g *group) advanceDigestScan() {
+	s := g.digestScan
+	isIdle := s.mutex.TryLock()
+	if !isIdle {
 		return
 	}
+	if !s.isFinished {
+		g.host.config.Store.RunInBackground(s.hashPairs)
+		return
+	}
+	s.mutex.Unlock()
 	if err := g.stopDigestScan(); err == nil {
 		g.digest, g.sendDigestAt = digest{index: s.index, sum: binary.BigEndian.Uint64(s.hash.Sum(nil))}, g.host.now
 		g.sendDueDigest()
@@ -125,7 +142,9 @@ func (g *group) advanceDigestScan() {
 
 func (g *group) stopDigestScan() (err error) {
 	if s := g.digestScan; s != nil && s.iterator != nil {
+		s.mutex.Lock()
 		err = s.iterator.Close()
+		s.mutex.Unlock()
 		g.handleReadError("compute digest", err)
 	}
 	g.digestScan = nil

@@ -76,6 +76,8 @@ type Store interface {
 	// BeginGet starts a Get that finishes after every earlier one. It does not retain key. It returns nil if Get
 	// needs no access to a table.
 	BeginGet(key []byte) *Read
+	// RunInBackground starts task, which reads from an iterator, without blocking the caller on the disk.
+	RunInBackground(task func())
 	// NewIterator returns the keys in keyRange as of this call, in ascending order.
 	NewIterator(keyRange KeyRange) (Iterator, error)
 	// EstimateBytes returns the approximate size of the visible pairs in keyRange.

@@ -17,6 +17,9 @@ func (s *Store) BeginGet(key []byte) *storage.Read {
 	return read
 }
 
+// RunInBackground implements storage.Store. It runs task at once, which is deterministic.
+func (s *Store) RunInBackground(task func()) { task() }
+
 // HasPendingReads reports whether CompleteReads would make progress.
 func (d *Disk) HasPendingReads() bool { return len(d.store.reads) > 0 }
 

@@ -27,6 +27,9 @@ func (s *Store) BeginGet(key []byte) *storage.Read {
 	return read
 }
 
+// RunInBackground implements storage.Store. task has its own goroutine, so that no BeginGet waits for it.
+func (s *Store) RunInBackground(task func()) { go task() }
+
 func (s *Store) runReader() {
 	for {
 		select {
