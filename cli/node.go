@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/resource"
+	"github.com/galloway-freight/fencetx/internal/server/crash"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
 	"github.com/galloway-freight/fencetx/node"
 )
@@ -52,6 +53,7 @@ func runNode(ctx context.Context, configPath string, application fencetx.Applica
 	defer stopTuning()
 	resource.ReserveKernelCore()
 	heap.Tune(tuningContext)
+	crash.Allow()
 	started, err := node.Start(context.WithoutCancel(ctx), configPath, application)
 	if err != nil {
 		return WithExitCode(err, ExitFailure)

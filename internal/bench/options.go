@@ -150,8 +150,6 @@ func (o *options) validateFlags() error {
 		return fmt.Errorf("--fault-duration %v is outside %v to %v", o.faultDuration, measure.Resolution, maxCongestionFault)
 	case o.linkHeadroom != 0 && !(o.linkHeadroom >= minLinkHeadroom && o.linkHeadroom <= maxScale):
 		return fmt.Errorf("--link-headroom %v is neither 0 nor from %v to %d", o.linkHeadroom, minLinkHeadroom, maxScale)
-	case o.fault == faultKill && o.url != "":
-		return fmt.Errorf("--fault %s needs the command's own cluster; with --url, use --fault %s", faultKill, faultCutOff)
 	case o.orphans != orphansIdle && o.orphans != orphansRunning:
 		return fmt.Errorf("--orphans %q is not %s or %s", o.orphans, orphansIdle, orphansRunning)
 	case len(o.profileNodes) > 0 && o.profileDirectory == "":

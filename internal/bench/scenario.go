@@ -168,9 +168,12 @@ func (o *outage) runOutage(ctx context.Context, onStart func(), end func() time.
 	faultTime := time.Now()
 	o.start = faultTime.Sub(o.driver.GetStart())
 	onStart()
-	if o.fault == faultKill {
+	switch {
+	case o.fault == faultKill && o.bed.IsLocal():
 		err = o.bed.KillNodes(o.nodes)
-	} else {
+	case o.fault == faultKill:
+		err = o.bed.CrashNodes(ctx, o.nodes, max(end()-o.start, 0))
+	default:
 		err = errors.Join(o.bed.CutOffNodes(ctx, o.nodes), o.divertTraffic())
 	}
 	if err != nil {

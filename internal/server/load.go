@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/server/crash"
 	"github.com/galloway-freight/fencetx/internal/server/pause"
 )
 
@@ -75,6 +76,9 @@ func (a adminService) InjectResourceFault(_ context.Context,
 		writeDelay := fault.WriteDelay.AsDuration()
 		if writeDelay < 0 || writeDelay > maxWriteDelay {
 			return fmt.Errorf("write delay %s is outside the range 0s to %s", writeDelay, maxWriteDelay)
+		}
+		if fault.CrashDowntime != nil {
+			return crash.Schedule(fault.CrashDowntime.AsDuration())
 		}
 		if pauses := fault.Pauses; pauses != nil {
 			err := pause.SetSchedule(pauses.RunTime.AsDuration(), pauses.PauseTime.AsDuration(), int(pauses.Count))

@@ -365,7 +365,9 @@ type InjectResourceFaultRequest struct {
 	// Added to each write of the log and the store. 0 ends the fault.
 	WriteDelay *durationpb.Duration `protobuf:"bytes,2,opt,name=write_delay,json=writeDelay,proto3" json:"write_delay,omitempty"`
 	// The bytes a second that the node sends to all peers together. 0 ends the limit.
-	PeerByteRate  *uint64 `protobuf:"varint,3,opt,name=peer_byte_rate,json=peerByteRate,proto3,oneof" json:"peer_byte_rate,omitempty"`
+	PeerByteRate *uint64 `protobuf:"varint,3,opt,name=peer_byte_rate,json=peerByteRate,proto3,oneof" json:"peer_byte_rate,omitempty"`
+	// Ends the process without any cleanup, and starts it again after this time. It needs the node command and a shell.
+	CrashDowntime *durationpb.Duration `protobuf:"bytes,4,opt,name=crash_downtime,json=crashDowntime,proto3" json:"crash_downtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *InjectResourceFaultRequest) GetPeerByteRate() uint64 {
 		return *x.PeerByteRate
 	}
 	return 0
+}
+
+func (x *InjectResourceFaultRequest) GetCrashDowntime() *durationpb.Duration {
+	if x != nil {
+		return x.CrashDowntime
+	}
+	return nil
 }
 
 // PauseSchedule stops the whole process count times, each after run_time and for pause_time. It needs Linux.
@@ -560,12 +569,13 @@ const file_fencetx_admin_v1_load_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
 	"\x0eLastNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x02\n" +
 	"\x1aInjectResourceFaultRequest\x127\n" +
 	"\x06pauses\x18\x01 \x01(\v2\x1f.fencetx.admin.v1.PauseScheduleR\x06pauses\x12:\n" +
 	"\vwrite_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"writeDelay\x12)\n" +
-	"\x0epeer_byte_rate\x18\x03 \x01(\x04H\x00R\fpeerByteRate\x88\x01\x01B\x11\n" +
+	"\x0epeer_byte_rate\x18\x03 \x01(\x04H\x00R\fpeerByteRate\x88\x01\x01\x12@\n" +
+	"\x0ecrash_downtime\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\rcrashDowntimeB\x11\n" +
 	"\x0f_peer_byte_rate\"\x95\x01\n" +
 	"\rPauseSchedule\x124\n" +
 	"\brun_time\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\arunTime\x128\n" +
@@ -609,13 +619,14 @@ var file_fencetx_admin_v1_load_proto_depIdxs = []int32{
 	9,  // 5: fencetx.admin.v1.StageTotals.last_nodes:type_name -> fencetx.admin.v1.StageTotals.LastNodesEntry
 	6,  // 6: fencetx.admin.v1.InjectResourceFaultRequest.pauses:type_name -> fencetx.admin.v1.PauseSchedule
 	10, // 7: fencetx.admin.v1.InjectResourceFaultRequest.write_delay:type_name -> google.protobuf.Duration
-	10, // 8: fencetx.admin.v1.PauseSchedule.run_time:type_name -> google.protobuf.Duration
-	10, // 9: fencetx.admin.v1.PauseSchedule.pause_time:type_name -> google.protobuf.Duration
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 8: fencetx.admin.v1.InjectResourceFaultRequest.crash_downtime:type_name -> google.protobuf.Duration
+	10, // 9: fencetx.admin.v1.PauseSchedule.run_time:type_name -> google.protobuf.Duration
+	10, // 10: fencetx.admin.v1.PauseSchedule.pause_time:type_name -> google.protobuf.Duration
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_load_proto_init() }

@@ -34,10 +34,21 @@ func (t *Testbed) KillNodes(indexes []int) error {
 	})
 }
 
+// CrashNodes is KillNodes for any cluster. The nodes start again by themselves after downtime. RestartNodes must follow.
+func (t *Testbed) CrashNodes(ctx context.Context, indexes []int, downtime time.Duration) error {
+	return runOnNodes(indexes, func(index int) error {
+		t.setKilled(index, true)
+		return t.InjectResourceFault(ctx, index, &adminv1.InjectResourceFaultRequest{CrashDowntime: durationpb.New(downtime)})
+	})
+}
+
 // RestartNodes starts killed nodes again. It does not wait for their readiness.
 func (t *Testbed) RestartNodes(indexes []int) error {
 	return runOnNodes(indexes, func(index int) error {
 		t.setKilled(index, false)
+		if !t.IsLocal() {
+			return nil
+		}
 		return t.local.Restart(t.findProcess(index))
 	})
 }
