@@ -26,8 +26,9 @@ const (
 // leaderWeight is the expected work for a group that prefers this node, as a multiple of that for another.
 const leaderWeight = 8
 
-// kindPattern gives the kind of the executor at each index, and repeats.
-var kindPattern = [...]executorKind{kindShard, kindCoordinator, kindSnapshot, kindShard, kindShard, kindCoordinator}
+// kindPattern gives the kind of the executor at each index, and repeats. Three for shards come early, so that
+// a shard that the node takes over from a neighbour does not share a queue with the node's own.
+var kindPattern = [...]executorKind{kindShard, kindCoordinator, kindShard, kindShard, kindSnapshot, kindCoordinator}
 
 var kindNames = [kindCount]string{"shard", "coordinator", "snapshot"}
 

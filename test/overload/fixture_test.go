@@ -39,7 +39,7 @@ type fixture struct {
 }
 
 // startFixture gives each site a shard and a coordinator, on one node or, with hasRelays, on three nodes behind a relay.
-func startFixture(t *testing.T, siteCount int, hasRelays bool) *fixture {
+func startFixture(t *testing.T, siteCount int, hasRelays bool, options ...func(*harness.Config)) *fixture {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("simulates tens of thousands of transactions")
@@ -62,8 +62,12 @@ func startFixture(t *testing.T, siteCount int, hasRelays bool) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{t: t, layout: layout, bodies: map[string]func(*activity.Activity) ([]byte, error){}}
-	f.Cluster = harness.New(harness.Config{Seed: *seed, Topology: layout, Settings: protocol.NewSettings(), GetRoundTrip: getRoundTrip,
-		Procedures: map[string]activity.Procedure{"run": f.runBody}, DiskLatency: time.Millisecond, TaskLatency: 2 * time.Millisecond})
+	config := harness.Config{Seed: *seed, Topology: layout, Settings: protocol.NewSettings(), GetRoundTrip: getRoundTrip,
+		Procedures: map[string]activity.Procedure{"run": f.runBody}, DiskLatency: time.Millisecond, TaskLatency: 2 * time.Millisecond}
+	for _, applyOption := range options {
+		applyOption(&config)
+	}
+	f.Cluster = harness.New(config)
 	t.Cleanup(func() {
 		if err := f.Close(time.Minute); err != nil {
 			t.Error(err)

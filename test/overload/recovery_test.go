@@ -2,6 +2,7 @@ package overload
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -117,4 +118,22 @@ func TestFullWindowDoesNotHideNewLeader(t *testing.T) {
 	f.RunFor(2 * time.Second)
 	load := f.startLoad(20, func() *txerror.Error { return f.runFanOut(2, "", []activity.Call{f.newAdd(0, "0")}) })
 	f.requireGoodput(f.measureLoads("new leader", 3*time.Second, load)[0], 10)
+}
+
+func TestShardOfAFailedSiteGetsItsOwnExecutor(t *testing.T) {
+	// That is the default with two or three processors.
+	f := startFixture(t, siteCount, false, func(config *harness.Config) { config.DrawExecutorCount = func(*rand.Rand) int { return 4 } })
+	f.startBookings(steadyRate / 10)
+	cutOffSite(f, nil, 2*time.Second)
+	calledCount := 0
+	for _, node := range f.GetNodes()[1:] {
+		for _, executor := range node.GetEngine().GetExecutors() {
+			if _, callCount := executor.GetMessageCounts(); callCount > 0 {
+				calledCount++
+			}
+		}
+	}
+	if calledCount != siteCount {
+		t.Errorf("%d executors of the other nodes have handled calls, expected one for each of the %d shards", calledCount, siteCount)
+	}
 }

@@ -44,5 +44,13 @@ func (t *Tuning) fitMemory(limitBytes uint64, replicaCount int) {
 // getDefaultExecutorCount leaves one processor to the loop. Each executor has limits of its own, so memory bounds the count too.
 func getDefaultExecutorCount(processorCount int, limitBytes uint64) int {
 	affordableCount := int(min(limitBytes/(referenceMemoryBytes/ident.MinExecutorCount), ident.MaxExecutorCount))
-	return max(min(processorCount-1, affordableCount), ident.MinExecutorCount)
+	// Two of the first four executors are idle until the node takes over a shard. The fifth is for snapshots.
+	count := processorCount - 1
+	switch {
+	case processorCount >= 4:
+		count = max(count, 5)
+	case processorCount >= 2:
+		count = 4
+	}
+	return max(min(count, affordableCount), ident.MinExecutorCount)
 }
