@@ -26,6 +26,8 @@ type clusterView struct {
 	homeSite string
 	// endpoints is in order of preference.
 	endpoints []*endpoint
+	// firstRemoteIndex, unless 0, is that of the first endpoint that is neither at the home site nor preferred by Config.URLs.
+	firstRemoteIndex int
 }
 
 // GetTopology returns the sites and shards of the newest description. The placement of replicas is arbitrary.
@@ -72,10 +74,17 @@ func (p *Pool) discoverEndpoints(view *clusterView) (err error) {
 	view.homeSite = cluster.Sites[homeIndex].Name
 	// With a HomeSite, one of Config.URLs comes last unless it is near that site.
 	urls := slices.Concat(listNearestURLs(cluster, homeIndex), p.config.URLs)
+	preferredCount := min(len(cluster.Sites[homeIndex].Nodes), maxNodesPerSite)
 	if p.config.HomeSite == "" {
 		urls = slices.Concat(p.config.URLs, urls)
+		preferredCount += len(p.config.URLs)
 	}
 	view.endpoints, err = p.newEndpoints(urls, view.endpoints)
+	if err != nil {
+		return err
+	}
+	preferred, err := p.newEndpoints(urls[:preferredCount], view.endpoints)
+	view.firstRemoteIndex = len(preferred)
 	return err
 }
 
@@ -148,11 +157,20 @@ func buildTopology(cluster *rpc.DescribeClusterResponse) (*topology.Topology, er
 	return initial.ApplyChanges(changes...)
 }
 
-// listNearestURLs returns nodes of the home site, then of the sites with its replicas, then of others.
+// listNearestURLs returns nodes of the home site, then of the sites with its replicas, then of those with theirs, and so on.
 // Nodes of one site are in random order, which spreads clients over them.
 func listNearestURLs(cluster *rpc.DescribeClusterResponse, homeIndex int) []string {
 	sites := slices.Concat(cluster.Sites[homeIndex:], cluster.Sites[:homeIndex])
-	replicaSites := sites[0].ReplicaSites
+	replicaSites := []string{sites[0].Name}
+	for index := 0; index < len(replicaSites) && len(replicaSites) < maxSiteCount; index++ {
+		for _, site := range sites {
+			for _, name := range site.ReplicaSites {
+				if site.Name == replicaSites[index] && !slices.Contains(replicaSites, name) {
+					replicaSites = append(replicaSites, name)
+				}
+			}
+		}
+	}
 	getRank := func(site *rpc.Site) int {
 		if rank := slices.Index(replicaSites, site.Name); rank >= 0 {
 			return rank

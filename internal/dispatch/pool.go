@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +24,7 @@ type Config struct {
 	FailureTimeout   time.Duration
 }
 
-// Pool sends each request to the most preferred node that works. It connects to another node only
+// Pool sends each request to the most preferred node that works. It connects to other nodes only
 // when all more preferred ones have failed or are slow, and returns to those when they recover.
 type Pool struct {
 	config    Config
@@ -49,7 +48,7 @@ func Dial(ctx context.Context, config Config) (*Pool, error) {
 	}
 	p.view.Store(&clusterView{homeSite: config.HomeSite, endpoints: endpoints})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
-	if _, failure := p.selectStream(ctx, p.getElapsed()); failure != nil {
+	if _, failure := p.selectStream(ctx, &protocol.Request{}, p.getElapsed()); failure != nil {
 		p.Close()
 		return nil, failure
 	}
@@ -60,7 +59,7 @@ func Dial(ctx context.Context, config Config) (*Pool, error) {
 func (p *Pool) Dispatch(ctx context.Context, request protocol.Request) protocol.Response {
 	for ctx.Err() == nil {
 		now := p.getElapsed()
-		s, failure := p.selectStream(ctx, now)
+		s, failure := p.selectStream(ctx, &request, now)
 		if failure != nil {
 			return protocol.Response{Err: failure}
 		}
@@ -73,13 +72,17 @@ func (p *Pool) Dispatch(ctx context.Context, request protocol.Request) protocol.
 
 // selectStream returns the stream of the most preferred endpoint that works. It waits for the first
 // connection attempt to an endpoint. Later attempts run in the background, so that a node that hangs
-// delays requests only once. In place of a slow endpoint it returns any of the next substituteCount.
-func (p *Pool) selectStream(ctx context.Context, now time.Duration) (*stream, *txerror.Error) {
+// delays requests only once. In place of a slow endpoint it returns any of the next substituteCount. So it does
+// in place of a failed home site, if request is a whole transaction.
+func (p *Pool) selectStream(ctx context.Context, request *protocol.Request, now time.Duration) (*stream, *txerror.Error) {
 	var fallback *stream
 	var skipCount int
 	var firstErr error
-	endpoints := p.view.Load().endpoints
-	for _, e := range endpoints {
+	view := p.view.Load()
+	for index, e := range view.endpoints {
+		if index > 0 && index == view.firstRemoteIndex && (request.Kind == protocol.RequestRun || request.Kind == protocol.RequestRunSnapshot) {
+			skipCount = drawSkipCount(request, len(view.endpoints)-index)
+		}
 		s := e.stream.Load()
 		if s == nil {
 			attemptDone, lastErr := e.startConnecting(now)
@@ -101,7 +104,7 @@ func (p *Pool) selectStream(ctx context.Context, now time.Duration) (*stream, *t
 		switch {
 		case s.isSlow.Load():
 			s.refreshSlowness(now)
-			fallback, skipCount = cmp.Or(fallback, s), rand.IntN(substituteCount)
+			fallback, skipCount = cmp.Or(fallback, s), drawSkipCount(request, len(view.endpoints)-index-1)
 		case int64(now) < e.suspensionEnd.Load():
 			fallback = cmp.Or(fallback, s)
 		case skipCount > 0:
@@ -118,7 +121,7 @@ func (p *Pool) selectStream(ctx context.Context, now time.Duration) (*stream, *t
 	case isCredentialsError(firstErr):
 		return nil, txerror.Convert(firstErr)
 	default:
-		return nil, txerror.New(txerror.Unavailable, "none of %d nodes is reachable: %v", len(endpoints), firstErr)
+		return nil, txerror.New(txerror.Unavailable, "none of %d nodes is reachable: %v", len(view.endpoints), firstErr)
 	}
 }
 

@@ -8,6 +8,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
+// isolationHintDelay is how long a node hears no peer before it tells its clients to prefer another.
+const isolationHintDelay = 300 * time.Millisecond
+
 // executorLoad is what an executor tells the loop about its work.
 type executorLoad struct {
 	messageCount uint64
@@ -49,7 +52,8 @@ func (e *Engine) monitorHealth() {
 	e.health.EndWindow(load)
 	if !e.settings.IsPlacementFixed {
 		e.offload = e.health.PlanOffload()
-		e.isSlow.Store(e.health.IsAvoided(e.self))
+		isIsolated := e.clock.GetElapsed()-e.links.GetLastHeard() > isolationHintDelay
+		e.isSlow.Store(isIsolated || e.health.IsAvoided(e.self))
 		e.requestHandovers()
 	}
 }

@@ -263,3 +263,17 @@ func TestPausedPeerCausesNoDetour(t *testing.T) {
 		t.Error("a node has started a detour")
 	}
 }
+
+func TestIsolatedNodeSendsItsClientsElsewhere(t *testing.T) {
+	f := startFixture(t, siteCount, false)
+	cutOffSite(f, nil, 450*time.Millisecond)
+	for site := range f.layout.Sites {
+		if isSlow := f.getHomeNode(site).GetEngine().IsSlow(); isSlow != (site == 0) {
+			t.Errorf("IsSlow is %t at site %d while site 0 is cut off", isSlow, site)
+		}
+	}
+	f.RunFor(2 * time.Second)
+	if f.getHomeNode(0).GetEngine().IsSlow() {
+		t.Error("IsSlow is true 2 s after the cut-off")
+	}
+}
