@@ -59,6 +59,8 @@ const (
 	CallContextTimeout
 	// CallRequiredFailed marks a transaction that cannot commit, because a required operation has failed.
 	CallRequiredFailed
+	// callHasDelay exists only in the encoding.
+	callHasDelay
 )
 
 // Call starts a child activity at a shard's leader.
@@ -69,6 +71,8 @@ type Call struct {
 	Age, Quiesce, Release clock.Timestamp
 	// TimeoutAt is the highest value to which the caller may raise Quiesce.
 	TimeoutAt clock.Timestamp
+	// Delay is the time from Age to the call's transmission, in whole milliseconds, or 0. It selects the epoch of a scarce counter.
+	Delay time.Duration
 	// Ancestors has the node of each ancestor, by depth, except the last ones, which are at the sender.
 	Ancestors []ident.NodeID
 	Facts     []nesting.Fact
@@ -87,7 +91,12 @@ func (*Call) GetKind() MessageKind { return MessageCall }
 func (m *Call) Encode(w *wire.Writer) {
 	putActivityID(w, m.Activity)
 	PutGroup(w, m.Shard)
-	w.PutUint32(uint32(m.Flags))
+	if m.Delay <= 0 {
+		w.PutUint32(uint32(m.Flags))
+	} else {
+		w.PutUint32(uint32(m.Flags | callHasDelay))
+		w.PutUint32(uint32(m.Delay.Milliseconds()))
+	}
 	PutTimestamp(w, m.Age)
 	PutTimestamp(w, m.Quiesce)
 	w.PutInt(int64(m.Release - m.Quiesce))
@@ -103,7 +112,11 @@ func (m *Call) Encode(w *wire.Writer) {
 
 // Decode implements Message.
 func (m *Call) Decode(r *wire.Reader) {
-	m.Activity, m.Shard, m.Flags, m.Age, m.Quiesce = getActivityID(r), GetGroup(r), CallFlags(r.GetUint32()), GetTimestamp(r), GetTimestamp(r)
+	m.Activity, m.Shard, m.Flags, m.Delay = getActivityID(r), GetGroup(r), CallFlags(r.GetUint32()), 0
+	if m.Flags&callHasDelay != 0 {
+		m.Flags, m.Delay = m.Flags&^callHasDelay, time.Duration(r.GetUint32())*time.Millisecond
+	}
+	m.Age, m.Quiesce = GetTimestamp(r), GetTimestamp(r)
 	m.Release = m.Quiesce + clock.Timestamp(r.GetInt())
 	m.TimeoutAt = m.Release + clock.Timestamp(r.GetInt())
 	m.Ancestors, m.Facts = wire.GetList(r, getNode), wire.GetList(r, nesting.GetFact)

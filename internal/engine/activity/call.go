@@ -208,7 +208,7 @@ func (e *callEvents) Transmit(node ident.NodeID) {
 	message.Activity, message.Shard, message.Flags = c.getID(), c.shard, c.flags
 	message.Age, message.Quiesce, message.Release, message.TimeoutAt = t.getLockAge(), c.quiesce, c.release, c.timeoutAt
 	message.Ancestors, message.Facts = message.Ancestors[:0], c.getExtra().facts
-	message.Procedure, message.Arguments = c.procedure, c.payload
+	message.Procedure, message.Arguments, message.Delay = c.procedure, c.payload, t.getCallDelay()
 	if t.isTraced() {
 		message.TraceID = t.runtime.tracer.GetTraceID(c.parent.getID())
 	}

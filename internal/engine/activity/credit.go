@@ -110,6 +110,9 @@ func (t *tree) startCreditWait() *creditWait {
 	w.basePriority = t.priority
 	if t.root == nil || t.hasDispatched {
 		w.basePriority += admission.ContinuationBonus
+	} else {
+		w.basePriority -= t.getStartPenalty()
+		w.IsScarce = t.scarceCount > 0
 	}
 	if t.root != nil && t.root.session != nil && t.root.session.hasSentResult {
 		w.MinTimeout = openCreditTimeout
@@ -117,6 +120,17 @@ func (t *tree) startCreditWait() *creditWait {
 	w.Priority = w.basePriority
 	gate.EnqueueCalls(&w.Waiter)
 	return w
+}
+
+// getStartPenalty returns by how much the priority of a root's first round is below that of an ordinary one.
+func (t *tree) getStartPenalty() (penalty admission.Priority) {
+	if t.isRetry {
+		penalty += admission.RetryPenalty
+	}
+	if t.scarceCount > 0 {
+		penalty += admission.ScarcityPenalty
+	}
+	return penalty
 }
 
 // withdrawCreditWait follows the end of a call that waited for credit. Its tree may then be recycled.

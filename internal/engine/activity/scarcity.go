@@ -31,6 +31,7 @@ type scarceCounter struct {
 // that its rank omits, before it gets the former and blocks all its waiters. The rank of the retry includes both.
 func (r *Runtime) HandleCounterWait(message *protocol.CounterWait) {
 	if message.IsScarce {
+		r.env.Gate.ReportScarceCounter(message.Shard)
 		r.addScarceCounter(message)
 		return
 	}
@@ -105,4 +106,12 @@ func (t *tree) getLockAge() clock.Timestamp {
 		return t.age
 	}
 	return t.age.Add(2 * time.Duration(t.scarceCount-1) * t.runtime.env.Settings.GetEpochPeriod())
+}
+
+// getCallDelay returns protocol.Call.Delay for a call that is transmitted now. It is 0 while no scarce counter is known.
+func (t *tree) getCallDelay() time.Duration {
+	if len(t.runtime.scarceCounters) == 0 || t.isSnapshot() {
+		return 0
+	}
+	return max(t.runtime.env.Clock.GetNow().Sub(t.getLockAge()), 0).Truncate(time.Millisecond)
 }

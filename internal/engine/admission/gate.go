@@ -119,6 +119,13 @@ func (g *Gate) ChargeCall(group ident.GroupID, node ident.NodeID, byteCount int)
 // ReportUnsentCall follows the admission of a call that waits for a leader.
 func (g *Gate) ReportUnsentCall() { g.hasFullWindow, g.unsentUntil = true, g.now+idleTimeout/2 }
 
+// ReportScarceCounter follows a report of group that it has a scarce counter.
+func (g *Gate) ReportScarceCounter(group ident.GroupID) {
+	if w := g.findWindow(group); w != nil {
+		w.scarceUntil = g.now + idleTimeout
+	}
+}
+
 // HasFullWindow is IsLimiting for a single message, and changes at once.
 func (g *Gate) HasFullWindow() bool { return g.hasFullWindow }
 
@@ -167,6 +174,7 @@ func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 			continue
 		}
 		w.estimator.finishInterval(g.now, period)
+		w.isScarceDraining = isDraining && w.scarceOverload.getDuration(g.now) > overloadMemory
 		w.updateLimits(g.now, g.getBurst(), isDraining && w.overload.getDuration(g.now) > overloadMemory)
 		g.hasFullWindow = g.hasFullWindow || w.isFull()
 		if w.isProbeDue(g.now) {
@@ -180,7 +188,7 @@ func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 func (g *Gate) GetState() (limit int, delay time.Duration) {
 	limit = int(g.getBurst())
 	for w := range g.active.Iterate() {
-		if current := int(w.getLimit(0)); current < limit || w == g.active.GetFront() {
+		if current := int(w.getLimit(0, 0)); current < limit || w == g.active.GetFront() {
 			limit = current
 		}
 		delay = max(delay, w.getDelay(g.now))
@@ -212,6 +220,8 @@ type Waiter struct {
 	Priority Priority
 	// IsRetry reports that an earlier attempt of the transaction has failed.
 	IsRetry bool
+	// IsScarce reports that the calls need a scarce counter. Their refusal changes no timeout or retry hint of other work.
+	IsScarce bool
 	// MinTimeout is the shortest wait before a refusal.
 	MinTimeout time.Duration
 	// QueuedAt is the time of the last Advance before the wait.
@@ -261,16 +271,20 @@ func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
 	for index, group := range waiter.Groups {
 		w := g.activateWindow(group, g.config.GetLeader(group))
 		unsentCount := g.config.GetUnsentCount(group)
-		if w.hasCredit(waiter.Priority, unsentCount) {
+		if w.hasCredit(waiter, unsentCount) {
 			continue
 		}
 		// The next check then usually ends at its first group.
 		waiter.Groups[0], waiter.Groups[index] = group, waiter.Groups[0]
-		if g.now-waiter.QueuedAt <= max(w.overload.getTimeout(g.now, waiter.Priority), waiter.MinTimeout) {
+		resource := &w.overload
+		if waiter.IsScarce {
+			resource = &w.scarceOverload
+		}
+		if g.now-waiter.QueuedAt <= max(resource.getTimeout(g.now, waiter.Priority), waiter.MinTimeout) {
 			return Refusal{}, false
 		}
 		isSilent := unsentCount > 0 || w.getSilence(g.now) > burstTimeout
-		return Refusal{RetryAfter: g.recordRefusal(&w.overload, waiter, isSilent), Group: group, Node: w.node, IsSilent: isSilent}, true
+		return Refusal{RetryAfter: g.recordRefusal(resource, waiter, isSilent), Group: group, Node: w.node, IsSilent: isSilent}, true
 	}
 	return Refusal{}, true
 }

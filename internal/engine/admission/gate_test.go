@@ -114,3 +114,37 @@ func TestRequestsWaitForTheBacklogAndStartInTurns(t *testing.T) {
 		t.Errorf("a lasting backlog caused the refusals %+v, expected one", g.refusals)
 	}
 }
+
+func TestQueueRefusesScarceWaitersAlone(t *testing.T) {
+	g := newTestGate()
+	const roundTrip = 40 * time.Millisecond
+	var sequences []uint32
+	// Each millisecond has one ordinary and one scarce waiter, and one call whose answer takes overhead.
+	runCalls := func(overhead, duration time.Duration) {
+		for range duration / time.Millisecond {
+			sequences = append(sequences, g.ChargeCall(1, 1, 0))
+			if len(sequences) > int(overhead/time.Millisecond) {
+				g.Acknowledge(1, sequences[0])
+				g.ObserveCall(1, 1, Class{}, overhead)
+				sequences = sequences[1:]
+			}
+			g.EnqueueCalls(&Waiter{Groups: []ident.GroupID{1}})
+			g.EnqueueCalls(&Waiter{Groups: []ident.GroupID{1}, Priority: 0.5 - ScarcityPenalty, IsScarce: true})
+			g.runFor(time.Millisecond, false)
+		}
+	}
+	runCalls(roundTrip, time.Second)
+	if len(g.admitted) != 2000 {
+		t.Fatalf("admitted %d of 2000 waiters without a queue", len(g.admitted))
+	}
+	g.admitted = nil
+	g.ReportScarceCounter(1)
+	runCalls(roundTrip+targetDelay+10*time.Millisecond, baselinePeriod)
+	ordinary := slices.DeleteFunc(g.admitted, func(w *Waiter) bool { return w.IsScarce })
+	if len(ordinary) != 3000 || len(g.refusals) < 1000 {
+		t.Errorf("admitted %d of 3000 ordinary waiters and refused %d, expected at least 1000", len(ordinary), len(g.refusals))
+	}
+	if hint := g.recordRefusal(&g.findWindow(1).overload, &Waiter{}, false); hint != minRetryAfter {
+		t.Errorf("the first ordinary refusal has the retry hint %s, expected %s", hint, minRetryAfter)
+	}
+}

@@ -64,7 +64,7 @@ func (o *overload) recordRefusal(now time.Duration, waiter *Waiter, isSilent boo
 // start low again and again.
 func (g *Gate) recordRefusal(resource *overload, waiter *Waiter, isSilent bool) time.Duration {
 	retryAfter := resource.recordRefusal(g.now, waiter, isSilent)
-	if isSilent {
+	if isSilent || waiter.IsScarce {
 		return retryAfter
 	}
 	return g.anyOverload.recordRefusal(g.now, waiter, false)

@@ -16,6 +16,10 @@ const (
 	ContinuationBonus Priority = 1
 	// maxSurgePenalty puts every transaction of a surge below all others.
 	maxSurgePenalty Priority = maxShare
+	// RetryPenalty lets the backlog of a fault use only the capacity that new transactions leave.
+	RetryPenalty Priority = 1
+	// ScarcityPenalty lowers a transaction that needs a scarce counter. It costs a shard the most, and is usually rejected.
+	ScarcityPenalty Priority = 2
 	minPriority              = 1 - maxShare - maxSurgePenalty
 	// maxShare bounds the result of CountTransaction.
 	maxShare = 2

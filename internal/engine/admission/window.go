@@ -49,24 +49,39 @@ type window struct {
 	// burstCut is the share of the burst that recent congestion has removed.
 	burstCut float64
 	probedAt time.Duration
-	overload overload
+	// scarceOverload has the refusals of waiters with IsScarce, and overload all others.
+	overload, scarceOverload overload
+	// isScarceDraining reports that the queue empties by holding back only those waiters.
+	isScarceDraining bool
+	// Until scarceUntil the group has a scarce counter. scarceWeight is penaltyWeight for those waiters.
+	scarceUntil  time.Duration
+	scarceWeight Priority
 }
 
 // changeNode forgets the calls and the path to the former leader. It keeps the rate, so that a handover delays no call.
 func (w *window) changeNode(node ident.NodeID) {
-	w.node, w.acknowledged, w.overload = node, w.sent, overload{}
+	w.node, w.acknowledged = node, w.sent
+	w.overload, w.scarceOverload = overload{}, overload{}
 	w.estimator.forgetPath()
 }
 
-func (w *window) getLimit(priority Priority) float64 {
+// getLimit scales a negative priority by weight.
+func (w *window) getLimit(priority, weight Priority) float64 {
 	if priority < 0 {
-		priority *= w.penaltyWeight
+		priority = max(priority, minPriority) * weight
 	}
 	return max(w.baseLimit+float64(w.limitSlope*float64(priority)), 1)
 }
 
-func (w *window) hasCredit(priority Priority, unsentCount int) bool {
-	return float64(int(w.sent-w.acknowledged)+unsentCount) < w.getLimit(priority)
+func (w *window) hasCredit(waiter *Waiter, unsentCount int) bool {
+	weight := w.penaltyWeight
+	if waiter.IsScarce {
+		if w.isScarceDraining {
+			return false
+		}
+		weight = w.scarceWeight
+	}
+	return float64(int(w.sent-w.acknowledged)+unsentCount) < w.getLimit(waiter.Priority, weight)
 }
 
 func (w *window) isFull() bool { return w.sent-w.acknowledged >= w.lowestLimit }
@@ -102,7 +117,15 @@ func (w *window) updateLimits(now time.Duration, burst float64, isDraining bool)
 		w.baseLimit = rate*roundTrip.Seconds() - w.limitSlope
 	}
 	w.penaltyWeight = Priority(getFraction(delay, targetDelay, congestedDelay/2))
-	w.lowestLimit = uint32(w.getLimit(minPriority))
+	w.scarceWeight = w.penaltyWeight
+	if now < w.scarceUntil {
+		// A rejection waits for several rounds through this queue.
+		w.scarceWeight = Priority(getFraction(delay, noiseDelay, targetDelay))
+	}
+	w.lowestLimit = uint32(w.getLimit(minPriority, w.scarceWeight))
+	if w.isScarceDraining {
+		w.lowestLimit = 0
+	}
 }
 
 // isProbeDue reports that no reply may come to acknowledge the calls, because they wait, were aborted or are lost.

@@ -58,7 +58,7 @@ func (table *Table) Try(access *Access) (isFinished bool) {
 		if access.isDeferred {
 			return false
 		}
-		older = locks.waiters.summarizeOlder(access.Transaction, math.MaxUint64)
+		older = locks.summarizePredecessors(access, math.MaxUint64)
 	}
 	return table.evaluateAccess(access, older) == verdictFinished
 }

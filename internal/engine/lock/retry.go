@@ -74,7 +74,7 @@ func (p *retryPass) retryWaiter(request *Request) {
 		p.table.finishWaiter(request)
 		return
 	}
-	older := locks.waiters.summarizeOlder(t, request.ticket)
+	older := locks.summarizePredecessors(&request.Access, request.ticket)
 	if p.followingClass != 0 {
 		older.classes = 0
 	}

@@ -61,11 +61,12 @@ func (table *Table) markScarce(locks *recordLocks) {
 	locks.scarceUntil = table.now.Add(scarceEpochCount * table.EpochPeriod)
 }
 
-// getAdmissionTime returns the time after which an epoch admits the increases of t. It follows from the age, so that all
+// getAdmissionTime returns the time after which an epoch admits the increases of t. The caller's times set it, so that all
 // counters select the same epoch: an increase that is pending while another one waits would block a whole epoch.
 func (table *Table) getAdmissionTime(t *Transaction) clock.Timestamp {
-	// A third of an epoch lets the calls arrive.
-	return min(t.Age, table.now).Add(table.EpochPeriod / 3)
+	// A third of an epoch lets the calls arrive. By its age alone, a slow or retried transaction would be admitted between
+	// epochs, and a few of those in each epoch keep every decrease undecided.
+	return max(min(t.Age, table.now).Add(table.EpochPeriod/3), min(t.CalledAt, table.now))
 }
 
 // observeIncrease counts the arrival of access at a record with a queue, and reports whether it must wait for an epoch.

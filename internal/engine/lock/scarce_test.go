@@ -175,3 +175,36 @@ func TestWaiterTreeMatchesSortedSlice(t *testing.T) {
 		}})
 	})
 }
+
+func TestOldTransactionsLateRefundWaitsForTheNextEpoch(t *testing.T) {
+	f, holder, first, refund := newScarceFixture(t)
+	f.commitTransaction(holder.Transaction)
+	f.requireResult(first, txerror.OutOfBounds)
+	f.table.SetTime(testEpoch + testEpoch/2)
+	f.requireResult(refund, succeeded)
+	waiter := f.requireWaiting(f.submitRequired(30, 1))
+	doomed := f.requireWaiting(f.submitRequired(31, 1))
+	retry := newTransaction(11)
+	retry.CalledAt = testEpoch + 1
+	late := f.requireWaiting(f.submitOperation(retry, "", newRefund(1)))
+	f.commitTransaction(refund.Transaction)
+	f.requireResult(waiter, succeeded)
+	f.commitTransaction(waiter.Transaction)
+	f.requireResult(doomed, txerror.OutOfBounds)
+	f.table.SetTime(2 * testEpoch)
+	f.requireResult(late, succeeded)
+}
+
+func TestTimeoutInALongQueueHasARetryHint(t *testing.T) {
+	for waiterCount, expected := range map[int]time.Duration{scarceWaiterCount: 0, longQueueWaiterCount: fullQueueRetryAfter} {
+		f, _, waiter, _ := newScarceFixture(t)
+		for index := range waiterCount {
+			f.submitRequired(30+index, 1)
+		}
+		f.table.Inspect(waiter.deadline, &f.inquiries)
+		f.requireResult(waiter, txerror.Conflict)
+		if waiter.Err.RetryAfter != expected {
+			t.Errorf("the retry hint among %d waiters is %s, expected %s", waiterCount, waiter.Err.RetryAfter, expected)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type Transaction struct {
 	inlineHolder holder
 
 	Age, questionedAt clock.Timestamp
+	// CalledAt is at most the time at which the transaction's last call to the shard was sent.
+	CalledAt clock.Timestamp
 	// Counts may be nil. It must not change while the transaction has locks.
 	Counts       *HolderCounts
 	changes      *wire.Writer

@@ -20,6 +20,8 @@ const (
 	// maxWaiters bounds the waiters of one record. fullQueueRetryAfter is the retry hint of a further request.
 	maxWaiters          = 16384
 	fullQueueRetryAfter = time.Second
+	// A timeout among longQueueWaiterCount waiters of a scarce counter has that hint too. Retries would double its load.
+	longQueueWaiterCount = 1024
 )
 
 // Request is an Access that waits.
@@ -170,6 +172,9 @@ func (table *Table) inspectWaiters(locks *recordLocks, now clock.Timestamp) {
 	for request := range locks.waiters.iterateWaiters(isDue) {
 		if now >= request.deadline {
 			request.Err = table.newConflict(&request.Access, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
+			if locks.isScarce() && initialCount >= longQueueWaiterCount {
+				request.Err.RetryAfter = fullQueueRetryAfter
+			}
 			table.claimRecord(&request.Access)
 			table.finishWaiter(request)
 		} else if now.Sub(request.queriedAt) >= questionDelay {

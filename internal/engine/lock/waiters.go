@@ -75,10 +75,12 @@ func (s *waiterSummary) addWaiters(other *waiterSummary) {
 
 // waiterNode is the part of a Request through which it is in a waiterTree.
 type waiterNode struct {
-	left, right  *Request
-	own, subtree waiterSummary
+	left, right *Request
+	// age is that of the transaction, whose memory a search would otherwise load at each level.
+	age clock.Timestamp
 	// ticket orders the requests of one transaction, and is above 0.
-	ticket uint64
+	ticket       uint64
+	subtree, own waiterSummary
 }
 
 // waiterTree has the waiters of one record in order of age. It is a treap in which each node summarizes its subtree,
@@ -90,6 +92,9 @@ type waiterTree struct {
 }
 
 func (r *Request) compareOrder(t *Transaction, ticket uint64) int {
+	if r.age != t.Age {
+		return cmp.Compare(r.age, t.Age)
+	}
 	return cmp.Or(r.Transaction.compareAge(t), cmp.Compare(r.ticket, ticket))
 }
 
@@ -163,11 +168,18 @@ func (w *waiterTree) addWaiter(request *Request) {
 	}
 	w.count++
 	w.lastTicket++
-	request.waiterNode = waiterNode{own: own, ticket: w.lastTicket}
-	w.root = replaceSubtree(w.root, request, func(subtree *Request) *Request {
-		request.left, request.right = splitWaiters(subtree, request)
-		return request.summarizeSubtree()
-	})
+	request.waiterNode = waiterNode{own: own, age: request.Transaction.Age, ticket: w.lastTicket}
+	// Unlike replaceSubtree, this reads no node beside the path.
+	link, priority := &w.root, request.getHeapPriority()
+	for node := *link; node != nil && node.getHeapPriority() > priority; node = *link {
+		node.subtree.addWaiters(&own)
+		link = &node.left
+		if node.compareOrder(request.Transaction, request.ticket) < 0 {
+			link = &node.right
+		}
+	}
+	request.left, request.right = splitWaiters(*link, request)
+	*link = request.summarizeSubtree()
 }
 
 func (w *waiterTree) removeWaiter(request *Request) {
@@ -237,4 +249,16 @@ func (w *waiterTree) summarizeOlder(t *Transaction, ticket uint64) (older waiter
 		node = node.right
 	}
 	return older
+}
+
+// summarizePredecessors is summarizeOlder, but skips the search for a required decrease that cannot be granted now.
+// That one fails or waits whichever other deltas wait, and it is nearly every access to an exhausted counter.
+func (l *recordLocks) summarizePredecessors(access *Access, ticket uint64) waiterSummary {
+	operation, value, root := &access.Operation, &l.record.Value, l.waiters.root
+	isShort := operation.IsRequired && operation.Kind == protocol.OperationAdd && operation.Delta < 0 &&
+		value.Kind == protocol.ValueCounter && getThreshold(operation) > value.Counter+l.totals.negative
+	if root == nil || isShort && l.totals.idle == 0 && !root.subtree.hasAny(classShared|classExclusive) {
+		return waiterSummary{}
+	}
+	return l.waiters.summarizeOlder(access.Transaction, ticket)
 }

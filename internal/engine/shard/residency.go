@@ -80,6 +80,7 @@ func (l *Leader) joinTransaction(call *protocol.Call) *transaction {
 	if !t.HasLocks() && t.residents.GetLength() == 0 {
 		t.Age, t.IsInteractive = call.Age, call.Flags&protocol.CallInteractive != 0
 	}
+	t.CalledAt = call.Age.Add(call.Delay)
 	return t
 }
 
