@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -10,13 +11,14 @@ import (
 )
 
 const (
-	// compressedVersion precedes a Snappy block that has an entry of FormatVersion.
+	// compressedVersion precedes any number of zero bytes, and a Snappy block that has an entry of FormatVersion.
 	compressedVersion = 2
 	// minCompressedBytes is the size below which an entry has too little repetition.
 	minCompressedBytes = 512
 	// maxCompressedBytes bounds the time for one entry to about a millisecond, and the memory that a malformed one can claim.
 	maxCompressedBytes = 512 << 10
 	// maxCompressionRatio keeps the limits on a log's bytes, such as that between checkpoints, limits on memory too.
+	// An entry that compresses further is padded.
 	maxCompressionRatio = 2
 )
 
@@ -24,17 +26,23 @@ const (
 type Compressor struct{ buffer []byte }
 
 // CompressEntry returns an entry that Read treats like entry. It is entry itself if less than an eighth would be
-// saved, or a limit above would be exceeded. Otherwise it is valid until the next call.
+// saved, or its size is outside the limits. Otherwise it is valid until the next call.
 func (c *Compressor) CompressEntry(entry []byte) []byte {
 	if len(entry) < minCompressedBytes || len(entry) > maxCompressedBytes {
 		return entry
 	}
 	c.buffer = slices.Grow(append(c.buffer[:0], compressedVersion), snappy.MaxEncodedLen(len(entry)))
 	byteCount := len(snappy.Encode(c.buffer[1:cap(c.buffer)], entry))
-	if byteCount > len(entry)-len(entry)/8 || byteCount < len(entry)/maxCompressionRatio {
+	if byteCount > len(entry)-len(entry)/8 {
 		return entry
 	}
-	return c.buffer[:1+byteCount]
+	paddingBytes := max(len(entry)/maxCompressionRatio-byteCount, 0)
+	stored := c.buffer[:1+paddingBytes+byteCount]
+	if paddingBytes > 0 {
+		copy(stored[1+paddingBytes:], stored[1:])
+		clear(stored[1 : 1+paddingBytes])
+	}
+	return stored
 }
 
 // decompressEntry returns any other data unchanged. With isCopy, the caller passes content to RecycleEntry.
@@ -46,13 +54,15 @@ func decompressEntry(data []byte) (content []byte, isCopy bool, err error) {
 		}
 		return data, false, nil
 	}
-	length, err := snappy.DecodedLen(data[1:])
+	// A block starts with its content's length, which is not 0.
+	block := bytes.TrimLeft(data[1:], "\x00")
+	length, err := snappy.DecodedLen(block)
 	if err != nil {
 		return nil, false, err
 	}
 	if length > maxCompressedBytes {
 		return nil, false, fmt.Errorf("its content has %d bytes, above the limit %d", length, maxCompressedBytes)
 	}
-	content, err = snappy.Decode(slices.Grow(getBuffer(), length)[:length], data[1:])
+	content, err = snappy.Decode(slices.Grow(getBuffer(), length)[:length], block)
 	return content, true, err
 }
