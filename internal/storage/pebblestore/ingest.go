@@ -16,9 +16,13 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// batchTableName holds a batch until Pebble takes it over. The next batch replaces what a crash
-// leaves behind.
-const batchTableName = "batch.ingest"
+const (
+	// batchTableName and suffixTableName hold a batch until Pebble takes it over. A later batch replaces what a crash
+	// leaves behind.
+	batchTableName, suffixTableName = "batch.ingest", "suffix.ingest"
+	// A batch's last values of at least minSuffixValueBytes each get their own table if they have minSuffixBytes together.
+	minSuffixValueBytes, minSuffixBytes = 64 << 10, 1 << 20
+)
 
 func (s *Store) ingestBatch(batch *storage.Batch) error {
 	s.slice.start = time.Now()
@@ -29,7 +33,43 @@ func (s *Store) ingestBatch(batch *storage.Batch) error {
 		return nil
 	}
 
-	path := s.options.FS.PathJoin(s.directory, batchTableName)
+	order := s.sorter.sortWrites(batch.Writes)
+	suffixStart := findLargeSuffix(batch, order)
+	paths := []string{s.options.FS.PathJoin(s.directory, batchTableName)}
+	if err := s.writeTable(paths[0], *batch, order[:suffixStart]); err != nil {
+		return err
+	}
+	if suffixStart < len(order) {
+		paths = append(paths, s.options.FS.PathJoin(s.directory, suffixTableName))
+		if err := s.writeTable(paths[1], *batch, order[suffixStart:]); err != nil {
+			return err
+		}
+	}
+	if err := s.ingestTables(paths); err != nil {
+		return fmt.Errorf("ingest tables %s: %w", paths, err)
+	}
+	s.updateCompactionRate()
+	return nil
+}
+
+// findLargeSuffix returns the position in order at which a second table starts, or len(order).
+//
+// A coordinator's checkpoint ends in new segments of the feed. Alone they overlap no table, so no compaction rewrites
+// them. One table that also had the manifest would overlap all earlier segments.
+func findLargeSuffix(batch *storage.Batch, order []sortEntry) int {
+	start, byteCount := len(order), 0
+	for start > 0 && len(batch.Writes[order[start-1].index].Value) >= minSuffixValueBytes {
+		start--
+		byteCount += len(batch.Writes[order[start].index].Value)
+	}
+	// The tables of one ingestion must not overlap, also by a range deletion.
+	if start == 0 || byteCount < minSuffixBytes || len(batch.DeleteRanges) > 0 {
+		return len(order)
+	}
+	return start
+}
+
+func (s *Store) writeTable(path string, batch storage.Batch, order []sortEntry) error {
 	file, err := s.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("create table: %w", err)
@@ -37,21 +77,17 @@ func (s *Store) ingestBatch(batch *storage.Batch) error {
 	file = newTableFile(file, func(int) { s.paceBatch() })
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat()))
 	// Close syncs the table.
-	if err := errors.Join(s.writeBatch(table, *batch), table.Close()); err != nil {
+	if err := errors.Join(s.writeBatch(table, batch, order), table.Close()); err != nil {
 		return fmt.Errorf("write table %s: %w", path, err)
 	}
-	if err := s.ingestTable(path); err != nil {
-		return fmt.Errorf("ingest table %s: %w", path, err)
-	}
-	s.updateCompactionRate()
 	return nil
 }
 
-// ingestTable repeats an ingestion that has met a damaged table in its check for overlaps.
-func (s *Store) ingestTable(path string) error {
+// ingestTables is atomic. It repeats an ingestion that has met a damaged table in its check for overlaps.
+func (s *Store) ingestTables(paths []string) error {
 	for {
 		db := s.db
-		err := db.Ingest(context.Background(), []string{path})
+		err := db.Ingest(context.Background(), paths)
 		if !errors.Is(classifyError(err), storage.ErrDamaged) {
 			return err
 		}
@@ -79,15 +115,14 @@ func (s *Store) collectWrites(batch storage.Batch) []storage.Write {
 	return writes
 }
 
-// writeBatch adds batch to table, in order. All entries of an ingested table get one sequence number,
-// and a range deletion hides only lower ones, so the batch's own writes survive its deletions.
-func (s *Store) writeBatch(table *sstable.Writer, batch storage.Batch) error {
+// writeBatch adds the range deletions of batch and the writes in order to table. All entries of an ingested table get
+// one sequence number, and a range deletion hides only lower ones, so the batch's own writes survive its deletions.
+func (s *Store) writeBatch(table *sstable.Writer, batch storage.Batch, order []sortEntry) error {
 	for _, keyRange := range batch.DeleteRanges {
 		if err := table.DeleteRange(keyRange.Lower, keyRange.Upper); err != nil {
 			return err
 		}
 	}
-	order := s.sorter.sortWrites(batch.Writes)
 	for position := range order {
 		prefetch.Slice(batch.Writes[order[min(position+prefetchDistance, len(order)-1)].index].Value)
 		var err error

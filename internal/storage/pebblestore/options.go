@@ -60,7 +60,8 @@ func (o Options) applyDefaults() Options {
 func (s *Store) newPebbleOptions() *pebble.Options {
 	options := s.options
 	result := &pebble.Options{
-		FS:     &tableFS{FS: manifestFS{FS: options.FS, store: s}, store: s, newPacer: s.newCompactionPacer},
+		FS: &tableFS{FS: manifestFS{FS: options.FS, store: s}, store: s, newPacer: s.newCompactionPacer,
+			batchChecksums: map[string]*pageChecksums{}},
 		Logger: pebbleLogger{logger: options.Logger.With("component", "pebble"), store: s},
 		// Pinned, so that upgrading the library does not silently change the files.
 		FormatMajorVersion: pebble.FormatTableFormatV6,

@@ -34,7 +34,7 @@ func TestCompactionRateGrowsWithPendingBytesAndSublevels(t *testing.T) {
 func TestCompactionOutputReachesPacer(t *testing.T) {
 	var pacedBytes atomic.Int64
 	s := newStore("store", Options{FS: vfs.NewMem()})
-	s.pebbleOptions.FS = &tableFS{FS: s.options.FS, store: s, newPacer: func() func(int) {
+	s.pebbleOptions.FS = &tableFS{batchChecksums: map[string]*pageChecksums{}, FS: s.options.FS, store: s, newPacer: func() func(int) {
 		return func(byteCount int) { pacedBytes.Add(int64(byteCount)) }
 	}}
 	var err error

@@ -1,7 +1,7 @@
 // Package pebblestore implements storage.Store on Pebble. journal/checkpoint-store.md has the
 // measurements behind it.
 //
-// One background goroutine sorts each batch, writes it as one table and ingests that table. An
+// One background goroutine sorts each batch, writes it as one or two tables and ingests them. An
 // ingestion is atomic and durable when it returns, so the store uses neither Pebble's write-ahead
 // log nor its memtables. This suits a few large batches; each batch costs several syncs.
 //

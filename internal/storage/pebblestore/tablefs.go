@@ -30,19 +30,19 @@ type tableFS struct {
 	vfs.FS
 	store    *Store
 	newPacer func() func(byteCount int)
-	// batchChecksums are those of the last batch's table.
-	batchChecksums *pageChecksums
+	// batchChecksums are those of the last batch's tables, by path.
+	batchChecksums map[string]*pageChecksums
 }
 
 func (fs *tableFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(path, category)
-	isBatch := fs.PathBase(path) == batchTableName
+	isBatch := fs.PathBase(path) == batchTableName || fs.PathBase(path) == suffixTableName
 	if err != nil || !isBatch && !strings.HasSuffix(path, tableSuffix) {
 		return file, err
 	}
 	writer := &checksumWriter{File: file, store: fs.store}
 	if isBatch {
-		fs.batchChecksums = &writer.checksums
+		fs.batchChecksums[path] = &writer.checksums
 	} else {
 		writer.tablePath = path
 	}
@@ -57,7 +57,7 @@ func (fs *tableFS) Link(batchPath, tablePath string) error {
 	if err := fs.FS.Link(batchPath, tablePath); err != nil {
 		return err
 	}
-	return fs.store.addTable(tablePath, fs.batchChecksums)
+	return fs.store.addTable(tablePath, fs.batchChecksums[batchPath])
 }
 
 func (fs *tableFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
