@@ -52,6 +52,10 @@ func checkFixture(t *testing.T, fixture []byte) {
 	t.Run("data directories", func(t *testing.T) {
 		c := startCluster(t, directory, 0)
 		checkEqual(t, "replicas", c.readReplicas(), expected.Replicas)
+		if len(expected.Changes) > 0 {
+			changes := c.readChanges()
+			checkEqualJSON(t, "changes", changes[:min(len(changes), len(expected.Changes))], expected.Changes)
+		}
 		for _, commit := range expected.Commits {
 			outcome, timestamp, err := c.client.GetOutcome(c.ctx, commit.Handle)
 			requireNoError(t, err)
@@ -102,12 +106,25 @@ func (c *cluster) checkListings(bookings []freight.StoredBooking) {
 // checkRecords requires that repeats change nothing, that every record is as expected, and that they can be changed.
 func (c *cluster) checkRecords(expected *expectation) {
 	t, client := c.t, freight.NewClient(c.client)
+	if expected.HasReservation {
+		c.waitForExpiry()
+	}
+	for _, amendment := range expected.Amendments {
+		c.checkAmendment(amendment)
+	}
+	for _, booking := range expected.ArchivedBookings {
+		c.checkTombstone(booking)
+	}
+	bookings := slices.DeleteFunc(slices.Clone(expected.Contents.Bookings), func(stored freight.StoredBooking) bool { return stored.IsArchived })
 	for _, run := range expected.Runs {
 		output, err := incrementProcedure.Run(c.ctx, c.client, run.Input, fencetx.WithIdempotencyKey(run.IdempotencyKey))
 		requireNoError(t, err)
 		checkEqual(t, "output for key "+run.IdempotencyKey, output, run.Output)
 	}
-	for _, stored := range expected.Contents.Bookings {
+	for _, stored := range bookings {
+		if stored.Revision > 0 {
+			continue
+		}
 		result, err := client.Book(c.ctx, stored.Booking)
 		requireNoError(t, err)
 		checkEqual(t, "repeat of booking "+stored.Booking.ID, []any{result.IsRepeat, result.Status}, []any{true, stored.Status})
@@ -115,13 +132,14 @@ func (c *cluster) checkRecords(expected *expectation) {
 	for _, booking := range expected.RejectedBookings {
 		c.checkRejected(booking)
 	}
-	c.checkListings(expected.Contents.Bookings)
+	c.checkListings(bookings)
 	actual := c.readContents()
+	actual.removeReservation()
 	checkEqual(t, "records", actual.Records, expected.Contents.Records)
-	checkEqual(t, "bookings", actual.Bookings, expected.Contents.Bookings)
+	checkEqualJSON(t, "bookings", actual.Bookings, expected.Contents.Bookings)
 	checkEqual(t, "inventory", actual.Inventory, expected.Contents.Inventory)
 
-	for _, stored := range expected.Contents.Bookings {
+	for _, stored := range bookings {
 		if stored.Status.IsActive() {
 			stored.Booking.Metadata = map[string]string{"reference": "amended"}
 			result, err := client.Amend(c.ctx, stored.Booking.ID, stored.Booking)

@@ -23,7 +23,13 @@ type expectation struct {
 	// RejectedBookings would commit if their rejections were lost.
 	RejectedBookings []freight.Booking
 	// OrphanedKeys have a tentative write of a transaction that never ended.
-	OrphanedKeys []fencetx.Key
+	OrphanedKeys     []fencetx.Key
+	Amendments       []amendment
+	ArchivedBookings []freight.Booking
+	// Changes is the start of the feed. A backup has none.
+	Changes []freight.Change
+	// HasReservation reports the booking reservationID, which was made after Contents was read.
+	HasReservation bool
 }
 
 type contents struct {

@@ -32,6 +32,8 @@ func TestNewFixture(t *testing.T) {
 	c.moveReplica("site-02/shard-1", "site-02-node-2")
 	c.writeBookings("checkpointed")
 	c.writeRejection("checkpointed", &expected)
+	c.writeAmendment("checkpointed", &expected)
+	c.writeTombstone("checkpointed", &expected)
 	c.writeRecords("checkpointed", &expected)
 	time.Sleep(10 * checkpointInterval)
 	c.stopNodes()
@@ -40,12 +42,22 @@ func TestNewFixture(t *testing.T) {
 	c.moveReplica("site-03/coordinator-1", "site-03-node-2")
 	c.writeBookings("logged")
 	c.writeRejection("logged", &expected)
+	c.writeAmendment("logged", &expected)
+	c.writeTombstone("logged", &expected)
 	c.writeRecords("logged", &expected)
+	voyage := freight.Item{Kind: freight.KindVoyage, Site: "site-01", ID: reservationID, Quantity: 1}
+	_, err := freight.NewClient(c.client).Load(c.ctx, []freight.Item{voyage}, nil)
+	requireNoError(t, err)
 	expected.Contents, expected.Replicas = c.readContents(), c.readReplicas()
+	expiresAt := c.writeReservation(&expected)
+	expected.Changes = c.readChanges()
 	var backup bytes.Buffer
-	_, err := c.client.WriteBackup(c.ctx, &backup, nil)
+	_, err = c.client.WriteBackup(c.ctx, &backup, nil)
 	requireNoError(t, err)
 	c.stopNodes()
+	if *outputPath != "" && time.Now().After(expiresAt) {
+		t.Fatalf("the nodes stopped after the reservation's deadline %v, so the fixture may lack its timer", expiresAt)
+	}
 
 	text, err := json.MarshalIndent(expected, "", " ")
 	requireNoError(t, err)
