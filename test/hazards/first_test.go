@@ -178,6 +178,25 @@ func TestSecondAlternativeAccepted(t *testing.T) {
 	s.requireCommittedValue(0, y)
 }
 
+// The loser's cancellation takes two hops, and the answer to the shard would take one.
+func TestLoserReadsWinnersWrite(t *testing.T) {
+	s := newScenario(t)
+	root := s.beginRoot(nodeA)
+	callees := root.startAlternatives(shardX, shardY)
+	callees[0].writeRecords(1, x)
+	pending := callees[1].callShard(shardX).startAccess(x, x.newGet())
+	s.runFor(4 * deliveryDelay)
+	s.requireSetup(!pending.isDone(), "the loser does not wait for the winner's lock")
+	releaseLinks := s.holdLinks(nodeA, nodeY)
+	callees[0].returnFromBody(nil)
+	releaseLinks()
+	if read := s.waitForResult(pending); read.err == nil {
+		t.Fatalf("the cancelled alternative has the result %+v, expected an error", read)
+	}
+	root.requirePromptCommit()
+	s.requireCommittedValue(1, x)
+}
+
 func TestLostAlternativeAbortsTransaction(t *testing.T) {
 	s := newScenario(t)
 	root := s.beginRoot(nodeA)

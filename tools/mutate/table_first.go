@@ -14,6 +14,7 @@ func listFirstMutants() []mutant {
 			withTestDirectory("internal/engine/shard"),
 		newMutant("revoked-call-keeps-locks", skipCleanup),
 		newMutant("commit-waits-for-losers", disableCondition("engine/activity/quiesce.go", "c.mayRevoke()")),
+		newMutant("loser-reads-winners-write", disableCondition("engine/activity/outcome.go", "c.parent.isSelecting && c.extra != nil")),
 		newMutant("second-alternative-accepted", replaceText(firstFile, "a.discardChildren(errOtherAlternative)", "")),
 		newMutant("lost-alternative-aborts-transaction", replaceText("engine/activity/call.go", "c.mayFail = a.isHedged", "")),
 		newMutant("partial-revocations-unbounded", replaceText(orphanFile, "GetPartialCount() < limit", "GetPartialCount() < 4*limit")),

@@ -52,6 +52,10 @@ func (c *Child) completeChild(result []byte) {
 		c.result.Output = result
 	}
 	c.stopChild()
+	if c.parent.isSelecting && c.extra != nil {
+		// Only losers wait for c. An answer could overtake their cancellation, and they would read its writes.
+		c.extra.questions = nil
+	}
 	if !c.defersAcceptance || !isParentRunning || c.blocksRelative() {
 		c.acceptChild()
 	}
