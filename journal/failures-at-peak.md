@@ -21,9 +21,9 @@ Each step includes the earlier ones. The intermediate steps are not in the histo
 
 ## Runs
 
-40 sites on 128 AMD EPYC cores: 35 machines have 3, and the five busiest sites 4 to 6. Six more generate the load. Each row is one run of 27 to 36 s after 10 s of warm-up, and each report is verified.
+40 sites on 128 AMD EPYC cores: 35 machines have 3, and the five busiest sites 4 to 6. Six more generate the load. Each row is one run of up to 36 s after 10 s of warm-up, and each report is verified.
 The hosts withheld up to 1.4 cores from single machines, so small differences mean nothing. From run 11 on the worst machine is replaced, so those are not machines as they come.
-We interrupted runs 4, 5 and 14, and run 9 had the wrong binary. A void run has a generator lag above 20 ms.
+We interrupted runs 4, 5, 14 and 25, run 9 had the wrong binary, and run 24 lost a machine. A void run has a generator lag above 20 ms.
 
 | run | step | scenario | other bookings: p99 ms, aborts | exhausted records: p99 ms, aborts | result |
 | --- | --- | --- | --- | --- | --- |
@@ -38,10 +38,14 @@ We interrupted runs 4, 5 and 14, and run 9 had the wrong binary. A void run has 
 | 17 | E | `site-outage` | 1,280, 1.4% | 2,945, 30.5% | No recovery. After the outage at most 0.2% of other bookings fail in any second. |
 | 2 | Before | `slow-node` (void) | 3,885, 24.3% | 5,034, 54.6% | No recovery |
 | 13 | C | `slow-node` | 1,302, 4.6% | 5,046, 35.3% | No recovery |
+| 22 | E | `slow-node` | 1,558, 3.4% | 2,601, 26.9% | No recovery. From 4 s on at most 0.6% of other bookings fail in any second. |
 | 10 | B | `coordinator-crash --fault kill` | 785, 23.7% | 1,709, 42.0% | Too few lock holders at the fault |
 | 12 | C | The same | 1,186, 6.7% | 5,079, 40.8% | Last lock free in 0.95 s; no recovery |
 | 18 | E | The same | 1,409, 6.2% | 4,151, 41.7% | Last of 935,568 lock holders free in 0.85 s; no recovery |
+| 27 | E | `clock-skew --fault kill` | 1,420, 6.5% | 4,870, 39.7% | 0.05% of healthy bookings abort; last of 840,994 lock holders free in 0.65 s |
 | 19 | E | `congestion` (void) | 2,029, 5.4% | 5,018, 62.2% | 90% of other bookings answered in 4.35 s |
+| 23 | E | `long-bookings` (void) | 2,023, 16.6% | 5,055, 55.4% | A collapse; 6,534 long bookings lost or not ended |
+| 26 | E | `overload` for 12 s | 5,001, 40.4% | 5,001, 57.5% | 124% of the goodput, but only 77% of the overload sent |
 | 20 | E | `mix` at 63,000 for 15 s | 237, 0 | | 0.667 ms of node CPU a booking |
 | 21 | E, two executors | The same | 295, 0 | | 0.658 ms |
 
@@ -57,4 +61,4 @@ A recovery needs 90% of the other bookings within 250 ms, or 99% for `slow-node`
 
 - The busiest shard's executor is 58% busy without a fault, as a mean over both halves of the run, and saturated on its successor. One shard has no more than one thread.
 - A rejection needs the end of every pending refund and holder, so it waits for the slowest of hundreds of transactions, twice. While the cluster's tail is long, the waits time out.
-- A new leader's cache is cold. Like a new cluster, it is late for 3 to 4 s.
+- Bookings are late for about 3 s under a new leader, as in a new cluster. The probable cause is its cold cache.
