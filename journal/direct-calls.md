@@ -69,7 +69,7 @@ run of that commit which collapsed on a starved host:
 | p99, ms | 212, 216 | 389, 227, 294 |
 | seconds that the processors waited for their host | 10, 12 | 81, 26, 55 |
 
-The tail follows the last row, so these runs say nothing about latency. An entry that would shrink below half stays as it is. Checkpoints and
+The tail follows the last row, so these runs say nothing about latency. An entry that would shrink below half is [padded to half](store-work.md). Checkpoints and
 flow control count the log's bytes, and would otherwise admit 20 times as much memory.
 
 A commit could refer to the value in its lock record, which would save up to 400 bytes. It was not built, because a reader of commits would then need

@@ -18,7 +18,7 @@ On one machine of 32 cores, `mix` at 52,000 a second met the service level for 5
   **No long run has confirmed this yet.** On 3 sites, each node also grew by 120 MiB within those 25 s, probably because the collector's growth follows the live heap. If the late seconds
   remain, try a smaller growth factor of the filter.
 
-**The first digests** start together too. On 3 sites they took 5.9% of the nodes' CPU from second 60 to 82, on the loop. The 40 sites were not late then, so that stays.
+**The first digests** start together too. On 3 sites they took 5.9% of the nodes' CPU from second 60 to 82, on the loop. The 40 sites were not late then. They are now [staggered and in the background](store-work.md).
 
 **The generator's collections.** Three quarters of their marking was the shrinking of its workers' stacks, in mark assists. A padded frame now keeps the stacks' size. `Procedure.Run` also reuses its
 input and arguments, so collections are rarer.

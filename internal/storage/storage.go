@@ -73,8 +73,8 @@ type Ticket uint64
 type Store interface {
 	// Get returns a copy of the value of key, or nil if key is absent.
 	Get(key []byte) ([]byte, error)
-	// BeginGet starts a Get that finishes after every earlier one. It does not retain key. It returns nil if Get
-	// needs no access to a table.
+	// BeginGet starts a Get that finishes after every earlier one, unless the caller runs it. It does not retain key.
+	// It returns nil if Get needs no access to a table.
 	BeginGet(key []byte) *Read
 	// RunInBackground starts task, which reads from an iterator, without blocking the caller on the disk.
 	RunInBackground(task func())

@@ -23,22 +23,36 @@ func validateOperation(operation *protocol.Operation, isSnapshot bool) *txerror.
 // Access executes operation at group: in place if it hosts a, and otherwise as a call. The runtime
 // keeps operation.Value.Bytes, and the caller must not change the bytes of the result.
 func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
-	t := a.tree
-	r, caller := t.runtime, a.inspectContext(ctx)
+	r, caller := a.tree.runtime, a.inspectContext(ctx)
 	r.mutex.Lock()
 	defer r.unlockEngine()
+	return a.runAccess(group, &operation, &caller)
+}
+
+// runAccess is Access under the executor's mutex.
+func (a *Activity) runAccess(group ident.GroupID, operation *protocol.Operation, caller *callerContext) (protocol.Value, error) {
+	t, r := a.tree, a.tree.runtime
 	isInPlace := group == t.shard && t.root == nil && caller.err == nil && !t.residency.IsRemote()
 	if isInPlace && t.isSerial() && a.phase == phaseRunning {
 		// Only a call can wait for the serial lock.
 		isInPlace = a.tryLockSerial(a.path)
 	}
 	if !isInPlace {
-		return a.runAccessCall(group, &operation, &caller)
+		return a.runAccessCall(group, operation, caller)
 	}
 	access := &r.access
-	*access = lock.Access{Operation: operation}
+	*access = lock.Access{Operation: *operation}
 	isFinished := a.tryAccess(access)
 	if !isFinished {
+		if read := t.residency.GetReadForTask(access); read != nil {
+			a.blockedCount++
+			r.runUnlocked(read.Run)
+			a.blockedCount--
+			if err := a.checkFence(); err != nil {
+				return protocol.Value{}, err
+			}
+			return a.runAccess(group, operation, caller)
+		}
 		parker := r.scheduler.NewParker()
 		wait := a.waitAccess(access, parker)
 		access = &wait.Access
@@ -49,7 +63,7 @@ func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation pr
 			return protocol.Value{}, err
 		}
 		if wait.isRemote {
-			return a.runAccessCall(group, &operation, &caller)
+			return a.runAccessCall(group, operation, caller)
 		}
 	}
 	return access.Value, toError(access.Err)

@@ -50,6 +50,7 @@ func (r *Residency) executeAccess(access *lock.Access, timestamp clock.Timestamp
 func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 	l := r.leader
 	if wait.Record.IsUnloaded {
+		r.awaitedLoadCount++
 		wait.load = l.waitForLoad(wait.Record, func() { r.repeatAccess(wait, timestamp) })
 		return
 	}

@@ -10,6 +10,10 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
+// maxAwaitedLoads is the number of background reads that one residency waits for. Each costs it a step of the engine,
+// so a procedure that walks through thousands of cold records runs the rest on its own task.
+const maxAwaitedLoads = 8
+
 // readMode says how a record that is not in memory is read.
 type readMode bool
 
@@ -38,7 +42,10 @@ func (p *pendingLoads) hasFinishedRead() bool {
 // loadValue reads an unloaded record from the store. With readInBackground it may leave it unloaded, with a
 // pendingLoad. An error ends the lease, so that the record is not served.
 func (l *Leader) loadValue(record *lock.Record, mode readMode) {
-	if mode == readInBackground && l.loads.byRecord[record] != nil {
+	if load := l.loads.byRecord[record]; mode == readInBackground && load != nil {
+		if len(load.waiters) == 0 && load.read.IsFinished() {
+			l.installLoad(load)
+		}
 		return
 	}
 	c := &l.cache
@@ -90,6 +97,18 @@ func (l *Leader) installLoad(load *pendingLoad) {
 	if key := load.record.Key; value.Kind == protocol.ValueAbsent {
 		l.cache.beginProbation(l.cache.findReference(key, hashKey(key)), l.env.Clock.GetNow())
 	}
+}
+
+// GetReadForTask follows a Try that returned false. If its result is not nil, the caller may run that without the
+// executor's mutex and repeat Try, instead of calling Wait.
+func (r *Residency) GetReadForTask(access *lock.Access) *storage.Read {
+	if !access.Record.IsUnloaded || r.awaitedLoadCount < maxAwaitedLoads {
+		return nil
+	}
+	if load := r.leader.loads.byRecord[access.Record]; len(load.waiters) == 0 {
+		return load.read
+	}
+	return nil
 }
 
 // waitForLoad calls onLoad in the step that ends the pendingLoad of record.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -19,7 +18,7 @@ type coldRecords struct {
 }
 
 func (r *coldRecords) BeginGet(key []byte) *storage.Read {
-	r.reads = append(r.reads, &storage.Read{Key: bytes.Clone(key)})
+	r.reads = append(r.reads, storage.NewRead(key, r.counterRecords.Get))
 	return r.reads[len(r.reads)-1]
 }
 
@@ -50,7 +49,7 @@ func (f *loadFixture) startAccess(operation protocol.Operation) *Wait {
 
 func (f *loadFixture) finishReads() {
 	for _, read := range f.records.reads {
-		read.Finish(f.records.counterRecords.Get(read.Key))
+		read.Run()
 	}
 	f.commitProposals()
 }
@@ -121,17 +120,24 @@ func (f *loadFixture) checkReadCounts(expectedBackgroundCount int) {
 	}
 }
 
-func TestProcedureReadsAllColdRecordsInBackground(t *testing.T) {
+func TestProcedureRunsItsLaterReadsWithoutSteps(t *testing.T) {
 	const recordCount = 100
 	f := newLoadFixture(t)
-	for index := range recordCount {
+	for index := range maxAwaitedLoads {
 		f.startAccess(newIncrement(index, 1))
 		f.finishReads()
 	}
-	f.checkReadCounts(recordCount)
-	if len(f.finished) != recordCount {
-		t.Errorf("%d accesses finished, expected %d", len(f.finished), recordCount)
+	for index := maxAwaitedLoads; index < recordCount; index++ {
+		access := &lock.Access{Operation: newIncrement(index, 1)}
+		if f.resident.Try(access, 0) {
+			t.Fatalf("access %d finished while the store was stalled", index)
+		}
+		f.resident.GetReadForTask(access).Run()
+		if !f.resident.Try(access, 0) || access.Err != nil {
+			t.Fatalf("access %d waits after its read, or has the error %v", index, access.Err)
+		}
 	}
+	f.checkReadCounts(recordCount)
 }
 
 func TestRestoredCommitWaitsForStalledStore(t *testing.T) {

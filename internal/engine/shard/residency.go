@@ -36,6 +36,7 @@ type Residency struct {
 	path                        ident.Path
 	arguments                   []byte
 	isOperation, isRemote       bool
+	awaitedLoadCount            int32
 	// readIndexBatch is the entry of the last RequireReadIndex, or 0.
 	readIndexBatch uint64
 	// freshAt is the timestamp of a fresh snapshot, or 0.

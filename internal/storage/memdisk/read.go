@@ -1,8 +1,6 @@
 package memdisk
 
 import (
-	"bytes"
-
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -12,7 +10,7 @@ func (s *Store) BeginGet(key []byte) *storage.Read {
 	if value == nil && err == nil {
 		return nil
 	}
-	read := &storage.Read{Key: bytes.Clone(key), Value: value, Err: err}
+	read := storage.NewRead(key, func([]byte) ([]byte, error) { return value, err })
 	s.reads = append(s.reads, read)
 	return read
 }
@@ -26,7 +24,7 @@ func (d *Disk) HasPendingReads() bool { return len(d.store.reads) > 0 }
 // CompleteReads finishes every result of BeginGet.
 func (d *Disk) CompleteReads() {
 	for _, read := range d.store.reads {
-		read.Finish(read.Value, read.Err)
+		read.Run()
 	}
 	d.store.reads = nil
 }

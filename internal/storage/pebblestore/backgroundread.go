@@ -1,7 +1,6 @@
 package pebblestore
 
 import (
-	"bytes"
 	"runtime"
 	"slices"
 
@@ -16,7 +15,7 @@ func (s *Store) BeginGet(key []byte) *storage.Read {
 	if !s.filter.Load().mayContain(key) {
 		return nil
 	}
-	read := &storage.Read{Key: bytes.Clone(key)}
+	read := storage.NewRead(key, s.Get)
 	s.mutex.Lock()
 	s.reads = append(s.reads, read)
 	s.mutex.Unlock()
@@ -30,6 +29,14 @@ func (s *Store) BeginGet(key []byte) *storage.Read {
 // RunInBackground implements storage.Store. task has its own goroutine, so that no BeginGet waits for it.
 func (s *Store) RunInBackground(task func()) { go task() }
 
+func (s *Store) takeReads() []*storage.Read {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	reads := s.reads
+	s.reads = nil
+	return reads
+}
+
 func (s *Store) runReader() {
 	for {
 		select {
@@ -37,13 +44,9 @@ func (s *Store) runReader() {
 		case <-s.closing:
 			return
 		}
-		s.mutex.Lock()
-		reads := s.reads
-		s.reads = nil
-		s.mutex.Unlock()
-		for chunk := range slices.Chunk(reads, readsPerNotification) {
+		for chunk := range slices.Chunk(s.takeReads(), readsPerNotification) {
 			for _, read := range chunk {
-				read.Finish(s.Get(read.Key))
+				read.Run()
 			}
 			s.options.OnDurable()
 			// On one processor the node's loop would otherwise wait for a preemption.

@@ -231,6 +231,10 @@ func (s *Store) Close() error {
 	close(s.closing)
 	return s.runUntilAbandoned(func() error {
 		s.goroutines.Wait()
+		// A task may still run one of them.
+		for _, read := range s.takeReads() {
+			read.Cancel()
+		}
 		if s.db == nil {
 			return s.getFailure()
 		}
