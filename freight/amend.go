@@ -105,9 +105,7 @@ func amendAtShard(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 	}
 	err = claimOverlapping(ctx, tx, booking, choices)
 	if err == nil {
-		// The booking may keep a closed window that it holds.
-		closed = slices.DeleteFunc(closed, func(window BerthWindow) bool { return slices.Contains(released, window) })
-		err = checkOpenWindows(booking, choices, closed)
+		err = keepHeldWindows(ctx, tx, booking, choices, released, closed)
 	}
 	if err == nil {
 		err = putBookingWithChoices(ctx, tx, &stored, string(choices))

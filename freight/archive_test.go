@@ -108,6 +108,26 @@ func TestArchivedIDsNeverTakeEffectAgain(t *testing.T) {
 	f.archiveBookings(freight.Horizon{DepartedVoyages: []freight.Record{voyage}}, 1)
 }
 
+func TestAmendmentKeepsItsChoiceAfterClosedOne(t *testing.T) {
+	f := newArchiveFixture(t)
+	windows := f.createWindows(siteB, siteB, siteB)
+	first, second := f.newBooking("first", withBerth(windows[0])), f.newBooking("second", withBerth(windows[0], windows[2]))
+	f.commitBooking(first, windows[0])
+	f.commitBooking(second, windows[2])
+	f.archiveBookings(freight.Horizon{BeforeWindow: 1}, 1)
+	for keptCount := int64(1); keptCount > 0; {
+		keptCount = f.archiveBookings(freight.Horizon{BeforeWindow: 1}, 0).Windows.KeptCount
+	}
+
+	twice := f.newBooking("second", withBerth(windows[2]), withBerth(windows[0], windows[2]))
+	f.expectError(freight.ErrWindowClosed, "berths[1].choices[0]")(f.client.Amend(f.ctx, "twice", twice))
+	f.expectStatus(freight.StatusCommitted, windows[2])(f.client.Amend(f.ctx, "unchanged", second))
+	f.expectStatus(freight.StatusCommitted, windows[2])(f.client.GetBooking(f.ctx, second.ID))
+	f.expectHolders(windows, "", "", second.ID)
+	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, second.ID))
+	f.expectHolders(windows, "", "", "")
+}
+
 func TestFreedWindowIsSoldAgain(t *testing.T) {
 	f := newArchiveFixture(t)
 	windows := f.createWindows(siteB, siteB, siteB, siteB)

@@ -1,6 +1,7 @@
 package freight
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -97,4 +98,33 @@ func checkOpenWindows(booking *Booking, choices []byte, closed []BerthWindow) er
 		}
 	}
 	return nil
+}
+
+// keepHeldWindows is checkOpenWindows for an amendment, which may keep each window of held, closed or not. A request
+// that has taken a closed choice continues to a later one of held, and its element of choices changes.
+func keepHeldWindows(ctx context.Context, tx *fencetx.Tx, booking *Booking, choices []byte, held, closed []BerthWindow) error {
+	isHeld := func(window BerthWindow) bool { return slices.Contains(held, window) }
+	closed = slices.DeleteFunc(closed, isHeld)
+	for index, request := range booking.Berths {
+		taken := request.Choices[choices[index]]
+		if !slices.Contains(closed, taken) {
+			continue
+		}
+		selected := selectWindows(booking.Berths, string(choices))
+		keptIndex := slices.IndexFunc(request.Choices, func(window BerthWindow) bool {
+			return isHeld(window) && !slices.Contains(selected, window)
+		})
+		if keptIndex <= int(choices[index]) {
+			continue
+		}
+		choices[index] = byte(keptIndex)
+		err := cmp.Or(
+			tx.Delete(ctx, GetWindowKey(taken)),
+			tx.Put(ctx, GetWindowKey(request.Choices[keptIndex]), []byte(booking.ID)),
+			tx.Put(ctx, getFallbackKey(booking.ID, index, request.Choices), choices[index:index+1]))
+		if err != nil {
+			return err
+		}
+	}
+	return checkOpenWindows(booking, choices, closed)
 }
