@@ -2,6 +2,8 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -223,15 +225,30 @@ func FuzzApply(f *testing.F) {
 		if r.Apply(1, entry) != nil {
 			return
 		}
-		expected := joinState(r.BeginCheckpoint())
-		restored := newTestReplica(t, expected)
-		if actual := joinState(restored.BeginCheckpoint()); !bytes.Equal(actual, expected) {
-			t.Errorf("the checkpoint %x is %x after a restore", expected, actual)
+		expected := describeTransactions(r.Replica)
+		checkpoint := joinState(r.BeginCheckpoint())
+		copied := newTestReplica(t, checkpoint)
+		if actual := describeTransactions(copied.Replica); !maps.Equal(actual, expected) {
+			t.Errorf("the transactions %v are %v after a restore", expected, actual)
 		}
+		// The order of the transactions in a checkpoint depends on the history of a hash table.
+		r.transactions, copied.transactions = loggedTransactions{}, loggedTransactions{}
+		if before, after := joinState(r.BeginCheckpoint()), joinState(copied.BeginCheckpoint()); !bytes.Equal(before, after) {
+			t.Errorf("the state without transactions %x is %x after a restore", before, after)
+		}
+		restored := newTestReplica(t, checkpoint)
 		restored.BecomeLeader(2)
 		restored.leader.Advance()
 		restored.StepDown()
 	})
+}
+
+func describeTransactions(r *Replica) map[ident.TransactionID]string {
+	descriptions := map[ident.TransactionID]string{}
+	r.transactions.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
+		descriptions[id] = fmt.Sprintf("%d %x %x%x", logged.base, logged.header, bytes.Join(logged.getEarlierChanges(), nil), logged.changes)
+	})
+	return descriptions
 }
 
 func joinState(state [][]byte, _ any) []byte { return bytes.Join(state, nil) }
