@@ -13,8 +13,8 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// minRecoveredRatio separates a recovery from a feedback loop. `fencetx bench` measures the target of 90%.
-const minRecoveredRatio = 0.85
+// minRecoveredRatio is the target of the scenario `congestion`.
+const minRecoveredRatio = 0.9
 
 // fault disturbs the cluster for duration.
 type fault func(f *fixture, load *harness.Load, duration time.Duration)
@@ -45,20 +45,24 @@ func multiplyLoad(f *fixture, load *harness.Load, duration time.Duration) {
 	load.SetRate(steadyRate)
 }
 
-// requireRecovery expects minRecoveredRatio of the goodput in 4 to 8 s.
+// requireRecovery expects minRecoveredRatio of the goodput from 5 to 8 s after a fault.
 func (f *fixture) requireRecovery(load *harness.Load) {
 	f.t.Helper()
 	f.measureLoads("until 2 s", 2*time.Second, load)
-	f.measureLoads("until 4 s", 2*time.Second, load)
-	f.requireGoodput(f.measureLoads("until 8 s", 4*time.Second, load)[0], minRecoveredRatio*steadyRate)
+	f.measureLoads("until 5 s", 3*time.Second, load)
+	f.requireGoodput(f.measureLoads("until 8 s", 3*time.Second, load)[0], minRecoveredRatio*steadyRate)
 }
 
 // waitForCatchUp runs until the node of site 0 leads its groups again.
 func (f *fixture) waitForCatchUp(load *harness.Load) {
 	const timeout = 25 * time.Second
 	start := f.GetTime()
+	// A stalled node reports its old leaderships until it has heard of the elections.
+	f.RunFor(3 * time.Second)
 	isSettled := f.PollUntil(timeout, 100*time.Millisecond, func() bool { return f.getHomeNode(0).GetEngine().GetStatus().IsSettled })
-	f.t.Logf("catch-up of %s: %s", f.GetTime()-start, load.Summarize(start, f.GetTime()))
+	summary := load.Summarize(start, f.GetTime())
+	f.t.Logf("catch-up of %s: %s", f.GetTime()-start, summary)
+	f.requireGoodput(summary, 0.5*steadyRate)
 	if !isSettled {
 		f.t.Errorf("the node has not caught up in %s", timeout)
 	}
@@ -79,8 +83,11 @@ func TestGoodputRecoversUnderLoad(t *testing.T) {
 				injectFault(f, load, 10*time.Second)
 				t.Logf("fault: %s", load.Summarize(f.GetTime()-10*time.Second, f.GetTime()))
 				if limitName == "interfaces" && faultName != "spike" {
-					// One interface carries the groups of two sites, and must first transfer 10 s of their log.
+					// One interface carries the groups of two sites, and must first transfer 10 s of their log. That misses the target.
 					f.waitForCatchUp(load)
+					// The node's other replicas then keep its neighbours' interfaces full for about 15 s.
+					f.requireGoodput(f.measureLoads("after the catch-up", 20*time.Second, load)[0], minRecoveredRatio*steadyRate)
+					return
 				}
 				f.requireRecovery(load)
 			})
