@@ -106,6 +106,8 @@ type injector struct {
 	memberships map[groupMember]bool
 	counts      map[string]uint64
 	isActive    bool
+	// descriptorCount counts the descriptors that have replaced one in topology.
+	descriptorCount uint64
 	// hasLostDisks reports a loss beyond the promise, after which a group may repeat an epoch.
 	hasLostDisks bool
 	// undoFunctions has one idempotent function for each injected fault.

@@ -258,8 +258,8 @@ func (s *simulation) checkHistory() error {
 	for _, change := range s.faults.topology.Changes {
 		statistics.TopologyChanges[string(change.Kind)]++
 	}
-	for _, group := range s.faults.topology.Groups {
-		statistics.TopologyChanges["descriptor"] += group.Descriptor.Epoch
+	if s.faults.descriptorCount > 0 {
+		statistics.TopologyChanges["descriptor"] = s.faults.descriptorCount
 	}
 	for _, site := range s.faults.topology.Sites {
 		if len(site.Nodes) == 0 {

@@ -216,6 +216,7 @@ func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) 
 			i.memberships[groupMember{group.ID, member}] = true
 		}
 		if d.GetVersion() > known.GetVersion() {
+			i.descriptorCount++
 			i.disturbMembers(d)
 		}
 	}
