@@ -98,7 +98,12 @@ func TestVoteOfCancelledCallCounts(t *testing.T) {
 
 // The root is extended beyond the release time of the cancelled call's lock.
 func TestReplyOfCancelledCallIsData(t *testing.T) {
-	s := newScenario(t)
+	t.Run("before the revocation", func(t *testing.T) { newScenario(t).deliverReplyAfterCancel(0) })
+	t.Run("after the revocation", func(t *testing.T) { newScenario(t).deliverReplyAfterCancel(deadline / 2) })
+}
+
+// deliverReplyAfterCancel delivers a success delay after its call was cancelled. With 0 it precedes the revocation.
+func (s *scenario) deliverReplyAfterCancel(delay time.Duration) {
 	root := s.beginRoot(nodeA)
 	child := root.callShard(shardX)
 	first := child.readRecord(x)
@@ -106,7 +111,7 @@ func TestReplyOfCancelledCallIsData(t *testing.T) {
 	child.returnFromBody(nil)
 	s.cutLink(nodeA, nodeX)
 	child.child.Cancel()
-	// The reply arrives before the call is revoked.
+	s.runFor(delay)
 	releaseLinks()
 	first.err = child.receiveReply()
 	s.commitWriter(x, y)
