@@ -71,7 +71,7 @@ func TestArchivedIDsNeverTakeEffectAgain(t *testing.T) {
 	}
 	expectExpired := f.expectError(fencetx.ErrIDExpired)
 	for _, booking := range []freight.Booking{forgotten, rejected} {
-		expectExpired(f.client.Book(f.ctx, booking))
+		f.expectError(fencetx.ErrIDExpired, `"`+booking.ID+`"`)(f.client.Book(f.ctx, booking))
 		expectExpired(f.client.Hold(f.ctx, booking))
 		expectExpired(f.client.Reserve(f.ctx, booking, time.Hour))
 		expectExpired(f.client.Amend(f.ctx, fencetx.NewID(), booking))

@@ -28,7 +28,7 @@ a moved replica, and clock steps of up to a minute at one site.
 
 | check | result |
 | --- | --- |
-| Seven runs of 50 to 90 s: all three variants, five with six executors, four with archiving, one under the race detector | No loss, no wrong view, no remaining transaction, and no race. See the second row below. |
+| Eight runs of 50 to 90 s: all three variants, six with six executors, five with archiving, one under the race detector | No loss, no wrong view, no remaining transaction, and no race. See the second row below. |
 | 5,600 bookings of 0.1.0, killed under load | All open, and are listed. Some were then amended and cancelled, and one disk was emptied. |
 | A stock Python gRPC client through a rolling restart, 3,939 acknowledged bookings | None is lost, and no refused one committed. |
 | Random nested programs under faults, two seeds of 60 s | No violation. |

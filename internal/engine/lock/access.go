@@ -98,7 +98,7 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	}
 	// A pending insert of another transaction may precede the floor, so its outcome comes first.
 	if e.others.writers == 0 && e.value.Kind == protocol.ValueAbsent && table.CreatesExpiredID(access) {
-		access.Err = idfloor.NewExpiredError(record.Key.Name)
+		access.Err = idfloor.NewExpiredError(idfloor.ExtractUUID(record.Key))
 		return verdictFinished
 	}
 	var granted entry

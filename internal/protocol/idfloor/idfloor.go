@@ -28,12 +28,15 @@ const (
 // Epoch is the creation time in an ID, in Unix milliseconds.
 type Epoch int64
 
-// NewExpiredError returns the error for an ID, or the record of one, whose outcome is no longer known.
+// NewExpiredError returns the error for an ID whose outcome is no longer known.
 func NewExpiredError(name string) *txerror.Error {
 	err := txerror.New(txerror.InvalidArgument, "%s: the outcome of %.80q is no longer known, and it cannot take effect again", ReasonExpired, name)
 	err.Reason = ReasonExpired
 	return err
 }
+
+// ExtractUUID returns the ID in a key that ParseKey accepts.
+func ExtractUUID(key protocol.Key) string { return key.Name[max(len(key.Name)-uuidLength, 0):] }
 
 // ParseEpoch returns the epoch of id if that is a UUIDv7 with hyphens, in either letter case.
 func ParseEpoch(id string) (epoch Epoch, hasEpoch bool) {
