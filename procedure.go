@@ -23,8 +23,8 @@ type Procedure[In, Out any] struct {
 	name   string
 	input  codec[In]
 	output codec[Out]
-	// runFrames has values of *runFrame[In].
-	runFrames *sync.Pool
+	// runFrames has values of *runFrame[In], and inputs those of *In.
+	runFrames, inputs *sync.Pool
 }
 
 // NewProcedure declares a procedure, usually as a package-level variable. It panics if name is empty,
@@ -52,7 +52,8 @@ func NewProcedure[In, Out any](name string) *Procedure[In, Out] {
 // newProcedure also declares a built-in procedure.
 func newProcedure[In, Out any](name string) *Procedure[In, Out] {
 	return &Procedure[In, Out]{name: name, input: newCodec[In](), output: newOutputCodec[Out](),
-		runFrames: &sync.Pool{New: func() any { return new(runFrame[In]) }}}
+		runFrames: &sync.Pool{New: func() any { return new(runFrame[In]) }},
+		inputs:    &sync.Pool{New: func() any { return new(In) }}}
 }
 
 // GetName returns the procedure's name.
@@ -111,17 +112,17 @@ type callFrame[In, Out any] struct {
 
 // Start is Call without the wait. If ctx ends before the call has finished, the call fails.
 func (p *Procedure[In, Out]) Start(ctx context.Context, tx *Tx, at Key, input In, options ...CallOption) *Future[Out] {
-	// Both escape to the heap, so they share one allocation.
-	frame := &struct {
-		future Future[Out]
-		input  In
-	}{input: input}
-	call, err := p.encodeCall(tx, at, &frame.input, applyOptions(options), nil)
+	// The encoder's argument escapes to the heap.
+	pooled := p.inputs.Get().(*In)
+	*pooled = input
+	call, err := p.encodeCall(tx, at, pooled, applyOptions(options), nil)
+	var zero In
+	*pooled = zero
+	p.inputs.Put(pooled)
 	if err != nil {
 		return &Future[Out]{child: tx.executor.AddFailedChild(err)}
 	}
-	frame.future = Future[Out]{child: tx.executor.StartCall(ctx, call), procedure: p}
-	return &frame.future
+	return &Future[Out]{child: tx.executor.StartCall(ctx, call), procedure: p}
 }
 
 // Call is one call of Procedure.CallAll.
