@@ -12,41 +12,47 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+// activityReference is an *activity.Activity or an *activity.Reference.
+type activityReference interface {
+	Access(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error)
+	PinActivity() *activity.Activity
+}
+
 // activityExecutor runs the operations of a procedure's Tx in the engine of its node.
-type activityExecutor struct{ activity *activity.Activity }
+type activityExecutor[R activityReference] struct{ reference R }
 
-func newActivityTx(a *activity.Activity, layout *topology.Topology) fencetx.Tx {
-	return library.NewTx(activityExecutor{a}, layout)
+func newActivityTx[R activityReference](reference R, layout *topology.Topology) fencetx.Tx {
+	return library.NewTx(activityExecutor[R]{reference}, layout)
 }
 
-func (e activityExecutor) AccessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
-	return e.activity.Access(ctx, shard, operation)
+func (e activityExecutor[R]) AccessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
+	return e.reference.Access(ctx, shard, operation)
 }
 
-func (e activityExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte, error) {
-	return e.activity.RunCall(ctx, call)
+func (e activityExecutor[R]) RunCall(ctx context.Context, call hosting.Call) ([]byte, error) {
+	return e.reference.PinActivity().RunCall(ctx, call)
 }
 
-func (e activityExecutor) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
-	return e.activity.StartCallContext(ctx, call)
+func (e activityExecutor[R]) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
+	return e.reference.PinActivity().StartCallContext(ctx, call)
 }
 
-func (e activityExecutor) RunCalls(ctx context.Context, calls []hosting.Call, results []hosting.Result) {
-	e.activity.RunCalls(ctx, calls, results)
+func (e activityExecutor[R]) RunCalls(ctx context.Context, calls []hosting.Call, results []hosting.Result) {
+	e.reference.PinActivity().RunCalls(ctx, calls, results)
 }
 
-func (e activityExecutor) RecordError(replacement *protocol.Replacement, err *txerror.Error) error {
-	if !e.activity.IsOneShotRoot() {
+func (e activityExecutor[R]) RecordError(replacement *protocol.Replacement, err *txerror.Error) error {
+	if !e.reference.PinActivity().IsOneShotRoot() {
 		return err
 	}
-	return e.activity.SetFinalAnswer(activity.FinalAnswer{Replacement: replacement, Err: err})
+	return e.reference.PinActivity().SetFinalAnswer(activity.FinalAnswer{Replacement: replacement, Err: err})
 }
 
-func (e activityExecutor) GetSnapshotActivity() hosting.Activity {
-	if !e.activity.IsSnapshot() {
+func (e activityExecutor[R]) GetSnapshotActivity() hosting.Activity {
+	if !e.reference.PinActivity().IsSnapshot() {
 		return nil
 	}
-	return activity.Builtin{Activity: e.activity}
+	return activity.Builtin{Activity: e.reference.PinActivity()}
 }
 
 // childFrame gives the values of a local child, which all escape to the heap, a single allocation.
@@ -59,9 +65,9 @@ type childFrame struct {
 	err    error
 }
 
-func (e activityExecutor) RunChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) error {
-	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, layout: layout}
-	_, err := e.activity.RunChildContext(ctx, frame.runBody)
+func (e activityExecutor[R]) RunChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) error {
+	frame := &childFrame{parent: e.reference.PinActivity(), ctx: activity.UnwrapContext(ctx), body: body, layout: layout}
+	_, err := frame.parent.RunChildContext(ctx, frame.runBody)
 	// The engine keeps only the fields of an Error, but the caller may look for its own error types.
 	if frame.err != nil && err != nil && *txerror.Convert(frame.err) == *txerror.Convert(err) {
 		return frame.err
@@ -69,9 +75,9 @@ func (e activityExecutor) RunChild(ctx context.Context, layout *topology.Topolog
 	return err
 }
 
-func (e activityExecutor) StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) hosting.Child {
-	frame := &childFrame{parent: e.activity, ctx: ctx, body: body, layout: layout}
-	return e.activity.StartChildContext(ctx, frame.runBody)
+func (e activityExecutor[R]) StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) hosting.Child {
+	frame := &childFrame{parent: e.reference.PinActivity(), ctx: activity.UnwrapContext(ctx), body: body, layout: layout}
+	return frame.parent.StartChildContext(ctx, frame.runBody)
 }
 
 // runBody runs f.body in the child a, with a context that has the values of f.ctx and ends with f.ctx or a.
@@ -86,10 +92,10 @@ func (f *childFrame) runBody(a *activity.Activity) ([]byte, error) {
 	return nil, f.err
 }
 
-func (e activityExecutor) AddFailedChild(err error) hosting.Child {
-	return e.activity.AddFailedChild(err)
+func (e activityExecutor[R]) AddFailedChild(err error) hosting.Child {
+	return e.reference.PinActivity().AddFailedChild(err)
 }
 
-func (e activityExecutor) EmitEvent(ctx context.Context, event []byte) error {
-	return e.activity.EmitEvent(ctx, event)
+func (e activityExecutor[R]) EmitEvent(ctx context.Context, event []byte) error {
+	return e.reference.PinActivity().EmitEvent(ctx, event)
 }

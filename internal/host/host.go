@@ -57,6 +57,9 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 	}
 	for name, procedure := range handlers {
 		procedures[name] = func(a *activity.Activity, arguments []byte) ([]byte, error) {
+			if reference := a.NewReference(); reference != nil {
+				return procedure.Handle(reference.GetContext(), newActivityTx(reference, getLayout()), arguments)
+			}
 			return procedure.Handle(a.GetContext(), newActivityTx(a, getLayout()), arguments)
 		}
 	}

@@ -45,6 +45,8 @@ type Activity struct {
 	// err is the returned error, or the cause if isFenced.
 	err   *txerror.Error
 	waits *waits
+	// reference is the result of NewReference. Only the goroutine of the body uses it.
+	reference *Reference
 	// blockedCount counts the goroutines in an operation, a RunChild or a RunCalls of the activity.
 	blockedCount int32
 	// isBodyRunning reports that user code has started and has not returned.
@@ -168,6 +170,7 @@ func (a *Activity) runBody() {
 		defer r.unlockEngine()
 		r.countBody(a.tree.id, -1)
 		a.countBodyEnd()
+		a.releaseReference()
 		a.handleReturn(result, failure)
 	}()
 	result, err := a.procedure(a, arguments)

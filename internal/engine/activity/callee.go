@@ -17,7 +17,7 @@ func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *prot
 		r.hostOperation(from, leader, call)
 		return
 	}
-	t := &tree{}
+	t := r.treePool.Get()
 	r.initializeCallee(t, from, call)
 	if call.Flags&protocol.CallPrepareOnly == 0 {
 		if t.top.procedure = r.procedures[string(call.ProcedureBytes)]; t.top.procedure == nil {

@@ -89,6 +89,7 @@ type callerContext struct {
 
 func (a *Activity) inspectContext(ctx context.Context) callerContext {
 	a.checkBoundContext()
+	ctx = UnwrapContext(ctx)
 	if owner, isActivity := ctx.(*activityContext); isActivity && owner.tree == a.tree && owner.path.Contains(a.path) {
 		return callerContext{}
 	}

@@ -67,7 +67,7 @@ type tree struct {
 	// hasAccessed and hasWritten describe the operations at the hosting shard.
 	hasAccessed, hasWritten bool
 	isReplyPending          bool
-	// isRecyclable marks a call that runs no user code.
+	// isRecyclable marks a call whose tree no user code can reach.
 	isRecyclable bool
 	// sequenceResult has the results of the finished steps of a sequence.
 	sequenceResult []byte
