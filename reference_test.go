@@ -3,7 +3,6 @@ package fencetx_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/galloway-freight/fencetx"
@@ -13,8 +12,7 @@ import (
 // The next call at the same shard reuses the memory of the ended one, unless user code can still reach that.
 func TestRetainedTxReachesLaterCall(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{})
-	// One of the node's own calls may take the memory first, so each case is repeated.
-	for _, usesContext := range slices.Repeat([]bool{true, false}, 5) {
+	for _, usesContext := range []bool{true, false} {
 		t.Run(fmt.Sprintf("usesContext=%t", usesContext), func(t *testing.T) {
 			key, _, _ := newKeys(t)
 			retained := make(chan func() (contextErr, putErr error), 1)

@@ -6,8 +6,6 @@ func listDirectCallMutants() []mutant {
 	const directory = "internal/engine/shard"
 	const callFile, readFile, loadFile = "engine/shard/direct.go", "engine/shard/directread.go", "engine/shard/load.go"
 	mutants := []mutant{
-		newMutant("retained-tx-reaches-later-call", replaceText("engine/activity/reference.go", "useCount > 0", "useCount != 0")).
-			withTestDirectory("."),
 		newMutant("direct-reply-before-replication", replaceText(callFile, " && l.batcher.IsApplied(d.replies.Get(0).batch)", "")),
 		newMutant("direct-call-skips-fence", replaceText(callFile, "l.env.Clock.GetNow() >= call.Quiesce || ", "")),
 		newMutant("direct-reply-outlives-locks", replaceText(callFile, "number = pending.previous", "")),
@@ -21,5 +19,7 @@ func listDirectCallMutants() []mutant {
 	for index, m := range mutants {
 		mutants[index] = m.withTestDirectory(directory)
 	}
+	retained := newMutant("retained-tx-reaches-later-call", replaceText("engine/activity/reference.go", "useCount > 0", "useCount != 0"))
+	mutants = append(mutants, retained.withTestDirectory("."))
 	return append(mutants, listSlotMutants()...)
 }
