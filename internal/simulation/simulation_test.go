@@ -31,6 +31,7 @@ func runSeed(t *testing.T, seed uint64, trace io.Writer) Result {
 // TestFixedSeeds continues with further seeds while a rare event is missing, because every change of the engine
 // changes what a seed executes.
 func TestFixedSeeds(t *testing.T) {
+	t.Parallel()
 	const maxSeedCount, extraSeedCount = 3 * fixedSeedCount, 10
 	var totals Statistics
 	runSeeds(t, &totals, getSeedCount(fixedSeedCount))
@@ -92,6 +93,7 @@ var regressionSeeds = []uint64{1039, 1465, 101626, 200162, 200827, 201090, 20132
 	917008879, 917012906, 917013824}
 
 func TestRegressionSeeds(t *testing.T) {
+	t.Parallel()
 	for _, seed := range regressionSeeds[:getSeedCount(uint64(len(regressionSeeds)))] {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -101,6 +103,7 @@ func TestRegressionSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= getSeedCount(10); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
