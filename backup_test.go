@@ -91,6 +91,7 @@ func checkGRPCRefusedDuringRestore(ctx context.Context, t *testing.T, urls ...st
 }
 
 func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
 	ctx, source := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := source.Dial()
 	model := map[string][]fencetx.Record{"": generateRecords(""), "site-02": generateRecords("site-02")}
@@ -133,7 +134,7 @@ func TestBackupAndRestore(t *testing.T) {
 	})
 
 	t.Run("repeat after an interruption, with other shard counts", func(t *testing.T) {
-		ctx, target := startCluster(t, fencetxtest.Options{NodesPerSite: 2})
+		ctx, target := startCluster(t, fencetxtest.Options{NodesPerSite: 2, FixedPlacement: true})
 		client := target.Dial()
 		interruptedContext, interrupt := context.WithCancel(ctx)
 		defer interrupt()
@@ -168,7 +169,7 @@ func TestBackupAndRestore(t *testing.T) {
 	})
 
 	t.Run("a leader changes during the comparison", func(t *testing.T) {
-		ctx, target := startCluster(t, fencetxtest.Options{})
+		ctx, target := startCluster(t, fencetxtest.Options{FixedPlacement: true})
 		restartNodes := sync.OnceFunc(func() {
 			for index := range 3 {
 				target.RestartNode(index)
@@ -207,17 +208,19 @@ func TestBackupAndRestore(t *testing.T) {
 			}
 		}))
 	})
+}
 
-	t.Run("failover during the backup", func(t *testing.T) {
-		ctx, source := startCluster(t, fencetxtest.Options{})
-		putRecords(ctx, t, source.GetClient(0), model["site-02"])
-		// The header follows the pin and precedes every page.
-		output := &hookedWriter{onFirstWrite: func() { source.StopNode(1) }}
-		_, err := source.GetClient(0).WriteBackup(ctx, output, nil)
-		checkError(t, err, fencetx.ErrSnapshotLost)
-		_, err = fencetx.CheckBackup(ctx, &output.Buffer, nil)
-		checkError(t, err, fencetx.ErrBackupDamaged)
-	})
+func TestFailoverDuringBackup(t *testing.T) {
+	t.Parallel()
+	// Node 1 must lead the shard of site-02 when the backup pins it.
+	ctx, source := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	putRecords(ctx, t, source.GetClient(0), generateRecords("site-02"))
+	// The header follows the pin and precedes every page.
+	output := &hookedWriter{onFirstWrite: func() { source.StopNode(1) }}
+	_, err := source.GetClient(0).WriteBackup(ctx, output, nil)
+	checkError(t, err, fencetx.ErrSnapshotLost)
+	_, err = fencetx.CheckBackup(ctx, &output.Buffer, nil)
+	checkError(t, err, fencetx.ErrBackupDamaged)
 }
 
 type hookedWriter struct {

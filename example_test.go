@@ -91,7 +91,7 @@ func payBob(ctx context.Context, client *fencetx.Client, paymentID string, amoun
 
 // TestBankExample runs the examples' procedures on a cluster inside the test process.
 func TestBankExample(t *testing.T) {
-	client := fencetxtest.Start(t, fencetx.Application{Registry: newBankRegistry()}, fencetxtest.Options{}).Dial()
+	client := fencetxtest.Start(t, fencetx.Application{Registry: newBankRegistry()}, fencetxtest.Options{StableLeaders: true}).Dial()
 	if err := openAccounts(t.Context(), client); err != nil {
 		t.Fatal(err)
 	}
@@ -103,7 +103,7 @@ func TestBankExample(t *testing.T) {
 }
 
 func TestBatchExample(t *testing.T) {
-	client := fencetxtest.Start(t, fencetx.Application{Registry: newBankRegistry()}, fencetxtest.Options{}).GetClient(0)
+	client := fencetxtest.Start(t, fencetx.Application{Registry: newBankRegistry()}, fencetxtest.Options{StableLeaders: true}).GetClient(0)
 	if err := errors.Join(openAccounts(t.Context(), client), client.RunTransaction(t.Context(), chargeFee)); err != nil {
 		t.Fatal(err)
 	}

@@ -137,7 +137,7 @@ func TestFailover(t *testing.T) {
 		"partition": (*fencetxtest.Cluster).IsolateNode,
 	} {
 		t.Run(name, func(t *testing.T) {
-			ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Second})
+			ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Second, FixedPlacement: true})
 			first, second, _ := newKeys(t)
 			client := cluster.Dial(0)
 			const runsPerKey = 20
@@ -164,7 +164,8 @@ func TestFailover(t *testing.T) {
 }
 
 func TestRunTransactionSurvivesCoordinatorCrash(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{})
+	t.Parallel()
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	_, key, _ := newKeys(t)
 	client := cluster.Dial(0)
 	stopCoordinator := sync.OnceFunc(func() { cluster.StopNode(0) })
@@ -228,8 +229,8 @@ func TestClientReturnsToPreferredNode(t *testing.T) {
 }
 
 func TestClientRefusesOtherServers(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{})
-	_, other := startCluster(t, fencetxtest.Options{})
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	_, other := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{cluster.GetURL(0), other.GetURL(0)}, DisableDiscovery: true})
 	cluster.StopNode(0)
 	_, err := echoProcedure.Run(ctx, client, nil, fencetx.WithSnapshot(), fencetx.WithMaxAttempts(3))

@@ -37,6 +37,7 @@ func collectPages(limit int, readPage func(cursor string) (fencetx.Page, error))
 }
 
 func TestQueries(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := startCluster(t, fencetxtest.Options{NodesPerSite: 2, StableLeaders: true})
 	client := cluster.Dial()
 	for name, check := range map[string]func(context.Context, *testing.T, *fencetx.Client){

@@ -85,6 +85,7 @@ func checkRecords(t *testing.T, expected []fencetx.Record) func([]fencetx.Record
 }
 
 func TestScanYieldsPrefixInOrder(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := startCluster(t, fencetxtest.Options{NodesPerSite: 2, StableLeaders: true})
 	client := cluster.Dial()
 	model := map[string][]fencetx.Record{"": generateRecords(""), "site-02": generateRecords("site-02"), "site-03": nil}
@@ -135,6 +136,7 @@ func TestScanRefusesInvalidUse(t *testing.T) {
 
 // A shard that leaked a view for each early stop would refuse a scan once it had 256.
 func TestScanThatStopsEarlyReleasesItsViews(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Minute, StableLeaders: true})
 	client := cluster.GetClient(0)
 	putRecords(ctx, t, client, generateRecords("site-01")[100:])
@@ -193,8 +195,9 @@ func TestScanSeesWholeTransactions(t *testing.T) {
 }
 
 func TestSnapshotOutlivesVersionsButNotItsLeader(t *testing.T) {
+	t.Parallel()
 	const deadline = time.Second
-	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: deadline})
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: deadline, StableLeaders: true})
 	client, prefix, records := cluster.GetClient(0), fencetx.Key{Site: "site-03"}, generateRecords("site-03")[:40]
 	putRecords(ctx, t, client, records)
 	snapshot, err := client.OpenSnapshot(ctx)

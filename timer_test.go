@@ -45,7 +45,7 @@ func waitForCounter(ctx context.Context, t *testing.T, client *fencetx.Client, k
 
 func TestTimersFireOnceAfterRestarts(t *testing.T) {
 	t.Parallel()
-	ctx, cluster := startCluster(t, fencetxtest.Options{})
+	ctx, cluster := startCluster(t, fencetxtest.Options{FixedPlacement: true})
 	first, later, aborted := newKeys(t)
 	cancelled := scheduleIncrements(ctx, t, cluster.GetClient(0), first, time.Now().Add(time.Hour))
 	scheduleIncrements(ctx, t, cluster.GetClient(0), later, time.Now().Add(3*time.Hour))
@@ -88,7 +88,7 @@ func TestBackupHasTimers(t *testing.T) {
 
 func TestClusterTimeFollowsOneClock(t *testing.T) {
 	t.Parallel()
-	ctx, cluster := startCluster(t, fencetxtest.Options{LogLevel: slog.LevelError})
+	ctx, cluster := startCluster(t, fencetxtest.Options{LogLevel: slog.LevelError, FixedPlacement: true})
 	checkClusterTime := func(node int) {
 		requireNoError(t, runRoot(ctx, cluster.GetClient(node), func(ctx context.Context, tx *fencetx.Tx) error {
 			now, err := tx.GetClusterTime(ctx)
@@ -119,7 +119,7 @@ func TestClusterTimeFollowsOneClock(t *testing.T) {
 
 func TestFailedTimerRunsAgainAndDelaysNoOther(t *testing.T) {
 	t.Parallel()
-	ctx, cluster := startCluster(t, fencetxtest.Options{LogLevel: slog.LevelError})
+	ctx, cluster := startCluster(t, fencetxtest.Options{LogLevel: slog.LevelError, StableLeaders: true})
 	client, dueAt := cluster.GetClient(0), time.Now()
 	failing, other, _ := newKeys(t)
 	var isRepaired atomic.Bool

@@ -40,8 +40,11 @@ type Options struct {
 	RoundTrip time.Duration
 	// StableLeaders lets a node be unresponsive for 10 s, instead of 300 ms, before it loses its leaderships. An
 	// election aborts open transactions and snapshots, so set it in a test that expects none on a busy machine.
-	// It also keeps work on a slow node, and frames on a cut link.
+	// It implies FixedPlacement.
 	StableLeaders bool
+	// FixedPlacement keeps work on a slow node, and frames on a cut link, but leaves failovers fast. Without it,
+	// WaitReady can take two minutes on a busy machine.
+	FixedPlacement bool
 	// LogLevel is the minimum level of what the nodes log to stderr.
 	LogLevel slog.Level
 }
@@ -68,7 +71,7 @@ type Cluster struct {
 // Start starts a cluster whose nodes host application, and waits until transactions can commit.
 func Start(t TB, application fencetx.Application, options Options) *Cluster {
 	t.Helper()
-	var tuning config.Tuning
+	tuning := config.Tuning{FixedPlacement: options.FixedPlacement}
 	if options.StableLeaders {
 		tuning = devcluster.StableLeaderTuning
 	}
@@ -235,7 +238,7 @@ func (c *Cluster) IsolateNode(index int) {
 	c.injectLinkFault(index, &adminv1.InjectLinkFaultRequest{DropInbound: true, DropOutbound: true})
 }
 
-// CutLink drops the frames that one node sends to another. Without Options.StableLeaders, they travel through a
+// CutLink drops the frames that one node sends to another. Without Options.FixedPlacement, they travel through a
 // third node after about 600 ms.
 func (c *Cluster) CutLink(fromIndex, toIndex int) {
 	c.t.Helper()

@@ -25,10 +25,21 @@ The race detector at a load average of 100 to 200 then found three failures:
 | Nodes counted as slow for over two minutes, so the cluster did not settle. | `fixed-placement` in the tests that wait for a settled cluster. The fault scenarios keep the default. |
 | A data race in a test's helper, which read what an attempt of a procedure had written. | An atomic pointer. The transport also orders its raw system calls for the detector. |
 
+A backup succeeded although its test had stopped the home node of a shard. The log showed that the node was slow, and had handed the shard over 4 s earlier.
+Tests that depend on which node leads now set `StableLeaders`. That makes a failover take 20 s, so the other failover tests set only the new `FixedPlacement`.
+
 ## The duration of the checks
 
 The checks ran in sequence, and reached the end of the race detector's step after 965 s. The deployment tests took 332 s of that step, one at a time, and
 started last. They mostly wait, so four at a time take 102 s, on an overloaded machine. The consensus seeds run on one thread, so the race detector gets a tenth of them.
+
+These times are from a shared machine with `-race -short`. The race stage now runs five packages with four tests each, instead of four with five.
+
+| package | change | before | after |
+| --- | --- | --- | --- |
+| `internal/simulation` | The three tests of seeds overlap, and the package starts first. | 205 s | 85 s |
+| root | Seven long tests run in parallel, and the restores do not wait for slow nodes. | 335 s | 196 s |
+| `internal/bench` | Fixed placement, and no sleep of 1 s in the detector at each process exit. | 199 s | 145 s |
 
 A mutant of the lock table cost 21 s of CPU time, nearly all in the compiler. `GOGC=800` made that 17 s, and compiling without optimization as well 10 s.
 
@@ -47,3 +58,7 @@ call, but costs a log entry at each shard, so it keeps the release time.
 In the second seed the leader and the learner are a majority of the three nodes, so promoting the learner with its own acknowledgement looks safe.
 It is not: the cut-off voter and a leader with an old disk could not distinguish that from the learner's death, and would elect a second leader.
 No check before the demotion removes the wait either, because the voter may fail just after it. `TestVoterFailsDuringDemotionOfAnother` states the behaviour.
+
+Seed 154834081868251 at 7dfe07c times out on a topology goal, and is not fixed. Its `CheckpointBytes` of 4,096 gives snapshot chunks of 32 bytes.
+A learner's transfer advances at about 50 chunks a second until the timeout. Another transfer of that shard has over 8,000 chunks, and the one before had 65.
+We have not found what grew the checkpoint.

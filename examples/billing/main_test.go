@@ -99,7 +99,7 @@ func TestEachPaymentIsBilledOnceUnderFaults(t *testing.T) {
 		t.Skip("the test runs a database and restarts nodes")
 	}
 	postgres := startServer(t)
-	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{LogLevel: slog.LevelError})
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{LogLevel: slog.LevelError, FixedPlacement: true})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	var supervisors, workers errgroup.Group
 	defer func() {

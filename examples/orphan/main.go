@@ -69,7 +69,8 @@ func runExample(ctx context.Context, host fencetxtest.TB, report func(step strin
 	resumeQuote := sync.OnceFunc(func() { close(resume) })
 	defer resumeQuote()
 	// The log level keeps the nodes' logs from hiding the example's output.
-	cluster := fencetxtest.Start(host, fencetx.Application{Registry: newRegistry(readings, resume)}, fencetxtest.Options{LogLevel: slog.LevelError})
+	options := fencetxtest.Options{FixedPlacement: true, LogLevel: slog.LevelError}
+	cluster := fencetxtest.Start(host, fencetx.Application{Registry: newRegistry(readings, resume)}, options)
 	coordinator, survivor := cluster.GetClient(0), cluster.GetClient(2)
 
 	if err := setBerths(ctx, survivor, "held by bk-1"); err != nil {

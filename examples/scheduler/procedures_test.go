@@ -12,9 +12,9 @@ import (
 )
 
 // startCluster returns a cluster whose three sites have 64 CPUs each, and 0, 4 and 8 GPUs.
-func startCluster(t *testing.T) (*fencetxtest.Cluster, *fencetx.Client) {
+func startCluster(t *testing.T, options fencetxtest.Options) (*fencetxtest.Cluster, *fencetx.Client) {
 	t.Helper()
-	cluster := fencetxtest.Start(t, newApplication(), fencetxtest.Options{})
+	cluster := fencetxtest.Start(t, newApplication(), options)
 	client := cluster.Dial()
 	if err := createSamplePools(t.Context(), client, cluster.GetSites()); err != nil {
 		t.Fatal(err)
@@ -30,10 +30,10 @@ func checkPool(t *testing.T, client *fencetx.Client, site string, expected Resou
 }
 
 func TestAbortedChildReturnsItsCPUs(t *testing.T) {
-	cluster, client := startCluster(t)
+	cluster, client := startCluster(t, fencetxtest.Options{FixedPlacement: true})
 	job := Job{"job-1", cluster.GetSites(), Resources{8, 2}}
 	for range 2 {
-		if allocation, err := submitJob.Run(t.Context(), client, job); err != nil || allocation.Site != "site-02" {
+		if allocation, err := submitJob.Run(t.Context(), client, job, fencetx.WithIdempotent()); err != nil || allocation.Site != "site-02" {
 			t.Fatalf("allocation = %+v, %v; expected site-02", allocation, err)
 		}
 	}
@@ -50,7 +50,7 @@ func TestAbortedChildReturnsItsCPUs(t *testing.T) {
 }
 
 func TestConcurrentJobsTakeEachGPUOnce(t *testing.T) {
-	cluster, client := startCluster(t)
+	cluster, client := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	var runningCount atomic.Int64
 	var submissions sync.WaitGroup
 	for index := range 20 {
@@ -73,7 +73,7 @@ func TestConcurrentJobsTakeEachGPUOnce(t *testing.T) {
 }
 
 func TestClientCannotCreateResources(t *testing.T) {
-	_, client := startCluster(t)
+	_, client := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	if _, err := submitJob.Run(t.Context(), client, Job{"job-1", []string{"site-01"}, Resources{1, -1}}); !errors.Is(err, errInvalidResources) {
 		t.Errorf("negative gpuCount: error = %v; expected %v", err, errInvalidResources)
 	}

@@ -27,7 +27,7 @@ func TestReflectionAndHealthCoverTheMountedServices(t *testing.T) {
 		"not mounted": {fencetx.Application{Mount: func(mux *http.ServeMux, _ *fencetx.Client) { mux.Handle("/", http.NotFoundHandler()) }}, builtInServices},
 	} {
 		t.Run(name, func(t *testing.T) {
-			url := fencetxtest.Start(t, testCase.application, fencetxtest.Options{}).GetURL(0)
+			url := fencetxtest.Start(t, testCase.application, fencetxtest.Options{StableLeaders: true}).GetURL(0)
 			transport := &http.Transport{Protocols: &http.Protocols{}}
 			transport.Protocols.SetUnencryptedHTTP2(true)
 			httpClient := &http.Client{Transport: transport}

@@ -32,6 +32,7 @@ func runCommand(t *testing.T, arguments ...string) (stdout, stderr string, exitC
 	t.Helper()
 	var output, diagnostics bytes.Buffer
 	command := exec.CommandContext(t.Context(), os.Args[0], append([]string{"bench"}, arguments...)...)
+	command.Env = append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	command.Stdout, command.Stderr = &output, &diagnostics
 	if err := command.Run(); command.ProcessState == nil {
 		t.Fatal(err)
@@ -51,11 +52,15 @@ func runVerified(t *testing.T, arguments ...string) report {
 	return result
 }
 
+const adaptivePlacementFlag = " --tuning fixed-placement=false"
+
 // runScenario runs a small scenario on a cluster of the command's own, and requires that it is removed.
+// Placement is fixed unless arguments include adaptivePlacementFlag.
 func runScenario(t *testing.T, arguments string) report {
 	t.Helper()
 	directory := t.TempDir()
-	result := runVerified(t, append(strings.Fields("--sites 3 --rtt 2ms --records-per-site 200 --rate 100 --duration 2s --warm-up 0s "+arguments), "--data-dir", directory)...)
+	const defaultFlags = "--sites 3 --rtt 2ms --records-per-site 200 --rate 100 --duration 2s --warm-up 0s --tuning fixed-placement=true "
+	result := runVerified(t, append(strings.Fields(defaultFlags+arguments), "--data-dir", directory)...)
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Errorf("--data-dir has the entries %v and the error %v, expected none", entries, err)
 	}
@@ -184,7 +189,7 @@ func TestLongBookingsAreExtendedAndEnded(t *testing.T) {
 }
 
 func TestOverloadTriplesTheArrivals(t *testing.T) {
-	timeline := runScenario(t, "--scenario overload --duration 4s --seed 1").Timeline
+	timeline := runScenario(t, "--scenario overload --duration 4s --seed 1"+adaptivePlacementFlag).Timeline
 	if before, during := timeline[0].Arrivals, timeline[1].Arrivals; during < 2*before || during > 4*before {
 		t.Errorf("arrivals a second rose from %d to %d, expected a factor near 3", before, during)
 	}

@@ -12,7 +12,7 @@ func TestSlowNodeDelaysRequestsAndVerifies(t *testing.T) {
 				t.Skip("pauses need Linux")
 			}
 			t.Parallel()
-			details := runScenario(t, "--scenario slow-node --duration 3s --fault "+fault).Details
+			details := runScenario(t, "--scenario slow-node --duration 3s --fault "+fault+adaptivePlacementFlag).Details
 			// No request waits for one slow disk, because the other two replicas of each group are a quorum.
 			if fault != faultSlowDisk && details.Slowest[0].Latency < convertToMilliseconds(slowPauseTime) {
 				t.Errorf("the slowest request is %+v, expected at least %v", details.Slowest[0], slowPauseTime)

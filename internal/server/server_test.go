@@ -31,7 +31,8 @@ func checkNoError(t *testing.T, err error) {
 }
 
 func newLayout(t *testing.T, enableFaults bool) *devcluster.Layout {
-	layout, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: 3, EnableFaults: enableFaults})
+	layout, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: 3, EnableFaults: enableFaults,
+		Tuning: config.Tuning{FixedPlacement: true}})
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, layout.Close()) })
 	return layout
