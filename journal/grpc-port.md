@@ -1,6 +1,7 @@
 # A port for gRPC
 
 A booking and a quote through Connect on net/http cost the entry node more CPU time than the whole cluster spent on running them.
+[A transport of its own](grpc-transport.md) has since replaced grpc-go on this port.
 
 ## Options
 

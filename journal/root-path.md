@@ -30,7 +30,7 @@ The aim of 60% of `plain`'s goodput **is missed**. On 40 sites and 32 cores, in 
 | All streams of a process send at the same instants | The generator used 0.063 ms against 0.062. Removed, because the nodes of one machine then get their requests together. |
 | Huge pages for the binary's code | No gain: this kernel had already mapped most of it so. |
 | A new goroutine for each gRPC call, whose stack grows once | The same CPU as stream workers. Their number rose to 1,024, because 512 had run out. |
-| An HTTP/2 server of our own | Not built. By the profile it would save a third of gRPC's extra 0.25 ms, and we would own its flow control and its defences. |
+| An HTTP/2 server of our own | [Built later](grpc-transport.md). By the profile it would save a third of gRPC's extra 0.25 ms, and we would own its flow control and its defences. |
 | Recycling the trees of called procedures | Not built. They are 16% of the bytes that `application` allocates, but user code may keep them. |
 | A fan-out without a `Child` for each call | Not built. We estimated 2.5% of a node. |
 | A batch interval of 8 ms | Not built again. It gains about 1% of a node for each added millisecond. |
