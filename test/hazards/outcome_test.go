@@ -209,7 +209,28 @@ func TestOpenChildBlocksSerialRetry(t *testing.T) {
 	}
 }
 
-func TestAbortUndoesReceivedWrite(t *testing.T) { checkOrphanSeesTentativeWrite(t, true) }
+func TestAbortUndoesReceivedWrite(t *testing.T) {
+	t.Run("after the revocation", func(t *testing.T) { checkOrphanSeesTentativeWrite(t, true) })
+	t.Run("before the revocation", func(t *testing.T) {
+		s := newScenario(t)
+		root := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+		child := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBeginChild, Handle: root}).Handle
+		s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: child, Shard: shardX, Operation: x.newPut(1), ChildID: 1})
+		orphan := s.newActor()
+		s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: child, Shard: shardY,
+			Procedure: scriptProcedure, Arguments: s.registerBody(orphan.runBody)})
+		orphan = orphan.waitUntilStarted().callShard(shardX)
+		// The shard's question is lost, so the write stays tentative. The root's call then brings the failures.
+		s.cutLink(nodeX, nodeA)
+		pending := orphan.startAccess(x, x.newGet())
+		s.runFor(deliveryDelay)
+		s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: child})
+		s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: root, Shard: shardX, Operation: x.newGet()})
+		if read := s.waitForResult(pending); read.err == nil && read.value != 1 {
+			t.Fatalf("the orphan has read x=%d after its parent wrote 1", read.value)
+		}
+	})
+}
 
 func TestShortcutReleasesReceivedWrite(t *testing.T) { checkOrphanSeesTentativeWrite(t, false) }
 

@@ -199,7 +199,8 @@ func listCommitMutants() []mutant {
 		newMutant("decision-forgotten-early", replaceText("engine/shard/outcomes.go", "Closed: l.replica.closed[o.coordinator]", "Closed: o.closed"),
 			replaceText("engine/shard/outcomes.go", "o.leader.replica.closed[o.coordinator] > o.acked", "o.closed > o.acked")),
 		// The root counts a vote that the shard no longer honors after a later write.
-		newMutant("unprepared-later-write", insertBefore("engine/lock/table.go", "h.appendEntry(granted)", "t.isPrepared = t.isPrepared && !granted.isMutation(); ")),
+		newMutant("unprepared-later-write", insertBefore("engine/lock/table.go", "h.appendEntry(granted)",
+			"h.transaction.isPrepared = h.transaction.isPrepared && !granted.isMutation(); ")),
 		newMutant("late-commit-overwrites", insertBefore("engine/lock/access.go", "var granted entry",
 			"if access.Operation.Kind == protocol.OperationPut && e.others.inDoubt == e.others.holders { e.others = totals{} }; ")),
 	}
