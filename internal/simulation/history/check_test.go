@@ -114,6 +114,24 @@ func TestCheckAcceptsValidHistories(t *testing.T) {
 	}
 }
 
+func TestCheckVerifiesOrphanThatOutlivesCommit(t *testing.T) {
+	for name, test := range map[string]struct {
+		inheritedKey string
+		isValid      bool
+	}{"independent of the later commit": {"z", true}, "overwritten by the later commit": {"x", false}} {
+		t.Run(name, func(t *testing.T) {
+			b := &builder{}
+			inherited := b.newGet(test.inheritedKey, 0)
+			orphan := &Step{Started: b.newSequence(), Received: b.newSequence(), Status: StatusFailed}
+			own, later := b.newCommit(1, inherited, orphan), b.newCommit(2, b.newPut("x", 2), b.newPut("y", 2))
+			orphan.Children, orphan.Finished = []*Step{b.newGet("y", 2)}, b.newSequence()
+			if _, err := Check(transactions{own, later}); (err == nil) != test.isValid {
+				t.Errorf("Check returned %v, expected isValid=%t", err, test.isValid)
+			}
+		})
+	}
+}
+
 func TestCheckReordersIndependentCommits(t *testing.T) {
 	b := &builder{}
 	early := b.newGet("x", 0)

@@ -25,6 +25,10 @@ func (c *checker) checkViews(transaction *Transaction, chain []*Step, maxPrefixL
 		return nil
 	}
 	c.report.ViewCount++
+	if len(chain) > 1 && horizon > transaction.Root.Finished {
+		// A revoked call may outlive its transaction's commit (rule N12). It is then checked like any other orphan.
+		maxPrefixLength = len(c.commits)
+	}
 	err := c.checkView(transaction, chain, horizon, maxPrefixLength)
 	if err == nil && len(chain) == 1 && transaction.FreshFrom != 0 {
 		err = c.checkFreshness(transaction, horizon)
