@@ -344,9 +344,11 @@ func (e *Engine) rewindClock() {
 	e.incarnation = e.newIncarnation()
 	e.links.Restart(e.incarnation)
 	e.clock.Rewind()
+	e.rounds.nextRoundAt = 0
 	for _, executor := range executors {
 		executor.resetActivities(txerror.New(txerror.Unavailable, "the node's clock was far ahead of its peers"))
 		executor.env.Links.Restart(e.incarnation)
+		executor.nextRoundAt = 0
 		*executor.clock = clock.Clock{}
 		executor.clock.MergeState(e.clock.GetState())
 	}
