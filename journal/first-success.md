@@ -54,3 +54,10 @@ Two costs are still quadratic: an `Add` visits the entries of all its siblings o
 The revocation masked the mutant `reply-of-cancelled-call-is-data`, whose reply came too late to be read. Its test now delivers the reply first.
 
 Two of about 75 fresh seeds then failed through a livelock of range locks. A commit that removes one lock a step removed an implied lock, and the waiter implied it again, at 40,000 log entries a second.
+
+## Found later
+
+- **A loser could read the winner's write.** The selector answered a shard's question about the winner before the loser's cancellation had made its two hops. That view is
+  serializable, with the loser after its sibling, but alternatives should be independent. Two of three fault runs reported it. The selector now drops those questions.
+- **The simulator's checker assumed that no activity outlives its commit.** Two of 15,039 seeds had a revoked call that read a later, independent commit. Such a call is
+  now checked like the orphan of an aborted transaction.
