@@ -58,8 +58,8 @@ traffic among several active relays; shorten the trailer of about 55 bytes on ea
 
 - **320 machines are a rehearsal for 1,000.** They degraded gently at 60,000/s, to 44,080/s, and every scenario there was verified. A relay carried the same messages in both, so
   the relays seemed proven. But at 1,000 there are ten times the links, and almost no two messages share a frame: 107 million messages took 100 million frames.
-- **The last run can start at full rate.** The first collapse, the replacement of a machine and the second deployment took a third of the time at full size. No time remained to
-  repeat the two runs whose checks did not finish, or for a run of 120 s.
+- **The last run can start at full rate.** It collapsed, and the replacement of a machine and a second deployment followed. The two runs whose checks
+  did not finish were not repeated, and there is no run of 120 s at full size.
 - **Every node answers a status request in 2 s.** Some did not, and one report gave 2,829 busy cores on 1,192. The CPU and traffic figures under load at 3,000 nodes are
   therefore not used, and the share of extensions there is approximate. The report now has `resources.complete`.
 

@@ -4,7 +4,7 @@ A model-labelled check of child outcomes, final and fresh answers, membership, l
 
 ## Problem
 
-Each of these was tested by its author, mostly one fault at a time. The question was whether the promises hold for an operator who has only
+Each of these had tests of its own, mostly with one fault at a time. The question was whether the promises hold for an operator who has only
 the binary and the manual, when faults combine. All runs used real processes on one shared 32-core machine, at a load average of 40 to 250.
 
 ## Method

@@ -5,7 +5,7 @@ incremental backups and the gRPC port, and of the tests that changed with them. 
 
 ## Problem
 
-Each feature was tested by its author, mostly alone. The question was whether the promises hold when an application combines them under faults.
+Each feature had tests of its own, mostly in isolation. The question was whether the promises hold when an application combines them under faults.
 All runs used real processes on one shared 32-core machine, at a load average of about 60.
 
 ## Method
