@@ -42,6 +42,9 @@ type directoryEntry struct {
 	damage     replicaDamage
 	// isGenerationUnknown reports that the descriptor under which the replica was created is lost.
 	isGenerationUnknown bool
+	// hasUnownedKeys reports store keys of the group although hasReplica is false. A node that starts with a
+	// damaged topology does not know the groups of added sites, and so does not load their replicas.
+	hasUnownedKeys bool
 	// ticket is the last batch that wrote the entry.
 	ticket storage.Ticket
 	// resetPosition is the log record that precedes a replica which is about to start, or 0.
@@ -89,10 +92,22 @@ func (h *Host) loadDirectory() error {
 		}
 		if e.hasReplica {
 			h.addGroup(e)
+		} else {
+			e.hasUnownedKeys = h.hasStoredKeys(e.id)
 		}
 		h.markUnsettled(e)
 	}
 	return nil
+}
+
+// hasStoredKeys returns false after a read error. checkDamage deletes a damaged range that no replica owns.
+func (h *Host) hasStoredKeys(id ident.GroupID) bool {
+	iterator, err := h.config.Store.NewIterator(GetKeyRange(id))
+	if err != nil {
+		return false
+	}
+	_, _, hasKey := iterator.Next()
+	return iterator.Close() == nil && hasKey
 }
 
 func (h *Host) readDirectoryEntry(e *directoryEntry) error {
@@ -143,6 +158,7 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 	switch {
 	case e == nil:
 		e = h.directory.addEntry(id, next)
+		e.hasUnownedKeys = h.hasStoredKeys(id)
 	case next.GetVersion() <= e.descriptor.GetVersion() || e.forced != nil:
 		return
 	case e.isGenerationUnknown && next.Generation > e.descriptor.Generation && next.HasVoter(h.config.Self):
@@ -183,7 +199,16 @@ func (h *Host) needsReplica(e *directoryEntry) bool {
 	return d.HasMember(h.config.Self) || e.hasReplica && len(d.Voters) < len(d.Placement)
 }
 
+// hasObsoleteKeys applies rule N4 to unowned keys. A descriptor of epoch 0 may precede the node's membership.
+func (h *Host) hasObsoleteKeys(e *directoryEntry) bool {
+	d := &e.descriptor
+	return e.hasUnownedKeys && d.Epoch > 0 && !d.HasMember(h.config.Self) && len(d.Voters) >= len(d.Placement)
+}
+
 func (h *Host) isEntrySettled(e *directoryEntry) bool {
+	if h.hasObsoleteKeys(e) {
+		return false
+	}
 	return h.needsReplica(e) == e.hasReplica && e.hasReplica == (h.groupsByID[e.id] != nil)
 }
 
@@ -242,6 +267,7 @@ func (h *Host) advanceReplicaStart(e *directoryEntry) {
 }
 
 func (h *Host) addGroup(e *directoryEntry) *group {
+	e.hasUnownedKeys = false
 	g := newGroup(h, e)
 	h.groups = append(h.groups, g)
 	h.groupsByID[g.id] = g
@@ -260,6 +286,7 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 		h.config.CloseMachine(e.id)
 		g.logger.Info("deleted the replica", "epoch", e.descriptor.Epoch)
 	}
+	e.hasUnownedKeys = false
 	e.hasReplica = false
 	e.damage, e.isGenerationUnknown = replicaDamage{}, false
 	h.saveEntry(e, GetKeyRange(e.id))

@@ -1,0 +1,44 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+)
+
+// Node 3 starts without the group, as after damage to its topology, and learns of its removal before a replica starts.
+func TestKeysOfAnUnloadedReplicaAreDeleted(t *testing.T) {
+	for _, crashesBeforeDeletion := range []bool{false, true} {
+		t.Run(fmt.Sprintf("crashesBeforeDeletion=%t", crashesBeforeDeletion), func(t *testing.T) {
+			c := newClusterWithSpare(t, smallLimits)
+			c.runLoad(2 * time.Second)
+			node := c.getNode(3)
+			config := node.host.config
+			c.changeMember(1, 4, learner, voter)
+			c.crashNode(3)
+			c.isolateNode(3)
+			c.changeMember(1, 3, learner, absent)
+
+			config.Groups, config.Log, config.Store = nil, node.disk.GetLog(), node.disk.GetStore()
+			var err error
+			node.host, err = NewHost(config)
+			requireEqual(t, "NewHost error", err, nil)
+			node.host.SetDescriptor(1, topology.NewDescriptor(1, 2, 4))
+			c.runFor(time.Second)
+			requireEqual(t, "node 3 has keys in epoch 0", node.host.hasStoredKeys(1), true)
+
+			node.host.SetDescriptor(1, *c.getDescriptor(1))
+			if crashesBeforeDeletion {
+				node.host.saveEntry(node.host.directory.findEntry(1))
+				node.host.directory.unsettled = nil
+				c.runFor(time.Second)
+				requireEqual(t, "node 3 has keys before the crash", node.host.hasStoredKeys(1), true)
+				c.restartNode(3, nil)
+			}
+			c.runFor(time.Second)
+			requireEqual(t, "node 3 has keys after its removal", node.host.hasStoredKeys(1), false)
+		})
+	}
+}
