@@ -11,9 +11,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// chunksPerBatch combines chunks, because each batch costs the store a table and several syncs. One
-// half of the window arrives while the other is written.
-const chunksPerBatch = snapshotWindow / 2
+// A batch combines chunks, because it costs the store a table and several syncs. One half of the window
+// arrives while the other is written.
+const (
+	minBatchChunks = snapshotWindow / 2
+	minBatchBytes  = minSnapshotWindowBytes / 2
+)
 
 // inboundSnapshot is a transfer into the generation after the current one.
 type inboundSnapshot struct {
@@ -129,7 +132,7 @@ func (g *group) writeChunk(chunk, firstKey, lastKey []byte, isFinal bool) {
 	if isFinal && s.isRepair {
 		batch.DeleteRanges = g.listOtherGenerations(generation)
 	}
-	if isFinal || s.receivedCount%chunksPerBatch == 0 {
+	if isFinal || len(s.chunks) >= minBatchChunks && countChunkBytes(s.chunks) >= minBatchBytes {
 		ticket := g.host.config.Store.Commit(batch)
 		s.batches, s.chunks = append(s.batches, chunkBatch{ticket: ticket, chunkCount: s.receivedCount}), nil
 	}

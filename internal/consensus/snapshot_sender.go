@@ -14,6 +14,9 @@ import (
 const (
 	// snapshotWindow bounds the chunks that are sent and not yet on the follower's disk.
 	snapshotWindow = 32
+	// minSnapshotWindowBytes extends the window for a small SnapshotChunkBytes, at which a transfer would be
+	// slower than the growth of the log.
+	minSnapshotWindowBytes = 16 << 10
 	// snapshotBytesPerTick bounds the rate of a transfer, because transactions share its link and the loops at both ends.
 	snapshotBytesPerTick = 256 << 10
 	// snapshotPairsPerTick bounds the reading in one Advance to about a millisecond.
@@ -56,6 +59,17 @@ type outboundSnapshot struct {
 }
 
 func (t *outboundSnapshot) getReadCount() uint64 { return t.durableCount + uint64(len(t.chunks)) }
+
+func (t *outboundSnapshot) isWindowFull() bool {
+	return len(t.chunks) >= snapshotWindow && countChunkBytes(t.chunks) >= minSnapshotWindowBytes
+}
+
+func countChunkBytes(chunks [][]byte) (byteCount int) {
+	for _, chunk := range chunks {
+		byteCount += len(chunk)
+	}
+	return byteCount
+}
 
 func (g *group) needsSnapshot(m *member) bool {
 	return (m.repairIndex != 0 || m.nextIndex <= g.log.base.index) && g.isReachable(m)
@@ -144,7 +158,7 @@ func (g *group) sendChunk(m *member) (isSent bool) {
 		t.nextNumber = max(t.durableCount, min(t.receivedCount, t.getReadCount()-1))
 	}
 	if t.nextNumber == t.getReadCount() {
-		if t.iterator == nil || len(t.chunks) == snapshotWindow || !g.readChunk(m) || t.hasFailed {
+		if t.iterator == nil || t.isWindowFull() || !g.readChunk(m) || t.hasFailed {
 			return false
 		}
 	}
