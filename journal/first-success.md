@@ -59,5 +59,5 @@ Two of about 75 fresh seeds then failed through a livelock of range locks. A com
 
 - **A loser could read the winner's write.** The selector answered a shard's question about the winner before the loser's cancellation had made its two hops. That view is
   serializable, with the loser after its sibling, but alternatives should be independent. Two of three fault runs reported it. The selector now drops those questions.
-- **The simulator's checker assumed that no activity outlives its commit.** Two of 15,039 seeds had a revoked call that read a later, independent commit. Such a call is
-  now checked like the orphan of an aborted transaction.
+- **The simulator's checker assumed that no activity outlives its commit.** Two of 15,039 seeds had a revoked call that read a later, independent commit. Our first correction
+  allowed it any prefix, and a model-labelled review showed that this accepts an inherited `Add` counted twice. Later commits must now commute with its transaction's own.

@@ -109,7 +109,7 @@ type Settings struct {
 	// StepBudget is the number of locks that a shard leader restores, commits or releases in one step of its executor.
 	// The steps of an extension round and of a coordinator's step-down are in proportion.
 	StepBudget int
-	// MaxRunningTransactions bounds the one-shot transactions that one node hosts.
+	// MaxRunningTransactions bounds the one-shot transactions that one executor hosts.
 	MaxRunningTransactions int
 	// MaxOpenTransactions bounds the interactive transactions of one coordinator.
 	MaxOpenTransactions int

@@ -132,6 +132,20 @@ func TestCheckVerifiesOrphanThatOutlivesCommit(t *testing.T) {
 	}
 }
 
+func TestCheckCountsInheritedAddOnceAfterCommit(t *testing.T) {
+	for observed, isValid := range map[int64]bool{1: false, 2: true, 3: false} {
+		b := &builder{}
+		initial, inherited := b.newCommit(1, b.newCounterPut(1)), b.newAdd(1, AddApplied)
+		orphan := &Step{Started: b.newSequence(), Received: b.newSequence(), Status: StatusFailed}
+		own := b.newCommit(2, inherited, orphan)
+		read := b.newOperation(Operation{Key: "c", Value: Value{ValueCounter, observed}})
+		orphan.Children, orphan.Finished = []*Step{read}, b.newSequence()
+		if _, err := Check(transactions{initial, own}); (err == nil) != isValid {
+			t.Errorf("Check returned %v for counter value %d, expected isValid=%t", err, observed, isValid)
+		}
+	}
+}
+
 func TestCheckReordersIndependentCommits(t *testing.T) {
 	b := &builder{}
 	early := b.newGet("x", 0)

@@ -25,10 +25,6 @@ func (c *checker) checkViews(transaction *Transaction, chain []*Step, maxPrefixL
 		return nil
 	}
 	c.report.ViewCount++
-	if len(chain) > 1 && horizon > transaction.Root.Finished {
-		// A revoked call may outlive its transaction's commit (rule N12). It is then checked like any other orphan.
-		maxPrefixLength = len(c.commits)
-	}
 	err := c.checkView(transaction, chain, horizon, maxPrefixLength)
 	if err == nil && len(chain) == 1 && transaction.FreshFrom != 0 {
 		err = c.checkFreshness(transaction, horizon)
@@ -43,9 +39,7 @@ func (c *checker) checkView(transaction *Transaction, chain []*Step, horizon Seq
 		longest = sort.Search(len(c.commits), func(index int) bool { return c.commits[index].timestamp > transaction.Timestamp })
 		shortest = longest
 	}
-	for longest > shortest && c.commits[longest-1].transaction.Root.Finished > horizon {
-		longest--
-	}
+	longest = max(shortest, c.trimPrefix(longest, horizon))
 	programs := enumeratePrograms(horizon, func(c *compiler) program { return c.compileView(chain) })
 	var fewest []mismatch
 	var bestPrefixLength int
@@ -65,8 +59,12 @@ func (c *checker) checkView(transaction *Transaction, chain []*Step, horizon Seq
 		return newViolation(ViolationView, transaction, "the activity that started at %d accepted a step that did not succeed", started)
 	}
 	if !transaction.IsSnapshot {
+		if len(chain) > 1 && horizon > transaction.Root.Finished {
+			// A revoked call may outlive its transaction's commit (rule N12), and read later commits that commute with it.
+			longest = c.trimPrefix(len(c.commits), horizon)
+		}
 		for candidate := range programs {
-			if c.findReordering(candidate, transaction.Root.Started, longest) {
+			if c.findReordering(candidate, transaction, longest) {
 				c.report.ReorderedViewCount++
 				return nil
 			}
@@ -76,14 +74,24 @@ func (c *checker) checkView(transaction *Transaction, chain []*Step, horizon Seq
 		started, c.describeMismatch(fewest[0], bestPrefixLength))
 }
 
+// trimPrefix returns prefixLength without the trailing commits whose roots returned after horizon.
+func (c *checker) trimPrefix(prefixLength int, horizon Sequence) int {
+	for prefixLength > 0 && c.commits[prefixLength-1].transaction.Root.Finished > horizon {
+		prefixLength--
+	}
+	return prefixLength
+}
+
 // findReordering reports whether view fits a prefix of a serial order that is equivalent to the order
 // of the timestamps. A revoked orphan can need this: it misses a commit that overwrote one of its
 // reads, and sees an independent commit with a later timestamp at a shard that the revocation has
 // not reached.
 //
 // The search is greedy. It defers each commit that invalidates an earlier observation of view, and
-// each commit that does not commute with the deferred ones.
-func (c *checker) findReordering(view program, started Sequence, prefixLength int) bool {
+// each commit that does not commute with the deferred ones. It always defers the commit of
+// transaction, whose inherited steps view executes itself.
+func (c *checker) findReordering(view program, transaction *Transaction, prefixLength int) bool {
+	started := transaction.Root.Started
 	first := slices.IndexFunc(c.commits[:prefixLength], func(next commit) bool { return next.transaction.Root.Finished > started })
 	if first < 0 {
 		return false
@@ -97,7 +105,7 @@ func (c *checker) findReordering(view program, started Sequence, prefixLength in
 	for _, next := range c.commits[first:prefixLength] {
 		candidate, isValid := current.applyCommits(next)
 		_, candidateMismatches := view.executeSteps(candidate.getValue)
-		isValid = isValid && !slices.ContainsFunc(candidateMismatches, func(added mismatch) bool {
+		isValid = isValid && next.transaction != transaction && !slices.ContainsFunc(candidateMismatches, func(added mismatch) bool {
 			return added.step.Finished < next.transaction.Root.Finished &&
 				!slices.ContainsFunc(mismatches, func(old mismatch) bool { return old.step == added.step })
 		})
