@@ -240,6 +240,13 @@ func TestCheckpointOmitsFeed(t *testing.T) {
 	s.restartNode(nodeA)
 	s.waitUntilSettled()
 	(&consumer{s: s}).requireKeys(append(keys, "open")...)
+	// A may have copied the log. Now every replica starts from its checkpoint.
+	s.runFor(time.Second)
+	for _, node := range []ident.NodeID{nodeA, nodeP, nodeQ} {
+		s.restartNode(node)
+		s.waitUntilSettled()
+	}
+	(&consumer{s: s}).requireKeys(append(keys, "open")...)
 }
 
 func TestExpiredCursorSkipsChanges(t *testing.T) {
