@@ -42,8 +42,29 @@ Each set was a new allocation of virtual machines (AMD EPYC), with three more fo
 - We expected direct calls and sequences to take a third off a booking's CPU. All changes together took 10 to 14%, across different sets, and the largest single step was using fewer threads.
 - We expected more processors to shorten the waits. They lengthened them.
 
+## The second design
+
+It has [lock slots](lock-slots.md), [no blocking system calls](monitor-thread.md), [credit windows](flow-control.md), [offloading](slow-machines.md) and
+[earlier closed timestamps](quote-latency.md). The [corrected emulation](emulated-delay.md) accounts for 9 to 14 ms of the medians. Sets 4 to 7 are new allocations.
+
+| set | code | duration, s | booking p50 / p99, ms | quote p99, ms | node CPU, ms |
+| --- | --- | --- | --- | --- | --- |
+| 4 | The first design (e42e9a9) | 15 | 174 / 293 | 335 | 0.668 |
+| 4 | With the corrected emulation, twice | 15 | 165 / 289, 165 / 258 | 312, 287 | 0.656, 0.665 |
+| 4 | The same with a `frame-interval` of 5 ms | 15 | 173 / 288 | 291 | 0.651 |
+| 5 | Slots, system calls and offloading (0e0eb68) | 15 | 159 / 226 | 255 | 0.622 |
+| 6 | All of it, with the feed and timers (fa1f04d) | 15 | 166 / 249 | 274 | 0.624 |
+| 6 | With indexes, diagnostics and more executors (837cb7d) | 120 | 163 / 273, 164 / 283, 165 / 286 | 312, 321, 312 | 0.655 to 0.659 |
+| 7 | Nearly the same, on 8 cores | 30 | 144 / 186 | 207 | 0.848 |
+
+- **Set 4 shows that most of the fall from set 3's p99 may be the machines.** We did not alternate the designs on one set.
+- **The tail is probably the wait for a processor.** On 3 cores a node's threads run 1.04 s a second and wait 0.61 s. On 8 cores they wait 0.05 s, and the service level
+  holds although single machines lose 1.1 to 2.0 cores to their hosts.
+- **Much of the CPU does not depend on the rate.** `plain` at 125,000 a second takes 44 cores, and `mix` at 61,000 takes 40. No part of the profile exceeds a fifth.
+- We expected the slots to take a tenth off a booking. They took 5 points off the shards' share, and the new features put as much back.
+
 ## Next
 
-1. Locks without an object for each transaction and holder, about 30% of a shard's work ([direct calls](direct-calls.md)).
-2. Fewer frames and syncs, which cost the node and the tunnel alike.
-3. Moving leaders and roots off a machine that loses over a core. No plausible gain in CPU covers that loss.
+1. Fewer and fuller frames, through gateways. The kernel and the tunnel take 0.9 cores of each machine.
+2. Quotes that do not wait for the slowest coordinator at the shard ([quote latency](quote-latency.md)).
+3. Shards that split by load, because `uneven`'s busiest shard is one thread.
