@@ -60,7 +60,7 @@ It has [lock slots](lock-slots.md), [no blocking system calls](monitor-thread.md
 - **Set 4 shows that most of the fall from set 3's p99 may be the machines.** We did not alternate the designs on one set.
 - **The tail is probably the wait for a processor.** On 3 cores a node's threads run 1.04 s a second and wait 0.61 s. On 8 cores they wait 0.05 s, and the service level
   holds although single machines lose 1.1 to 2.0 cores to their hosts.
-- **Much of the CPU does not depend on the rate.** `plain` at 125,000 a second takes 44 cores, and `mix` at 61,000 takes 40. No part of the profile exceeds a fifth.
+- **Much of the CPU does not depend on the rate.** `plain` at 125,000 a second takes 44 cores, and `mix` at 61,000 takes 40. The profile is flat.
 - We expected the slots to take a tenth off a booking. They took 5 points off the shards' share, and the new features put as much back.
 
 ## Next

@@ -145,7 +145,8 @@ func TestSamplingMeetsItsRatioWithoutAllocating(t *testing.T) {
 	const transactionCount = 100_000
 	for _, ratio := range []float64{0, 0.001, 0.5, 1} {
 		tracer, sampledCount := &Tracer{threshold: uint64(ratio * (1 << 32))}, 0
-		allocationCount := testing.AllocsPerRun(1, func() {
+		// The count includes other goroutines. Every run is the same, so the integer mean removes only theirs.
+		allocationCount := testing.AllocsPerRun(50, func() {
 			sampledCount = 0
 			for sequence := range uint64(transactionCount) {
 				if tracer.IsSampled(ident.TransactionID{Coordinator: 2, Term: 3, Sequence: sequence}) {
