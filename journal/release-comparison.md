@@ -117,3 +117,20 @@ at 4d63152 with the entry compression of 90ab7e8.
 | The same with clients and TCP headers, KB | | 6.8 | | 7.9 |
 | To disks, before compactions, KB | 1.5 | 5.5, 5.5, 5.6 | 3.7 | Not reported |
 | The same at the device, KB | | 6.3, 6.4, 6.3 | | 9.1, 9.2, 9.3 |
+
+## The first design on one machine
+
+`fencetx bench --scenario mix --rate RATE --warm-up 10s --duration DURATION`. Each commit ran on a fresh machine. CPU includes the generator.
+Steal is the time that the vCPUs waited for the host, divided by the command's wall time.
+
+| Rate | Duration, s | Commit | Goodput | Booking p50 / p99, ms | Quote p50 / p99, ms | CPU per booking, ms | Steal, cores | Service level |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 40,000 | 300 | 91d68da | 38,965 | 162 / 212 | 190 / 225 | 0.62 | 0.0 | Met |
+| 40,000 | 20 | c56acb6 | 38,697 | 165 / 217 | 195 / 234 | 0.63 | 0.1 | Met |
+| 40,000 | 20 | c56acb6 | 38,618 | 171 / 239 | 199 / **251** | 0.62 | 0.6 | Missed |
+| 40,000 | 20 | c56acb6 | 38,600 | 168 / 228 | 197 / 242 | 0.61 | 0.5 | Met |
+| 43,000 | 20 | 91d68da | 41,681 | 189 / **296** | 219 / **308** | 0.59 | 0.6 | Missed; the machine's first run |
+| 46,000 | 20 | 91d68da | 44,489 | 176 / 240 | 206 / **258** | 0.56 | 0.2 | Missed |
+| 51,500 | 20 | 91d68da | 49,855 | 179 / 245 | 209 / **260** | 0.52 | 0.0 | Missed |
+| 44,000 | 15 | 01f83a7 | 35,873 | 308 / **817** | 312 / **792** | 0.61 | 4.3 | Void; **15%** failed |
+| 51,500 | 15 | 01f83a7 | 39,356 | 319 / **680** | 316 / **670** | 0.58 | 4.0 | Void; **21%** failed |
