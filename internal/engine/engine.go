@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -61,6 +62,8 @@ type Config struct {
 	// exchanged a message. SaveInstance returns when the ID is durable.
 	Instance     instance.ID
 	SaveInstance func(instance.ID) error
+	// GetClusterVersion is Environment.GetClusterVersion.
+	GetClusterVersion func() version.Number
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
 	// an instance, or evidence of a loss.
 	KnowsAllPeers func() bool
@@ -159,7 +162,8 @@ func New(config Config) (*Engine, error) {
 	e.incarnation, e.clock = e.newIncarnation(), clock.New(config.Clock, settings.GetPolicy().UsesWallClock)
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
-		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure, Indexes: index.NewSet(config.Indexes, e.logger)}
+		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure, Indexes: index.NewSet(config.Indexes, e.logger),
+		GetClusterVersion: config.GetClusterVersion}
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})

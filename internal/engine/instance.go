@@ -52,7 +52,7 @@ func (e *Engine) resolveInstance() {
 	// A node that was added after the cluster file was written may have the data of an existing instance.
 	knowsAllPeers := e.knowsAllPeers == nil || e.knowsAllPeers()
 	if e.self == e.topology.ListMembers()[0].ID && e.instance.IsClusterNew(peers) && knowsAllPeers {
-		id = instance.ID{CreatedAt: e.clock.GetWall().Milliseconds(), Nonce: e.random.Uint64() | 1}
+		id = instance.NewID(e.clock.GetWall().Milliseconds(), e.random.Uint64())
 	}
 	if !id.IsValid() {
 		return

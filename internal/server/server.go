@@ -160,7 +160,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	}
 	s.closers = append(s.closers, s.directory.Close)
 	// This creates the version file of a new directory.
-	if err := s.raiseVersions(0, 0); err != nil {
+	if err := s.raiseVersions(s.directory.GetInstance().GetInitialVersion(), 0); err != nil {
 		return err
 	}
 	if err := s.openClientPort(); err != nil {
@@ -175,8 +175,8 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
-		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.directory.SaveInstance,
-		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
+		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.saveInstance,
+		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake, GetClusterVersion: s.GetClusterVersion,
 		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/builtin/upgrade"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -35,6 +36,17 @@ func (s *Server) raiseVersions(active, required version.Number) error {
 		s.logger.Info("cluster version rose", "cluster_version", active)
 	}
 	return nil
+}
+
+// GetClusterVersion returns the highest version whose formats the node may write.
+func (s *Server) GetClusterVersion() version.Number { return s.versions.GetActive() }
+
+// saveInstance is engine.Config.SaveInstance. A new cluster needs no finalize-upgrade.
+func (s *Server) saveInstance(id instance.ID) error {
+	if err := s.directory.SaveInstance(id); err != nil {
+		return err
+	}
+	return s.raiseVersions(id.GetInitialVersion(), 0)
 }
 
 // commitVersion raises the committed version to at least minVersion, and adopts the result.

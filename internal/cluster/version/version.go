@@ -9,12 +9,18 @@ import "fmt"
 // Number identifies one set of formats.
 type Number uint16
 
+// The versions that this binary can write. docs/formats.md lists what each adds.
+const (
+	V4 Number = 4
+	V5 Number = 5
+)
+
 // Range is the versions from Min to Max, inclusive.
 type Range struct{ Min, Max Number }
 
 // Supported is the range of this binary. A release that adds a format raises Max, and one that deletes the code of
 // an old format raises Min. Only tests assign it, before they start a node.
-var Supported = Range{Min: 4, Max: 4}
+var Supported = Range{Min: V4, Max: V5}
 
 // Intersect returns the versions that are in both r and other.
 func (r Range) Intersect(other Range) Range {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/index"
@@ -40,6 +41,8 @@ type Environment struct {
 	Random *rand.ChaCha8
 	// Instance distinguishes this life of the cluster from every other. It is 0 until the node has joined.
 	Instance uint64
+	// GetClusterVersion is called from any goroutine. If it is nil, every format may be written.
+	GetClusterVersion func() version.Number
 	// Propose appends data to the log of a group that this node leads.
 	Propose func(group ident.GroupID, data []byte)
 	// DrainDeadline is the Clock.GetElapsed at which a draining node stops waiting for interactive transactions, or 0.
@@ -68,4 +71,9 @@ func (e *Environment) HasRole(group ident.GroupID, role topology.Role) bool {
 // group and keep the entry.
 func (e *Environment) MayHaveRole(group ident.GroupID, role topology.Role) bool {
 	return e.HasRole(group, role) || int(group) > len(e.Topology.Groups) && group <= topology.MaxGroupCount
+}
+
+// HasVersion reports whether the node may send and log the formats of number.
+func (e *Environment) HasVersion(number version.Number) bool {
+	return e.GetClusterVersion == nil || e.GetClusterVersion() >= number
 }

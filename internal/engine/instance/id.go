@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 type ID struct {
 	// CreatedAt is the creator's wall clock, in Unix milliseconds.
 	CreatedAt int64 `json:"created_at_ms"`
-	// Nonce is random and not 0.
+	// Nonce is random and not 0. It is odd if a binary without cluster version 5 created the instance.
 	Nonce uint64 `json:"nonce,string"`
 }
 
@@ -25,6 +26,17 @@ var Legacy = ID{Nonce: 1}
 
 // joining is announced by a node that has no ID and has heard of one.
 var joining = ID{CreatedAt: 1}
+
+// NewID returns the ID of a cluster that starts with version 5.
+func NewID(createdAt int64, random uint64) ID { return ID{CreatedAt: createdAt, Nonce: random&^1 | 2} }
+
+// GetInitialVersion returns the cluster version with which the instance was created.
+func (id ID) GetInitialVersion() version.Number {
+	if id.IsValid() && id.Nonce%2 == 0 {
+		return version.V5
+	}
+	return version.V4
+}
 
 // IsValid reports whether id names an instance.
 func (id ID) IsValid() bool { return id.Nonce != 0 }

@@ -109,6 +109,7 @@ func (n *Node) Start() {
 		Instance: n.disk.GetInstance(), SaveInstance: n.disk.SaveInstance, GetQueuedBytes: p.getUnwrittenBytes,
 		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
 		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
+		GetClusterVersion: c.config.GetClusterVersion,
 	}
 	for index := range config.Seed {
 		config.Seed[index] = byte(c.random.Uint32())
