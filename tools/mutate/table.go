@@ -16,7 +16,7 @@ var (
 func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listRequiredMutants(), listFirstMutants(),
-		listInputMutants(),
+		listInputMutants(), listClientMutants(),
 		listTimerMutants(), listRetentionMutants(), listFlowMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listLargeTransactionMutants(), listDirectCallMutants(), listHandoverMutants(), listFreshnessMutants(), listFeedMutants(),

@@ -2,7 +2,7 @@ package main
 
 func listInputMutants() []mutant {
 	return []mutant{
-		newMutant("transport-retry-runs-twice", disableCondition("server/service/unary.go", "connecterror.IsTransportRetry(ctx)")).
+		newMutant("transport-retry-runs-twice", disableCondition("server/service/retry.go", "connecterror.IsTransportRetry(ctx)")).
 			withTestDirectory("internal/server/service"),
 		newMutant("incomplete-requests-are-unbounded",
 			replaceText("server/grpcport/request.go", "max(len(b.unread)-unchargedBytes, 0)", "0")).

@@ -110,7 +110,7 @@ func checkTransportRetries(t *testing.T, f *grpcFixture) {
 		return &rpc.RunRequest{Procedure: procedure, Arguments: fmt.Append(nil, input)}
 	}
 	handle := f.beginTransaction()
-	expectAfterLoss(codes.OK, "Put", &rpc.PutRequest{Handle: handle, Key: key, Value: &rpc.Value{Kind: &rpc.Value_Counter{}}})
+	f.expectCode(codes.OK, "Put", &rpc.PutRequest{Handle: handle, Key: key, Value: &rpc.Value{Kind: &rpc.Value_Counter{}}}, ignored)
 	expectAfterLoss(codes.OK, "Commit", &rpc.CommitRequest{Handle: handle})
 	expectAfterLoss(codes.Unknown, "Run", newRun("increment", 0))
 	expectAfterLoss(codes.OK, "Run", &rpc.RunRequest{Procedure: "increment", Arguments: []byte("0"), IdempotencyKey: "key"})

@@ -3,27 +3,31 @@ package service
 import (
 	"context"
 
-	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
-	"github.com/galloway-freight/fencetx/internal/builtin/query"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// isRepeatable reports whether running request twice has the effect of running it once.
-func isRepeatable(request *protocol.Request) bool {
-	switch request.Kind {
-	case protocol.RequestRun:
-		name := request.Procedure
-		return name == idempotency.RunProcedure || name == protocol.RaiseFloorProcedure || name == protocol.FreeFinishedProcedure
-	case protocol.RequestAccess:
-		return request.Operation.Kind != protocol.OperationAdd
-	case protocol.RequestCall:
-		return request.Procedure == query.ProcedureName
-	case protocol.RequestCallFirst, protocol.RequestBeginChild, protocol.RequestEmit:
-		return false
-	default:
-		return true
+// interceptRetry runs a transport's retry only if its earlier attempt is harmless at any time, also after the client's
+// later requests. It precedes every check of message, because the node of that attempt may have decided otherwise.
+func (s *Service) interceptRetry(ctx context.Context, message proto.Message, invoke func(context.Context) error) error {
+	if !connecterror.IsTransportRetry(ctx) {
+		return invoke(ctx)
 	}
+	switch message := message.(type) {
+	case *rpc.RunRequest:
+		if message.IdempotencyKey == "" && message.Snapshot == nil {
+			return connecterror.Encode(txerror.New(txerror.OutcomeUnknown,
+				"the transport repeated a Run without an idempotency_key; this attempt did not run, but an earlier one may commit"))
+		}
+	case *rpc.GetRequest, *rpc.ReadRangeRequest, *rpc.CommitRequest, *rpc.AbortRequest, *rpc.GetOutcomeRequest:
+	case interface{ GetHandle() string }:
+		return s.refuseRetry(ctx, message.GetHandle())
+	}
+	return invoke(ctx)
 }
 
 // isUndecided reports whether an earlier attempt may commit although a request of kind has failed with outcome.
@@ -32,18 +36,18 @@ func isUndecided(kind protocol.RequestKind, outcome protocol.Outcome) bool {
 		kind == protocol.RequestCommit && outcome != protocol.OutcomeAborted
 }
 
-// refuseRetry answers a transport's retry of a request that is not repeatable. The earlier attempt may have run at any
-// node, so the content of the handle's transaction or subtransaction is unknown, and refuseRetry aborts it.
-func (s *Service) refuseRetry(ctx context.Context, request *protocol.Request) protocol.Response {
-	if request.Kind == protocol.RequestRun {
-		return protocol.Response{Err: txerror.New(txerror.OutcomeUnknown,
-			"the transport repeated a Run without an idempotency_key; this attempt did not run, but an earlier one may commit")}
+// refuseRetry answers a transport's retry of an operation that writes. The earlier attempt may have run, or may yet
+// run, so the content of the handle's transaction or subtransaction is unknown, and refuseRetry aborts it.
+func (s *Service) refuseRetry(ctx context.Context, encodedHandle string) error {
+	handle, err := protocol.ParseHandle(encodedHandle)
+	if err != nil {
+		return connecterror.EncodeUndecided(ctx, err)
 	}
 	const problem = "the transport repeated an operation that may already have run"
-	response := s.dispatchRequest(ctx, protocol.Request{Kind: protocol.RequestAbort, Handle: request.Handle})
+	response := s.dispatchRequest(ctx, protocol.Request{Kind: protocol.RequestAbort, Handle: handle})
 	if response.Outcome != protocol.OutcomeAborted {
-		return protocol.Response{Err: txerror.New(txerror.OutcomeUnknown, "%s; abort its handle", problem)}
+		return connecterror.Encode(txerror.New(txerror.OutcomeUnknown, "%s; abort its handle", problem))
 	}
 	response.Err = txerror.New(txerror.Aborted, "%s, so its handle was aborted", problem)
-	return response
+	return encodeFailure(ctx, protocol.RequestAbort, response)
 }

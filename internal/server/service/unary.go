@@ -40,9 +40,6 @@ func (s *Service) dispatchRequest(ctx context.Context, request protocol.Request)
 	if err := s.admitRequest(auth.GetCaller(ctx), &request); err != nil {
 		return protocol.Response{Err: txerror.Convert(err)}
 	}
-	if !isRepeatable(&request) && connecterror.IsTransportRetry(ctx) {
-		return s.refuseRetry(ctx, &request)
-	}
 	request.TraceParent = protocol.GetTraceParent(ctx)
 	return dispatch.Local[engine.Ticket]{Submitter: s.submitter}.Dispatch(ctx, request)
 }
@@ -59,8 +56,13 @@ func executeRequest[Message any](ctx context.Context, s *Service, request protoc
 	if response.Err == nil || request.Kind == protocol.RequestGetOutcome && response.Err.Code == txerror.OutcomeUnknown {
 		return connect.NewResponse(convert(response)), nil
 	}
+	return nil, encodeFailure(ctx, request.Kind, response)
+}
+
+// encodeFailure returns the error of response, which answers a request of kind, with its headers.
+func encodeFailure(ctx context.Context, kind protocol.RequestKind, response protocol.Response) error {
 	err := connecterror.Encode(response.Err)
-	if isUndecided(request.Kind, response.Outcome) {
+	if isUndecided(kind, response.Outcome) {
 		err = connecterror.EncodeUndecided(ctx, response.Err)
 	}
 	if encoded, ok := errors.AsType[*connect.Error](err); ok {
@@ -74,7 +76,7 @@ func executeRequest[Message any](ctx context.Context, s *Service, request protoc
 			encoded.Meta().Set(headerOutcome, "recorded")
 		}
 	}
-	return nil, err
+	return err
 }
 
 // executeOnHandle is executeRequest for a request that names a handle.

@@ -1,0 +1,58 @@
+package service_test
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/internal/rpc"
+)
+
+func newAttempt[Message any](message *Message, isRetry bool) *connect.Request[Message] {
+	request := connect.NewRequest(message)
+	if isRetry {
+		request.Header().Set("Grpc-Previous-Rpc-Attempts", "1")
+	}
+	return request
+}
+
+// The retry overtakes its first attempt, which could then overwrite whatever the client has written since.
+func TestLateAttemptOverwritesLaterWrite(t *testing.T) {
+	client, ctx := rpc.NewTransactionServiceClient(http.DefaultClient, startCluster(t).GetURL(0)), t.Context()
+	key := &rpc.Key{Name: "balance"}
+	for name, send := range map[string]func(handle string, isRetry bool) error{
+		"Put": func(handle string, isRetry bool) error {
+			_, err := client.Put(ctx, newAttempt(&rpc.PutRequest{Handle: handle, Key: key, Value: &rpc.Value{Kind: &rpc.Value_Counter{}}}, isRetry))
+			return err
+		},
+		"Delete": func(handle string, isRetry bool) error {
+			_, err := client.Delete(ctx, newAttempt(&rpc.DeleteRequest{Handle: handle, Key: key}, isRetry))
+			return err
+		},
+		"Add at a site that only the first attempt's node knows": func(handle string, isRetry bool) error {
+			site := map[bool]string{false: "site-02", true: "site-99"}[isRetry]
+			_, err := client.Add(ctx, newAttempt(&rpc.AddRequest{Handle: handle, Key: &rpc.Key{Site: site, Name: "balance"}}, isRetry))
+			return err
+		},
+		"Call of a procedure that only the first attempt's node has": func(handle string, isRetry bool) error {
+			procedure := map[bool]string{false: "echo", true: "missing"}[isRetry]
+			_, err := client.Call(ctx, newAttempt(&rpc.CallRequest{Handle: handle, Procedure: procedure}, isRetry))
+			return err
+		},
+	} {
+		opened, err := client.Begin(ctx, connect.NewRequest(&rpc.BeginRequest{}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		handle := opened.Msg.Handle
+		retryErr, lateErr := send(handle, true), send(handle, false)
+		_, commitErr := client.Commit(ctx, connect.NewRequest(&rpc.CommitRequest{Handle: handle}))
+		if !errors.Is(connecterror.Decode(retryErr, true), fencetx.ErrAborted) || lateErr == nil || commitErr == nil {
+			t.Errorf("%s: the retry returned %v, the first attempt %v and Commit %v; expected an abort", name, retryErr, lateErr, commitErr)
+		}
+	}
+}
