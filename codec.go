@@ -62,7 +62,23 @@ func newCodec[T any]() codec[T] {
 		return result.addEmbeddingCheck()
 	}
 	compiled := lossless.NewJSONCodec[T]()
-	return codec[T]{encode: compiled.AppendValue, decode: compiled.UnmarshalValue, canonicalize: lossless.CanonicalizeJSON[T]}
+	return codec[T]{encode: compiled.AppendValue, decode: compiled.UnmarshalValue, canonicalize: lossless.CanonicalizeJSON[T]}.addJSONCheck()
+}
+
+// addJSONCheck returns c with a decode that also calls the method CheckJSON of *T, if that exists.
+func (c codec[T]) addJSONCheck() codec[T] {
+	type checker interface{ CheckJSON(data []byte) error }
+	if _, hasCheck := any((*T)(nil)).(checker); !hasCheck {
+		return c
+	}
+	decode := c.decode
+	c.decode = func(data []byte, value *T) error {
+		if err := decode(data, value); err != nil {
+			return err
+		}
+		return any(value).(checker).CheckJSON(data)
+	}
+	return c
 }
 
 // emptyObject is shared, because nothing modifies an encoded value.

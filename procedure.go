@@ -35,7 +35,8 @@ type Procedure[In, Out any] struct {
 //   - encoding.BinaryAppender with encoding.BinaryUnmarshaler, which is the fastest. UnmarshalBinary
 //     must neither modify nor retain its argument;
 //   - protobuf, for a proto.Message;
-//   - encoding/json.
+//   - encoding/json. A method CheckJSON(data []byte) error of the type's pointer may refuse the text, in
+//     which an omitted member differs from a zero.
 //
 // A value arrives unchanged, or the call fails and names the field. The receiver ignores a field that it lacks
 // only if that field is zero.

@@ -16,6 +16,7 @@ func TestComposition(t *testing.T) {
 		"atomic":   checkChildrenCommitWithTheirParent,
 		"fallback": checkParentContinuesAfterRejection,
 		"root":     checkRootRecordsRejection,
+		"numbers":  checkMissingNumberIsRefused,
 	})
 }
 
@@ -91,6 +92,41 @@ func checkRootRecordsRejection(f *fixture) {
 		output, err := runJSON(step[0], step[1])
 		if string(output) != step[2] || errors.Is(err, freight.ErrRejected) != (step[2] == "") {
 			f.Errorf("step %q has the output %s and the error %v", step, output, err)
+		}
+	}
+}
+
+func checkMissingNumberIsRefused(f *fixture) {
+	account, window := f.createAccount(siteA, "C", 10), f.createWindows(siteA)[0]
+	runJSON := func(name, input string) ([]byte, error) {
+		return fencetx.NewProcedure[[]byte, []byte]("freight.v1."+name).Run(f.ctx, f.cluster.GetClient(0), []byte(input))
+	}
+	paid := f.newBooking("paid", withPayment(account, 6))
+	f.commitBooking(paid)
+	payment := fmt.Sprintf(`"payment":{"site":%q,"account":%q`, siteA, account.ID)
+	berths := fmt.Sprintf(`"berths":[{"choices":[{"site":%q,"berth":%q`, siteA, window.Berth)
+	for members, expected := range map[string]string{
+		payment + `}`:                                     "payment.amount is missing",
+		payment + `,"amount":null}`:                       "payment.amount is missing",
+		berths + `}]}]`:                                   "berths[0].choices[0].window is missing",
+		berths + `,"window":1}]}],"payment":{}`:           "payment.amount is missing",
+		berths + `,"window":1}]}],"payment":{"amount":0}`: "payment.site is empty",
+	} {
+		booking := fmt.Sprintf(`{"id":%q,%s}`, f.qualifyName("new"), members)
+		expectRefusal := f.expectError(fencetx.ErrInvalidArgument, expected)
+		expectRefusal(runJSON("book", booking))
+		expectRefusal(runJSON("reserve", `{"timeoutMs":60000,"booking":`+booking+`}`))
+		expectRefusal(runJSON("amend", fmt.Sprintf(`{"amendmentId":%q,"booking":{"id":%[1]q,%s}}`, paid.ID, members)))
+	}
+	const adjustment = `{"id":%q,"changes":[{"kind":%q,"site":"site-01","id":%[1]q}]}`
+	f.expectError(fencetx.ErrInvalidArgument, "changes[0].quantity is missing")(runJSON("adjust", fmt.Sprintf(adjustment, paid.ID, "voyage")))
+	f.expectBalance(account, 4)
+	for name, input := range map[string]string{
+		"adjust": fmt.Sprintf(adjustment, paid.ID, "berth"),
+		"book":   fmt.Sprintf(`{"id":%q,%s,"amount":0},%s,"window":0}]}]}`, f.qualifyName("new"), payment, berths),
+	} {
+		if _, err := runJSON(name, input); err != nil {
+			f.Errorf("%s of %s failed with %v, expected a commit", name, input, err)
 		}
 	}
 }

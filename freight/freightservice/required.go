@@ -12,44 +12,33 @@ import (
 	"github.com/galloway-freight/fencetx/freight/freightv1"
 )
 
-// presentNumbers has the numbers of a JSON request for which 0 is valid. One that is omitted or null stays nil.
-type presentNumbers struct {
-	Booking struct {
-		Berths  []struct{ Choices []struct{ Window any } }
-		Payment *struct{ Amount any }
-	}
-	Berths  []struct{ Window any }
-	Changes []struct {
-		Kind     string
-		Quantity any
-	}
-}
-
 // CheckRequiredFields is a strictjson.Check that refuses a request without a window, an amount or a quantity, which
 // protobuf would read as 0.
 func CheckRequiredFields(data []byte, request proto.Message) error {
 	if !hasZeroNumber(request) {
 		return nil
 	}
-	var present presentNumbers
+	switch request.(type) {
+	case *freightv1.QuoteRequest:
+		return checkQuotedWindows(data)
+	case *freightv1.AdjustInventoryRequest:
+		return new(freight.Adjustment).CheckJSON(data)
+	default:
+		// Every bookingRequest has its booking in the same member. checkPayment reports an ErrInvalidField with its reason.
+		if err := new(freight.Reservation).CheckJSON(data); !errors.Is(err, freight.ErrInvalidField) {
+			return err
+		}
+		return nil
+	}
+}
+
+func checkQuotedWindows(data []byte) error {
+	var present struct{ Berths []struct{ Window any } }
 	if err := json.Unmarshal(data, &present); err != nil {
 		return err
 	}
-	if payment := present.Booking.Payment; payment != nil && payment.Amount == nil {
-		return errors.New("payment.amount is missing")
-	}
-	for requestIndex, berth := range present.Booking.Berths {
-		if index := slices.Index(berth.Choices, struct{ Window any }{}); index >= 0 {
-			return fmt.Errorf("berths[%d].choices[%d].window is missing", requestIndex, index)
-		}
-	}
 	if index := slices.Index(present.Berths, struct{ Window any }{}); index >= 0 {
 		return fmt.Errorf("berths[%d].window is missing", index)
-	}
-	for index, change := range present.Changes {
-		if change.Quantity == nil && change.Kind != freight.KindBerth.String() {
-			return fmt.Errorf("changes[%d].quantity is missing", index)
-		}
 	}
 	return nil
 }
