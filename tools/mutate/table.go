@@ -47,7 +47,8 @@ func listDeadlineMutants() []mutant {
 func listLeaseMutants() []mutant {
 	return []mutant{
 		newMutant("no-lease", replaceText("engine/shard/leader.go", "now < l.replica.lease", "true")),
-		newMutant("successor-skips-lease-wait", replaceText("engine/shard/leader.go", "now > l.inheritedLease", "true")),
+		newMutant("successor-skips-lease-wait", replaceText("engine/shard/leader.go", "!l.mayPredecessorServe() && now", "now")),
+		newMutant("successor-extends-within-inherited-lease", replaceText("engine/shard/leader.go", "(batch) && !l.mayPredecessorServe()", "(batch)")),
 		newMutant("uncommitted-lease", replaceText("engine/shard/leader.go", "now < l.replica.lease", "now < l.proposedLease")),
 		newMutant("activity-survives-reelection", replaceText("engine/shard/leader.go", "l.batcher.Close()\n\tl.evictAll()", "l.batcher.Close()")),
 		newMutant("same-node-reply-before-replication",
@@ -156,6 +157,9 @@ func listNestingMutants() []mutant {
 		// A call carries the activities that have ended, and not which of them failed.
 		newMutant("finished-taken-as-accepted",
 			replaceText("engine/activity/tree.go", "SelectFacts(path)", "SelectFacts(path)[len(t.knowledge.GetFailures()):]")),
+		newMutant("undone-insert-drops-absence",
+			replaceText("engine/lock/holder.go", "if access.Operation.Kind == protocol.OperationPut {", "if access.Operation.Kind == protocol.OperationPut || access.Operation.Kind == protocol.OperationInsert {"),
+			replaceText("engine/lock/holder.go", "Check(e.mode == 0 ||", "Check(true ||")),
 		newMutant("parent-skips-lock-check",
 			replaceText("engine/lock/holder.go", "FindInheritingAncestor(e.owner, requester)\n\treturn !hasInherited", "FindInheritingAncestor(e.owner, requester)\n\treturn !hasInherited && !requester.Contains(e.owner)")),
 	}

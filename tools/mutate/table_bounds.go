@@ -12,6 +12,8 @@ func listLargeTransactionMutants() []mutant {
 			replaceText("engine/shard/transaction.go", "invariant.Check(!t.isCommitting,", "invariant.Check(true,")).withTestDirectory(directory),
 		newMutant("vote-precedes-sweep", disableCondition("engine/shard/residency.go", "t.IsPrepared() && t.IsSweeping()")).withTestDirectory(directory),
 		newMutant("parent-reads-unswept-write", replaceText("engine/lock/sweep.go", "table.Reconcile(t, record)", "")).withTestDirectory(directory),
+		newMutant("parent-inherits-unswept-write", replaceText("engine/lock/holder.go", "h.applyKnownFailures()", ""),
+			replaceText("engine/lock/holder.go", "Check(!hasFailure,", "Check(!hasFailure || true,")).withTestDirectory("internal/engine/lock"),
 		newMutant("join-precedes-its-leave",
 			replaceText("engine/coordinator/cohort.go", " && c.joining.GetFront().enrolRound < c.round", "")).withTestDirectory("internal/engine/coordinator"),
 		newMutant("callee-keeps-unnamed-member", replaceText("engine/shard/cohort.go", "case long.isUnnamed:", "")).withTestDirectory(directory),

@@ -103,6 +103,7 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	}
 	var granted entry
 	if e.others.writers == 0 && e.decideGrant(&granted) {
+		granted.checkObservation(access)
 		table.grantLock(t, e.holder, record, &granted)
 		access.HasWritten = granted.mode&modeValue != 0 || granted.delta != 0
 		if record.isClaimed {
@@ -179,7 +180,7 @@ func (e *evaluation) decideGrant(granted *entry) (isGranted bool) {
 		if e.others.holders > 0 || e.older.classes != 0 {
 			return false
 		}
-		*granted = newEntry(access.Path, modeExclusive)
+		*granted = newExclusiveEntry(access)
 	}
 	switch {
 	case operation.Kind == protocol.OperationPut, operation.Kind == protocol.OperationInsert && e.value.Kind == protocol.ValueAbsent:

@@ -116,6 +116,10 @@ func readChange(r *wire.Reader) (c change) {
 	if c.granted.mode&modeValue != 0 {
 		c.granted.value = new(protocol.GetValue(r))
 	}
+	if c.granted.mode == modeExclusive {
+		// Only a read takes an exclusive lock without a value, which release 0.1.0 logs without modeShared.
+		c.granted.mode |= modeShared
+	}
 	if c.header&changeHasLow != 0 {
 		c.granted.low = r.GetInt()
 	}

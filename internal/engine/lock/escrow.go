@@ -11,7 +11,7 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	operation := &access.Operation
 	delta, floor, ceiling := newWide(operation.Delta), newWide(operation.Floor), newWide(operation.Ceiling)
 	if e.own.writers > 0 {
-		*granted = newEntry(access.Path, modeExclusive|modeShared)
+		*granted = newExclusiveEntry(access)
 		if result := newWide(e.value.Counter).addWide(delta); result.isBelow(floor) || ceiling.isBelow(result) {
 			access.Err = newOutOfBounds(operation, result.isBelow(floor))
 		} else {

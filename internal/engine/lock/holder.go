@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -36,6 +37,21 @@ func newEntry(owner ident.Path, lockMode mode) entry {
 	return entry{owner: owner, mode: lockMode, low: math.MinInt64, high: math.MaxInt64}
 }
 
+// newExclusiveEntry returns the exclusive lock of access, without a value. Every operation but a Put
+// has a result that depends on the record, which its lock must protect after an undo.
+func newExclusiveEntry(access *Access) entry {
+	if access.Operation.Kind == protocol.OperationPut {
+		return newEntry(access.Path, modeExclusive)
+	}
+	return newEntry(access.Path, modeExclusive|modeShared)
+}
+
+// checkObservation precedes the grant of the entry to access.
+func (e *entry) checkObservation(access *Access) {
+	invariant.Check(e.mode == 0 || e.mode&modeShared != 0 || access.Operation.Kind == protocol.OperationPut,
+		"a result that depends on a record has a lock that survives an undo")
+}
+
 func (e *entry) isMutation() bool { return e.mode&modeExclusive != 0 || e.delta != 0 }
 
 // mergeEntry merges a later entry of the same owner into e.
@@ -59,6 +75,19 @@ func (e *entry) isBlindWrite() bool { return e.mode == modeExclusive|modeValue }
 func (e *entry) undoWrites() {
 	e.mode &= modeShared
 	e.value, e.delta = nil, 0
+}
+
+// findPendingFailure returns a known failure that covers the entry and has yet to be applied to it.
+func (e *entry) findPendingFailure(knowledge nesting.Knowledge) (failure nesting.Fact, exists bool) {
+	failure, exists = knowledge.FindFailure(e.owner)
+	return failure, exists && (failure.Status == nesting.Aborted || e.isMutation())
+}
+
+// passToAncestor is the only change of an entry's owner. The failures below ancestor do not cover the entry afterwards.
+func (e *entry) passToAncestor(ancestor ident.Path, knowledge nesting.Knowledge) {
+	_, hasFailure := e.findPendingFailure(knowledge)
+	invariant.Check(!hasFailure, "a known failure is applied to an entry before an ancestor inherits it")
+	e.owner = ancestor
 }
 
 // holder is what one transaction has on one record. Its entries are in the order of their operations.
@@ -112,11 +141,13 @@ func (h *holder) isSiblingConflict(e *entry, requester ident.Path, isRead bool) 
 // appendEntry adds granted. It first passes inherited entries to their new owners and merges neighbours with
 // one owner, so that sequential operations on a record keep a bounded number of entries.
 func (h *holder) appendEntry(granted *entry) {
+	// A sweep may not have reached h.
+	h.applyKnownFailures()
 	length := 0
 	for index := range h.entries {
 		e := &h.entries[index]
 		if ancestor, hasInherited := h.transaction.knowledge.FindInheritingAncestor(e.owner, granted.owner); hasInherited {
-			e.owner = ancestor
+			e.passToAncestor(ancestor, h.transaction.knowledge)
 		}
 		if length > 0 && h.entries[length-1].owner == e.owner {
 			h.entries[length-1].mergeEntry(e)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 )
 
 func (f *fixture) lockRange(t *Transaction, record *Record) {
@@ -80,4 +81,23 @@ func TestCommitInStepsEndsBesideWaiterInItsRange(t *testing.T) {
 		t.Errorf("the transaction has %d locks after a step for each", reader.GetRecordCount())
 	}
 	f.requireResult(writer, succeeded)
+}
+
+func TestParentInheritsUnsweptWrite(t *testing.T) {
+	for _, status := range []nesting.Status{nesting.Undone, nesting.Aborted} {
+		for _, write := range []protocol.Operation{newPut(1), newWithdrawal(1)} {
+			f, parent := newFixture(t, 10), newTransaction(1)
+			f.lockRange(parent, newRangeRecord("c", "d"))
+			f.requireResult(f.submitOperation(parent, newPath(0), write), succeeded)
+			f.table.Budget.Limit = 1
+			f.endChild(parent, newPath(0), status)
+			if !parent.IsSweeping() {
+				t.Fatal("setup: the failure has started no sweep")
+			}
+			f.requireWaiting(f.submitOperation(newTransaction(2), "", newPut(2)))
+			decision := NewDecision(&protocol.Commit{Failures: []nesting.Fact{nesting.NewFact(status, newPath(0))}})
+			f.table.Commit(parent, decision, func(*Record, protocol.Value, bool) {})
+			f.requireCounter(10)
+		}
+	}
 }

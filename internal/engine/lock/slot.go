@@ -112,7 +112,8 @@ func GrantSlot(w *wire.Writer, access *Access, kind SlotKind) {
 		granted.mode, access.Value = modeShared, record.Value
 		record.slots.readers++
 	case SlotWrite:
-		granted.mode, granted.value = modeExclusive|modeValue, &operation.Value
+		granted = newExclusiveEntry(access)
+		granted.mode, granted.value = granted.mode|modeValue, &operation.Value
 		record.hasWriteSlot = true
 	default:
 		granted.delta = operation.Delta
@@ -120,6 +121,7 @@ func GrantSlot(w *wire.Writer, access *Access, kind SlotKind) {
 		granted.high = newWide(operation.Ceiling).subtractWide(newWide(operation.Delta)).clampToInt64()
 		record.slots.addDelta(granted.delta, min(operation.Floor, granted.low), max(operation.Ceiling, granted.high))
 	}
+	granted.checkObservation(access)
 	putGrant(w, operation.Key, &granted)
 }
 

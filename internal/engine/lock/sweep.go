@@ -5,7 +5,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/invariant"
-	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 )
 
 // maxExaminedHolders bounds the holders of other transactions that one access reconciles.
@@ -69,8 +68,7 @@ func (table *Table) reconcileHolder(h *holder) (hasFailure bool) {
 // applyKnownFailures undoes or removes the entries that a failure covers, and reports whether that changed any.
 func (h *holder) applyKnownFailures() (isChanged bool) {
 	for index := len(h.entries) - 1; index >= 0; index = min(index, len(h.entries)) - 1 {
-		e := &h.entries[index]
-		if failure, exists := h.transaction.knowledge.FindFailure(e.owner); exists && (failure.Status == nesting.Aborted || e.isMutation()) {
+		if failure, exists := h.entries[index].findPendingFailure(h.transaction.knowledge); exists {
 			h.applyFailure(failure)
 			isChanged = true
 		}

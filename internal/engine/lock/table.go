@@ -58,10 +58,6 @@ func (table *Table) grantLock(t *Transaction, h *holder, record *Record, granted
 	if h == nil {
 		h = table.createHolder(t, record)
 	}
-	if granted.mode == modeExclusive {
-		// Only a read takes an exclusive lock without a value.
-		granted.mode |= modeShared
-	}
 	h.isImplied = false
 	table.addEntry(h, granted)
 	table.logGrant(t, record.Key, granted)

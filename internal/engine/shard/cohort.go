@@ -60,7 +60,8 @@ func (r *extensionRound) getID(sequence uint64) ident.TransactionID {
 	return ident.TransactionID{Coordinator: r.origin.coordinator, Term: r.message.Term, Sequence: sequence}
 }
 
-// HandleExtend applies an extension round, and keeps the lists of message. It needs no lease, so that holds survive a failover.
+// HandleExtend applies an extension round, and keeps the lists of message. Only its acknowledgement waits for the end
+// of the inherited lease, within which an earlier leader expires locks at the release times that it has.
 func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
 	l.rounds.Push(&extensionRound{origin: l.getOrigin(message.Coordinator), from: from, message: *message,
 		ack: protocol.ExtendAck{Pair: message.Pair, Term: message.Term, Round: message.Round, Release: message.Release}})

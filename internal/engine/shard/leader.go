@@ -153,10 +153,19 @@ func (l *Leader) GetShard() ident.GroupID { return l.replica.group }
 // IsAccepting reports whether the leader takes new calls.
 func (l *Leader) IsAccepting() bool { return l.handover.batch == 0 }
 
+// mayPredecessorServe reports whether the lease of an earlier leader still holds. That leader lacks this one's entries.
+func (l *Leader) mayPredecessorServe() bool { return l.env.Clock.GetNow() <= l.inheritedLease }
+
+// canAcknowledge reports whether every leader that serves from now on has the entry batch. Only then may a message
+// tell another group of that entry's content (rule F4).
+func (l *Leader) canAcknowledge(batch uint64) bool {
+	return l.batcher.IsApplied(batch) && !l.mayPredecessorServe()
+}
+
 // IsServing reports whether the lease lets the leader hand data to an activity (rule F4).
 func (l *Leader) IsServing() bool {
 	now := l.env.Clock.GetNow()
-	return now > l.inheritedLease && now < l.replica.lease && l.IsAccepting() && l.batcher.IsApplied(l.cancellationBatch) && !l.isFailed
+	return !l.mayPredecessorServe() && now < l.replica.lease && l.IsAccepting() && l.batcher.IsApplied(l.cancellationBatch) && !l.isFailed
 }
 
 // canStartCalls is false while the writes that wait for the end of a checkpoint would fill two more.
@@ -218,9 +227,9 @@ func (l *Leader) endTerm() {
 	}
 }
 
-// waitDurable calls wait.waiter once wait.batch is applied, and after every earlier waiter.
+// waitDurable calls wait.waiter once canAcknowledge is true for wait.batch.
 func (l *Leader) waitDurable(wait durableWait) {
-	if l.batcher.IsApplied(wait.batch) {
+	if l.canAcknowledge(wait.batch) {
 		wait.waiter.HandleDurable()
 		return
 	}
@@ -241,7 +250,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.table.Budget.Renew()
 	l.advanceLoads()
 	l.table.Budget.Renew()
-	for l.durableWaits.GetLength() > 0 && l.batcher.IsApplied(l.durableWaits.Get(0).batch) {
+	for l.durableWaits.GetLength() > 0 && l.canAcknowledge(l.durableWaits.Get(0).batch) {
 		l.prefetchDurableWaiters()
 		l.durableWaits.Pop().waiter.HandleDurable()
 	}

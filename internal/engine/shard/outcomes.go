@@ -265,7 +265,7 @@ func (o *origin) sendDueMessages() {
 	l := o.leader
 	env, elapsed := l.env, l.env.Clock.GetElapsed()
 	// The stream omits acknowledged commits. An earlier leader lacks them, so its lease must have ended.
-	if o.ackTarget != 0 && env.Clock.GetNow() > l.inheritedLease && o.hasAckProgress() && o.ackTicker.Fire(elapsed, ackInterval) {
+	if o.ackTarget != 0 && !l.mayPredecessorServe() && o.hasAckProgress() && o.ackTicker.Fire(elapsed, ackInterval) {
 		o.acked = l.replica.closed[o.coordinator]
 		env.Links.Send(o.ackTarget, &protocol.OutcomeAck{Pair: o.getPair(), Closed: l.replica.closed[o.coordinator]})
 		if l.batcher.IsApplied(o.ackBatch) && o.commits.GetLength() == 0 {
