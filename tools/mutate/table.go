@@ -112,6 +112,9 @@ func listRevokeMutants() []mutant {
 
 func listRevocationMutants() []mutant {
 	return []mutant{
+		newMutant("full-entry-omits-expired-revocation",
+			replaceText("engine/replication/batch.go", "max(b.recordedAt, b.env.Clock.GetFloor())", "b.recordedAt"),
+			replaceText("engine/replication/batch.go", "reading >= b.env.Clock.GetFloor()", "true")).withTestDirectory("internal/engine/replication"),
 		newMutant("revocation-not-carried", replaceText("engine/link/frame.go", "Revocations.Encode(&w, metadata.baseVersion)", "Revocations.Encode(&w, metadata.version)")),
 		// A revocation counts as received once it is sent.
 		newMutant("revocation-delta-lost",

@@ -19,6 +19,8 @@ func listSlotMutants() []mutant {
 		newMutant("follower-keeps-slot-of-earlier-leader",
 			replaceText("engine/shard/restore.go", "l.batcher.BeginRecord(recordSlotConversion)", "")),
 		newMutant("entry-separates-write-from-end-of-slot", replaceText(logFile, "ContinueRecords()", "BeginRecords()")),
+		newMutant("slot-commits-overflow-entry", disableCondition("engine/shard/slot.go", "l.batcher.IsFull()"),
+			replaceText("engine/replication/batch.go", "len(b.records.Data) <= MaxRecordBytes", "true")),
 		newMutant("slot-commit-ignores-failure", replaceText("engine/shard/outcomes.go", "len(commit.Failures) == 0", "true")),
 		newMutant("slot-reply-outlives-locks", replaceText("engine/shard/slot.go", "last.reply, txerror.Aborted", "0, txerror.Aborted")),
 		newMutant("slot-outlives-release-time", replaceText("engine/shard/leader.go", "l.hasOldSlots = true", "")),

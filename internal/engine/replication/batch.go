@@ -106,15 +106,20 @@ func (b *Batcher) BeginRecord(kind byte) *wire.Writer {
 
 // BeginRecords returns the writer for a sequence of whole records, which share one entry.
 func (b *Batcher) BeginRecords() *wire.Writer {
-	if len(b.records.Data) > maxBatchBytes {
+	if b.IsFull() {
 		// The current reading may be the new record's commit timestamp, which the full entry must not close.
-		b.sealBatch(b.recordedAt)
+		// The floor is from before that timestamp, and stands in for the revocations that have expired since recordedAt.
+		b.sealBatch(max(b.recordedAt, b.env.Clock.GetFloor()))
 	}
 	b.recordedAt = b.env.Clock.GetNow()
 	return &b.records
 }
 
-// ContinueRecords returns the writer for further records in the entry of the last BeginRecords.
+// IsFull reports whether the next BeginRecords starts a new entry.
+func (b *Batcher) IsFull() bool { return len(b.records.Data) > maxBatchBytes }
+
+// ContinueRecords returns the writer for further records in the entry of the last BeginRecords. A loop that calls it
+// must return to BeginRecords once IsFull is true.
 func (b *Batcher) ContinueRecords() *wire.Writer { return &b.records }
 
 // PrefetchSpace prefetches the memory of the next byteCount bytes of records.
@@ -151,6 +156,7 @@ func (b *Batcher) IsCongested() bool { return b.unappliedBytes+len(b.records.Dat
 func (b *Batcher) sealBatch(reading clock.Timestamp) {
 	invariant.Check(len(b.records.Data) <= MaxRecordBytes, "an entry has at most MaxRecordBytes of records")
 	invariant.Check(reading >= b.recordedAt, "an entry's clock reading is at least that of its last record")
+	invariant.Check(reading >= b.env.Clock.GetFloor(), "an entry has each revocation or a clock reading past its expiry")
 	w := wire.Writer{Data: slices.Grow(getBuffer(), headerBytes+len(b.records.Data))}
 	b.env.Clock.MergeDurable(reading)
 	putHeader(&w, b.env, reading, b.revocationVersion)

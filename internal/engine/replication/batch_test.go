@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
+	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -73,6 +75,27 @@ func TestRevocationsPrecedeRecords(t *testing.T) {
 		if err != nil || !isFenced {
 			t.Errorf("the %s has error %v, or its record precedes the revocation or the clock", name, err)
 		}
+	}
+}
+
+// The first record is a release under the revocation, which expires before the next record ends the entry.
+func TestFullEntryOmitsExpiredRevocation(t *testing.T) {
+	leader, follower := environmenttest.NewNode(t, 1, 1), environmenttest.NewNode(t, 2, 2)
+	batcher := NewBatcher(&leader.Environment, environmenttest.Shard)
+	revoked := revocation.Revocation{Transaction: ident.TransactionID{Coordinator: environmenttest.Coordinator, Term: 1, Sequence: 1},
+		Expiry: leader.Clock.GetNow().Add(time.Millisecond)}
+	leader.Revocations.Add(revoked)
+	putRecord(leader, batcher, maxBatchBytes)
+	leader.AdvanceClock(time.Millisecond)
+	leader.Revocations.RemoveExpired()
+	next := putRecord(leader, batcher, 0)
+	batcher.Flush()
+	reading, err := Read(&follower.Environment, leader.Proposals[0], skipRecord)
+	if err != nil || reading >= next {
+		t.Fatalf("the entry has error %v and the reading %d, expected one below %d", err, reading, next)
+	}
+	if reading < revoked.Expiry && !follower.Revocations.Covers(revoked.Transaction) {
+		t.Errorf("the entry lacks the revocation, and its reading %d is below the expiry %d", reading, revoked.Expiry)
 	}
 }
 

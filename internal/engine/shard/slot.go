@@ -176,7 +176,7 @@ func (o *origin) releaseSlot(index uint16) (*slot, *lock.Record) {
 // logSlotEnds before it logs anything else, so that a write and the end of its slot share an entry.
 func (o *origin) endSlots(indexes []uint16, commit *protocol.Commit) {
 	l, last := o.leader, &o.slots.slots.GetElements()[indexes[0]]
-	if len(l.slotWriter.ended) == maxUnloggedEnds {
+	if len(l.slotWriter.ended) == maxUnloggedEnds || l.batcher.IsFull() {
 		o.logSlotEnds()
 	}
 	if len(l.slotWriter.ended) == 0 {

@@ -3,10 +3,12 @@ package shard
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -234,6 +236,40 @@ func TestEntrySeparatesWriteFromEndOfSlot(t *testing.T) {
 		r.StepDown()
 		r.BecomeLeader(2)
 		r.commitAfterFailover()
+	}
+}
+
+// The commits alone have more than 3 MiB of writes, and the open entry is nearly full.
+func TestSlotCommitsOverflowEntry(t *testing.T) {
+	const transactionCount, addCount = 900, 4
+	r := newServingReplica(t)
+	newAdd := func(index int) protocol.Operation {
+		operation := newIncrement(index, 1)
+		operation.Key.Name += strings.Repeat("-", 1000)
+		return operation
+	}
+	var outcomes protocol.Outcomes
+	for index := range transactionCount * addCount {
+		if !r.trySlot(uint64(1+index/addCount), newAdd(index)) {
+			t.Fatalf("setup: Add %d got no slot", index)
+		}
+	}
+	r.runFor(time.Millisecond)
+	for sequence := range uint64(transactionCount) {
+		outcomes.Commits = append(outcomes.Commits, protocol.Commit{Term: testID.Term, Sequence: 1 + sequence, Timestamp: r.node.Clock.Tick()})
+	}
+	large := lock.Record{Key: protocol.Key{Name: "x"}, Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: make([]byte, 900<<10)}}
+	r.leader.logWrite(r.leader.batcher.BeginRecords(), &large)
+	r.deliverOutcomes(outcomes)
+	for _, entry := range r.commitProposals() {
+		if len(entry) > replication.MaxRecordBytes {
+			t.Errorf("an entry has %d bytes, expected at most %d", len(entry), replication.MaxRecordBytes)
+		}
+	}
+	for index := range transactionCount * addCount {
+		if actual, err := r.GetCommitted(newAdd(index).Key); err != nil || actual.Counter != initialCounter+1 {
+			t.Fatalf("counter %d has changed by %d with error %v, expected 1", index, actual.Counter-initialCounter, err)
+		}
 	}
 }
 
