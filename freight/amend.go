@@ -114,7 +114,8 @@ func amendAtShard(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 }
 
 // planCounterChanges returns one Add for each counter: the refund of previous plus the debit of next. An unchanged
-// quantity takes no lock, so it cannot wait behind the requests for a sold-out voyage.
+// quantity takes no lock, so it cannot wait behind the requests for a sold-out voyage. A debit of 0 keeps its Add,
+// which is the only check that its account exists.
 func planCounterChanges(previous, next *Booking) []operation {
 	var keys keyBuilder
 	debits := appendCounterOperations(nil, &keys, next, operationAdd, -1)
@@ -128,5 +129,9 @@ func planCounterChanges(previous, next *Booking) []operation {
 		indexes[op.key] = len(changes)
 		changes = append(changes, op)
 	}
-	return slices.DeleteFunc(changes, func(op operation) bool { return op.number == 0 })
+	var zeroDebitKey fencetx.Key
+	if next.hasPayment() && next.Payment.Amount == 0 {
+		zeroDebitKey = keys.buildKey(next.Payment.Site, accountPrefix, next.Payment.Account)
+	}
+	return slices.DeleteFunc(changes, func(op operation) bool { return op.number == 0 && op.key != zeroDebitKey })
 }

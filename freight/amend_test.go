@@ -1,12 +1,15 @@
 package freight_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"reflect"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
 )
 
@@ -19,6 +22,8 @@ func TestAmendments(t *testing.T) {
 		"inactive":   checkAmendmentOfInactiveBooking,
 		"concurrent": checkConcurrentAmendments,
 		"metadata":   checkMetadata,
+		"waived":     checkZeroPaymentNeedsAccount,
+		"stored":     checkStoredUnknownAccountCanEnd,
 	})
 }
 
@@ -171,4 +176,33 @@ func checkMetadata(f *fixture) {
 	f.expectStatus(freight.StatusCommitted)(f.client.Amend(f.ctx, f.qualifyName("1"), booking))
 	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, booking.ID))
 	f.expectContent(booking, 1)
+}
+
+func checkZeroPaymentNeedsAccount(f *fixture) {
+	account := f.createAccount(siteC, "C", 10)
+	f.commitBooking(f.newBooking("bk", withPayment(account, 4)))
+	for _, unknown := range []freight.Record{{Site: siteC, ID: "absent"}, {Site: "site-09", ID: account.ID}} {
+		amended := f.newBooking("bk", withPayment(unknown, 0))
+		f.expectError(freight.ErrUnknownRecord, "payment.")(f.client.Amend(f.ctx, amended.ID, amended))
+	}
+	f.expectBalance(account, 6)
+	f.expectStatus(freight.StatusCommitted)(f.client.Amend(f.ctx, f.qualifyName("bk"), f.newBooking("bk", withPayment(account, 0))))
+	f.expectBalance(account, 10)
+}
+
+func checkStoredUnknownAccountCanEnd(f *fixture) {
+	voyage := f.createVoyage(siteA, "V", 1)
+	booking := f.newBooking("bk", withSlots(voyage, 1), withPayment(f.createAccount(siteC, "C", 0), 0))
+	f.commitBooking(booking)
+	f.runTransaction(func(ctx context.Context, tx *fencetx.Tx) error {
+		record, err := tx.Get(ctx, freight.GetBookingKey(booking.ID))
+		if err != nil {
+			return err
+		}
+		return tx.Put(ctx, freight.GetBookingKey(booking.ID), bytes.Replace(record, []byte(siteC), []byte("site-09"), 1))
+	})
+	booking.Payment.Site = "site-09"
+	f.expectContent(booking, 0)
+	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, booking.ID))
+	f.expectSlots(voyage, 1)
 }

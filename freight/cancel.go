@@ -2,6 +2,7 @@ package freight
 
 import (
 	"context"
+	"slices"
 
 	"github.com/galloway-freight/fencetx"
 )
@@ -44,7 +45,9 @@ func endBooking(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, stat
 	operations := make([]operation, 0, len(booking.Slots)+1+len(booking.Berths))
 	var keys keyBuilder
 	keys.names.Grow(typicalNameBytes * cap(operations))
-	operations = appendReleases(appendCounterOperations(operations, &keys, booking, operationAdd, 1), booking)
+	operations = appendCounterOperations(operations, &keys, booking, operationAdd, 1)
+	// An earlier release stored amendments that pay 0 from an account that does not exist.
+	operations = appendReleases(slices.DeleteFunc(operations, func(op operation) bool { return op.number == 0 }), booking)
 	outcomes, err := executeOperations(ctx, tx, operations)
 	return interpretOutcomes(booking, operations, outcomes, err, nil)
 }
