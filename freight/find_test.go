@@ -42,6 +42,8 @@ func checkListing(f *fixture) {
 	first, second, account := f.createVoyage(siteB, "é", 100), f.createVoyage(siteC, "é", 100), f.createAccount(siteC, "é", 100)
 	windows := f.createWindows(siteA, siteB)
 	f.expectListing(freight.BookingQuery{Voyage: first})
+	f.expectListing(freight.BookingQuery{Voyage: f.createVoyage(siteA, "closed", 0)})
+	f.expectListing(freight.BookingQuery{Account: f.createAccount(siteA, "empty", 0)})
 	var ids []string
 	for number := range 9 {
 		booking := f.newBooking(fmt.Sprint(number), withSlots(first, 1), withSlots(first, 1))

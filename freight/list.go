@@ -118,7 +118,7 @@ func listBookings(ctx context.Context, tx *fencetx.Tx, query BookingQuery) (stri
 
 func checkRecordExists(ctx context.Context, tx *fencetx.Tx, kind Kind, record Record) error {
 	read := operation{kind: operationReadCounter, key: fencetx.Key{Site: record.Site, Name: kindPrefixes[kind] + record.ID}}
-	outcomes, err := executeOperations(ctx, tx, []operation{read})
+	outcomes, err := readValues(ctx, tx, []operation{read})
 	if err == nil && outcomes[0].isUnknownRecord() {
 		return newUnknownRecordError("request", kind.String(), read.key, outcomes[0].status)
 	}
