@@ -63,12 +63,16 @@ func loadInventory(ctx context.Context, tx *fencetx.Tx, request inventoryRequest
 }
 
 // appendItemOperations appends an operation of counterKind for each voyage and account. A berth can only
-// be created.
+// be created, which an adjustment with a negative quantity does not do.
 func appendItemOperations(operations []operation, items []Item, counterKind operationKind) []operation {
 	for index, item := range items {
 		op := operation{kind: counterKind, entryIndex: int32(index), number: item.Quantity,
 			key: fencetx.Key{Site: item.Site, Name: kindPrefixes[item.Kind] + item.ID}}
-		if item.Kind == KindBerth {
+		switch {
+		case item.Kind != KindBerth:
+		case counterKind == operationAdjust && item.Quantity < 0:
+			op.kind = operationCheck
+		default:
 			op.kind = operationCreate
 		}
 		operations = append(operations, op)

@@ -80,11 +80,13 @@ func checkFreeWindows(f *fixture) {
 	}
 	f.commitBooking(booking, taken...)
 	for query, expected := range map[freight.WindowQuery]string{
-		{Limit: 3}:                       "[9 33 34] 35",
-		{EndWindow: 35}:                  "[9 33 34] 0",
-		{StartWindow: 10, EndWindow: 33}: "[] 0",
-		{StartWindow: 40, EndWindow: 40}: "[] 0",
-		{StartWindow: math.MaxInt64 - 1}: "[9223372036854775806] 0",
+		{Limit: 3}:                                                 "[9 33 34] 35",
+		{EndWindow: 35}:                                            "[9 33 34] 0",
+		{StartWindow: 10, EndWindow: 33}:                           "[] 0",
+		{StartWindow: 40, EndWindow: 40}:                           "[] 0",
+		{StartWindow: math.MaxInt64 - 1}:                           "[9223372036854775806 9223372036854775807] 0",
+		{StartWindow: math.MaxInt64 - 1, Limit: 1}:                 "[9223372036854775806] 9223372036854775807",
+		{StartWindow: math.MaxInt64 - 1, EndWindow: math.MaxInt64}: "[9223372036854775806] 0",
 	} {
 		query.Site, query.Berth = berth.Site, " "+berth.Berth
 		page, err := f.clients[1].FindFreeWindows(f.ctx, query)
@@ -96,6 +98,9 @@ func checkFreeWindows(f *fixture) {
 
 func checkInvalidSearches(f *fixture) {
 	voyage, berth := f.createVoyage(siteB, "V", 1), f.createWindows(siteB)[0]
+	// A negative quantity does not create the berth at siteC.
+	decrease := []freight.Item{{Kind: freight.KindBerth, Site: siteC, ID: berth.Berth, Quantity: -1}}
+	f.expectError(freight.ErrUnknownRecord, "changes[0]")(f.client.AdjustInventory(f.ctx, voyage.ID, decrease))
 	for query, expected := range map[freight.BookingQuery]error{
 		{}: freight.ErrInvalidField, {Voyage: voyage, Account: voyage}: freight.ErrInvalidField,
 		{Voyage: voyage, Limit: freight.MaxListedBookings + 1}: freight.ErrInvalidField,

@@ -65,28 +65,30 @@ func (c *composer) findFreeWindows(ctx context.Context, tx *fencetx.Tx, query Wi
 	if err := c.newResolver(tx).resolveRecord(ctx, KindBerth, &berth); err != nil {
 		return WindowPage{}, err
 	}
-	limit, end := cmp.Or(query.Limit, fencetx.DefaultPageLimit), cmp.Or(query.EndWindow, math.MaxInt64)
-	page, batchLength := WindowPage{Windows: []int64{}, NextWindow: query.StartWindow}, int64(limit+limit/4+8)
+	// The bounds are unsigned, because the end of an unbounded range is one above the highest window.
+	limit, next, end := cmp.Or(query.Limit, fencetx.DefaultPageLimit), uint64(query.StartWindow), cmp.Or(uint64(query.EndWindow), math.MaxInt64+1)
+	page, batchLength := WindowPage{Windows: []int64{}}, uint64(limit+limit/4+8)
 	for range maxWindowRounds {
-		isFree, firstOpen, err := readFreeWindows(ctx, tx, berth, page.NextWindow, min(batchLength, end-page.NextWindow))
+		isFree, firstOpen, err := readFreeWindows(ctx, tx, berth, int64(next), int64(min(batchLength, end-next)))
 		if err != nil {
 			return WindowPage{}, err
 		}
 		for index := 0; index < len(isFree) && len(page.Windows) < limit; index++ {
-			if isFree[index] && page.NextWindow >= firstOpen {
-				page.Windows = append(page.Windows, page.NextWindow)
+			if isFree[index] && int64(next) >= firstOpen {
+				page.Windows = append(page.Windows, int64(next))
 			}
-			page.NextWindow++
+			next++
 		}
-		page.NextWindow = max(page.NextWindow, firstOpen)
-		if page.NextWindow >= end {
-			return WindowPage{Windows: page.Windows}, nil
+		next = max(next, uint64(max(firstOpen, 0)))
+		if next >= end {
+			return page, nil
 		}
 		if len(page.Windows) == limit {
 			break
 		}
 		batchLength = min(4*batchLength, maxWindowBatch)
 	}
+	page.NextWindow = int64(next)
 	return page, nil
 }
 
