@@ -188,6 +188,7 @@ func FuzzDecoders(f *testing.F) {
 		}
 		f.Add(data)
 	}
+	f.Add([]byte("\x03000000000000000"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkReencoding[bookRequest](t, data)
 		checkReencoding[bookingState](t, data)

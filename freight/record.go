@@ -85,6 +85,9 @@ func isTombstone(record []byte) bool { return len(record) > 0 && record[0] == to
 // hasWindows reports whether an answer about the booking lists its windows.
 func (s *StoredBooking) hasWindows() bool { return s.Status.IsActive() && !s.IsArchived }
 
+// isStored reports whether a booking that has committed can have the status.
+func (s Status) isStored() bool { return s.IsActive() || s == StatusCancelled || s == StatusExpired }
+
 // decodeBookingRecord is the inverse of appendBookingRecord, encodeRejection and encodeTombstone. A rejected booking
 // has not committed, so its record gives StatusAbsent.
 func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
@@ -94,6 +97,9 @@ func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
 		status := Status(d.readByte())
 		stored := StoredBooking{Status: status, Booking: Booking{ID: bookingID}, IsArchived: true, originalDigest: d.data}
 		d.data, d.isFailed = "", len(d.data) != tombstoneDigestBytes && record != expiredRecord
+		if status != StatusAbsent && !status.isStored() {
+			d.markFailed()
+		}
 		return stored, d.finishDecoding("tombstone")
 	}
 	if version != recordVersion && version != extendedRecordVersion {
@@ -104,7 +110,7 @@ func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
 	if stored.Status == StatusRejected && len(d.data) >= sha256.Size {
 		return StoredBooking{Booking: stored.Booking, originalDigest: d.data[:sha256.Size], Rejection: d.data[sha256.Size:]}, nil
 	}
-	if !stored.Status.IsActive() && stored.Status != StatusCancelled && stored.Status != StatusExpired {
+	if !stored.Status.isStored() {
 		d.markFailed()
 	}
 	d.readRequests(&stored.Booking)
