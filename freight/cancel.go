@@ -49,5 +49,8 @@ func endBooking(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, stat
 	// An earlier release stored amendments that pay 0 from an account that does not exist.
 	operations = appendReleases(slices.DeleteFunc(operations, func(op operation) bool { return op.number == 0 }), booking)
 	outcomes, err := executeOperations(ctx, tx, operations)
+	if err == nil && status == StatusExpired {
+		outcomes, err = deferOverflowingRefunds(ctx, tx, stored, operations, outcomes)
+	}
 	return interpretOutcomes(booking, operations, outcomes, err, nil)
 }

@@ -30,7 +30,8 @@ var (
 	amendAtShardProcedure   = fencetx.NewProcedure[amendRequest, bookingState]("freight.amend_at_shard")
 	confirmAtShardProcedure = fencetx.NewProcedure[rawString, transition]("freight.confirm_at_shard")
 	expireAtShardProcedure  = fencetx.NewProcedure[rawString, transition]("freight.expire_at_shard")
-	// The name and the input of expireProcedure are stored in timers.
+	// The names and the inputs of these are stored in timers.
+	refundProcedure = fencetx.NewProcedure[deferredRefund, struct{}]("freight.refund")
 	expireProcedure = fencetx.NewProcedure[rawString, transition]("freight.expire")
 )
 
@@ -63,6 +64,7 @@ func Register(registry *fencetx.Registry) {
 	confirmAtShardProcedure.Register(registry, confirmAtShard)
 	expireAtShardProcedure.Register(registry, expireAtShard)
 	expireProcedure.Register(registry, newTransitionRoot(expireAtShardProcedure))
+	refundProcedure.Register(registry, applyDeferredRefund)
 	registerRetention(registry)
 	(&composer{}).registerProcedures(registry)
 }

@@ -3,6 +3,7 @@ package freight_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -15,10 +16,11 @@ import (
 func TestReservations(t *testing.T) {
 	t.Parallel()
 	runCases(t, map[string]func(*fixture){
-		"confirm": checkConfirmation,
-		"expiry":  checkExpiry,
-		"cancel":  checkCancelledReservation,
-		"race":    checkConfirmationsNearTheDeadline,
+		"confirm":  checkConfirmation,
+		"expiry":   checkExpiry,
+		"cancel":   checkCancelledReservation,
+		"overflow": checkExpiryDefersOverflowingRefund,
+		"race":     checkConfirmationsNearTheDeadline,
 	})
 }
 
@@ -76,6 +78,28 @@ func checkExpiry(f *fixture) {
 	f.expectSlots(voyage, 3)
 	f.expectBalance(account, 9)
 	f.expectHolders(windows, f.qualifyName("other"), "")
+}
+
+func checkExpiryDefersOverflowingRefund(f *fixture) {
+	voyage, account := f.createVoyage(siteB, "V", 3), f.createAccount(siteA, "C", math.MaxInt64)
+	booking := f.newBooking("bk", withSlots(voyage, 3), withPayment(account, 100))
+	newChanges := func(quantity int64) []freight.Item {
+		return []freight.Item{{Kind: freight.KindAccount, Site: account.Site, ID: account.ID, Quantity: quantity}}
+	}
+	f.runTransaction(func(ctx context.Context, tx *fencetx.Tx) error {
+		_, err := freight.ReserveProcedure.Call(ctx, tx, fencetx.Key{}, freight.Reservation{Booking: booking, TimeoutMs: 1})
+		if err == nil {
+			_, err = freight.AdjustProcedure.Call(ctx, tx, fencetx.Key{}, freight.Adjustment{ID: f.qualifyName("deposit"), Changes: newChanges(1)})
+		}
+		return err
+	})
+	f.waitForStatus(booking.ID, freight.StatusExpired)
+	f.expectSlots(voyage, 3)
+	f.expectBalance(account, math.MaxInt64-99)
+	f.expectStatus(freight.StatusCommitted)(f.client.AdjustInventory(f.ctx, f.qualifyName("withdrawal"), newChanges(-1)))
+	for f.getQuote(freight.Query{Accounts: []freight.Record{account}}).Accounts[0] != math.MaxInt64 {
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 func checkCancelledReservation(f *fixture) {
