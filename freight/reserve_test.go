@@ -83,20 +83,19 @@ func checkExpiry(f *fixture) {
 func checkExpiryDefersOverflowingRefund(f *fixture) {
 	voyage, account := f.createVoyage(siteB, "V", 3), f.createAccount(siteA, "C", math.MaxInt64)
 	booking := f.newBooking("bk", withSlots(voyage, 3), withPayment(account, 100))
-	newChanges := func(quantity int64) []freight.Item {
-		return []freight.Item{{Kind: freight.KindAccount, Site: account.Site, ID: account.ID, Quantity: quantity}}
-	}
 	f.runTransaction(func(ctx context.Context, tx *fencetx.Tx) error {
 		_, err := freight.ReserveProcedure.Call(ctx, tx, fencetx.Key{}, freight.Reservation{Booking: booking, TimeoutMs: 1})
 		if err == nil {
-			_, err = freight.AdjustProcedure.Call(ctx, tx, fencetx.Key{}, freight.Adjustment{ID: f.qualifyName("deposit"), Changes: newChanges(1)})
+			// A deposit of 1, which must precede the expiry.
+			err = tx.PutCounter(ctx, freight.GetAccountKey(account.Site, account.ID), math.MaxInt64-99)
 		}
 		return err
 	})
 	f.waitForStatus(booking.ID, freight.StatusExpired)
 	f.expectSlots(voyage, 3)
 	f.expectBalance(account, math.MaxInt64-99)
-	f.expectStatus(freight.StatusCommitted)(f.client.AdjustInventory(f.ctx, f.qualifyName("withdrawal"), newChanges(-1)))
+	withdrawal := []freight.Item{{Kind: freight.KindAccount, Site: account.Site, ID: account.ID, Quantity: -1}}
+	f.expectStatus(freight.StatusCommitted)(f.client.AdjustInventory(f.ctx, booking.ID, withdrawal))
 	for f.getQuote(freight.Query{Accounts: []freight.Record{account}}).Accounts[0] != math.MaxInt64 {
 		time.Sleep(50 * time.Millisecond)
 	}

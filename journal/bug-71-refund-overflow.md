@@ -16,6 +16,7 @@ Reservations that are already stuck expire the same way.
 - Refusing exactly the adjustments that leave no room needs a second counter beside each voyage and account, and does not free the stuck reservations.
 
 **Twins.** `Cancel` and `Amend` still refuse an overflow, as documented. The report's other observation, that sequential children's deltas are not netted near 2^63, is a refusal and is unchanged.
+The first version of the test met it in its set-up, and was committed failing for a minute.
 
 **Cost.** In this one case, `EXPIRED` precedes a part of the refund.
 
