@@ -91,12 +91,11 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 		}
 		if pattern == livenessPattern || pattern == readinessPattern || pattern == healthCheckPattern {
 			// A probe must not fail because the budget is exhausted.
-			limit.SetShortDeadline(writer)
-			mux.ServeHTTP(writer, request)
+			limit.ServeAnonymous(writer, request, mux)
 			return
 		}
 		if crossOrigin.Check(request) != nil || isForeignPageRequest(request) {
-			limit.WriteError(writer, request, txerror.New(txerror.PermissionDenied, "cross-origin request refused"))
+			refuseRequest(writer, request, txerror.New(txerror.PermissionDenied, "cross-origin request refused"))
 			return
 		}
 		caller, err := s.authenticateRequest(request)
@@ -118,11 +117,16 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 			err = caller.CheckRight(auth.RightApplication)
 		}
 		if err != nil {
-			limit.WriteError(writer, request, err)
+			refuseRequest(writer, request, err)
 			return
 		}
 		limited.ServeHTTP(writer, request.WithContext(auth.WithCaller(request.Context(), caller)))
 	})
+}
+
+// refuseRequest answers a request that reaches no limit.Handler with err.
+func refuseRequest(writer http.ResponseWriter, request *http.Request, err error) {
+	limit.RefuseAnonymous(writer, request, func() { limit.WriteError(writer, request, err) })
 }
 
 func (s *Server) authenticateRequest(request *http.Request) (*auth.Caller, error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 	"github.com/galloway-freight/fencetx/strictjson"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
@@ -35,6 +36,8 @@ const (
 	maxHeaderBytes         = 64 << 10
 	// maxConcurrentStreams lets one HTTP/2 connection carry a node's whole load.
 	maxConcurrentStreams = 4096
+	// maxFrameBytes bounds the buffer that the header of one HTTP/2 frame makes a connection allocate.
+	maxFrameBytes        = 16 << 10
 	maxAdminRequestBytes = 1 << 20
 	// responseFlushTimeout is how long a stopping node lets handlers write their last responses. A
 	// client's long-lived stream always takes all of it.
@@ -50,11 +53,11 @@ func (s *Server) openClientPort() error {
 	s.clientListener = s.limitConnections(listener.(*net.TCPListener))
 	s.httpServer = &http.Server{
 		Protocols:         &http.Protocols{},
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: tuning.ClientIOTimeout.Duration},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: tuning.ClientIOTimeout.Duration},
 		ReadHeaderTimeout: min(readHeaderTimeout, tuning.ClientIOTimeout.Duration),
 		ReadTimeout:       tuning.ClientIOTimeout.Duration,
 		ConnContext:       limit.WithConnection,
-		TLSConfig:         s.clientTLS,
+		TLSConfig:         s.clientTLS.Clone(),
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(errorLogWriter{s.logger}, "", 0),
@@ -62,6 +65,9 @@ func (s *Server) openClientPort() error {
 	s.httpServer.Protocols.SetHTTP1(true)
 	s.httpServer.Protocols.SetHTTP2(s.clientTLS != nil)
 	s.httpServer.Protocols.SetUnencryptedHTTP2(s.clientTLS == nil)
+	if s.clientTLS != nil {
+		return gateHTTP2(s.httpServer)
+	}
 	return nil
 }
 
@@ -170,7 +176,7 @@ func (s *Server) checkHost(next http.Handler) http.Handler {
 	advertisedHost := getHostName(s.config.Cluster.GetMember(s.config.ID).ClientAddress)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if host := getHostName(request.Host); !strings.EqualFold(host, advertisedHost) && !config.IsLoopbackHost(host) {
-			http.Error(writer, fmt.Sprintf("Host %q is neither loopback nor this node's client-address", request.Host), http.StatusForbidden)
+			refuseRequest(writer, request, txerror.New(txerror.PermissionDenied, "Host %.256q is neither loopback nor this node's client-address", request.Host))
 			return
 		}
 		next.ServeHTTP(writer, request)

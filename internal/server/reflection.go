@@ -31,7 +31,7 @@ func (s *Server) mountServiceDescriptions(mux *http.ServeMux, application http.H
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	sizeLimit := connect.WithReadMaxBytes(maxServiceQueryBytes)
-	_, healthHandler := grpchealth.NewHandler(healthChecker{s, names}, sizeLimit)
+	_, healthHandler := grpchealth.NewHandler(healthChecker{s, names}, sizeLimit, connect.WithCompressMinBytes(maxServiceQueryBytes))
 	mux.Handle(healthCheckPattern, healthHandler)
 	reflector := grpcreflect.NewStaticReflector(names...)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, sizeLimit))

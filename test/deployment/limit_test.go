@@ -1,6 +1,7 @@
 package deployment_test
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
 	"context"
@@ -45,17 +46,18 @@ func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 	const maxConnections = 4
 	d := newDeployment(t, fmt.Sprint("[tuning]\nmax-client-connections = ", maxConnections), 0)
 	d.startNode(0, "1")
+	for range maxConnections {
+		d.sendText("GET /livez HTTP/1.1\r\n")
+	}
+	// Each of these replaces a connection without a token.
 	var connections []net.Conn
-	waitUntil(t, func() error {
-		// The node may still count a connection of startNode.
-		if connection, err := tls.Dial("tcp", d.nodes[0].address, d.newTLSConfig()); err == nil {
-			connections = append(connections, connection)
-		}
-		if len(connections) < maxConnections {
-			return fmt.Errorf("%d connections are open", len(connections))
-		}
-		return nil
-	})
+	for range maxConnections {
+		connection := d.sendText(d.formatHeader("GET /application/dashboard.json", "Accept: */*"))
+		status, err := bufio.NewReader(connection).ReadString('\n')
+		checkNoError(t, err)
+		checkContains(t, status, "200 OK")
+		connections = append(connections, connection)
+	}
 	checkResponse(t, 0, d.newHTTPClient(""), d.getURL(0)+"/livez", "")
 	for _, connection := range connections {
 		checkNoError(t, connection.Close())

@@ -2,14 +2,18 @@ package grpcport
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"os"
 	"runtime/debug"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/galloway-freight/fencetx/internal/server/limit"
 )
 
 // call is one stream: a request and its response.
@@ -21,6 +25,8 @@ type call struct {
 	ctx               context.Context
 	cancel            context.CancelFunc
 	hasInvalidTimeout bool
+	// isTruncated means that fields lacks the headers above MaxHeaderBytes.
+	isTruncated bool
 
 	// connection.mutex protects these fields.
 	isClosed bool
@@ -34,7 +40,7 @@ type call struct {
 }
 
 func newCall(connection *connection, frame *http2.MetaHeadersFrame) *call {
-	c := &call{connection: connection, streamID: frame.StreamID, fields: frame.Fields}
+	c := &call{connection: connection, streamID: frame.StreamID, fields: frame.Fields, isTruncated: frame.Truncated}
 	c.body.call, c.body.isComplete, c.response.call = c, frame.StreamEnded(), c
 	for _, field := range frame.Fields {
 		if field.Name == timeoutField {
@@ -54,18 +60,32 @@ func (c *call) runHandler() {
 	defer c.finishCall()
 	c.response.header = http.Header{}
 	switch request := c.newRequest(); {
+	case c.isTruncated:
+		c.refuseRequest(request, "the request's headers are above the limit", http.StatusRequestHeaderFieldsTooLarge)
 	case c.ctx.Err() != nil:
-		return
+		c.refuseCall(request, connect.NewError(connect.CodeDeadlineExceeded, c.ctx.Err()))
 	case request.Method != http.MethodPost:
-		http.Error(&c.response, "the gRPC port accepts only the method POST", http.StatusMethodNotAllowed)
+		c.refuseRequest(request, "the gRPC port accepts only the method POST", http.StatusMethodNotAllowed)
 	case !hasGRPCContentType(request.Header):
-		http.Error(&c.response, "the gRPC port accepts only the content type "+grpcContentType, http.StatusUnsupportedMediaType)
-	case request.URL == nil || c.hasInvalidTimeout:
-		http.Error(&c.response, "the request's :path or grpc-timeout is malformed", http.StatusBadRequest)
+		c.refuseRequest(request, "the gRPC port accepts only the content type "+grpcContentType, http.StatusUnsupportedMediaType)
+	case request.URL == nil:
+		c.refuseRequest(request, "the request's :path is malformed", http.StatusBadRequest)
+	case c.hasInvalidTimeout:
+		c.refuseCall(request, connect.NewError(connect.CodeInvalidArgument, errors.New("the request's grpc-timeout is malformed")))
 	default:
 		c.connection.server.handler.ServeHTTP(&c.response, request)
 	}
 	c.response.finishResponse()
+}
+
+func (c *call) refuseRequest(request *http.Request, text string, statusCode int) {
+	limit.RefuseAnonymous(&c.response, request, func() { http.Error(&c.response, text, statusCode) })
+}
+
+func (c *call) refuseCall(request *http.Request, err *connect.Error) {
+	limit.RefuseAnonymous(&c.response, request, func() {
+		_ = connect.NewErrorWriter().Write(&c.response, request, err) // finishResponse sends it.
+	})
 }
 
 // finishCall is deferred. As in net/http, a handler's panic ends only its request.
@@ -99,11 +119,15 @@ func (c *call) closeStream() {
 
 func (c *call) getSendWindow() int64 { return c.connection.initialStreamWindow + c.sendWindowOffset }
 
-// awaitClient unlocks connection.mutex until a signal. It sets a zero deadline to IOTimeout from now, and returns
+// awaitClient unlocks connection.mutex until a signal. It sets a zero deadline to the call's timeout from now, and returns
 // os.ErrDeadlineExceeded after it.
 func (c *call) awaitClient(signals <-chan struct{}, deadline *time.Time) error {
 	if deadline.IsZero() {
-		*deadline = time.Now().Add(c.connection.server.config.IOTimeout)
+		timeout := c.connection.server.config.IOTimeout
+		if !c.body.isAdmitted {
+			timeout = min(timeout, limit.AnonymousTimeout)
+		}
+		*deadline = time.Now().Add(timeout)
 	}
 	timer := time.NewTimer(time.Until(*deadline))
 	defer timer.Stop()

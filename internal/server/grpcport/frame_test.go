@@ -48,6 +48,12 @@ func (s *frameScript) openStream(streamID uint32, method string, namesAndValues 
 	s.writeFields(streamID, append([]string{":method", "POST", ":path", method, "content-type", "application/grpc"}, namesAndValues...)...)
 }
 
+func (s *frameScript) writeTrailers(streamID uint32) {
+	var block bytes.Buffer
+	_ = hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: "checksum", Value: "1", Sensitive: true})
+	_ = s.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true})
+}
+
 func (s *frameScript) callEcho(streamID uint32, namesAndValues ...string) {
 	s.openStream(streamID, echoMethod, namesAndValues...)
 	_ = s.WriteData(streamID, true, encodeRequest(100))
@@ -117,8 +123,8 @@ var frameCases = map[string]struct {
 }{
 	"call":            {"1 grpc-status 0", func(s *frameScript) { s.callEcho(1) }},
 	"longest timeout": {"1 grpc-status 0", func(s *frameScript) { s.callEcho(1, "grpc-timeout", "99999999H") }},
-	"expired timeout": {"1 RST_STREAM CANCEL", func(s *frameScript) { s.callEcho(1, "grpc-timeout", "0n") }},
-	"invalid timeout": {"1 grpc-status 13", func(s *frameScript) { s.callEcho(1, "grpc-timeout", "-1S") }},
+	"expired timeout": {"1 grpc-status 4", func(s *frameScript) { s.callEcho(1, "grpc-timeout", "0n") }},
+	"invalid timeout": {"1 grpc-status 3", func(s *frameScript) { s.callEcho(1, "grpc-timeout", "-1S") }},
 	"invalid path":    {"1 grpc-status 13", func(s *frameScript) { s.openStream(1, "/%zz") }},
 	"invalid name":    {"3 grpc-status 0", func(s *frameScript) { s.callEcho(1, "Upper", "case"); s.callEcho(3) }},
 	"GET":             {"1 :status 405", func(s *frameScript) { s.writeFields(1, ":method", "GET", ":path", "/metrics") }},
@@ -126,7 +132,7 @@ var frameCases = map[string]struct {
 		s.writeFields(1, ":method", "POST", ":path", echoMethod, "content-type", "application/json")
 	}},
 	"continuation":      {"1 echo " + strings.Repeat("~", 40_000), func(s *frameScript) { s.callEcho(1, "note", strings.Repeat("~", 40_000)) }},
-	"oversized headers": {"1 RST_STREAM FRAME_SIZE_ERROR", func(s *frameScript) { s.callEcho(1, slices.Repeat([]string{"a", "b"}, 2500)...) }},
+	"oversized headers": {"1 :status 431", func(s *frameScript) { s.callEcho(1, slices.Repeat([]string{"a", "b"}, 2500)...) }},
 	"oversized frame":   {"GOAWAY FRAME_SIZE_ERROR", func(s *frameScript) { _ = s.WriteData(1, false, make([]byte, 16<<10+1)) }},
 	"even stream":       {"GOAWAY PROTOCOL_ERROR", func(s *frameScript) { s.callEcho(2) }},
 	"reused stream":     {"GOAWAY PROTOCOL_ERROR 3", func(s *frameScript) { s.callEcho(3); s.callEcho(1) }},
@@ -139,6 +145,17 @@ var frameCases = map[string]struct {
 			_ = s.WriteDataPadded(1, false, fragment, make([]byte, 3))
 		}
 		_ = s.WriteData(1, true, nil)
+	}},
+	"trailers": {"1 grpc-status 0", func(s *frameScript) {
+		s.openStream(1, echoMethod)
+		_ = s.WriteData(1, false, encodeRequest(3))
+		s.writeTrailers(1)
+	}},
+	"trailers of a closed stream": {"3 grpc-status 0", func(s *frameScript) {
+		s.openStream(1, echoMethod)
+		_ = s.WriteRSTStream(1, http2.ErrCodeCancel)
+		s.writeTrailers(1)
+		s.callEcho(3)
 	}},
 	"data after the end": {"1 RST_STREAM STREAM_CLOSED", func(s *frameScript) {
 		s.openStream(1, blockingMethod)

@@ -34,6 +34,8 @@ const (
 	maxStreamCount  = 1000
 	// blockingMethod reads nothing, and returns when its context ends.
 	blockingMethod = "/test.Service/Block"
+	// probeMethod needs no credentials. undecidedMethod is refused once port.authenticationGate is unlocked.
+	probeMethod, undecidedMethod = "/test.Service/Probe", "/test.Service/Undecided"
 )
 
 // port is a Server with the echo service and no node.
@@ -41,8 +43,9 @@ type port struct {
 	*grpcport.Server
 	url    string
 	budget *limit.Budget
-	// blockedCount is the number of running handlers of blockingMethod.
-	blockedCount atomic.Int64
+	// blockedCount is the number of running handlers of blockingMethod, and of all handlers of undecidedMethod.
+	blockedCount       atomic.Int64
+	authenticationGate sync.RWMutex
 }
 
 func startPort(t testing.TB, ioTimeout time.Duration, options ...func(*grpcport.Config)) *port {
@@ -68,9 +71,20 @@ func startPort(t testing.TB, ioTimeout time.Duration, options ...func(*grpcport.
 		defer p.blockedCount.Add(-1)
 		<-request.Context().Done()
 	})
+	routes := http.NewServeMux()
+	routes.Handle("/", limit.Handler{Next: mux, Budget: p.budget, MaxBodyBytes: maxMessageBytes})
+	routes.HandleFunc(probeMethod, func(writer http.ResponseWriter, request *http.Request) {
+		limit.ServeAnonymous(writer, request, http.NotFoundHandler())
+	})
+	routes.HandleFunc(undecidedMethod, func(writer http.ResponseWriter, request *http.Request) {
+		p.blockedCount.Add(1)
+		p.authenticationGate.RLock()
+		defer p.authenticationGate.RUnlock()
+		limit.RefuseAnonymous(writer, request, func() { writer.WriteHeader(http.StatusUnauthorized) })
+	})
 	var server sync.WaitGroup
 	server.Go(func() {
-		if err := p.Serve(limit.Handler{Next: mux, Budget: p.budget, MaxBodyBytes: maxMessageBytes}); err != nil {
+		if err := p.Serve(routes); err != nil {
 			t.Error(err)
 		}
 	})

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/galloway-freight/fencetx/internal/server/limit"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 
 // readFrames returns the error that ends the connection.
 func (c *connection) readFrames() error {
-	reader := http2.NewFramer(nil, c.transport)
+	reader := http2.NewFramer(nil, limit.NewStreamGate(c.transport, c.account, c.startCalls))
 	reader.SetReuseFrames()
 	reader.SetMaxReadFrameSize(maxFrameBytes)
 	reader.MaxHeaderListSize, reader.ReadMetaHeaders = c.server.config.MaxHeaderBytes, hpack.NewDecoder(headerTableBytes, nil)
@@ -91,22 +93,39 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 }
 
 func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
-	// A gRPC request has no trailers, so every HEADERS frame opens a stream.
-	if frame.StreamID%2 == 0 || frame.StreamID <= c.lastStreamID {
+	if frame.StreamID%2 == 0 {
 		return errProtocol
+	}
+	if frame.StreamID <= c.lastStreamID {
+		return c.handleTrailers(frame)
 	}
 	c.lastStreamID = frame.StreamID
 	maxCount := int(c.server.config.MaxConcurrentStreams)
-	switch {
-	case frame.Truncated:
-		c.resetStream(frame.StreamID, http2.ErrCodeFrameSize)
-	case c.state >= stateDraining, len(c.calls) >= maxCount, c.handlerCount >= 2*maxCount:
+	if c.state >= stateDraining || len(c.calls) >= maxCount || c.handlerCount >= 2*maxCount {
 		c.resetStream(frame.StreamID, http2.ErrCodeRefusedStream)
+		return nil
+	}
+	opened := newCall(c, frame)
+	c.calls[frame.StreamID] = opened
+	c.handlerCount++
+	c.unstartedCalls = append(c.unstartedCalls, opened)
+	return nil
+}
+
+// handleTrailers ends a request's body. gRPC gives the fields no meaning.
+func (c *connection) handleTrailers(frame *http2.MetaHeadersFrame) error {
+	isValid := frame.StreamEnded() && len(frame.PseudoFields()) == 0
+	switch receiver := c.calls[frame.StreamID]; {
+	case receiver == nil && !isValid:
+		return errProtocol
+	case receiver == nil:
+	case !isValid:
+		c.resetStream(frame.StreamID, http2.ErrCodeProtocol)
+	case receiver.body.isComplete:
+		c.resetStream(frame.StreamID, http2.ErrCodeStreamClosed)
 	default:
-		opened := newCall(c, frame)
-		c.calls[frame.StreamID] = opened
-		c.handlerCount++
-		c.unstartedCalls = append(c.unstartedCalls, opened)
+		receiver.body.isComplete = true
+		sendSignal(receiver.body.signals)
 	}
 	return nil
 }
@@ -129,8 +148,22 @@ func (c *connection) handleData(frame *http2.DataFrame) error {
 		c.resetStream(frame.StreamID, http2.ErrCodeFlowControl)
 	default:
 		receiver.body.appendFrame(frame)
+		c.awaitAdmission(&receiver.body)
 	}
 	return nil
+}
+
+// awaitAdmission stops the reader while body has more data than an anonymous call may keep. A handler admits, reads or
+// discards that data without waiting for the client.
+func (c *connection) awaitAdmission(body *requestBody) {
+	for !body.isAdmitted && len(body.unread) > unchargedBytes {
+		changed := make(chan struct{}, 1)
+		body.readerSignals = changed
+		c.unlockAndFlush()
+		c.startCalls()
+		<-changed
+		c.mutex.Lock()
+	}
 }
 
 func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {

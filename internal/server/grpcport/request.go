@@ -20,7 +20,7 @@ const (
 	timeoutField    = "grpc-timeout"
 	// maxTimeoutLength is eight digits and a unit.
 	maxTimeoutLength = 9
-	// unchargedBytes of each stream's unread data need no budget, so a health check passes when that is exhausted.
+	// unchargedBytes of each stream's unread data are part of the fixed charge of its request.
 	unchargedBytes = 4 << 10
 )
 
@@ -109,6 +109,9 @@ type requestBody struct {
 	windowUsedBytes int
 	// chargedBytes is the part of unread that counts in the budget. The handler charges what it has read.
 	chargedBytes int64
+	// isAdmitted permits chargedBytes. Until then the reader may wait on readerSignals.
+	isAdmitted    bool
+	readerSignals chan struct{}
 	// signals and deadline are set at the first wait for the client.
 	signals  chan struct{}
 	deadline time.Time
@@ -125,7 +128,19 @@ func (b *requestBody) appendFrame(frame *http2.DataFrame) {
 	}
 }
 
+// AdmitBody implements limit.BufferedBody.
+func (b *requestBody) AdmitBody() {
+	b.call.connection.mutex.Lock()
+	defer b.call.connection.mutex.Unlock()
+	b.isAdmitted = true
+	b.updateCharge()
+}
+
 func (b *requestBody) updateCharge() {
+	sendSignal(b.readerSignals)
+	if !b.isAdmitted {
+		return
+	}
 	account := b.call.connection.account
 	increase := int64(max(len(b.unread)-unchargedBytes, 0)) - b.chargedBytes
 	if increase < 0 {
@@ -154,7 +169,12 @@ func (b *requestBody) discardData(err error) {
 	}
 }
 
-func (b *requestBody) Close() error { return nil }
+func (b *requestBody) Close() error {
+	b.call.connection.mutex.Lock()
+	defer b.call.connection.mutex.Unlock()
+	b.discardData(http.ErrBodyReadAfterClose)
+	return nil
+}
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
 	b.call.connection.mutex.Lock()

@@ -16,6 +16,8 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
+
+	"github.com/galloway-freight/fencetx/internal/server/limit"
 )
 
 const (
@@ -127,7 +129,9 @@ func (w *responseWriter) awaitCapacity(dataBytes int, timeout *writeTimeout) (in
 		}
 		if err := c.awaitClient(signals, &timeout.deadline); err != nil && !c.isClosed {
 			connection.resetStream(c.streamID, http2.ErrCodeCancel)
-			if errors.Is(err, os.ErrDeadlineExceeded) && connection.completedWriteCount == timeout.completedWriteCount {
+			// An anonymous call must not end the authenticated calls of a proxy's connection.
+			isOwner := c.body.isAdmitted || !connection.account.IsAuthenticated()
+			if isOwner && errors.Is(err, os.ErrDeadlineExceeded) && connection.completedWriteCount == timeout.completedWriteCount {
 				connection.closeSocket() // The client has accepted no other response either.
 			}
 			return 0, err
@@ -143,12 +147,21 @@ func (w *responseWriter) finishResponse() {
 	c, connection := w.call, w.call.connection
 	connection.mutex.Lock()
 	defer connection.unlockAndFlush()
+	c.body.discardData(http.ErrBodyReadAfterClose)
+	if !c.body.isAdmitted {
+		if !connection.account.AcquireAnonymousBytes(limit.AnonymousRequestBytes) {
+			return
+		}
+		defer connection.account.ReleaseAnonymousBytes(limit.AnonymousRequestBytes)
+	}
 	if _, err := w.awaitCapacity(0, &writeTimeout{}); err != nil {
 		return
 	}
 	if w.hasOnlyTrailers {
-		// Only a client that does not use gRPC gets an HTTP error.
-		if w.statusCode != http.StatusMethodNotAllowed && w.statusCode != http.StatusUnsupportedMediaType {
+		switch w.statusCode {
+		case http.StatusMethodNotAllowed, http.StatusUnsupportedMediaType, http.StatusRequestHeaderFieldsTooLarge:
+			// Only a request that is not known to use gRPC gets an HTTP error.
+		default:
 			w.statusCode = http.StatusOK
 		}
 		if !hasGRPCContentType(w.header) {

@@ -3,7 +3,8 @@
 //
 // Invariant: the package decodes no message and knows no service. Every call reaches the handler as an http.Request,
 // so authorization, limits and middleware exist once for both ports. The memory that waits for a client, in either
-// direction, has a fixed bound for each stream and connection, or counts in the listener's limit.Budget.
+// direction, has a fixed bound for each stream and connection, or counts in the listener's limit.Budget. A call counts
+// there only once a limit.Handler has admitted it, and is anonymous until then.
 package grpcport
 
 import (

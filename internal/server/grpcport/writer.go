@@ -64,10 +64,12 @@ func (c *connection) writeBatch(batch []byte) error {
 	if err := c.account.SetWriteDeadline(time.Now().Add(c.server.config.IOTimeout)); err != nil {
 		return err
 	}
-	// The next batch fills during a write that blocks.
-	unsentBytes := int64(len(batch) + maxResponseOutputBytes)
-	c.account.AddUnsentBytes(unsentBytes)
-	defer c.account.AddUnsentBytes(-unsentBytes)
+	if c.account.IsAuthenticated() {
+		// The next batch fills during a write that blocks.
+		unsentBytes := int64(len(batch) + maxResponseOutputBytes)
+		c.account.AddUnsentBytes(unsentBytes)
+		defer c.account.AddUnsentBytes(-unsentBytes)
+	}
 	_, err := c.transport.Write(batch)
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/socket"
 )
@@ -25,7 +26,8 @@ const (
 	minUnsentLimit = 128 << 20
 )
 
-// Listener accounts its connections in Budget, and closes each new one while MaxConnections are open.
+// Listener accounts its connections in Budget. While MaxConnections are open, a new one replaces the oldest anonymous
+// one, and is closed if there is none.
 type Listener struct {
 	*net.TCPListener
 	Budget         *Budget
@@ -43,8 +45,11 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		connection := &Connection{Conn: socket.NewConnection(accepted), listener: l}
-		isAdded := l.Budget.addConnection(connection, l.MaxConnections)
+		connection := &Connection{Conn: socket.NewConnection(accepted), listener: l, handlerSignals: make(chan struct{}, 1)}
+		replaced, isAdded := l.Budget.addConnection(connection, l.MaxConnections)
+		if replaced != nil {
+			_ = replaced.Close() // It has carried no authenticated request.
+		}
 		if isAdded {
 			return connection, nil
 		}
@@ -60,6 +65,15 @@ type Connection struct {
 	transferredBytes atomic.Int64
 	// receivingBytes is the part of the Budget that requests hold while they wait for more of their bodies.
 	receivingBytes atomic.Int64
+
+	isAuthenticated atomic.Bool
+	// anonymousLink is in Budget.anonymousConnections.
+	anonymousLink container.Link[*Connection]
+	// anonymousBytes is the charge of the pending requests without credentials.
+	anonymousBytes atomic.Int64
+	// handlerSignals tells a StreamGate that startedHandlerCount has grown.
+	startedHandlerCount atomic.Int64
+	handlerSignals      chan struct{}
 
 	// mutex orders the changes of unsentBytes with Close.
 	mutex       sync.Mutex
@@ -228,20 +242,28 @@ func (c *Connection) UpdateUnsentBytes(getSize func(current int64) int64) {
 	}
 }
 
-func (b *Budget) addConnection(connection *Connection, maxCount int) bool {
+// addConnection may remove an anonymous connection, which the caller must close.
+func (b *Budget) addConnection(connection *Connection, maxCount int) (replaced *Connection, isAdded bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	anonymousCount := int64(b.anonymousConnections.GetLength())
+	if anonymousCount > 0 && (len(b.connections) >= maxCount || anonymousCount >= max(b.maxBytes/anonymousConnectionBytes, minAnonymousConnections)) {
+		replaced = b.anonymousConnections.PopFront()
+		delete(b.connections, replaced)
+	}
 	if len(b.connections) >= maxCount {
-		return false
+		return replaced, false
 	}
 	b.connections[connection] = struct{}{}
-	return true
+	b.anonymousConnections.PushBack(&connection.anonymousLink, connection)
+	return replaced, true
 }
 
 func (b *Budget) removeConnection(connection *Connection) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	delete(b.connections, connection)
+	connection.anonymousLink.Remove()
 }
 
 func (b *Budget) listConnections() []*Connection {

@@ -21,7 +21,13 @@ const (
 	shortResponseTimeout = 5 * time.Second
 )
 
-// Handler applies the limits of one request to Next.
+// BufferedBody is a request's body that a port receives ahead of its reader.
+type BufferedBody interface {
+	// AdmitBody tells the port that the request is authenticated. Before that, it must charge the Budget nothing.
+	AdmitBody()
+}
+
+// Handler applies the limits of one authenticated request to Next.
 type Handler struct {
 	Next   http.Handler
 	Budget *Budget
@@ -31,9 +37,9 @@ type Handler struct {
 	WriteTimeout time.Duration
 }
 
-// SetShortDeadline bounds the delivery of a small response outside a Handler. An HTTP/2 client could
+// setShortDeadline bounds the delivery of a small response outside a Handler. An HTTP/2 client could
 // otherwise keep its goroutine for ever, by granting no flow-control window.
-func SetShortDeadline(writer http.ResponseWriter) {
+func setShortDeadline(writer http.ResponseWriter) {
 	setWriteDeadline(writer, time.Now().Add(shortResponseTimeout))
 }
 
@@ -43,13 +49,17 @@ func setWriteDeadline(writer http.ResponseWriter, deadline time.Time) {
 
 // WriteError answers request with err, in the Connect or gRPC protocol that it uses, and otherwise in JSON.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
-	SetShortDeadline(writer)
+	setShortDeadline(writer)
 	_ = connect.NewErrorWriter().Write(writer, request, connecterror.Encode(err)) // A failure means that the client has gone.
 }
 
 // ServeHTTP implements http.Handler.
 func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := GetConnection(request.Context())
+	connection.markAuthenticated()
+	if buffered, isBuffered := request.Body.(BufferedBody); isBuffered {
+		buffered.AdmitBody()
+	}
 	if err := connection.checkBacklog(); err != nil {
 		WriteError(writer, request, err)
 		return

@@ -2,7 +2,8 @@
 //
 // Invariant: no request queues here. A connection or request past a limit is refused at once, before it has
 // any effect. Whoever acquires bytes of a Budget must release them. A client that stops reading or sending
-// loses its own connection once others need the memory.
+// loses its own connection once others need the memory. A request without credentials, and a connection that has carried
+// no other, are anonymous: they have limits of their own, and occupy nothing that an authenticated request needs.
 package limit
 
 import (
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -43,9 +45,13 @@ type Budget struct {
 	// frames has the bytes for the large frames that streams are receiving.
 	frames           *semaphore.Weighted
 	frameWaiterCount atomic.Int64
+	// anonymousBytes is the sum of Connection.anonymousBytes.
+	anonymousBytes atomic.Int64
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
+	// anonymousConnections starts with the oldest.
+	anonymousConnections container.List[*Connection]
 }
 
 // NewBudget returns a Budget of maxBytes.
