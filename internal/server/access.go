@@ -120,7 +120,7 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 			refuseRequest(writer, request, err)
 			return
 		}
-		limited.ServeHTTP(writer, request.WithContext(auth.WithCaller(request.Context(), caller)))
+		limited.ServeHTTP(guardRetry(writer, request), request.WithContext(auth.WithCaller(request.Context(), caller)))
 	})
 }
 

@@ -24,6 +24,7 @@ func (d *deployment) listGRPCURLs(index int) []string {
 }
 
 func checkGRPCRights(d *deployment) {
+	const missingMethod = freightPath + "Missing"
 	for _, url := range d.listGRPCURLs(0) {
 		connection, err := grpc.NewClient("passthrough:///"+strings.TrimPrefix(url, "https://"), grpc.WithNoProxy(),
 			grpc.WithTransportCredentials(credentials.NewTLS(d.newTLSConfig())))
@@ -33,6 +34,7 @@ func checkGRPCRights(d *deployment) {
 			transactionPath + "DescribeCluster": "application operator",
 			freightPath + "Quote":               "application",
 			adminPath + "GetNodeStatus":         "operator",
+			missingMethod:                       "application",
 		} {
 			for _, caller := range []struct {
 				name, token string
@@ -45,11 +47,16 @@ func checkGRPCRights(d *deployment) {
 			} {
 				expected := caller.refusal
 				if strings.Contains(rights, caller.name) {
-					expected = codes.OK
+					expected = map[bool]codes.Code{false: codes.OK, true: codes.Unimplemented}[method == missingMethod]
 				}
 				ctx := metadata.AppendToOutgoingContext(newWaitContext(d.t), "authorization", strings.TrimSpace("Bearer "+caller.token))
 				if err := connection.Invoke(ctx, method, &emptypb.Empty{}, &emptypb.Empty{}); status.Code(err) != expected {
 					d.t.Errorf("%s%s as %s returned %v, expected %s", url, method, caller.name, err, expected)
+				}
+				// Another node may have accepted the earlier attempt.
+				err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, "x-envoy-attempt-count", "2"), method, &emptypb.Empty{}, &emptypb.Empty{})
+				if expected != codes.OK && status.Code(err) != codes.Unknown {
+					d.t.Errorf("a retry of %s%s as %s returned %v, expected an unknown outcome", url, method, caller.name, err)
 				}
 			}
 		}

@@ -6,5 +6,7 @@ func listClientMutants() []mutant {
 			withTestDirectory("internal/server/service"),
 		newMutant("anonymous-body-occupies-the-budget", disableCondition("server/grpcport/request.go", "!b.isAdmitted")).
 			withTestDirectory("internal/server/grpcport"),
+		newMutant("refused-retry-is-definite", replaceText("../connecterror/retry.go", "encodeAttempt(HasRetryMark(header),", "encodeAttempt(false,")).
+			withTestDirectory("internal/server/limit"),
 	}
 }

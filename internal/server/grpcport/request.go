@@ -77,6 +77,9 @@ func (c *call) newRequest() *http.Request {
 			}
 		}
 	}
+	if connecterror.HasRetryMark(request.Header) {
+		c.body.retryHeader = request.Header.Clone()
+	}
 	c.fields, c.url.Path, request.URL = nil, request.RequestURI, &c.url
 	if !strings.HasPrefix(request.RequestURI, "/") || strings.ContainsAny(request.RequestURI, "%?") {
 		request.URL, _ = url.ParseRequestURI(request.RequestURI)
@@ -100,9 +103,11 @@ func getCanonicalName(name string) string {
 
 // requestBody has the data of a stream until the handler reads it. connection.mutex protects it.
 type requestBody struct {
-	call       *call
-	unread     []byte
-	isComplete bool
+	call *call
+	// retryHeader is nil unless the call is a transport's retry. It is set before AdmitBody.
+	retryHeader http.Header
+	unread      []byte
+	isComplete  bool
 	// err replaces all unread and later data.
 	err error
 	// windowUsedBytes have arrived since the window was last renewed for them.
@@ -147,7 +152,7 @@ func (b *requestBody) updateCharge() {
 		account.ReleaseReceivingBytes(-increase)
 	} else if increase > 0 {
 		if err := account.AcquireReceivingBytes(increase); err != nil {
-			b.discardData(connecterror.Encode(err))
+			b.discardData(connecterror.EncodeRefusal(b.retryHeader, err))
 			return
 		}
 	}

@@ -50,7 +50,7 @@ func setWriteDeadline(writer http.ResponseWriter, deadline time.Time) {
 // WriteError answers request with err, in the Connect or gRPC protocol that it uses, and otherwise in JSON.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
 	setShortDeadline(writer)
-	_ = connect.NewErrorWriter().Write(writer, request, connecterror.Encode(err)) // A failure means that the client has gone.
+	_ = connect.NewErrorWriter().Write(writer, request, connecterror.EncodeRefusal(request.Header, err)) // A failure means that the client has gone.
 }
 
 // ServeHTTP implements http.Handler.
@@ -69,7 +69,7 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	body := &chargedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, h.MaxBodyBytes), budget: h.Budget,
-		connection: connection, maxBytes: h.MaxBodyBytes, ratio: 1}
+		connection: connection, header: request.Header, maxBytes: h.MaxBodyBytes, ratio: 1}
 	body.remainingBytes.Store(h.MaxBodyBytes)
 	defer body.releaseCharge()
 	for _, name := range [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
@@ -88,6 +88,7 @@ type chargedBody struct {
 	io.ReadCloser
 	budget          *Budget
 	connection      *Connection
+	header          http.Header
 	maxBytes, ratio int64
 	readBytes       int64
 	isReleased      atomic.Bool
@@ -126,7 +127,7 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 	}
 	if budgetErr := acquire(charge); budgetErr != nil {
 		// Connect passes its own error type to the client unchanged.
-		return 0, connecterror.Encode(budgetErr)
+		return 0, connecterror.EncodeRefusal(b.header, budgetErr)
 	}
 	if !b.remainingBytes.CompareAndSwap(remaining, remaining-charge) {
 		b.budget.ReleaseBytes(charge)

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 func startServer(t *testing.T, isHTTP2 bool, budget *Budget, next http.HandlerFunc) *httptest.Server {
@@ -75,5 +77,22 @@ func TestLargeBodiesAreChargedForTheirDecodedFormAndLeaveRoomForSmallOnes(t *tes
 	largeCount := sendRequests(bodyBytes, func() { smallCount = sendRequests(1000, func() {}) })
 	if usedBytes := budget.usedBytes.Load(); largeCount != 5 || smallCount < 400 || usedBytes != 0 {
 		t.Errorf("%d large and %d small requests were pending, and %d bytes are not released; expected 5, at least 400 and 0", largeCount, smallCount, usedBytes)
+	}
+}
+
+func TestRefusedRetryIsDefinite(t *testing.T) {
+	for name, budgetBytes := range map[string]int64{"request": requestOverheadBytes - 1, "body": requestOverheadBytes} {
+		for attemptCount, expected := range map[string]string{"1": "overloaded", "2": "outcome_unknown"} {
+			request, recorder := httptest.NewRequest(http.MethodPost, "/", strings.NewReader("{}")), httptest.NewRecorder()
+			request.Header = http.Header{"Content-Type": {"application/json"}, "X-Envoy-Attempt-Count": {attemptCount}}
+			next := func(writer http.ResponseWriter, request *http.Request) {
+				_, err := io.ReadAll(request.Body)
+				_ = connect.NewErrorWriter().Write(writer, request, err)
+			}
+			Handler{Next: http.HandlerFunc(next), Budget: NewBudget(budgetBytes), MaxBodyBytes: 1 << 20}.ServeHTTP(recorder, request)
+			if code := recorder.Header().Get("Fencetx-Code"); code != expected {
+				t.Errorf("the refusal of the %s of attempt %s has code %q, expected %q", name, attemptCount, code, expected)
+			}
+		}
 	}
 }
