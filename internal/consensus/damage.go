@@ -161,19 +161,11 @@ func (h *Host) checkDamage() {
 		g.advanceLogRepair()
 		g.advanceSalvage()
 	}
+	for id := range h.unclaimed {
+		damage = damage.SubtractRanges(GetKeyRange(id))
+	}
 	if len(damage) > 0 && h.isDamageSaved() {
 		h.rewriteNodeKeys(damage)
-	}
-}
-
-// inferReplica replaces a directory entry that cause has made unreadable.
-func (h *Host) inferReplica(e *directoryEntry, cause error) {
-	value, err := h.config.Store.Get(getManifestKey(e.id))
-	e.hasReplica = e.hasReplica || value != nil
-	e.isGenerationUnknown = value != nil
-	if !e.hasReplica || err != nil {
-		// The node may have had a replica, or a record of damage to its log.
-		e.damage.log = cause.Error()
 	}
 }
 

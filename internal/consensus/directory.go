@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -40,11 +39,13 @@ type directoryEntry struct {
 	// hasReplica reports that the group's log records and store keys belong to a replica.
 	hasReplica bool
 	damage     replicaDamage
-	// isGenerationUnknown reports that the descriptor under which the replica was created is lost.
+	// isGenerationUnknown reports that the replica's descriptor was lost, so that descriptor may precede the replica.
+	// ConfirmDescriptor ends that.
 	isGenerationUnknown bool
-	// hasUnownedKeys reports store keys of the group although hasReplica is false. A node that starts with a
-	// damaged topology does not know the groups of added sites, and so does not load their replicas.
-	hasUnownedKeys bool
+	confirmation        confirmation
+	// wasStored reports that the entry was read from the store, and readError is the damage that prevented that.
+	wasStored bool
+	readError error
 	// ticket is the last batch that wrote the entry.
 	ticket storage.Ticket
 	// resetPosition is the log record that precedes a replica which is about to start, or 0.
@@ -69,57 +70,7 @@ func (e *directoryEntry) encodeWrite() storage.Write {
 	return storage.Write{Key: getDirectoryKey(e.id), Value: w.Data}
 }
 
-func (d *directory) findEntry(id ident.GroupID) *directoryEntry {
-	if int(id) >= len(d.entries) {
-		return nil
-	}
-	return d.entries[id]
-}
-
-func (d *directory) addEntry(id ident.GroupID, descriptor topology.Descriptor) *directoryEntry {
-	d.entries = container.Extend(d.entries, int(id)+1)
-	d.entries[id] = &directoryEntry{id: id, descriptor: descriptor}
-	return d.entries[id]
-}
-
-// loadDirectory runs at startup, before the replay of the write-ahead log.
-func (h *Host) loadDirectory() error {
-	for _, config := range h.config.Groups {
-		e := h.directory.addEntry(config.ID, config.Descriptor)
-		e.hasReplica = e.descriptor.HasMember(h.config.Self)
-		if err := h.readDirectoryEntry(e); err != nil {
-			return fmt.Errorf("group %d: read descriptor: %w", e.id, err)
-		}
-		if e.hasReplica {
-			h.addGroup(e)
-		} else {
-			e.hasUnownedKeys = h.hasStoredKeys(e.id)
-		}
-		h.markUnsettled(e)
-	}
-	return nil
-}
-
-// hasStoredKeys returns false after a read error. checkDamage deletes a damaged range that no replica owns.
-func (h *Host) hasStoredKeys(id ident.GroupID) bool {
-	iterator, err := h.config.Store.NewIterator(GetKeyRange(id))
-	if err != nil {
-		return false
-	}
-	_, _, hasKey := iterator.Next()
-	return iterator.Close() == nil && hasKey
-}
-
-func (h *Host) readDirectoryEntry(e *directoryEntry) error {
-	value, err := h.config.Store.Get(getDirectoryKey(e.id))
-	if errors.Is(err, storage.ErrDamaged) {
-		// The peers have the descriptor.
-		h.inferReplica(e, err)
-		return nil
-	}
-	if err != nil || value == nil {
-		return err
-	}
+func (e *directoryEntry) decodeValue(value []byte) error {
 	r := &wire.Reader{Data: value}
 	if version := r.GetByte(); version != directoryVersion {
 		return fmt.Errorf("format version is %d, expected %d", version, directoryVersion)
@@ -132,6 +83,19 @@ func (h *Host) readDirectoryEntry(e *directoryEntry) error {
 		e.descriptor = stored
 	}
 	return r.Err
+}
+
+func (d *directory) findEntry(id ident.GroupID) *directoryEntry {
+	if int(id) >= len(d.entries) {
+		return nil
+	}
+	return d.entries[id]
+}
+
+func (d *directory) addEntry(id ident.GroupID, descriptor topology.Descriptor) *directoryEntry {
+	d.entries = container.Extend(d.entries, int(id)+1)
+	d.entries[id] = &directoryEntry{id: id, descriptor: descriptor}
+	return d.entries[id]
 }
 
 // GetDescriptor returns the newest descriptor that the node knows of a group, or nil if the group is unknown.
@@ -158,12 +122,12 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 	switch {
 	case e == nil:
 		e = h.directory.addEntry(id, next)
-		e.hasUnownedKeys = h.hasStoredKeys(id)
+		h.loadLateGroup(e)
+		next = e.descriptor
 	case next.GetVersion() <= e.descriptor.GetVersion() || e.forced != nil:
 		return
 	case e.isGenerationUnknown && next.Generation > e.descriptor.Generation && next.HasVoter(h.config.Self):
 		// A node becomes a voter of a generation only with a replica of it.
-		e.isGenerationUnknown = false
 	case next.Generation != e.descriptor.Generation && e.hasReplica:
 		// One batch stores next and deletes the replica.
 		e.descriptor = next
@@ -196,19 +160,10 @@ func (h *Host) saveEntry(e *directoryEntry, deleteRanges ...storage.KeyRange) {
 // needsReplica keeps the data of a removed replica until its replacement votes.
 func (h *Host) needsReplica(e *directoryEntry) bool {
 	d := &e.descriptor
-	return d.HasMember(h.config.Self) || e.hasReplica && len(d.Voters) < len(d.Placement)
-}
-
-// hasObsoleteKeys applies rule N4 to unowned keys. A descriptor of epoch 0 may precede the node's membership.
-func (h *Host) hasObsoleteKeys(e *directoryEntry) bool {
-	d := &e.descriptor
-	return e.hasUnownedKeys && d.Epoch > 0 && !d.HasMember(h.config.Self) && len(d.Voters) >= len(d.Placement)
+	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown)
 }
 
 func (h *Host) isEntrySettled(e *directoryEntry) bool {
-	if h.hasObsoleteKeys(e) {
-		return false
-	}
 	return h.needsReplica(e) == e.hasReplica && e.hasReplica == (h.groupsByID[e.id] != nil)
 }
 
@@ -252,11 +207,7 @@ func (h *Host) advanceReplicaStart(e *directoryEntry) {
 	case e.ticket > h.durableTicket:
 	case e.resetPosition > h.wal.durablePosition:
 	case e.hasReplica:
-		g := h.addGroup(e)
-		g.loadCheckpoint()
-		if g.manifest.last.index != 0 {
-			g.markLogDamaged("the node had lost its record of the replica, and with it the replica's log")
-		}
+		h.addGroup(e).loadCheckpoint()
 	case e.resetPosition == 0:
 		// A record of term 0 makes a replay discard the earlier records of its group.
 		e.resetPosition = h.wal.appendRecord(&group{id: e.id}, entryID{}, nil)
@@ -267,7 +218,6 @@ func (h *Host) advanceReplicaStart(e *directoryEntry) {
 }
 
 func (h *Host) addGroup(e *directoryEntry) *group {
-	e.hasUnownedKeys = false
 	g := newGroup(h, e)
 	h.groups = append(h.groups, g)
 	h.groupsByID[g.id] = g
@@ -286,7 +236,6 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 		h.config.CloseMachine(e.id)
 		g.logger.Info("deleted the replica", "epoch", e.descriptor.Epoch)
 	}
-	e.hasUnownedKeys = false
 	e.hasReplica = false
 	e.damage, e.isGenerationUnknown = replicaDamage{}, false
 	h.saveEntry(e, GetKeyRange(e.id))

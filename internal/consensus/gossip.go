@@ -67,11 +67,16 @@ func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
 	h.config.Send(to, w.Data, false)
 }
 
-func (h *Host) handleDescriptors(r *wire.Reader) {
+func (h *Host) handleDescriptors(from ident.NodeID, r *wire.Reader) {
 	for r.HasMore() {
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
-		if r.Err == nil && h.directory.findEntry(id) != nil {
-			h.SetDescriptor(id, descriptor)
+		e := h.directory.findEntry(id)
+		if r.Err != nil || e == nil {
+			continue
+		}
+		h.SetDescriptor(id, descriptor)
+		if descriptor.GetVersion() == e.descriptor.GetVersion() {
+			h.recordConfirmation(e, from)
 		}
 	}
 }
@@ -84,10 +89,14 @@ func (h *Host) exchangeDescriptor(peer ident.NodeID, id ident.GroupID, peerVersi
 	case peerVersion < e.descriptor.GetVersion():
 		h.sendDescriptors(peer, e)
 	case peerVersion > e.descriptor.GetVersion():
-		w := h.beginPayload(kindDescriptorRequest)
-		w.PutUint32(uint32(id))
-		h.config.Send(peer, w.Data, false)
+		h.requestDescriptor(peer, id)
 	}
+}
+
+func (h *Host) requestDescriptor(peer ident.NodeID, id ident.GroupID) {
+	w := h.beginPayload(kindDescriptorRequest)
+	w.PutUint32(uint32(id))
+	h.config.Send(peer, w.Data, false)
 }
 
 func (h *Host) handleDescriptorRequest(from ident.NodeID, r *wire.Reader) {

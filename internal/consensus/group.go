@@ -69,7 +69,10 @@ type group struct {
 
 	// firstPosition is the oldest write-ahead log record that a restart needs, or 0 if it needs none.
 	firstPosition, lastPosition storage.Position
-	deferred                    []deferredMessage
+	// retainedPosition is a durable record that the log keeps after a checkpoint, or 0. The log then shows the
+	// replica's term and last entry even if the store is lost.
+	retainedPosition storage.Position
+	deferred         []deferredMessage
 
 	election   election
 	handover   handover

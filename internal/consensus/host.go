@@ -30,6 +30,8 @@ type Host struct {
 	watches    map[ident.NodeID]*watch
 	directory  directory
 	gossip     gossip
+	// unclaimed has the replayed records of each unknown group with data on the disk. Its order has no effect.
+	unclaimed map[ident.GroupID][]groupRecord
 
 	// incarnation distinguishes this process from every earlier one of the node.
 	incarnation uint64
@@ -41,8 +43,10 @@ type Host struct {
 	// deletionTicket is the last batch that deleted a replica. Until it is durable, a restart needs that replica's log.
 	deletionTicket storage.Ticket
 	// damageTicket is the last batch that recorded or removed damage.
-	damageTicket    storage.Ticket
-	logDamage       storage.LogDamage
+	damageTicket storage.Ticket
+	logDamage    storage.LogDamage
+	// isStoreOld reports that the log of some replica started after its checkpoint.
+	isStoreOld      bool
 	lastTransferID  uint64
 	divergenceCount int
 	encoder         wire.Writer
@@ -62,21 +66,13 @@ func NewHost(config Config) (*Host, error) {
 		groupsByID: map[ident.GroupID]*group{},
 		peersByID:  map[ident.NodeID]*peer{},
 		watches:    map[ident.NodeID]*watch{},
+		unclaimed:  map[ident.GroupID][]groupRecord{},
 		wal:        sharedLog{log: config.Log},
 		logDamage:  config.Log.GetDamage(),
 	}
 	h.incarnation = h.generateNonce()
-	if err := h.loadDirectory(); err != nil {
+	if err := h.loadReplicas(); err != nil {
 		return nil, err
-	}
-	if err := config.Log.Replay(h.replayRecord); err != nil {
-		return nil, fmt.Errorf("replay write-ahead log: %w", err)
-	}
-	h.checkReplayedLogs()
-	for _, g := range h.groups {
-		g.loadCheckpoint()
-		g.adoptLoggedDescriptors()
-		g.applyCommitted()
 	}
 	h.checkDamage()
 	if h.err != nil {
@@ -96,7 +92,7 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 	case kindHello:
 		h.handleHello(h.peersByID[from], &reader)
 	case kindDescriptors:
-		h.handleDescriptors(&reader)
+		h.handleDescriptors(from, &reader)
 	case kindDescriptorRequest:
 		h.handleDescriptorRequest(from, &reader)
 	case kindDirectoryDigests:

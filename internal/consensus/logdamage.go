@@ -33,15 +33,15 @@ func (g *group) replayDetached(position storage.Position, previous entryID, entr
 }
 
 // checkReplayedLogs compares the replayed logs with the checkpoints.
-func (h *Host) checkReplayedLogs() {
-	isStoreOld := slices.ContainsFunc(h.groups, func(g *group) bool {
+func (h *Host) checkReplayedLogs(groups []*group) {
+	h.isStoreOld = h.isStoreOld || slices.ContainsFunc(groups, func(g *group) bool {
 		return !g.isCheckpointDamaged() && g.log.base.index > g.manifest.last.index
 	})
-	for _, g := range h.groups {
+	for _, g := range groups {
 		if h.logDamage.Position != 0 && (g.detached != nil || g.lastPosition <= h.logDamage.Position) {
 			g.markLogDamaged(h.logDamage.Reason)
 		}
-		if g.lastPosition == 0 && (isStoreOld || g.isMachineEmpty) {
+		if g.lastPosition == 0 && (h.isStoreOld || g.isMachineEmpty) {
 			g.markLogDamaged("the damaged store had the only record of the replica's term and last entry")
 		}
 		if g.log.base.index <= g.manifest.last.index {

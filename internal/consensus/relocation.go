@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -8,6 +9,7 @@ import (
 
 // A checkpoint releases only the records of applied entries. A replica that cannot apply its entries, as in a group
 // without a quorum, writes them to the end of the write-ahead log again, so that it does not retain the records of the others.
+// An idle replica does the same with its last record.
 
 // minRecordBytes estimates the disk space of a small record, which often has a block to itself.
 const minRecordBytes = 1 << 10
@@ -28,7 +30,7 @@ func (g *group) advanceRelocation() {
 	if state.position != 0 && state.position <= h.wal.durablePosition {
 		g.completeRelocation()
 	}
-	pinnedPosition := g.log.getPositionAfter(g.appliedIndex)
+	pinnedPosition := cmp.Or(g.log.getPositionAfter(g.appliedIndex), g.lastPosition)
 	if g.isMachineEmpty {
 		pinnedPosition = g.firstPosition
 	}

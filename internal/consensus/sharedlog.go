@@ -131,18 +131,37 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 		return fmt.Errorf("record %d: %w", position, r.Err)
 	}
 	h.wal.lastPosition = position
-	g := h.groupsByID[groupID]
-	if g == nil {
-		// The replica has moved to another node.
-		return nil
+	decoded := groupRecord{position: position, term: term, commitIndex: commitIndex, previous: previous, entries: entries}
+	switch g := h.groupsByID[groupID]; {
+	case g != nil:
+		g.replayRecord(decoded)
+	case decoded.startsReplica():
+		h.unclaimed[groupID] = nil
+	default:
+		h.unclaimed[groupID] = append(h.unclaimed[groupID], decoded)
 	}
-	g.lastPosition, g.term = position, term
-	isNewReplica := term == 0
+	return nil
+}
+
+// groupRecord is a decoded record of one group.
+type groupRecord struct {
+	position          storage.Position
+	term, commitIndex uint64
+	previous          entryID
+	entries           []*raftpb.Entry
+}
+
+func (r groupRecord) startsReplica() bool { return r.term == 0 }
+
+func (g *group) replayRecord(record groupRecord) {
+	position, commitIndex, previous, entries := record.position, record.commitIndex, record.previous, record.entries
+	g.lastPosition, g.term = position, record.term
+	isNewReplica := record.startsReplica()
 	if isNewReplica {
 		g.detached = nil
 	} else if g.followsLostRecords(previous) {
 		g.replayDetached(position, previous, entries)
-		return nil
+		return
 	}
 	g.commitIndex = commitIndex
 	// A gap is a truncated prefix or an installed snapshot. checkReplayedLogs verifies the result.
@@ -153,10 +172,9 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 		g.log.appendEntries(entries, position)
 	}
 	// The log may be much longer than what follows the checkpoint. Committed entries are never replaced.
-	for g.log.base.index < min(g.manifest.last.index, commitIndex) && g.log.byteCount > h.config.RetainedBytes {
+	for g.log.base.index < min(g.manifest.last.index, commitIndex) && g.log.byteCount > g.host.config.RetainedBytes {
 		g.log.dropFirst()
 	}
-	return nil
 }
 
 // truncateLog releases the records that the durable checkpoints of all groups have replaced.
@@ -174,6 +192,19 @@ func (h *Host) truncateLog() {
 	for _, g := range h.groups {
 		if g.firstPosition != 0 {
 			position = min(position, g.firstPosition)
+		}
+		if g.lastPosition <= h.wal.durablePosition || g.retainedPosition == 0 {
+			g.retainedPosition = g.lastPosition
+		} else if g.firstPosition <= h.wal.durablePosition {
+			g.retainedPosition = max(g.retainedPosition, g.firstPosition)
+		}
+		if g.retainedPosition != 0 {
+			position = min(position, g.retainedPosition)
+		}
+	}
+	for _, records := range h.unclaimed {
+		if len(records) > 0 {
+			position = min(position, records[0].position)
 		}
 	}
 	h.config.Log.Truncate(position)

@@ -30,6 +30,12 @@ func listDamageMutants() []mutant {
 		newMutant("quorum-of-damaged-logs-elects", disableCondition(damageFile, "damagedCount > g.getRemoteQuorum()")),
 		newMutant("record-before-damage-is-saved", disableCondition("consensus/recovery.go", "!h.isDamageSaved()")),
 		newMutant("detached-log-with-a-lost-end", replaceText(logDamageFile, " && d.lastPosition > h.logDamage.Position", "")),
+		newMutant("unconfirmed-descriptor-deletes-replica", replaceText("consensus/directory.go", " || e.isGenerationUnknown", "")),
+		newMutant("unknown-group-loses-its-log", disableCondition("consensus/sharedlog.go", "len(records) > 0")),
+		newMutant("unknown-group-loses-its-damaged-checkpoint", replaceText(damageFile, "damage = damage.SubtractRanges(GetKeyRange(id))", "_ = id")),
+		newMutant("lost-store-counts-as-damaged-log", replaceText("consensus/load.go", "h.logDamage.Position != 0", "true")),
+		newMutant("idle-log-keeps-no-record", disableCondition("consensus/sharedlog.go", "g.retainedPosition != 0"),
+			replaceText("consensus/relocation.go", "(g.appliedIndex), g.lastPosition)", "(g.appliedIndex))")),
 		newMutant("diverged-replica-stays", disableCondition("consensus/digest.go", "g.countVoters(m.digest) > g.getRemoteQuorum()")),
 		newMutant("truncation-before-relocation-is-durable",
 			replaceText("consensus/relocation.go", " && state.position <= h.wal.durablePosition", "")))

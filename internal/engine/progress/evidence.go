@@ -70,6 +70,7 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 	case current.isAfter(held):
 		t.setEvidence(group, current)
 	}
+	t.host.ConfirmDescriptor(group, leader)
 	if g := t.findGuard(group); g != nil {
 		g.needsEvidence = false
 	}

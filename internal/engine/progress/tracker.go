@@ -137,6 +137,10 @@ func (t *Tracker) RunTimers() {
 			g.runTimers()
 		}
 		t.reportDivergence(g)
+		if t.config.Topology.GetNode(t.config.Self).IsRemoved {
+			// No leader sends marks to a removed node, and its removal has followed the moves of all its replicas.
+			t.host.ConfirmDescriptor(g.group, t.config.Self)
+		}
 	}
 	t.storeDueEvidence()
 }
@@ -158,6 +162,7 @@ func (t *Tracker) updateOwnEvidence(g *Guard, current Mark) {
 	isPresent := g.checkEvidence(t.config.Self, *t.getEvidence(g.group))
 	if isPresent {
 		t.setEvidence(g.group, current)
+		t.host.ConfirmDescriptor(g.group, t.config.Self)
 	}
 }
 

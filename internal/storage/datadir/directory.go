@@ -88,16 +88,24 @@ func (d *Directory) openParts(files *layout, options Options) error {
 		BeforeWrite: d.stall.waitForRelease,
 	})
 	if err != nil {
-		return fmt.Errorf("%w; "+partAdvice, err, logName)
+		return addPartAdvice(err, logName)
 	}
 	d.Log, d.closers = log, append(d.closers, log)
 
 	store, err := pebblestore.Open(files.getPath(storeName), storeOptions)
 	if err != nil {
-		return fmt.Errorf("%w; "+partAdvice, err, storeName)
+		return addPartAdvice(err, storeName)
 	}
 	d.Store, d.closers = store, append(d.closers, store)
 	return nil
+}
+
+// addPartAdvice leaves any error but damage as it is, because the files are intact on a full or read-only disk.
+func addPartAdvice(err error, partName string) error {
+	if !errors.Is(err, storage.ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w; "+partAdvice, err, partName)
 }
 
 // GetInstance returns the cluster instance that the directory belongs to, or the zero ID.

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -102,6 +105,23 @@ func TestEmptiedPartsOpenAsDamaged(t *testing.T) {
 			t.Errorf("the log's damage is %v and the store's error is %v, expected both to report damage", damage, err)
 		}
 		storagetest.RequireNoError(t, directory.Close())
+	}
+}
+
+func TestFullDiskGetsNoAdviceToMoveFiles(t *testing.T) {
+	for _, name := range []string{logName, storeName} {
+		fs := vfs.NewMem()
+		storagetest.RequireNoError(t, openDirectory(t, "node", newOptions(fs)).Close())
+		failPart := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(operation.Path, "node/"+name) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		_, err := Open("node", newOptions(errorfs.Wrap(fs, failPart)))
+		if !errors.Is(err, syscall.ENOSPC) || strings.Contains(err.Error(), "move") {
+			t.Errorf("Open without space in %s = %v, expected ENOSPC without advice to move files", name, err)
+		}
 	}
 }
 

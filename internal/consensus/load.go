@@ -1,0 +1,140 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// A group's log records and store keys are evidence of a replica. Only a readable directory entry can show that they
+// belong to a deleted one. Damage may also hide a group from Config.Groups, so the Host keeps the data of every
+// unknown group until SetDescriptor names it.
+
+// loadReplicas runs at startup.
+func (h *Host) loadReplicas() error {
+	for _, config := range h.config.Groups {
+		e := h.directory.addEntry(config.ID, config.Descriptor)
+		e.hasReplica = e.descriptor.HasMember(h.config.Self)
+		if err := h.loadEntry(e); err != nil {
+			return err
+		}
+	}
+	for id := ident.GroupID(max(len(h.directory.entries), 1)); h.hasStoredTrace(id); id++ {
+		h.unclaimed[id] = nil
+	}
+	if err := h.config.Log.Replay(h.replayRecord); err != nil {
+		return fmt.Errorf("replay write-ahead log: %w", err)
+	}
+	for _, config := range h.config.Groups {
+		h.claimRecords(h.directory.findEntry(config.ID))
+	}
+	h.restoreReplicas(h.groups...)
+	return nil
+}
+
+// loadLateGroup is loadReplicas for a group that Config.Groups lacks.
+func (h *Host) loadLateGroup(e *directoryEntry) {
+	if err := h.loadEntry(e); err != nil {
+		h.reportFailure(err)
+		return
+	}
+	h.claimRecords(e)
+	if g := h.groupsByID[e.id]; g != nil {
+		h.restoreReplicas(g)
+	}
+}
+
+func (h *Host) restoreReplicas(groups ...*group) {
+	h.checkReplayedLogs(groups)
+	for _, g := range groups {
+		g.loadCheckpoint()
+		g.adoptLoggedDescriptors()
+		g.applyCommitted()
+	}
+}
+
+// loadEntry reads e from the store, and adds its replica if the store shows one.
+func (h *Host) loadEntry(e *directoryEntry) error {
+	value, err := h.config.Store.Get(getDirectoryKey(e.id))
+	e.wasStored = err == nil && value != nil
+	if e.wasStored {
+		err = e.decodeValue(value)
+	}
+	if errors.Is(err, storage.ErrDamaged) {
+		e.readError = err
+	} else if err != nil {
+		return fmt.Errorf("group %d: read descriptor: %w", e.id, err)
+	}
+	if !e.hasReplica && h.hasStoredKeys(e.id) {
+		if e.wasStored {
+			e.damage.log = "the node had lost its record of the replica, and with it the replica's log"
+		}
+		e.hasReplica, e.isGenerationUnknown = true, true
+	}
+	if e.hasReplica {
+		e.isGenerationUnknown = e.isGenerationUnknown || e.readError != nil
+		h.addGroup(e)
+	}
+	return nil
+}
+
+// hasStoredKeys returns false after a read error.
+func (h *Host) hasStoredKeys(id ident.GroupID) bool {
+	if value, _ := h.config.Store.Get(getManifestKey(id)); value != nil {
+		return true
+	}
+	iterator, err := h.config.Store.NewIterator(GetKeyRange(id))
+	if err != nil {
+		return false
+	}
+	_, _, hasKey := iterator.Next()
+	return iterator.Close() == nil && hasKey
+}
+
+func (h *Host) hasStoredTrace(id ident.GroupID) bool {
+	value, _ := h.config.Store.Get(getDirectoryKey(id))
+	return value != nil || h.hasStoredKeys(id)
+}
+
+// claimRecords passes the replayed records of a group to its replica, which it adds if only they show it.
+func (h *Host) claimRecords(e *directoryEntry) {
+	records := h.unclaimed[e.id]
+	delete(h.unclaimed, e.id)
+	if !e.hasReplica && len(records) > 0 && (!e.wasStored || hasLaterDescriptor(records, &e.descriptor)) {
+		e.hasReplica, e.isGenerationUnknown = true, true
+		h.addGroup(e)
+	}
+	if e.readError != nil && (!e.hasReplica || h.logDamage.Position != 0) {
+		// The node may have had a replica, or a record of earlier damage to its log.
+		e.damage.log = e.readError.Error()
+	}
+	if e.isGenerationUnknown {
+		h.saveEntry(e)
+		h.damageTicket = e.ticket
+	}
+	if g := h.groupsByID[e.id]; g != nil {
+		for _, record := range records {
+			g.replayRecord(record)
+		}
+	}
+	h.markUnsettled(e)
+}
+
+// hasLaterDescriptor reports that the log is more recent than the store, which has stored.
+func hasLaterDescriptor(records []groupRecord, stored *topology.Descriptor) bool {
+	isLater := func(entry *raftpb.Entry) bool {
+		if !isDescriptorEntry(entry.Data) {
+			return false
+		}
+		logged := topology.GetDescriptor(&wire.Reader{Data: entry.Data[1:]})
+		return logged.GetVersion() > stored.GetVersion()
+	}
+	return slices.ContainsFunc(records, func(record groupRecord) bool { return slices.ContainsFunc(record.entries, isLater) })
+}

@@ -1,0 +1,29 @@
+# Two lost stores left a group without a leader
+
+## Found
+
+By the model-labelled storage tester. After the remedy for a missing store on two of three nodes, groups had no leader for 60 s, beside an intact replica and three intact logs.
+
+## Cause
+
+A node without a store marked each log as damaged, because the store might have recorded such damage. Two damaged logs are a quorum that elects nobody.
+
+## Fix
+
+The log counts as damaged only if it shows damage itself, or has no record of the replica.
+
+## Twins
+
+An idle group had no record left after its checkpoint, so the store had the only copy of its term. The log now retains each replica's last record, and relocates it like entries that cannot be applied.
+
+## Failed attempts and wrong guesses
+
+The first test of the idle group passed without the retention, because a relocation had just rewritten the record. It now tries six distances from a relocation.
+
+## Cost
+
+One small record for an idle replica, at most every 10 s or 32 MiB. A node that loses its store during the repair of its log, after the damaged segment is truncated, passes as an old disk.
+
+## Tests
+
+`TestLostStoreCountsAsDamagedLog` and `TestIdleLogKeepsNoRecord` in internal/consensus, each with a mutant.
