@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,10 +39,14 @@ func newRecoverCommand() *cobra.Command {
 	}
 	remote := AddRemoteFlags(command, recoveryTimeout)
 	acceptsLoss := command.Flags().Bool("accept-loss", false, "recover the groups; without it nothing changes")
+	sourceNode := command.Flags().String("from", "", "continue each GROUP from the replica on this `node`, in place of the best one")
 	command.RunE = func(command *cobra.Command, groups []string) error {
+		if *sourceNode != "" && len(groups) == 0 {
+			return WithExitCode(errors.New("--from needs at least one GROUP"), ExitUsage)
+		}
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
-		r := recovery{client: remote.newAdminClient(), groups: groups, report: &adminv1.RecoveryReport{}}
+		r := recovery{client: remote.newAdminClient(), groups: groups, sourceNode: *sourceNode, report: &adminv1.RecoveryReport{}}
 		err := r.planGroups(ctx)
 		if err != nil {
 			return err
@@ -59,6 +64,8 @@ type recovery struct {
 	client *admin.Client
 	// groups has the arguments.
 	groups []string
+	// sourceNode is the value of --from.
+	sourceNode string
 	// instance is that of the node at --url.
 	instance string
 	// reachableNodes has the nodes whose status the plan in report used.
@@ -94,9 +101,12 @@ func (r *recovery) planGroups(ctx context.Context) error {
 		return err
 	}
 	r.instance = gateway.Instance
-	_, candidates, err := r.fetchNodes(ctx)
+	reachable, candidates, err := r.fetchNodes(ctx)
 	if err != nil {
 		return err
+	}
+	if r.sourceNode != "" && !slices.Contains(container.ConvertSlice(reachable, (*adminv1.NodeStatus).GetName), r.sourceNode) {
+		return WithExitCode(fmt.Errorf("node %q of --from is unknown or does not answer", r.sourceNode), ExitUsage)
 	}
 	for _, group := range r.groups {
 		if !slices.Contains(candidates, group) {
@@ -106,7 +116,7 @@ func (r *recovery) planGroups(ctx context.Context) error {
 	candidates = slices.DeleteFunc(candidates, func(group string) bool { return len(r.groups) > 0 && !slices.Contains(r.groups, group) })
 	start, outageStarts := time.Now(), map[string]time.Time{}
 	return r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
-		r.report.Groups = admin.PlanRecovery(candidates, nodes)
+		r.report.Groups = admin.PlanRecovery(candidates, nodes, r.sourceNode)
 		r.reachableNodes = container.ConvertSlice(nodes, (*adminv1.NodeStatus).GetName)
 		isDone = time.Since(start) >= minObservationTime
 		previous := outageStarts
@@ -139,7 +149,7 @@ func (r *recovery) startRecovery(ctx context.Context, group *adminv1.GroupRecove
 		return fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group)
 	}
 	return r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node,
-		Generation: group.Generation, ReachableNodes: r.reachableNodes})
+		Generation: group.Generation, ReachableNodes: r.reachableNodes, IsSourceNamed: r.sourceNode != ""})
 }
 
 func (r *recovery) recoverGroups(ctx context.Context) (err error) {
@@ -187,8 +197,11 @@ func (r *recovery) formatReport(acceptsLoss bool) string {
 			source = "none"
 		}
 		loss := admin.DescribeLoss(group.LogTime, group.Loss)
-		if group.IsDamaged {
+		if group.IsDamaged && !group.IsEmpty {
 			loss = "every replica is damaged, so records of any age may be absent or have earlier values"
+		}
+		if len(group.ConflictingNodes) > 0 {
+			source, loss = strings.Join(group.ConflictingNodes, " or "), "these replicas may have different commits; name the one to keep with --from"
 		}
 		rows = append(rows, []any{group.Group, state, source, loss})
 	}

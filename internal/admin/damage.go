@@ -24,15 +24,3 @@ func listDamage(nodes []*adminv1.NodeStatus) (problems []string) {
 	}
 	return problems
 }
-
-// RankCheckpoint orders an empty replica, one with a damaged checkpoint, and one with an intact checkpoint.
-func RankCheckpoint(isDamaged bool, lastIndex uint64) int {
-	switch {
-	case isDamaged:
-		return 1
-	case lastIndex == 0:
-		return 0
-	default:
-		return 2
-	}
-}

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -76,75 +75,4 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 		}
 	}
 	return problems
-}
-
-type locatedReplica struct {
-	node       string
-	generation uint64
-	*adminv1.ReplicaStatus
-}
-
-// PlanRecovery returns an element for each group that has a loss or no leader on nodes, which must not be empty.
-func PlanRecovery(groups []string, nodes []*adminv1.NodeStatus) (plan []*adminv1.GroupRecovery) {
-	replicasByGroup, replicaCounts := map[string][]locatedReplica{}, map[string]int{}
-	for _, node := range nodes {
-		replicaCounts[node.Name] = len(node.Replicas)
-		for _, replica := range node.Replicas {
-			generation := node.ForcedRecoveries[replica.Group].GetGeneration()
-			replicasByGroup[replica.Group] = append(replicasByGroup[replica.Group], locatedReplica{node.Name, generation, replica})
-		}
-	}
-	for _, group := range groups {
-		replicas := replicasByGroup[group]
-		if slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.Leader != "" }) &&
-			!slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.Leader == r.node && r.Loss != nil }) {
-			continue
-		}
-		if len(replicas) > 0 {
-			plan = append(plan, selectReplica(replicas))
-			continue
-		}
-		host := slices.MinFunc(nodes, func(left, right *adminv1.NodeStatus) int {
-			return cmp.Compare(replicaCounts[left.Name], replicaCounts[right.Name])
-		})
-		replicaCounts[host.Name]++
-		plan = append(plan, &adminv1.GroupRecovery{Group: group, Node: host.Name, IsEmpty: true})
-	}
-	for _, group := range plan {
-		for _, node := range nodes {
-			group.Generation = max(group.Generation, node.ForcedRecoveries[group.Group].GetGeneration())
-		}
-	}
-	return plan
-}
-
-// CheckRecovery fails if a recovery of group from source, which was planned at generation, would discard the commits
-// of another recovery that source or one of nodes knows.
-func CheckRecovery(group string, generation uint64, source *adminv1.NodeStatus, nodes []*adminv1.NodeStatus) error {
-	sourceGeneration := source.ForcedRecoveries[group].GetGeneration()
-	for _, node := range append(slices.Clip(nodes), source) {
-		switch recovery := node.ForcedRecoveries[group]; {
-		case node.Instance != source.Instance:
-		case recovery.GetIsPending() && node.Name != source.Name:
-			return fmt.Errorf("another recovery of group %s is in progress on node %s", group, node.Name)
-		case recovery.GetGeneration() > min(generation, sourceGeneration):
-			return fmt.Errorf("another recovery has already continued group %s: node %s has generation %d, expected %d",
-				group, node.Name, recovery.GetGeneration(), min(generation, sourceGeneration))
-		}
-	}
-	return nil
-}
-
-// selectReplica takes the most recent log, as an election would, of a replica with an intact checkpoint if there is one.
-// Logs of different generations are not comparable, and only the last generation survives.
-func selectReplica(replicas []locatedReplica) *adminv1.GroupRecovery {
-	best := slices.MaxFunc(replicas, func(left, right locatedReplica) int {
-		return cmp.Or(cmp.Compare(left.generation, right.generation),
-			cmp.Compare(RankCheckpoint(left.IsCheckpointDamaged, left.LastIndex), RankCheckpoint(right.IsCheckpointDamaged, right.LastIndex)),
-			cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex))
-	})
-	return &adminv1.GroupRecovery{
-		Group: best.Group, Node: best.node, IsEmpty: best.LastIndex == 0, LogTime: best.LogTime, Loss: best.Loss,
-		IsDamaged: best.IsCheckpointDamaged,
-	}
 }

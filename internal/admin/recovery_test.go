@@ -27,7 +27,7 @@ func TestPlanRecovery(t *testing.T) {
 	} {
 		test.a.Group, test.b.Group = "g", "g"
 		nodes := []*adminv1.NodeStatus{{Name: "a", Replicas: []*replica{test.a}}, {Name: "b", Replicas: []*replica{test.b}}}
-		step := append(PlanRecovery([]string{"g"}, nodes), nil)[0]
+		step := append(PlanRecovery([]string{"g"}, nodes, ""), nil)[0]
 		if step.GetNode() != test.expectedNode || step.GetIsEmpty() != test.isEmpty {
 			t.Errorf("%s: the plan is {%v}, expected node %q and is_empty=%t", name, step, test.expectedNode, test.isEmpty)
 		}
@@ -50,13 +50,39 @@ func TestRecoveryPrefersTheLastGenerationToALongerLog(t *testing.T) {
 		{Name: "later", Replicas: []*adminv1.ReplicaStatus{{Group: group, LastTerm: 2, LastIndex: 20}},
 			ForcedRecoveries: map[string]*adminv1.ForcedRecovery{group: {Generation: 7}}},
 	}
-	plan := PlanRecovery([]string{group}, nodes)
+	plan := PlanRecovery([]string{group}, nodes, "")
 	if len(plan) != 1 || plan[0].Node != "later" || plan[0].Generation != 7 {
 		t.Fatalf("the plan is %v; expected the node later at generation 7", plan)
 	}
 	for _, source := range nodes {
-		if err := CheckRecovery(group, 7, source, nodes); (err == nil) != (source.Name == "later") {
+		if err := CheckRecovery(&adminv1.RecoverGroupRequest{Group: group, Node: source.Name, Generation: 7}, source, nodes); (err == nil) != (source.Name == "later") {
 			t.Errorf("a recovery from the node %s has the error %v", source.Name, err)
+		}
+	}
+}
+
+func TestCheckRecoveryRefusesAWorseSource(t *testing.T) {
+	type replica = adminv1.ReplicaStatus
+	for name, test := range map[string]struct {
+		other            *replica
+		expected         string
+		isAllowedIfNamed bool
+	}{
+		"leader serves":     {other: &replica{Leader: "b", LastTerm: 2, LastIndex: 5}, expected: "leader that serves"},
+		"better replica":    {other: &replica{LastTerm: 3, LastIndex: 4}, expected: "better replica", isAllowedIfNamed: true},
+		"different commits": {other: &replica{LastTerm: 1, LastIndex: 9, IsDivergent: true}, expected: "--from", isAllowedIfNamed: true},
+		"unreported term":   {other: &replica{LastIndex: 9}, expected: "--from", isAllowedIfNamed: true},
+	} {
+		test.other.Group = "g"
+		source := &adminv1.NodeStatus{Name: "a", Replicas: []*replica{{Group: "g", LastTerm: 2, LastIndex: 5}}}
+		nodes := []*adminv1.NodeStatus{{Name: "b", Replicas: []*replica{test.other}}}
+		request := &adminv1.RecoverGroupRequest{Group: "g", Node: "a"}
+		if err := CheckRecovery(request, source, nodes); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%s: the error is %v, expected %q", name, err, test.expected)
+		}
+		request.IsSourceNamed = true
+		if err := CheckRecovery(request, source, nodes); (err == nil) != test.isAllowedIfNamed {
+			t.Errorf("%s: the error with a named source is %v", name, err)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -46,6 +47,19 @@ type repairState struct {
 }
 
 func (g *group) isCheckpointDamaged() bool { return g.directoryEntry.damage.checkpoint != "" }
+
+func (g *group) isCheckpointLost() bool {
+	if !g.isCheckpointDamaged() || g.hasWholeLog() {
+		return false
+	}
+	keys := GetKeyRange(g.id)
+	return slices.ContainsFunc(g.host.config.Store.GetIntegrity().Damage, func(damaged storage.DamagedRange) bool {
+		return bytes.Compare(damaged.Lower, keys.Lower) <= 0 && bytes.Compare(keys.Upper, damaged.Upper) <= 0
+	})
+}
+
+// hasWholeLog reports that the log alone has the whole state.
+func (g *group) hasWholeLog() bool { return g.log.base.index == 0 && len(g.log.entries) > 0 }
 
 func (g *group) isLogDamaged() bool { return g.directoryEntry.damage.log != "" }
 
@@ -266,8 +280,7 @@ func (g *group) salvageCheckpoint() {
 
 // rebuildManifest describes the first generation that has a key, as of the last entry of the log.
 func (g *group) rebuildManifest() (manifest, error) {
-	if g.log.base.index == 0 && len(g.log.entries) > 0 {
-		// The log alone has the whole state.
+	if g.hasWholeLog() {
 		return manifest{generation: g.pickUnusedGeneration()}, nil
 	}
 	last := g.log.getLastID()

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"iter"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -46,6 +48,10 @@ type GroupStatus struct {
 	Damage string
 	// IsCheckpointDamaged is false if only the log is damaged.
 	IsCheckpointDamaged bool
+	// IsCheckpointLost reports that no key of the checkpoint is readable, and that the log cannot replace it.
+	IsCheckpointLost bool
+	// IsDivergent reports that the leader of Term lacks a committed entry of the replica.
+	IsDivergent bool
 	// RepairCount counts the repairs since the replica's start.
 	RepairCount int
 	// VerifiedIndex is the last entry at which the replica's records were found equal to those of a quorum, or 0.
@@ -65,10 +71,25 @@ func (h *Host) GetStatus() []GroupStatus {
 			IsRecovered: g.recovery.isComplete && g.directoryEntry.damage.getReason() == "",
 			Damage:      g.getReportedDamage(), IsCheckpointDamaged: g.isCheckpointDamaged(), RepairCount: g.repairCount,
 			VerifiedIndex: g.verifiedIndex, IsDigestDisputed: g.isDigestDisputed(),
+			IsCheckpointLost: g.isCheckpointLost(), IsDivergent: h.GetDivergentTerm(g.id) != 0,
 			WaitingFor: g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
 		}
 	}
 	return statuses
+}
+
+// IterateUnapplied yields the term and the data of each proposal in the log of a hosted group that its machine lacks.
+func (h *Host) IterateUnapplied(id ident.GroupID) iter.Seq2[uint64, []byte] {
+	g := h.groupsByID[id]
+	return func(yield func(uint64, []byte) bool) {
+		for index := max(g.appliedIndex, g.log.base.index) + 1; index <= g.log.getLastIndex(); index++ {
+			entry := g.log.getEntry(index)
+			isProposal := len(entry.Data) > 0 && !isDescriptorEntry(entry.Data) && !isDigestEntry(entry.Data)
+			if isProposal && !yield(entry.GetTerm(), entry.Data) {
+				return
+			}
+		}
+	}
 }
 
 func (g *group) getRole() Role {

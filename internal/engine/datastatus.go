@@ -19,6 +19,7 @@ type DataStatus struct {
 	Integrity    storage.Integrity
 	// DivergenceCount is the result of consensus.Host.GetDivergenceCount.
 	DivergenceCount int
+	Recoveries      []consensus.RecoveryState
 	// Progress has an element for each replica.
 	Progress map[ident.GroupID]progress.Status
 	// UnfinishedRestore is the ID of the backup whose restore one of the node's shards waits for, or "".
@@ -28,6 +29,7 @@ type DataStatus struct {
 func (e *Engine) addDataStatus(status *Status) {
 	status.Integrity, status.DivergenceCount = e.store.GetIntegrity(), e.host.GetDivergenceCount()
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
+	status.Recoveries = e.host.ListRecoveries()
 	if !status.Instance.IsValid() {
 		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.listInstancePeers())
 	}
@@ -71,11 +73,4 @@ func (e *Engine) ForceRecovery(group ident.GroupID) error {
 	e.host.ForceRecovery(group)
 	e.wakeDriver()
 	return nil
-}
-
-// ListRecoveries returns the result of consensus.Host.ListRecoveries.
-func (e *Engine) ListRecoveries() []consensus.RecoveryState {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.host.ListRecoveries()
 }

@@ -4,18 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 )
 
 func (a adminService) RecoverGroup(ctx context.Context,
@@ -56,7 +53,7 @@ func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, reque
 	if err != nil {
 		return err
 	}
-	if err := admin.CheckRecovery(group.Name, request.Generation, s.getNodeStatus(), nodes); err != nil {
+	if err := admin.CheckRecovery(request, s.getNodeStatus(), nodes); err != nil {
 		return err
 	}
 	return s.engine.ForceRecovery(group.ID)
@@ -78,42 +75,17 @@ func (s *Server) fetchRequiredNodes(ctx context.Context, request *adminv1.Recove
 	return nil, err
 }
 
-// listForcedRecoveries reads the claims first, because a claim ends only after the engine has its recovery.
-func (s *Server) listForcedRecoveries() map[string]*adminv1.ForcedRecovery {
-	recoveries := map[string]*adminv1.ForcedRecovery{}
+func (s *Server) listClaimedGroups() (names []string) {
 	for name := range s.recoveryClaims.Range {
-		recoveries[name.(string)] = &adminv1.ForcedRecovery{IsPending: true}
+		names = append(names, name.(string))
 	}
-	for _, state := range s.engine.ListRecoveries() {
-		name := s.getGroupName(state.Group)
-		recoveries[name] = &adminv1.ForcedRecovery{Generation: state.Generation, IsPending: state.IsPending || recoveries[name] != nil}
-	}
-	return recoveries
+	return names
 }
 
-func addDataStatus(result *adminv1.NodeStatus, status *engine.Status) {
-	result.Instance, result.UnfinishedRestore = status.Instance.String(), status.UnfinishedRestore
-	result.AwaitedPeers = status.Topology.GetNodeNames(status.AwaitedPeers)
-	convertLoss := func(loss progress.Loss) *adminv1.LossEvidence {
-		if loss.Witness == 0 {
-			return nil
-		}
-		witness := status.Topology.GetNodeNames([]ident.NodeID{loss.Witness})[0]
-		return &adminv1.LossEvidence{Witness: witness, ReceiveTime: convertUnixTime(loss.ReceivedAt), MinEntryCount: loss.MinEntryCount}
+func addDataStatus(result *adminv1.NodeStatus, status *engine.Status, claimedGroups []string) {
+	result.UnfinishedRestore = status.UnfinishedRestore
+	replicastatus.AddReplicas(result, status)
+	for _, name := range claimedGroups {
+		result.ForcedRecoveries[name] = &adminv1.ForcedRecovery{Generation: result.ForcedRecoveries[name].GetGeneration(), IsPending: true}
 	}
-	for _, replica := range result.Replicas {
-		history := status.Progress[ident.GroupID(replica.GroupId)]
-		replica.IsRefusing, replica.LogTime = history.IsRefusing, convertUnixTime(history.LoggedAt)
-		replica.Loss, replica.AcceptedLoss = convertLoss(history.Loss), convertLoss(history.AcceptedLoss)
-		if replica.Loss != nil {
-			replica.LastTerm = history.LastServedTerm
-		}
-	}
-}
-
-func convertUnixTime(seconds int64) *timestamppb.Timestamp {
-	if seconds == 0 {
-		return nil
-	}
-	return timestamppb.New(time.Unix(seconds, 0))
 }

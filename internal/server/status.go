@@ -13,7 +13,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
-	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -25,8 +24,8 @@ func (s *Server) GetClusterStatus(ctx context.Context) *adminv1.ClusterStatus {
 }
 
 func (s *Server) getNodeStatus() *adminv1.NodeStatus {
-	// A generation that is newer than the replicas would let a recovery select a deleted replica.
-	recoveries := s.listForcedRecoveries()
+	// The claims are read first, because a claim ends only after the engine has its recovery.
+	claimedGroups := s.listClaimedGroups()
 	status, layout, isDraining := s.engine.GetStatus(), s.GetTopology(), s.isDraining.Load()
 	result := &adminv1.NodeStatus{
 		Name:             s.config.Name,
@@ -50,11 +49,6 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		OneShotDurations: &adminv1.Histogram{Counts: status.Counters.OneShotDuration.Counts[:]},
 		HotRecords:       container.ConvertSlice(s.engine.FindHotRecords(admin.MaxHotRecords), s.convertHotRecord),
 	}
-	for _, group := range status.Groups {
-		replica, step := s.convertReplica(group), status.Steps[group.Group]
-		replica.WaitReason, replica.IsHandingOver = step.WaitReason, step.NeedsHandover
-		result.Replicas = append(result.Replicas, replica)
-	}
 	for _, usage := range status.Coordinators {
 		result.Coordinators = append(result.Coordinators, s.convertUsage(usage))
 	}
@@ -66,8 +60,8 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		result.SlowCause, result.SlowDelay = cause.String(), durationpb.New(status.Health.Delays[cause])
 	}
 	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
-	addDataStatus(result, &status)
-	result.ForcedRecoveries, result.InjectedFaults = recoveries, s.listInjectedFaults()
+	addDataStatus(result, &status, claimedGroups)
+	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
 	s.addVersions(result)
 	s.addCertificates(result)
@@ -88,22 +82,6 @@ func (s *Server) addCertificates(status *adminv1.NodeStatus) {
 	if err := s.certificates.CheckValidity(now); err != nil {
 		status.CertificateError = err.Error()
 	}
-}
-
-func (s *Server) convertReplica(group consensus.GroupStatus) *adminv1.ReplicaStatus {
-	layout := s.GetTopology()
-	replica := &adminv1.ReplicaStatus{
-		Group: layout.GetGroup(group.Group).Name, GroupId: uint32(group.Group), Role: string(group.Role), Term: group.Term,
-		CheckpointIndex: group.CheckpointIndex, AppliedIndex: group.AppliedIndex, CommitIndex: group.CommitIndex, LastIndex: group.LastIndex,
-		IsRecovered: group.IsRecovered, IsReceivingSnapshot: group.IsReceivingSnapshot,
-		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(group.WaitingFor),
-		Damage: group.Damage, IsCheckpointDamaged: group.IsCheckpointDamaged, RepairCount: uint32(group.RepairCount),
-		VerifiedIndex: group.VerifiedIndex, IsDigestDisputed: group.IsDigestDisputed,
-	}
-	if leader := layout.GetNode(group.Leader); leader != nil {
-		replica.Leader = leader.Name
-	}
-	return replica
 }
 
 func (s *Server) convertUsage(usage protocol.Usage) *adminv1.Usage {

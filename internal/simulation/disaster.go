@@ -1,14 +1,11 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/consensus"
-	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -72,10 +69,9 @@ func (s *simulation) runDisaster() {
 	isOver := false
 	s.cluster.Spawn(func() {
 		// A slow disk delays the report of a loss, so the operator looks again.
-		var leaderless []ident.GroupID
-		pending := map[ident.GroupID]pendingRecovery{}
+		var unavailable []ident.GroupID
 		for ; !isOver; s.cluster.Sleep(operatorDelay) {
-			leaderless = s.forceRecoveries(leaderless, pending)
+			unavailable = s.forceRecoveries(unavailable)
 		}
 	})
 	s.writeDurableCounters(2)
@@ -150,63 +146,30 @@ func (s *simulation) readDurableCounters(expected int64, isAvailable bool) {
 	})
 }
 
-// pendingRecovery is a forced recovery that source may still be writing to its disk.
-type pendingRecovery struct {
-	source *engine.Engine
-	// generation is that of the group's descriptor before the recovery.
-	generation uint64
+// newOperator reaches every member that runs.
+func (s *simulation) newOperator() harness.Operator {
+	members := s.faults.topology.ListMembers()
+	return harness.NewOperator(container.ConvertSlice(members, func(member topology.Node) *harness.Node { return s.cluster.GetNode(member.ID) })...)
 }
 
-func getGeneration(source *engine.Engine, group ident.GroupID) uint64 {
-	return source.GetStatus().Topology.GetGroup(group).Descriptor.Generation
-}
-
-// forceRecoveries recovers each group that has a loss, or is in wasLeaderless and still has no leader. It returns
-// the other groups without a leader.
-func (s *simulation) forceRecoveries(wasLeaderless []ident.GroupID, pending map[ident.GroupID]pendingRecovery) (leaderless []ident.GroupID) {
+// forceRecoveries recovers each group that has a loss, or is in wasUnavailable and still cannot serve. It returns
+// the other groups that cannot serve.
+func (s *simulation) forceRecoveries(wasUnavailable []ident.GroupID) (unavailable []ident.GroupID) {
+	operator := s.newOperator()
 	for _, group := range s.faults.topology.Groups {
-		source, hasLeader, hasLoss := s.findBestReplica(group.ID)
-		switch {
-		case hasLoss || !hasLeader && slices.Contains(wasLeaderless, group.ID):
-			if previous, exists := pending[group.ID]; exists && getGeneration(previous.source, group.ID) == previous.generation {
-				// The server, which is not simulated, refuses a recovery while another node has one pending.
-				source = previous.source
-			}
-			pending[group.ID] = pendingRecovery{source: source, generation: getGeneration(source, group.ID)}
-			s.faults.counts["forced_recovery"]++
-			if err := source.ForceRecovery(group.ID); err != nil {
-				s.cluster.Failf("the forced recovery of group %d failed: %v", group.ID, err)
-			}
-		case !hasLeader:
-			leaderless = append(leaderless, group.ID)
-		}
-	}
-	return leaderless
-}
-
-// findBestReplica returns the running member with the most recent log of group, or any if none has a log.
-func (s *simulation) findBestReplica(group ident.GroupID) (source *engine.Engine, hasLeader, hasLoss bool) {
-	var best consensus.GroupStatus
-	for _, member := range s.faults.topology.ListMembers() {
-		node := s.cluster.GetNode(member.ID)
-		// An emptied node cannot join while its cluster file lists only stopped nodes.
-		if node.IsStopped() || !node.GetEngine().GetStatus().Instance.IsValid() {
+		plan := operator.PlanRecovery(group.Name, "")
+		if plan == nil {
 			continue
 		}
-		source = cmp.Or(source, node.GetEngine())
-		status := node.GetEngine().GetStatus()
-		for _, replica := range status.Groups {
-			if replica.Group != group {
+		if plan.Loss != nil || slices.Contains(wasUnavailable, group.ID) {
+			err := operator.RecoverGroup(plan, len(plan.ConflictingNodes) > 0)
+			s.cluster.Tracef("the recovery of group %d from node %s has the error %v", group.ID, plan.Node, err)
+			if err == nil {
+				s.faults.counts["forced_recovery"]++
 				continue
 			}
-			hasLeader = hasLeader || replica.Leader != 0
-			hasLoss = hasLoss || replica.Leader == member.ID && status.Progress[group].Loss.Witness != 0
-			logOrder := cmp.Or(cmp.Compare(replica.LastTerm, best.LastTerm), cmp.Compare(replica.LastIndex, best.LastIndex))
-			rank := admin.RankCheckpoint(replica.IsCheckpointDamaged, replica.LastIndex)
-			if cmp.Or(cmp.Compare(rank, admin.RankCheckpoint(best.IsCheckpointDamaged, best.LastIndex)), logOrder) > 0 {
-				source, best = node.GetEngine(), replica
-			}
 		}
+		unavailable = append(unavailable, group.ID)
 	}
-	return source, hasLeader, hasLoss
+	return unavailable
 }

@@ -228,9 +228,9 @@ func TestEarlierGenerationRejoins(t *testing.T) {
 	s.requireCommittedValue(1, x2)
 }
 
-// The operator wrongly declares an empty disk current, and the machine with the newest log then returns.
-func TestNewestReplicaRefusesRecovery(t *testing.T) {
-	s := newLossScenario(t)
+// returnAfterFalseDeclaration declares the empty disk of Y current. X, which has the newest log, then returns.
+func (s *scenario) returnAfterFalseDeclaration() {
+	s.t.Helper()
 	s.commitWithoutZ()
 	s.runFor(evidenceDelay)
 	s.crashNode(nodeX)
@@ -242,6 +242,11 @@ func TestNewestReplicaRefusesRecovery(t *testing.T) {
 	s.requireSetup(s.hasLoss(nodeZ, shardX), "Z reports no loss")
 	s.restartNode(nodeX)
 	s.requireNoStaleRead(stepTimeout)
+}
+
+func TestNewestReplicaRefusesRecovery(t *testing.T) {
+	s := newLossScenario(t)
+	s.returnAfterFalseDeclaration()
 	if err := s.cluster.GetNode(nodeX).GetEngine().ForceRecovery(shardX); err != nil {
 		t.Fatalf("the group cannot continue from the only log with the commit: %v", err)
 	}

@@ -2,6 +2,7 @@ package main
 
 func listLossMutants() []mutant {
 	const guard, history, evidence = "engine/progress/guard.go", "engine/progress/history.go", "engine/progress/evidence.go"
+	const replicaStatus = "server/replicastatus/replicastatus.go"
 	return []mutant{
 		newMutant("lost-entries-served", replaceText(history, "if m == (Mark{}) ||", "if true ||")),
 		newMutant("reply-without-evidence",
@@ -15,6 +16,10 @@ func listLossMutants() []mutant {
 			insertBefore(guard, "w := beginEntry(entryEvidence)", "g.history.loss = Loss{Witness: witness, Evidence: evidence}; ")),
 		newMutant("earlier-generation-rejoins", disableCondition("consensus/directory.go", "next.Generation != e.descriptor.Generation")),
 		newMutant("newest-replica-refuses-recovery", replaceText("engine/datastatus.go", " == 0 && !replica.NeedsEvidence", " == 0")),
+		newMutant("recovery-prefers-longer-log", replaceText(replicaStatus, "cmp.Or(history.LoggedMark.Term, group.LastTerm)", "cmp.Or[uint64](1)")),
+		newMutant("recovery-prefers-refusing-leader", replaceText(replicaStatus, "cmp.Or(history.LoggedMark.Term, ", "cmp.Or(")),
+		newMutant("elected-empty-replica-counts-as-data", disableCondition(replicaStatus, "!history.HasData")),
+		newMutant("recovery-prefers-emptied-store", disableCondition(replicaStatus, "group.IsCheckpointLost")),
 		newMutant("forced-descriptor-announced-early", replaceText("consensus/forced.go", "e.ticket <= h.durableTicket", "true")),
 		newMutant("recovery-accepts-later-loss", replaceText(guard, "d.Epoch == d.Generation && ", "")),
 		newMutant("recovered-coordinator-repeats-term",

@@ -1120,8 +1120,14 @@ type ReplicaStatus struct {
 	WaitReason string `protobuf:"bytes,51,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The leader hands over because its replica is to go.
 	IsHandingOver bool `protobuf:"varint,52,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
-	// The term of the last entry or, with a loss, of the last leader that served.
+	// The term of the last leader in the log that served, or else of the last entry.
 	LastTerm uint64 `protobuf:"varint,60,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The state machine's entries in last_term; 0 if damage hides their number.
+	LastEntryCount uint64 `protobuf:"varint,65,opt,name=last_entry_count,json=lastEntryCount,proto3" json:"last_entry_count,omitempty"`
+	// The replica has no readable commit, although its log may have entries of leaders that did not serve.
+	IsEmpty bool `protobuf:"varint,66,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	// The replica has committed entries that its leader lacks.
+	IsDivergent bool `protobuf:"varint,67,opt,name=is_divergent,json=isDivergent,proto3" json:"is_divergent,omitempty"`
 	// The last wall clock reading in the applied log; absent if there is none.
 	LogTime *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	// Present while the group refuses service because it has lost committed entries.
@@ -1284,6 +1290,27 @@ func (x *ReplicaStatus) GetLastTerm() uint64 {
 		return x.LastTerm
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetLastEntryCount() uint64 {
+	if x != nil {
+		return x.LastEntryCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsDivergent() bool {
+	if x != nil {
+		return x.IsDivergent
+	}
+	return false
 }
 
 func (x *ReplicaStatus) GetLogTime() *timestamppb.Timestamp {
@@ -1475,8 +1502,10 @@ type RecoverGroupRequest struct {
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The nodes that answered when node was selected. The request is refused if one no longer does.
 	ReachableNodes []string `protobuf:"bytes,5,rep,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An operator has named node. Otherwise the request is refused if another reachable replica is better.
+	IsSourceNamed bool `protobuf:"varint,6,opt,name=is_source_named,json=isSourceNamed,proto3" json:"is_source_named,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupRequest) Reset() {
@@ -1542,6 +1571,13 @@ func (x *RecoverGroupRequest) GetReachableNodes() []string {
 		return x.ReachableNodes
 	}
 	return nil
+}
+
+func (x *RecoverGroupRequest) GetIsSourceNamed() bool {
+	if x != nil {
+		return x.IsSourceNamed
+	}
+	return false
 }
 
 type RecoverGroupResponse struct {
@@ -1630,7 +1666,7 @@ type GroupRecovery struct {
 	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The node with the best reachable replica, or the one that starts an empty replica.
 	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// No reachable node has an entry of the group.
+	// No reachable node has a commit of the group.
 	IsEmpty bool `protobuf:"varint,3,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	// Commits after this time may be lost, or all if it is absent.
 	LogTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
@@ -1639,9 +1675,11 @@ type GroupRecovery struct {
 	// The best replica has a damaged checkpoint, so records of any age may be lost.
 	IsDamaged bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The highest generation of the group that a node knew when node was selected.
-	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Unless empty, replicas of these nodes have different commits, and an operator must name the source.
+	ConflictingNodes []string `protobuf:"bytes,9,rep,name=conflicting_nodes,json=conflictingNodes,proto3" json:"conflicting_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupRecovery) Reset() {
@@ -1728,6 +1766,13 @@ func (x *GroupRecovery) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *GroupRecovery) GetConflictingNodes() []string {
+	if x != nil {
+		return x.ConflictingNodes
+	}
+	return nil
 }
 
 // Usage is what transactions hold.
@@ -3458,7 +3503,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\x9b\a\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\x83\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -3479,7 +3524,10 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\vwait_reason\x183 \x01(\tR\n" +
 	"waitReason\x12&\n" +
 	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\x12\x1b\n" +
-	"\tlast_term\x18< \x01(\x04R\blastTerm\x125\n" +
+	"\tlast_term\x18< \x01(\x04R\blastTerm\x12(\n" +
+	"\x10last_entry_count\x18A \x01(\x04R\x0elastEntryCount\x12\x19\n" +
+	"\bis_empty\x18B \x01(\bR\aisEmpty\x12!\n" +
+	"\fis_divergent\x18C \x01(\bR\visDivergent\x125\n" +
 	"\blog_time\x18= \x01(\v2\x1a.google.protobuf.TimestampR\alogTime\x122\n" +
 	"\x04loss\x18> \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12C\n" +
 	"\raccepted_loss\x18? \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\facceptedLoss\x12\x1f\n" +
@@ -3499,7 +3547,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x02 \x01(\bR\tisPending\"\xba\x01\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\"\xe2\x01\n" +
 	"\x13RecoverGroupRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
@@ -3507,10 +3555,11 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12'\n" +
-	"\x0freachable_nodes\x18\x05 \x03(\tR\x0ereachableNodes\"\x16\n" +
+	"\x0freachable_nodes\x18\x05 \x03(\tR\x0ereachableNodes\x12&\n" +
+	"\x0fis_source_named\x18\x06 \x01(\bR\risSourceNamed\"\x16\n" +
 	"\x14RecoverGroupResponse\"I\n" +
 	"\x0eRecoveryReport\x127\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xa1\x02\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xce\x02\n" +
 	"\rGroupRecovery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x19\n" +
@@ -3522,7 +3571,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"is_damaged\x18\a \x01(\bR\tisDamaged\x12\x1e\n" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
-	"generation\"\x92\x02\n" +
+	"generation\x12+\n" +
+	"\x11conflicting_nodes\x18\t \x03(\tR\x10conflictingNodes\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +

@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -40,6 +41,8 @@ type Guard struct {
 	tracker *Tracker
 	group   ident.GroupID
 	history history
+	// hasMachineData covers the data that was written before the first history.
+	hasMachineData bool
 	// needsEvidence reports that a node has restarted, and so may have an old disk, since a leader was last known to serve.
 	needsEvidence bool
 	leadership
@@ -69,6 +72,7 @@ func (g *Guard) Restore(state []byte, records consensus.Records) error {
 		return fmt.Errorf("decode the history of leaderships: %w", err)
 	}
 	g.history, g.needsEvidence = restored, true
+	g.hasMachineData = len(state) > 0 && state[0] != formatTag
 	return g.Machine.Restore(machineState, records)
 }
 
@@ -76,6 +80,7 @@ func (g *Guard) Restore(state []byte, records consensus.Records) error {
 func (g *Guard) Apply(term uint64, data []byte) error {
 	if data[0] != formatTag {
 		g.history.countEntry()
+		g.hasMachineData = true
 		return g.Machine.Apply(term, data)
 	}
 	hadLoss := g.history.hasLoss()
@@ -168,6 +173,23 @@ func (g *Guard) getPublishedMark() Mark {
 	}
 	invariant.Check(g.history.getLastMark().Nonce == g.nonce, "a log has one leadership in each term")
 	return g.history.getLastMark()
+}
+
+// findLoggedMark ignores the entries of leaders that did not serve, which make a log longer and add no commit.
+func (g *Guard) findLoggedMark() (last Mark, hasData bool) {
+	last, hasData = g.history.getLastMark(), g.hasMachineData || g.history.loggedAt != 0
+	last.Nonce = 0
+	for term, data := range g.tracker.host.IterateUnapplied(g.group) {
+		if data[0] != formatTag {
+			last.EntryCount, hasData = last.EntryCount+1, true
+		} else if bytes.HasPrefix(data[1:], []byte{entryLeadership}) {
+			last = Mark{Term: term}
+		}
+	}
+	if last.Term == 0 {
+		return Mark{}, hasData
+	}
+	return last, true
 }
 
 // checkEvidence reports whether the leader's history has the evidence of witness. Otherwise the leader is

@@ -172,6 +172,10 @@ type Status struct {
 	LoggedAt int64
 	// LastServedTerm is the term of the last leader that served, or 0.
 	LastServedTerm uint64
+	// LoggedMark is the last mark of the whole log, with the entries that are not applied. Its Nonce is 0.
+	LoggedMark Mark
+	// HasData reports that the log or the checkpoint has an entry of a leader that served.
+	HasData bool
 	// AcceptedLoss was Loss at the last forced recovery.
 	Loss, AcceptedLoss Loss
 	// IsRefusing reports that the group has a loss, or that the replica is Raft's leader and does not serve.
@@ -187,7 +191,8 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 		return Status{}
 	}
 	isRefusing := g.history.hasLoss() || g.needsAcceptance() || g.state == stateWaiting || g.state == stateRefusing
+	loggedMark, hasData := g.findLoggedMark()
 	return Status{LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
-		Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
+		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
 		NeedsEvidence: g.needsEvidence && g.state != stateServing}
 }

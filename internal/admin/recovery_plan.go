@@ -1,0 +1,169 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+)
+
+type locatedReplica struct {
+	node       string
+	generation uint64
+	*adminv1.ReplicaStatus
+}
+
+func (r locatedReplica) hasData() bool {
+	return !r.IsEmpty && (r.LastIndex > 0 || r.IsCheckpointDamaged)
+}
+
+func (r locatedReplica) isLeader() bool { return r.Leader == r.node }
+
+// groupReplicas is the reachable replicas of one group.
+type groupReplicas []locatedReplica
+
+func collectReplicas(nodes []*adminv1.NodeStatus) map[string]groupReplicas {
+	replicasByGroup := map[string]groupReplicas{}
+	for _, node := range nodes {
+		for _, replica := range node.Replicas {
+			generation := node.ForcedRecoveries[replica.Group].GetGeneration()
+			replicasByGroup[replica.Group] = append(replicasByGroup[replica.Group], locatedReplica{node.Name, generation, replica})
+		}
+	}
+	return replicasByGroup
+}
+
+func compareBools(left, right bool) int {
+	switch {
+	case left == right:
+		return 0
+	case left:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// compareReplicas prefers the most recent log, as an election would, of a replica with an intact checkpoint if there is one.
+// Logs of different generations are not comparable.
+func compareReplicas(left, right locatedReplica) int {
+	return cmp.Or(compareBools(left.hasData(), right.hasData()), cmp.Compare(left.generation, right.generation),
+		compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged), cmp.Compare(left.LastTerm, right.LastTerm),
+		cmp.Compare(left.LastEntryCount, right.LastEntryCount))
+}
+
+// selectBest requires a replica.
+func (replicas groupReplicas) selectBest() locatedReplica {
+	return slices.MaxFunc(replicas, func(left, right locatedReplica) int {
+		return cmp.Or(compareReplicas(left, right), cmp.Compare(left.LastIndex, right.LastIndex))
+	})
+}
+
+// listConflictingNodes returns the nodes with data, if the best replica may lack a commit of another.
+func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
+	best, hasConflict := replicas.selectBest(), false
+	for _, r := range replicas {
+		if r.hasData() {
+			nodes = append(nodes, r.node)
+			// A binary without cluster version 5 reports no term.
+			hasConflict = hasConflict || (r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0) && compareReplicas(r, best) < 0
+		}
+	}
+	if !hasConflict {
+		return nil
+	}
+	return nodes
+}
+
+func (replicas groupReplicas) needsRecovery() bool {
+	return !slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.Leader != "" }) ||
+		slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.isLeader() && r.Loss != nil })
+}
+
+// planGroup requires a replica.
+func (replicas groupReplicas) planGroup(sourceNode string) *adminv1.GroupRecovery {
+	source, conflictingNodes := replicas.selectBest(), replicas.listConflictingNodes()
+	if sourceNode != "" {
+		index := slices.IndexFunc(replicas, func(r locatedReplica) bool { return r.node == sourceNode })
+		if index < 0 {
+			return &adminv1.GroupRecovery{Group: source.Group, Node: sourceNode, IsEmpty: true}
+		}
+		source, conflictingNodes = replicas[index], nil
+	}
+	return &adminv1.GroupRecovery{Group: source.Group, Node: source.node, IsEmpty: !source.hasData(), LogTime: source.LogTime,
+		Loss: source.Loss, IsDamaged: source.IsCheckpointDamaged, ConflictingNodes: conflictingNodes}
+}
+
+// PlanRecovery returns an element for each group that cannot serve on nodes, which must not be empty. Each continues
+// from its best replica, or from sourceNode unless that is "".
+func PlanRecovery(groups []string, nodes []*adminv1.NodeStatus, sourceNode string) (plan []*adminv1.GroupRecovery) {
+	replicasByGroup, replicaCounts := collectReplicas(nodes), map[string]int{}
+	for _, node := range nodes {
+		replicaCounts[node.Name] = len(node.Replicas)
+	}
+	for _, group := range groups {
+		switch replicas := replicasByGroup[group]; {
+		case !replicas.needsRecovery():
+		case len(replicas) > 0:
+			plan = append(plan, replicas.planGroup(sourceNode))
+		default:
+			host := slices.MinFunc(nodes, func(left, right *adminv1.NodeStatus) int {
+				return cmp.Compare(replicaCounts[left.Name], replicaCounts[right.Name])
+			})
+			replicaCounts[host.Name]++
+			plan = append(plan, &adminv1.GroupRecovery{Group: group, Node: cmp.Or(sourceNode, host.Name), IsEmpty: true})
+		}
+	}
+	for _, group := range plan {
+		for _, node := range nodes {
+			group.Generation = max(group.Generation, node.ForcedRecoveries[group.Group].GetGeneration())
+		}
+	}
+	return plan
+}
+
+// CheckRecovery fails if request would discard commits that its plan did not show: those of another recovery, of
+// a leader that serves, or of a better replica. source is the status of the request's node.
+func CheckRecovery(request *adminv1.RecoverGroupRequest, source *adminv1.NodeStatus, nodes []*adminv1.NodeStatus) error {
+	nodes = append(slices.DeleteFunc(slices.Clone(nodes), func(node *adminv1.NodeStatus) bool {
+		return node.Instance != source.Instance || node.Name == source.Name
+	}), source)
+	group := request.Group
+	generation := min(request.Generation, source.ForcedRecoveries[group].GetGeneration())
+	for _, node := range nodes {
+		switch recovery := node.ForcedRecoveries[group]; {
+		case recovery.GetIsPending() && node.Name != source.Name:
+			return fmt.Errorf("another recovery of group %s is in progress on node %s", group, node.Name)
+		case recovery.GetGeneration() > generation:
+			return fmt.Errorf("another recovery has already continued group %s: node %s has generation %d, expected %d",
+				group, node.Name, recovery.GetGeneration(), generation)
+		}
+	}
+	return collectReplicas(nodes)[group].checkSource(request)
+}
+
+func (replicas groupReplicas) checkSource(request *adminv1.RecoverGroupRequest) error {
+	if len(replicas) == 0 {
+		return nil
+	}
+	source := locatedReplica{ReplicaStatus: &adminv1.ReplicaStatus{}}
+	for _, r := range replicas {
+		if r.isLeader() && !r.IsRefusing {
+			return fmt.Errorf("group %s has a leader that serves, on node %s", request.Group, r.node)
+		}
+		if r.node == request.Node {
+			source = r
+		}
+	}
+	if nodes := replicas.listConflictingNodes(); len(nodes) > 0 && !request.IsSourceNamed {
+		return fmt.Errorf("the replicas of group %s on %s may have different commits; name the one to keep with --from",
+			request.Group, strings.Join(nodes, ", "))
+	}
+	isChosen := request.IsSourceNamed && source.hasData()
+	if best := replicas.selectBest(); !isChosen && best.hasData() && compareReplicas(source, best) < 0 {
+		return fmt.Errorf("node %s has a better replica of group %s than node %s", best.node, request.Group, request.Node)
+	}
+	return nil
+}
