@@ -4,7 +4,7 @@ import type { UnaryResponse } from "@connectrpc/connect";
 import { loadCredentials, type CredentialOptions } from "./credentials.js";
 import { Endpoint, type Attempt } from "./endpoint.js";
 import { FencetxError, isFencetxError } from "./errors.js";
-import { checkMessage } from "./validation.js";
+import { copyRequest } from "./validation.js";
 
 /** ClientOptions describe how to reach a cluster. */
 export interface ClientOptions extends CredentialOptions {
@@ -39,7 +39,7 @@ export class Channel {
     input: MessageInitShape<I>,
     attempt: Attempt,
   ): Promise<UnaryResponse<I, O>> {
-    checkMessage("request", method.input, input, attempt.checkFields);
+    const request = copyRequest(method.input, input);
     const now = performance.now();
     const endpoints = this.#endpoints.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
     let lastError: unknown;
@@ -50,7 +50,7 @@ export class Channel {
         const transport = await endpoint.openConnection();
         this.#checkActive(attempt.signal);
         isSent = true;
-        return await endpoint.sendRequest(transport, method, input, attempt);
+        return await endpoint.sendRequest(transport, method, request, attempt);
       } catch (error) {
         if (!attempt.signal?.aborted && (!isSent || isFencetxError(error, "unavailable") || isFencetxError(error, "outcome_unknown"))) {
           endpoint.backoffDeadline = performance.now() + endpointBackoffMs;

@@ -1,18 +1,18 @@
-import { create, type DescMethod, type DescService, type MessageInitShape } from "@bufbuild/protobuf";
+import { create, type DescMethod, type DescService } from "@bufbuild/protobuf";
 import { createClient, type Client as ServiceClient, type Transport } from "@connectrpc/connect";
 
 import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
 import { FencetxError } from "./errors.js";
 import type { FeedOptions } from "./feed.js";
-import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse } from "./gen/fencetx/v1/transaction_pb.js";
+import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse, Snapshot } from "./gen/fencetx/v1/transaction_pb.js";
 import { Outcome, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import type { Lookup, Range } from "./query.js";
 import { Renewer } from "./renewer.js";
 import { checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { runBody, Transaction } from "./transaction.js";
-import { checkString, type MessageCheck } from "./validation.js";
+import { checkString, copyRequest, type MessageCheck } from "./validation.js";
 
 /** SnapshotOptions bound the timestamp of a read. By default it includes every commit that any node has acknowledged. */
 export interface SnapshotOptions {
@@ -64,7 +64,7 @@ export class Client {
       throw new FencetxError("invalid_argument", "idempotencyKey is empty; expected 1 to 1024 bytes");
     }
     const snapshot = options.snapshot && this.#createSnapshot(options.snapshot === true ? {} : options.snapshot);
-    const request = { procedure: procedure.name, arguments: procedure.input.encodeValue(input), idempotencyKey, snapshot, age: 0n };
+    const request = copyRequest(method.run.input, { procedure: procedure.name, arguments: procedure.input.encodeValue(input), idempotencyKey, snapshot });
     const effect = snapshot ? "none" : idempotent || idempotencyKey ? "idempotent" : "non_idempotent";
     const { message } = await runWithRetries({ effect }, options, (attempt) =>
       this.#channel.sendRequest(method.run, { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs }, attempt).catch((error: FencetxError) => {
@@ -118,14 +118,16 @@ export class Client {
 
   /** readRange returns a page of range from a snapshot of its own. */
   async readRange(range: Range, options: SnapshotOptions & RetryOptions = {}): Promise<ReadRangeResponse> {
-    return this.#readPage(options, (snapshot, attempt) => this.#channel.sendRequest(method.readRange, { ...range, snapshot }, attempt));
+    const selection = { ...range };
+    return this.#readPage(options, (snapshot, attempt) => this.#channel.sendRequest(method.readRange, { ...selection, snapshot }, attempt));
   }
 
   /** readIndex returns a page of the records that have a term, from a snapshot of its own. */
   async readIndex(lookup: Lookup, options: SnapshotOptions & RetryOptions = {}): Promise<ReadIndexResponse> {
     checkString("lookup.term", lookup.term);
     const term = typeof lookup.term === "string" ? new TextEncoder().encode(lookup.term) : lookup.term;
-    return this.#readPage(options, (snapshot, attempt) => this.#channel.sendRequest(method.readIndex, { ...lookup, term, snapshot }, attempt));
+    const selection = copyRequest(method.readIndex.input, { ...lookup, term });
+    return this.#readPage(options, (snapshot, attempt) => this.#channel.sendRequest(method.readIndex, { ...selection, snapshot }, attempt));
   }
 
   /** readFeed returns the next committed transactions that have events of topics, in commit order, and the cursor after them. */
@@ -148,8 +150,11 @@ export class Client {
     checkFields?: MessageCheck,
   ): ServiceClient<Service> {
     const transport: Transport = {
-      unary: (serviceMethod, signal, timeoutMs, headers, input) =>
-        runWithRetries(getPolicy(serviceMethod), { signal, timeoutMs }, (attempt) => this.#channel.sendRequest(serviceMethod, input, { ...attempt, headers, checkFields })),
+      unary: async (serviceMethod, signal, timeoutMs, headerFields, input) => {
+        const request = copyRequest(serviceMethod.input, input, checkFields);
+        const headers = new Headers(headerFields);
+        return runWithRetries(getPolicy(serviceMethod), { signal, timeoutMs }, (attempt) => this.#channel.sendRequest(serviceMethod, request, { ...attempt, headers }));
+      },
       stream: ({ name }) => Promise.reject(new FencetxError("invalid_argument", `method ${name} is streaming; expected a unary method`)),
     };
     return createClient(service, transport);
@@ -173,7 +178,7 @@ export class Client {
 
   async #readPage<Page extends { timestamp: bigint }>(
     options: SnapshotOptions & RetryOptions,
-    send: (snapshot: MessageInitShape<typeof SnapshotSchema>, attempt: Attempt) => Promise<{ message: Page }>,
+    send: (snapshot: Snapshot, attempt: Attempt) => Promise<{ message: Page }>,
   ): Promise<Page> {
     checkOptionNames(options, ["minTimestamp", "maxStalenessMs"]);
     const { message } = await runWithRetries({ effect: "none" }, options, (attempt) => send(this.#createSnapshot(options), attempt));
@@ -181,7 +186,7 @@ export class Client {
     return message;
   }
 
-  #createSnapshot(options: SnapshotOptions): MessageInitShape<typeof SnapshotSchema> {
+  #createSnapshot(options: SnapshotOptions): Snapshot {
     return create(SnapshotSchema, { minTimestamp: this.getMinTimestamp(options), maxStalenessMs: options.maxStalenessMs });
   }
 

@@ -1,14 +1,14 @@
 // One node's HTTP/2 connection. Invariant: a request is sent only after openConnection has succeeded,
 // so a failure of openConnection proves that the request did not run.
 
-import { create, toBinary, type DescMessage, type DescMethodUnary, type MessageInitShape } from "@bufbuild/protobuf";
+import type { DescMessage, DescMethodUnary, MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, type Transport, type UnaryResponse } from "@connectrpc/connect";
-import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { createGrpcWebTransport } from "@connectrpc/connect-node";
 
 import type { Credentials } from "./credentials.js";
 import { decodeDetail, FencetxError } from "./errors.js";
 import { ErrorSchema } from "./gen/fencetx/v1/error_pb.js";
-import type { MessageCheck } from "./validation.js";
+import { SessionManager } from "./session.js";
 
 /** The client outwaits the node's timeout by this much, so that a timeout usually has a known outcome. */
 export const responseGraceMs = 250;
@@ -23,11 +23,10 @@ export interface Attempt {
   timeoutMs: number;
   signal?: AbortSignal;
   headers?: ConstructorParameters<typeof Headers>[0];
-  checkFields?: MessageCheck;
 }
 
 interface Connection {
-  manager: Http2SessionManager;
+  manager: SessionManager;
   transport: Transport;
 }
 
@@ -82,7 +81,7 @@ export class Endpoint {
     attempt: Attempt,
   ): Promise<UnaryResponse<I, O>> {
     const headers = new Headers(attempt.headers);
-    headers.set("Connect-Timeout-Ms", String(attempt.timeoutMs));
+    headers.set("Grpc-Timeout", formatTimeout(attempt.timeoutMs));
     if (this.#credentials.token !== undefined) {
       headers.set("Authorization", `Bearer ${this.#credentials.token}`);
     }
@@ -92,7 +91,7 @@ export class Endpoint {
       const signal = attempt.signal ? AbortSignal.any([attempt.signal, timeout.signal]) : timeout.signal;
       return await resendWhileRefused(() => transport.unary(method, signal, undefined, headers, input));
     } catch (error) {
-      throw findEncodingError(method, input) ?? decodeError(ConnectError.from(error), `${method.name} at ${this.url}`);
+      throw decodeError(ConnectError.from(error), `${method.name} at ${this.url}`);
     } finally {
       clearTimeout(timer);
     }
@@ -100,9 +99,15 @@ export class Endpoint {
 
   #createConnection(): Connection {
     const pingOptions = { pingIntervalMs: this.#pingIntervalMs, pingTimeoutMs: this.#pingTimeoutMs };
-    const manager = new Http2SessionManager(this.url, pingOptions, { ca: this.#credentials.ca, maxSessionMemory: maxSessionMegabytes });
-    return { manager, transport: createConnectTransport({ httpVersion: "2", baseUrl: this.url, sessionManager: manager }) };
+    const manager = new SessionManager(this.url, pingOptions, { ca: this.#credentials.ca, maxSessionMemory: maxSessionMegabytes });
+    // A unary response of the Connect protocol has no end marker, so a truncated one can decode as another message.
+    return { manager, transport: createGrpcWebTransport({ httpVersion: "2", baseUrl: this.url, sessionManager: manager }) };
   }
+}
+
+/** formatTimeout returns at most eight digits and a unit. */
+function formatTimeout(timeoutMs: number): string {
+  return timeoutMs < 1e8 ? `${timeoutMs}m` : `${Math.floor(timeoutMs / 1000)}S`;
 }
 
 /** isRefusedStream recognizes REFUSED_STREAM, which Node.js also reports for a stream beyond the last of a GOAWAY (RFC 9113, 8.7). */
@@ -124,16 +129,6 @@ async function resendWhileRefused<Response>(send: () => Promise<Response>): Prom
 
 function isCertificateError(error: unknown): boolean {
   return error instanceof Error && (/CERT|UNABLE_TO_VERIFY/.test(String((error as NodeJS.ErrnoException).code)) || isCertificateError(error.cause));
-}
-
-/** findEncodingError detects a request that was never sent, which Connect reports like a lost connection. */
-function findEncodingError<I extends DescMessage>(method: DescMethodUnary<I>, input: MessageInitShape<I>): FencetxError | undefined {
-  try {
-    toBinary(method.input, create(method.input, input));
-    return undefined;
-  } catch (cause) {
-    return new FencetxError("invalid_argument", `${method.name}: ${ConnectError.from(cause).rawMessage}`, { cause });
-  }
 }
 
 /** decodeError gives an error without a detail an unknown outcome, unless it proves that the handler did not run. */

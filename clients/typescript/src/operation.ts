@@ -1,9 +1,75 @@
+// Invariant: an error counts as received only if the application's code has run because of it. That a promise has a
+// handler proves nothing, because Promise.all, race and any attach one to each member, and drop all but one error.
+
+import { setImmediate as waitForNextTask } from "node:timers/promises";
+
+const errorPropertyNames = ["code", "reason", "retryClass", "name", "message"];
+/** The latest delivery of each error whose properties no code has read since. */
+const unreadErrors = new WeakMap<Error, Observation>();
+
 /** Observation records what the application has done with the promise of an operation. */
-export interface Observation {
+export class Observation {
   /** Some code continues once the operation has settled. */
-  hasContinuation: boolean;
-  /** That code receives the operation's error. */
-  hasErrorHandler: boolean;
+  hasContinuation = false;
+  /** Another operation of the transaction was pending at the same time. */
+  isConcurrent = false;
+  /** An await or a combinator has attached itself, which may or may not pass an error on. */
+  hasBuiltinHandler = false;
+  isErrorReceived = false;
+  #isDeliveringError = false;
+
+  /** deliverError rejects with error in a task of its own, so that whatever runs in that task is a consequence. */
+  async deliverError(error: unknown): Promise<never> {
+    await waitForNextTask();
+    this.#isDeliveringError = true;
+    // A tick that a microtask schedules follows all microtasks.
+    process.nextTick(() => (this.#isDeliveringError = false));
+    if (error instanceof Error) {
+      observeReads(error, this);
+    }
+    throw error;
+  }
+
+  /** recordSuccessor follows the start of another operation or of the commit, as in the catch block of an await. */
+  recordSuccessor(): void {
+    this.isErrorReceived ||= this.#isDeliveringError && this.hasBuiltinHandler && !this.isConcurrent;
+  }
+}
+
+/** observeReads gives error accessors until one of them is used. */
+function observeReads(error: Error, observation: Observation): void {
+  const hasAccessors = unreadErrors.has(error);
+  unreadErrors.set(error, observation);
+  if (hasAccessors) {
+    return;
+  }
+  const properties = Object.entries(Object.getOwnPropertyDescriptors(error)).filter(
+    ([name, { configurable, writable }]) => errorPropertyNames.includes(name) && configurable && writable,
+  );
+  const recordRead = () => {
+    (unreadErrors.get(error) ?? observation).isErrorReceived = true;
+    unreadErrors.delete(error);
+    for (const [name, descriptor] of properties) {
+      Reflect.defineProperty(error, name, descriptor);
+    }
+  };
+  for (const [name, descriptor] of properties) {
+    Object.defineProperty(error, name, {
+      get: () => {
+        recordRead();
+        return descriptor.value;
+      },
+      set: (value: unknown) => {
+        descriptor.value = value;
+        recordRead();
+      },
+    });
+  }
+}
+
+/** isBuiltinHandler recognizes the resolving functions of a promise, which await and the combinators pass to then. */
+function isBuiltinHandler(handler: Function): boolean {
+  return handler.name === "" && Function.prototype.toString.call(handler).includes("[native code]");
 }
 
 /** ObservedPromise updates an Observation. It is a subclass because await calls the method then only on those. */
@@ -29,10 +95,19 @@ export class ObservedPromise<Value> extends Promise<Value> {
     onFulfilled?: ((value: Value) => Fulfilled | PromiseLike<Fulfilled>) | null,
     onRejected?: ((error: unknown) => Rejected | PromiseLike<Rejected>) | null,
   ): Promise<Fulfilled | Rejected> {
-    this.#observation.hasContinuation = true;
-    this.#observation.hasErrorHandler ||= typeof onRejected === "function";
-    const derived = super.then(onFulfilled, onRejected);
-    return this.#observation.hasErrorHandler ? derived : new ObservedPromise(derived, this.#observation);
+    const observation = this.#observation;
+    observation.hasContinuation = true;
+    if (typeof onRejected !== "function") {
+      return new ObservedPromise(super.then(onFulfilled), observation);
+    }
+    if (isBuiltinHandler(onRejected)) {
+      observation.hasBuiltinHandler = true;
+      return super.then(onFulfilled, onRejected);
+    }
+    return super.then(onFulfilled, (error: unknown) => {
+      observation.isErrorReceived = true;
+      return onRejected(error);
+    });
   }
 
   /** The inherited method would pass an error handler to then, although onSettled receives no error. */

@@ -1,3 +1,5 @@
+import { types } from "node:util";
+
 import { create, fromBinary, toBinary, type DescMessage, type MessageShape } from "@bufbuild/protobuf";
 
 import { FencetxError } from "./errors.js";
@@ -22,7 +24,7 @@ export const bytesCodec: Codec<Uint8Array> = { encodeValue: (value) => value, de
 /** createJsonCodec matches encoding/json, and Go's struct{} if Value is void. It does not validate the shape of what it decodes. */
 export function createJsonCodec<Value>(): Codec<Value> {
   return {
-    encodeValue: (value) => Buffer.from(JSON.stringify(value, checkJsonMember) ?? ""),
+    encodeValue: (value) => Buffer.from(JSON.stringify(value, checkJsonInput) ?? ""),
     decodeValue: (bytes) => (bytes.length === 0 ? undefined : JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(bytes), checkJsonMember)) as Value,
   };
 }
@@ -47,6 +49,12 @@ export function createProtobufCodec<Schema extends DescMessage>(schema: Schema):
   };
 }
 
+/** JSON.stringify encodes an object of these types without its content. */
+const opaqueTypeChecks: ((value: unknown) => boolean)[] = [
+  types.isMap, types.isSet, types.isWeakMap, types.isWeakSet, types.isMapIterator, types.isSetIterator, types.isGeneratorObject,
+  types.isPromise, types.isRegExp, types.isNativeError, types.isAnyArrayBuffer, types.isDataView,
+];
+
 /** checkJsonMember returns value, unless JSON drops or changes it. */
 function checkJsonMember(name: string, value: unknown): unknown {
   const path = `field ${JSON.stringify(name)}`;
@@ -56,10 +64,23 @@ function checkJsonMember(name: string, value: unknown): unknown {
   if (typeof value === "number" && (!Number.isFinite(value) || (Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) <= 2 ** 64))) {
     throw newFieldError(path, `has the number ${value}, which is not exact`);
   }
-  if (["bigint", "function", "symbol"].includes(typeof value) || [Map, Set, Promise].some((type) => value instanceof type)) {
+  return value;
+}
+
+/** checkJsonInput is checkJsonMember for JSON.stringify, which has already applied a method toJSON to value. */
+function checkJsonInput(this: Record<string, unknown>, name: string, value: unknown): unknown {
+  const path = `field ${JSON.stringify(name)}`;
+  if (value === null && types.isDate(this[name])) {
+    throw newFieldError(path, "is an invalid Date");
+  }
+  if (value === undefined && Array.isArray(this)) {
+    throw newFieldError(path, "is an undefined element of an array");
+  }
+  const unboxed = types.isBoxedPrimitive(value) ? (value as object).valueOf() : value;
+  if (["bigint", "function", "symbol"].includes(typeof unboxed) || opaqueTypeChecks.some((hasType) => hasType(unboxed))) {
     throw newFieldError(path, "has a type that JSON cannot encode");
   }
-  return value;
+  return checkJsonMember(name, unboxed);
 }
 
 /** decodeOutput throws a FencetxError with code if the output of procedure does not decode. */

@@ -1,5 +1,6 @@
 // Invariant: a transaction whose content is no longer known, because the result of an operation or of
 // a child's commit or abort was lost, never sends a commit. That makes the lost result a definite failure.
+// Once its handle is shared, only an abort that the coordinator has confirmed does.
 // A transaction commits without a failed operation only if the application's code received that error.
 
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
@@ -8,11 +9,12 @@ import type { Channel } from "./channel.js";
 import { FencetxError, hasAbortedOutcome, isFencetxError } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
-import { ObservedPromise, type Observation } from "./operation.js";
+import { Observation, ObservedPromise } from "./operation.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import type { Range } from "./query.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
 import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
+import { copyRequest } from "./validation.js";
 
 /** Key names a record. A record without a site is global. */
 export interface Key {
@@ -65,17 +67,21 @@ const decisionPolicy: RetryPolicy = { effect: "idempotent", isFinal: hasAbortedO
 
 /** Transaction is an open transaction or subtransaction. It holds its locks until it commits or aborts. */
 export class Transaction {
-  /** A secret that lets Client.resumeTransaction, in any process and language, act in this transaction. */
-  readonly handle: string;
   /** Is aborted, with a FencetxError as its reason, when the client learns that this transaction or an ancestor has ended. */
   readonly signal: AbortSignal;
+  readonly #handle: string;
+  /** Another process may have the handle, and so may commit it. */
+  #isShared: boolean;
+  /** An operation has failed only because this object sends no commit. */
+  #hasLostResult = false;
   readonly #channel: Channel;
   readonly #renewer: Renewer;
   readonly #parent: Transaction | undefined;
   readonly #controller = new AbortController();
   readonly #pendingOperations = new Map<Promise<unknown>, Observation>();
-  /** The errors of the operations that had no error handler when they failed. */
-  readonly #unhandledErrors = new Map<Observation, unknown>();
+  /** The errors of the failed operations. */
+  readonly #errors = new Map<Observation, unknown>();
+  #lastFailure: Observation | undefined;
   #activeCommitCount = 0;
   #commitTimestamp: bigint | undefined;
   #isAborted = false;
@@ -87,11 +93,21 @@ export class Transaction {
     this.#channel = channel;
     this.#renewer = renewer;
     this.#parent = parent;
-    this.handle = handle;
+    this.#handle = handle;
+    this.#isShared = parent === undefined && deadlineMs === undefined;
     this.signal = parent ? AbortSignal.any([parent.signal, this.#controller.signal]) : this.#controller.signal;
     if (deadlineMs !== undefined) {
       renewer.addHandle(handle, deadlineMs, (cause) => this.#recordEnd(cause));
     }
+  }
+
+  /**
+   * A secret that lets Client.resumeTransaction, in any process and language, act in this transaction. If it is first
+   * read after a lost result whose abort is not confirmed, it is empty, because its holder could commit that operation.
+   */
+  get handle(): string {
+    this.#isShared ||= !this.#hasLostResult || this.#isAborted;
+    return this.#isShared ? this.#handle : "";
   }
 
   /** getBytes returns undefined for an absent record, which the lock also covers. */
@@ -118,27 +134,27 @@ export class Transaction {
 
   /** readRange returns a page of range, and locks the part of the range that the page covers against all writes. */
   readRange(range: Range, options: LockOptions = {}): Promise<ReadRangeResponse> {
-    return this.#trackOperation(() => this.#sendOperation(method.readRange, { ...range, handle: this.handle, noWait: options.noWait }, options));
+    return this.#trackOperation(() => this.#sendOperation(method.readRange, { ...range, handle: this.#handle, noWait: options.noWait }, options));
   }
 
   /** putBytes creates or replaces a record. */
   putBytes(key: Key, value: Uint8Array, options: LockOptions = {}): Promise<void> {
     return this.#trackOperation(async () => {
-      await this.#sendOperation(method.put, { handle: this.handle, key, value: { kind: { case: "data", value } }, noWait: options.noWait }, options);
+      await this.#sendOperation(method.put, { handle: this.#handle, key, value: { kind: { case: "data", value } }, noWait: options.noWait }, options);
     });
   }
 
   /** putCounter creates or replaces a counter. */
   putCounter(key: Key, value: bigint, options: LockOptions = {}): Promise<void> {
     return this.#trackOperation(async () => {
-      await this.#sendOperation(method.put, { handle: this.handle, key, value: { kind: { case: "counter", value } }, noWait: options.noWait }, options);
+      await this.#sendOperation(method.put, { handle: this.#handle, key, value: { kind: { case: "counter", value } }, noWait: options.noWait }, options);
     });
   }
 
   /** deleteRecord removes a record, if it exists. */
   deleteRecord(key: Key, options: LockOptions = {}): Promise<void> {
     return this.#trackOperation(async () => {
-      await this.#sendOperation(method.delete, { handle: this.handle, key, noWait: options.noWait }, options);
+      await this.#sendOperation(method.delete, { handle: this.#handle, key, noWait: options.noWait }, options);
     });
   }
 
@@ -146,14 +162,14 @@ export class Transaction {
   addToCounter(key: Key, delta: bigint, options: AddOptions = {}): Promise<void> {
     return this.#trackOperation(async () => {
       const { floor, ceiling, noWait } = options;
-      await this.#sendOperation(method.add, { handle: this.handle, key, delta, floor, ceiling, noWait }, options);
+      await this.#sendOperation(method.add, { handle: this.#handle, key, delta, floor, ceiling, noWait }, options);
     });
   }
 
   /** emitEvent adds an event, which enters the change feed if this transaction and all its ancestors commit. key selects its partition. */
   emitEvent<Content>(topic: Topic<Content>, key: string, value: Content, options: RetryOptions = {}): Promise<void> {
     return this.#trackOperation(async () => {
-      await this.#sendOperation(method.emit, { handle: this.handle, event: { topic: topic.name, key, value: topic.codec.encodeValue(value) } }, options);
+      await this.#sendOperation(method.emit, { handle: this.#handle, event: { topic: topic.name, key, value: topic.codec.encodeValue(value) } }, options);
     });
   }
 
@@ -161,7 +177,7 @@ export class Transaction {
   callProcedure<Input, Output>(procedure: Procedure<Input, Output>, input: Input, options: CallOptions = {}): Promise<Output> {
     return this.#trackOperation(async () => {
       const { at, callTimeoutMs: timeoutMs, longRunning } = options;
-      const request = { handle: this.handle, procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
+      const request = { handle: this.#handle, procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
       const { result } = await this.#sendOperation(method.call, request, options);
       return this.#decodeCallOutput(procedure, result);
     });
@@ -184,7 +200,7 @@ export class Transaction {
         }
         return { procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
       });
-      const { index = 0, result } = await this.#sendOperation(method.callFirst, { handle: this.handle, alternatives: encoded }, options);
+      const { index = 0, result } = await this.#sendOperation(method.callFirst, { handle: this.#handle, alternatives: encoded }, options);
       return { index, output: await this.#decodeCallOutput(procedure, result) };
     });
   }
@@ -194,8 +210,7 @@ export class Transaction {
       return decodeOutput(procedure, result, "internal");
     } catch (error) {
       // The call's writes already belong to this transaction, which another holder of the handle could commit.
-      this.#recordEnd(error);
-      return this.#resolveEnd();
+      throw await this.#preventCommit(error as FencetxError);
     }
   }
 
@@ -205,7 +220,7 @@ export class Transaction {
   }
 
   async #sendBeginChild(options: RetryOptions): Promise<Transaction> {
-    const { handle } = await this.#sendOperation(method.beginChild, { handle: this.handle }, options);
+    const { handle } = await this.#sendOperation(method.beginChild, { handle: this.#handle }, options);
     return new Transaction(this.#channel, this.#renewer, handle, { parent: this });
   }
 
@@ -218,9 +233,10 @@ export class Transaction {
    * commit waits for pending operations, and returns the commit timestamp, which is 0 for a subtransaction. If a
    * response is lost, it asks again, for 10 s by default. After "outcome_unknown", call it again.
    *
-   * It aborts instead if an operation has failed without an error handler, or if other code still waits for one.
+   * It aborts instead if the application has not received an operation's error, or if other code still waits for one.
    */
   async commit(options: RetryOptions = {}): Promise<bigint> {
+    this.#lastFailure?.recordSuccessor();
     // An await attaches its continuation one microtask later.
     await Promise.resolve();
     if ([...this.#pendingOperations.values()].some(({ hasContinuation }) => hasContinuation) && this.#activeCommitCount === 0) {
@@ -229,8 +245,8 @@ export class Transaction {
     this.#activeCommitCount++;
     try {
       await Promise.allSettled(this.#pendingOperations.keys());
-      for (const [{ hasErrorHandler }, error] of this.#unhandledErrors) {
-        if (!hasErrorHandler) {
+      for (const [{ isErrorReceived }, error] of this.#errors) {
+        if (!isErrorReceived) {
           this.#recordEnd(error);
         }
       }
@@ -247,16 +263,18 @@ export class Transaction {
     if (this.signal.aborted && this.#unknownCommitError === undefined) {
       return this.#resolveEnd();
     }
+    // This request can overtake the failure of a child, like that of another holder.
+    this.#isShared = true;
     try {
       const { message } = await runWithRetries(decisionPolicy, { ...options, timeoutMs: options.timeoutMs ?? commitTimeoutMs }, (attempt) =>
-        this.#channel.sendRequest(method.commit, { handle: this.handle }, attempt),
+        this.#channel.sendRequest(method.commit, { handle: this.#handle }, attempt),
       );
       this.#channel.observeTimestamp(message.timestamp);
       this.#commitTimestamp = message.timestamp;
       this.#recordEnd(newAlreadyCommittedError());
       return message.timestamp;
     } catch (error) {
-      throw this.#recordCommitError(error as FencetxError, options.signal);
+      throw await this.#recordCommitError(error as FencetxError, options.signal);
     }
   }
 
@@ -272,12 +290,12 @@ export class Transaction {
     let outcome: Outcome;
     try {
       const response = await runWithRetries(decisionPolicy, { timeoutMs: abortTimeoutMs }, (attempt) =>
-        this.#channel.sendRequest(method.abort, { handle: this.handle }, attempt),
+        this.#channel.sendRequest(method.abort, { handle: this.#handle }, attempt),
       );
       outcome = response.message.outcome;
     } catch (error) {
       if (!hasAbortedOutcome(error as FencetxError)) {
-        throw this.#parent ? this.#parent.#recordLostResult(error as FencetxError, undefined) : error;
+        throw this.#parent ? await this.#parent.#recordLostResult(error as FencetxError, undefined) : error;
       }
       outcome = Outcome.ABORTED;
     }
@@ -292,30 +310,40 @@ export class Transaction {
 
   /** #resolveEnd is the commit of a transaction that has ended. Another holder of the handle may have committed it. */
   async #resolveEnd(): Promise<never> {
-    const cause: FencetxError = this.signal.reason;
-    // cause is the error to report, and the transaction expires if the abort is lost.
-    const abortError: unknown = await this.abort().catch((error: unknown) => error);
-    throw isFencetxError(abortError, "invalid_argument", "already_committed") ? abortError : cause;
+    const cause: unknown = this.signal.reason;
+    throw (await this.#confirmAbort()) ?? cause;
   }
 
-  #recordCommitError(error: FencetxError, signal: AbortSignal | undefined): FencetxError {
+  /** #confirmAbort aborts, and returns an error unless the writes of this transaction can never commit. */
+  async #confirmAbort(): Promise<FencetxError | undefined> {
+    const error = await this.abort().then(() => undefined, (error: FencetxError) => error);
+    if (error === undefined || error.reason === "already_committed") {
+      return error;
+    }
+    // After any other error of a child, abort has prevented the commit of an ancestor.
+    const mayCommit = this.#isShared && (this.#parent === undefined || error.code === "outcome_unknown");
+    return mayCommit ? newSharedHandleError(error) : undefined;
+  }
+
+  async #recordCommitError(error: FencetxError, signal: AbortSignal | undefined): Promise<FencetxError> {
     if (hasAbortedOutcome(error)) {
       this.#recordAbort(error);
       return error;
     }
     if (error.code === "outcome_unknown") {
       this.#recordEnd(error);
-      if (this.#parent) {
-        return this.#parent.#recordLostResult(error, signal);
+      const failure = this.#parent ? await this.#parent.#recordLostResult(error, signal) : error;
+      if (failure.code !== "outcome_unknown") {
+        return failure;
       }
-      this.#unknownCommitError = error;
+      this.#unknownCommitError = failure;
     }
     return this.#unknownCommitError ?? error;
   }
 
   async #getValue(key: Key, options: ReadOptions): Promise<Value["kind"] | undefined> {
     const { forUpdate, noWait } = options;
-    return (await this.#sendOperation(method.get, { handle: this.handle, key, forUpdate, noWait }, options)).value?.kind;
+    return (await this.#sendOperation(method.get, { handle: this.#handle, key, forUpdate, noWait }, options)).value?.kind;
   }
 
   async #sendOperation<I extends DescMessage, O extends DescMessage>(
@@ -325,13 +353,14 @@ export class Transaction {
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
     checkOptionNames(options, ["noWait", "forUpdate", "floor", "ceiling", "at", "callTimeoutMs", "longRunning"]);
+    const request = copyRequest(operation.input, input);
     try {
-      return (await runWithRetries(operationPolicy, options, (attempt) => this.#channel.sendRequest(operation, input, attempt))).message;
+      return (await runWithRetries(operationPolicy, options, (attempt) => this.#channel.sendRequest(operation, request, attempt))).message;
     } catch (error) {
       if (error instanceof FencetxError && hasAbortedOutcome(error)) {
         this.#recordAbort(error);
       } else if (isFencetxError(error, "outcome_unknown")) {
-        throw this.#recordLostResult(error, options.signal);
+        throw await this.#recordLostResult(error, options.signal);
       }
       throw error;
     }
@@ -345,23 +374,34 @@ export class Transaction {
     if (this.#activeCommitCount > 0) {
       return Promise.reject(new FencetxError("invalid_argument", "the operation began after the commit of its transaction"));
     }
-    const observation = { hasContinuation: false, hasErrorHandler: false };
+    this.#lastFailure?.recordSuccessor();
+    const observation = new Observation();
+    // Any later pending operation is already marked.
+    const [oldestPending] = this.#pendingOperations.values();
+    if (oldestPending !== undefined) {
+      oldestPending.isConcurrent = observation.isConcurrent = true;
+    }
     const operation: Promise<Result> = runOperation()
       .catch((error: unknown) => {
-        if (!observation.hasErrorHandler) {
-          this.#unhandledErrors.set(observation, error);
-        }
-        throw error;
+        this.#errors.set(observation, error);
+        this.#lastFailure = observation;
+        return observation.deliverError(error);
       })
       .finally(() => this.#pendingOperations.delete(operation));
     this.#pendingOperations.set(operation, observation);
     return new ObservedPromise(operation, observation).suppressUnhandledRejection();
   }
 
-  #recordLostResult(error: FencetxError, signal: AbortSignal | undefined): FencetxError {
-    const failure = convertLostResponse(error, signal);
+  #recordLostResult(error: FencetxError, signal: AbortSignal | undefined): Promise<FencetxError> {
+    return this.#preventCommit(convertLostResponse(error, signal));
+  }
+
+  /** #preventCommit aborts, which is the only way left to undo an operation. It returns failure, or else an unknown outcome. */
+  async #preventCommit(failure: FencetxError): Promise<FencetxError> {
+    this.#hasLostResult = true;
     this.#recordEnd(failure);
-    return failure;
+    const error = await this.#confirmAbort();
+    return error === undefined ? failure : newSharedHandleError(failure);
   }
 
   #recordAbort(cause: FencetxError): void {
@@ -372,9 +412,13 @@ export class Transaction {
 
   /** #recordEnd prevents further operations and a first commit, and stops the renewal. */
   #recordEnd(cause: unknown): void {
-    this.#renewer.removeHandle(this.handle);
+    this.#renewer.removeHandle(this.#handle);
     this.#controller.abort(cause);
   }
+}
+
+function newSharedHandleError(cause: FencetxError): FencetxError {
+  return new FencetxError("outcome_unknown", `no abort is confirmed, so a holder of the handle may commit it: ${cause.message}`, { cause });
 }
 
 /** runBody commits transaction if body returns, and aborts it if body or the commit throws. */

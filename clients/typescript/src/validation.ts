@@ -1,6 +1,6 @@
 // Plain JavaScript has no type checker, and the encoders drop or convert what does not fit.
 
-import { ScalarType, type DescField, type DescMessage } from "@bufbuild/protobuf";
+import { create, fromBinary, ScalarType, toBinary, type DescField, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 
 import { FencetxError } from "./errors.js";
 
@@ -19,10 +19,28 @@ export function newFieldError(path: string, problem: string): FencetxError {
 /** MessageCheck validates one message of a request further. */
 export type MessageCheck = (path: string, schema: DescMessage, fields: Record<string, unknown>) => void;
 
+/** The results of copyRequest, which no application's code can change. */
+const copies = new WeakSet<object>();
+
+/** copyRequest validates input, and returns a copy that its caller's later changes do not affect. */
+export function copyRequest<Schema extends DescMessage>(schema: Schema, input: MessageInitShape<Schema>, checkFurther?: MessageCheck): MessageShape<Schema> {
+  if (copies.has(input)) {
+    return input as MessageShape<Schema>;
+  }
+  checkMessage("request", schema, input, checkFurther);
+  try {
+    const copy = fromBinary(schema, toBinary(schema, create(schema, input)));
+    copies.add(copy);
+    return copy;
+  } catch (cause) {
+    throw new FencetxError("invalid_argument", `${schema.name}: ${String(cause)}`, { cause });
+  }
+}
+
 /** checkMessage refuses an unknown field or a value of another type, at any depth of the initializer value. */
 export function checkMessage(path: string, schema: DescMessage, value: unknown, checkFurther?: MessageCheck): void {
   // Wrappers and Struct have representations of their own.
-  if (schema.typeName.startsWith("google.protobuf.")) {
+  if (/^google\.protobuf\.(\w*Value|Struct)$/.test(schema.typeName)) {
     return;
   }
   checkPlainObject(path, value);

@@ -6,8 +6,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { fromBinary } from "@bufbuild/protobuf";
 
-import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema } from "../src/gen/fencetx/v1/transaction_pb.js";
-import { bytesCodec, Client, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, type Key, type Transaction } from "../src/index.js";
+import { BookingSchema, type Booking } from "../src/freight.js";
+import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema, TransactionService } from "../src/gen/fencetx/v1/transaction_pb.js";
+import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, type Key, type Transaction } from "../src/index.js";
+import { SessionManager } from "../src/session.js";
 import { Cluster, findFreePorts, sites, waitUntil } from "./cluster.js";
 import { FaultProxy } from "./proxy.js";
 
@@ -276,6 +278,108 @@ test("a transaction commits without an operation only if its code received the e
   await runAfterAdd((transaction) => overdraw(transaction).then(String).finally(Date.now).catch(String));
   await runAfterAdd((transaction) => void transaction.addToCounter(key, 10n));
   assert.equal(await readCounter(), 12n);
+});
+
+test("an error that a promise combinator drops prevents the commit", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const client = createClient(t);
+  const combinators: ((early: () => Promise<void>, late: Promise<void>) => Promise<unknown>)[] = [
+    (early, late) => assert.rejects(Promise.all([early(), late]), { code: "not_found" }),
+    (early, late) => assert.rejects(Promise.all([early(), (async () => await late)()]), { code: "not_found" }),
+    (_, late) => Promise.race([late, "timeout"]),
+    (_, late) => Promise.any([late, "other"]),
+  ];
+  for (const combine of combinators) {
+    const run = client.runTransaction(async (transaction) => {
+      let startDebit = () => {};
+      const combined = new Promise<void>((resolve) => (startDebit = resolve));
+      const debit = transaction.runChild((child) => combined.then(() => child.addToCounter(key, -100n)));
+      const settled = new Promise<void>((resolve) => void Promise.allSettled([debit]).then(() => setTimeout(resolve)));
+      await combine(() => transaction.addToCounter({ name: "test/absent" }, 1n), debit);
+      startDebit();
+      await settled;
+      await transaction.addToCounter(key, 1n);
+    });
+    await assert.rejects(run, { code: "out_of_bounds" });
+  }
+  assert.equal(await readCounter(), 0n);
+});
+
+test("a transaction commits after an error that its code has read, handled or directly followed", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  await createClient(t).runTransaction(async (transaction) => {
+    const overdraw = () => transaction.addToCounter(key, -100n);
+    for (const result of await Promise.allSettled([overdraw(), overdraw()])) {
+      assert.ok(result.status === "rejected" && result.reason.code === "out_of_bounds");
+    }
+    await Promise.all([overdraw().catch(() => undefined), overdraw().catch(() => undefined)]);
+    try {
+      await overdraw();
+    } catch {
+      await transaction.addToCounter(key, 1n);
+    }
+    try {
+      await transaction.runChild(() => Promise.reject("no alternative"));
+    } catch {}
+  });
+  assert.equal(await readCounter(), 1n);
+});
+
+test("a lost result of a shared handle is definite only after its abort", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  const owner = createClient(t);
+  for (const [lostAbortCount, code] of [[0, "unavailable"], [Infinity, "outcome_unknown"]] as const) {
+    const transaction = await owner.beginTransaction();
+    proxy.dropCounts.set("Add", 1).set("Abort", lostAbortCount);
+    // On a busy machine, the abort's confirmation can miss its timeout.
+    await assert.rejects(client.resumeTransaction(transaction.handle).addToCounter(key, 1n), { code: new RegExp(`${code}|outcome_unknown`) });
+    await waitUntil(async () => assert.equal((await owner.getOutcome(transaction.handle)).outcome, "aborted"));
+    await assert.rejects(transaction.commit(), { code: "aborted" });
+  }
+  assert.equal(await readCounter(), 0n);
+});
+
+test("a truncated response is a lost response", async (t) => {
+  const { key } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  proxy.truncatedLengths.set("Get", [0, 3, 9]);
+  assert.equal(await client.runTransaction((transaction) => transaction.getCounter(key)), 0n);
+  assert.equal(proxy.getBodies("Get").length, 4);
+});
+
+test("strings, map keys and reused buffers keep their values", async (t) => {
+  const client = createClient(t);
+  const range = { affinity: t.name, prefix: "\uFEFF" };
+  const names = ["\uFEFF0", "\uFEFF1"];
+  await client.runTransaction((transaction) => {
+    const [buffer, key] = [new Uint8Array(1), { affinity: t.name, name: "" }];
+    return Promise.all(names.map((name, index) => transaction.putBytes(Object.assign(key, { name }), buffer.fill(index))));
+  });
+  const { records } = await client.readRange(range);
+  assert.deepEqual(records.map(({ key, value }) => [key?.name, ...(value?.kind.value as Uint8Array)]), [[names[0], 0], [names[1], 1]]);
+  const codec = createProtobufCodec(BookingSchema);
+  const entries = [["__proto__", "value"]];
+  assert.deepEqual(Object.entries(codec.decodeValue(codec.encodeValue({ metadata: Object.fromEntries(entries) } as Booking)).metadata), entries);
+});
+
+test("a value that an encoder would change is refused", async (t) => {
+  for (const value of [new Date(NaN), [undefined], new Number(NaN), /a/, new Error("text"), new ArrayBuffer(1), new Map().keys()]) {
+    assert.throws(() => createJsonCodec().encodeValue({ value }), { code: "invalid_argument" });
+  }
+  const service = createClient(t).createServiceClient(TransactionService);
+  await assert.rejects(service.listFinished({ criteria: { before: new Date() as never } }), { message: /before is not a plain object/ });
+});
+
+test("the error of a replaced session does not end the process", async (t) => {
+  const manager = new SessionManager(cluster.urls[0]!, { pingIntervalMs: 60_000 }, {});
+  t.after(() => manager.abort(new Error("the test has ended")));
+  const stream = (await manager.request("GET", "/livez", {}, {})).on("error", () => undefined);
+  const session = stream.session!;
+  const closed = new Promise((resolve) => session.once("close", resolve));
+  session.destroy(new Error("PING timed out"));
+  assert.equal(await manager.connect(), "idle");
+  await closed;
 });
 
 test("a client has 32 MiB of requests in flight", async (t) => {

@@ -4,11 +4,15 @@ import type { AddressInfo } from "node:net";
 import { basename } from "node:path";
 import { buffer } from "node:stream/consumers";
 
+const envelopeBytes = 5;
+
 /** FaultProxy forwards requests to a node, records them, and can discard a response after the node has run the request. */
 export class FaultProxy {
   readonly requests: { methodName: string; headers: Http2ServerRequest["headers"]; body: Buffer }[] = [];
   /** The number of responses that remain to be discarded, by method name. */
   readonly dropCounts = new Map<string, number>();
+  /** The lengths to which the bodies of the next responses are cut, by method name. */
+  readonly truncatedLengths = new Map<string, number[]>();
   /** How the next streams are refused without being forwarded. */
   readonly refusals: ("reset" | "goaway")[] = [];
   readonly #drainingSessions = new WeakSet<object>();
@@ -27,7 +31,7 @@ export class FaultProxy {
   }
 
   getBodies(methodName: string): Buffer[] {
-    return this.requests.filter((request) => request.methodName === methodName).map(({ body }) => body);
+    return this.requests.filter((request) => request.methodName === methodName).map(({ body }) => body.subarray(envelopeBytes));
   }
 
   async #forwardRequest(request: Http2ServerRequest, response: Http2ServerResponse): Promise<void> {
@@ -45,7 +49,7 @@ export class FaultProxy {
     const methodName = basename(request.url);
     const body = await buffer(request);
     this.requests.push({ methodName, headers: request.headers, body });
-    const headers = Object.entries(request.headers).flatMap(([name, value]): [string, string][] => (/^con(tent-type|nect-)/.test(name) ? [[name, String(value)]] : []));
+    const headers = Object.entries(request.headers).flatMap(([name, value]): [string, string][] => (/^(content-type|grpc-timeout|fencetx-)/.test(name) ? [[name, String(value)]] : []));
     const answer = await fetch(this.#targetUrl + request.url, { method: "POST", headers, body });
     const answerBody = Buffer.from(await answer.arrayBuffer());
     const dropCount = this.dropCounts.get(methodName) ?? 0;
@@ -54,6 +58,8 @@ export class FaultProxy {
       response.stream.close(constants.NGHTTP2_INTERNAL_ERROR);
       return;
     }
-    response.writeHead(answer.status, Object.fromEntries([...answer.headers].filter(([name]) => /^(content-type|fencetx-|trailer-)/.test(name)))).end(answerBody);
+    const length = this.truncatedLengths.get(methodName)?.shift();
+    response.writeHead(answer.status, Object.fromEntries([...answer.headers].filter(([name]) => /^(content-type|fencetx-|grpc-)/.test(name))));
+    response.end(answerBody.subarray(0, length));
   }
 }
