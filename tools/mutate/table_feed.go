@@ -6,6 +6,8 @@ func listFeedMutants() []mutant {
 		newMutant("event-of-canceled-child", insertBefore("engine/activity/outcome.go", "c.outcome.MarkTentative()", "c.inheritEvents(); ")),
 		newMutant("event-of-discarded-work", replaceText("engine/activity/event.go", "if t.isDiscardingWrites() {", "if false {")),
 		newMutant("feed-resolved-from-clock", replaceText(scanFile, "max(request.through, closed)", "max(request.through, s.env.Clock.GetNow())")),
+		newMutant("clock-step-deletes-feed", replaceText(serverFile, "GetAgeCutoff(maxAge)", "GetNow().Add(-maxAge)")),
+		newMutant("clock-step-forgets-outcome", replaceText("engine/coordinator/replica.go", "c.env.Clock.GetAgeCutoff(retentionPeriod)", "reading")),
 		newMutant("feed-passes-slow-coordinator", replaceText("engine/feed/reader.go", "slices.MinFunc(", "slices.MaxFunc(")),
 		newMutant("truncated-batch-closes-timestamp", replaceText(scanFile, "if request.through >= log.lastChange {", "if true {")),
 		newMutant("cursor-without-coordinator",

@@ -106,7 +106,7 @@ func (c *Replica) Apply(term uint64, data []byte) error {
 	}
 	c.closed, c.term = reading, uint32(term)
 	c.env.Revocations.RevokeTerms(c.group, c.term)
-	c.retained.trimCommits(reading)
+	c.retained.trimCommits(min(reading.Add(-retentionPeriod), c.env.Clock.GetAgeCutoff(retentionPeriod)))
 	c.undelivered.queueDeferred(reading.Add(-replication.DeferralPeriod))
 	if c.leader != nil {
 		c.leader.handleApplied()

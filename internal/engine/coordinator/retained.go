@@ -74,10 +74,10 @@ func (c *retainedCommits) addCommit(retained Retained) {
 	c.nonceCount += len(retained.AbortedNonces)
 }
 
-// trimCommits depends only on the log, so all replicas retain the same commits.
-func (c *retainedCommits) trimCommits(reading clock.Timestamp) {
+// trimCommits drops the commits before cutoff. Replicas may have different cutoffs, because each has its own forgotten.
+func (c *retainedCommits) trimCommits(cutoff clock.Timestamp) {
 	for c.order.GetLength() > maxRetainedCount || c.nonceCount > maxRetainedNonceCount ||
-		(c.order.GetLength() > 0 && reading.Sub(c.byID[*c.order.Get(0)].Timestamp) > retentionPeriod) {
+		(c.order.GetLength() > 0 && c.byID[*c.order.Get(0)].Timestamp < cutoff) {
 		id := c.order.Pop()
 		c.nonceCount -= len(c.byID[id].AbortedNonces)
 		delete(c.byID, id)

@@ -156,8 +156,8 @@ func (s *Server) Advance(closed clock.Timestamp) (hasMore bool) {
 
 // findRetained returns the number of the first segment that has a change within the limits.
 func (s *Server) findRetained(maxAge time.Duration, maxBytes int64) uint64 {
-	now, endOffset := s.env.Clock.GetNow(), s.log.sealedBytes+int64(len(s.log.open))
-	byAge := s.log.findSegment(func(candidate *segment) bool { return now.Sub(candidate.last) <= maxAge })
+	cutoff, endOffset := s.env.Clock.GetAgeCutoff(maxAge), s.log.sealedBytes+int64(len(s.log.open))
+	byAge := s.log.findSegment(func(candidate *segment) bool { return candidate.last >= cutoff })
 	bySize := s.log.findSegment(func(candidate *segment) bool { return endOffset-candidate.startOffset < maxBytes })
 	return max(byAge, max(bySize, 1)-1)
 }

@@ -23,6 +23,9 @@ type Clock struct {
 	monotonic     time.Duration
 	wall          time.Duration
 	elapsed       time.Duration
+	// running is the sum of the advances of Update, which omits merges. ageSamples relates it to now.
+	running    time.Duration
+	ageSamples []ageSample
 	// wallOffset is wall minus elapsed at the last reading of the wall clock.
 	wallOffset time.Duration
 	// jumpCount changes whenever elapsed stops matching the source, which invalidates rate measurements.
@@ -52,7 +55,8 @@ func (c *Clock) Update() time.Duration {
 	}
 	c.monotonic = monotonic
 	c.elapsed += step
-	c.now = c.now.Add(time.Duration(float64(step) * c.monitor.getCorrection()))
+	advance := time.Duration(float64(step) * c.monitor.getCorrection())
+	c.now, c.running = c.now.Add(advance), c.running+advance
 	if c.usesWallClock {
 		c.Merge(Timestamp(c.source.GetWall()))
 	}
