@@ -277,6 +277,6 @@ func measureEngines(b *testing.B, scenario string) {
 }
 
 func newDispatcherClient(dispatcher hosting.Dispatcher, layout *topology.Topology) *fencetx.Client {
-	client, _ := host.NewClient(dispatcher, func() *topology.Topology { return layout })
+	client, _ := host.NewClient(dispatcher, func() *topology.Topology { return layout }, nil)
 	return client
 }

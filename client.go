@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
 // Client runs transactions on a cluster. It is safe for concurrent use and pipelines all requests on
@@ -18,7 +19,9 @@ type Client struct {
 	dispatcher hosting.Dispatcher
 	// getLayout returns the newest topology that the Client knows.
 	getLayout func() *topology.Topology
-	renewer   renewer
+	// getInstance returns the instance that has answered the Client's requests, or nil if its nodes do not report it.
+	getInstance func() *rpc.Instance
+	renewer     renewer
 	// closeConnections is nil for a node's in-process Client.
 	closeConnections func()
 	// copiesArguments reports that dispatcher keeps no part of a request after Dispatch. A node's engine may.

@@ -40,6 +40,7 @@ type ClientConfig struct {
 
 // Dial connects to a cluster. ctx limits only this call. It tries each URL once, and fails with
 // CodeUnavailable if none answers, or with CodeUnauthenticated if a token or a certificate is refused.
+// The Client stays with that cluster: after a rebuild or a restore, its requests fail with ErrClusterReplaced.
 func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
 	config.FailureTimeout = cmp.Or(config.FailureTimeout, defaultFailureTimeout)
 	switch {
@@ -55,5 +56,5 @@ func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{dispatcher: pool, getLayout: pool.GetTopology, copiesArguments: true, closeConnections: pool.Close}, nil
+	return &Client{dispatcher: pool, getLayout: pool.GetTopology, getInstance: pool.GetInstance, copiesArguments: true, closeConnections: pool.Close}, nil
 }

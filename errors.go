@@ -70,6 +70,8 @@ var (
 	ErrIdempotencyKeyReused error = &Error{Code: CodeInvalidArgument, Reason: idempotency.ReasonKeyReused, Message: "idempotency key reused"}
 	// ErrUnknownProcedure reports a call that did not start because its node lacks the procedure, as during an upgrade.
 	ErrUnknownProcedure error = &Error{Code: CodeUnimplemented, Reason: protocol.ReasonUnknownProcedure, Message: "unknown procedure"}
+	// ErrClusterReplaced reports that the cluster at a Client's URLs was created anew, as for a restore. Dial again.
+	ErrClusterReplaced error = &Error{Code: CodeUnauthenticated, Reason: protocol.ReasonClusterReplaced, Message: "cluster replaced"}
 	// ErrSkipped reports a record that an operation with SkipLocked has skipped.
 	ErrSkipped error = &Error{Code: CodeConflict, Reason: protocol.ReasonSkipped, Message: "record is held by an open transaction"}
 	// ErrWithdrawn reports a Required operation that stopped waiting because another one failed. It says nothing about its record.

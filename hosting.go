@@ -6,6 +6,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
 func init() {
@@ -13,8 +14,8 @@ func init() {
 		NewTx: func(executor hosting.Executor[Tx], layout *topology.Topology) Tx {
 			return Tx{executor: executor, layout: layout}
 		},
-		NewClient: func(dispatcher hosting.Dispatcher, getLayout func() *topology.Topology) (*Client, func()) {
-			client := &Client{dispatcher: dispatcher, getLayout: getLayout}
+		NewClient: func(dispatcher hosting.Dispatcher, getLayout func() *topology.Topology, getInstance func() *rpc.Instance) (*Client, func()) {
+			client := &Client{dispatcher: dispatcher, getLayout: getLayout, getInstance: getInstance}
 			return client, client.renewer.stopRenewals
 		},
 		CopyRegistry: copyRegistry,

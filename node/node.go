@@ -43,14 +43,14 @@ func Start(ctx context.Context, configPath string, application fencetx.Applicati
 	if err != nil {
 		return nil, err
 	}
-	client, stopRenewals := host.NewClient(dispatch.Local[engine.Ticket]{Submitter: runtime}, runtime.GetTopology)
+	client, stopRenewals := host.NewClient(dispatch.Local[engine.Ticket]{Submitter: runtime}, runtime.GetTopology, runtime.GetInstance)
 	n := &Node{
 		server:  runtime,
 		service: service.New(runtime, nodeConfig, policy, runtime.GetBudget(), runtime.GetBatchSchedule()),
 		client:  client,
 		stopped: make(chan struct{}),
 	}
-	n.service.IsSlow = runtime.IsSlow
+	n.service.IsSlow, n.service.GetInstance = runtime.IsSlow, runtime.GetInstance
 	retentionContext, stopRetention := context.WithCancel(context.Background())
 	var retentionRuns sync.WaitGroup
 	for rule, retention := range nodeConfig.Retention {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -33,14 +34,32 @@ type clusterView struct {
 // GetTopology returns the sites and shards of the newest description. The placement of replicas is arbitrary.
 func (p *Pool) GetTopology() *topology.Topology { return p.view.Load().layout }
 
-// updateView adopts description if it is newer. It refuses a node of another cluster, which may have taken over a known address.
+// GetInstance returns the instance of every node that has received a request and reports one, or else nil.
+func (p *Pool) GetInstance() *rpc.Instance { return p.instance.Load() }
+
+// isJoining reports whether the node has no instance yet. It may still join any, so it must receive no request.
+func isJoining(description *rpc.DescribeClusterResponse) bool {
+	return description.Instance != nil && description.Instance.Nonce == 0
+}
+
+// updateView adopts description if it is newer. It refuses a node of another cluster or instance, which may have taken
+// over a known address.
 func (p *Pool) updateView(description *rpc.DescribeClusterResponse) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	previous := p.view.Load()
-	if known := previous.description; known != nil && description.ClusterId != known.ClusterId {
+	known := previous.description
+	if known != nil && description.ClusterId != known.ClusterId {
 		return fmt.Errorf("node belongs to cluster %q, expected %q", description.ClusterId, known.ClusterId)
-	} else if known != nil && description.Version <= known.Version {
+	}
+	if nonce := description.Instance.GetNonce(); nonce != 0 {
+		p.instance.CompareAndSwap(nil, description.Instance)
+		if nonce != p.GetInstance().Nonce {
+			return protocol.NewClusterReplacedError(description.NodeName)
+		}
+	}
+	// The description of a joining node serves only until one of a member arrives.
+	if known != nil && (isJoining(description) || !isJoining(known) && description.Version <= known.Version) {
 		return nil
 	}
 	layout, err := buildTopology(description)

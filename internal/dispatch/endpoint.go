@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -20,6 +21,8 @@ const (
 	outageThreshold  = 500 * time.Millisecond
 	suspensionPeriod = 5 * time.Second
 )
+
+var errJoining = errors.New("the node has a new data directory, and has not joined the cluster yet")
 
 // endpoint is one node's URL and connection state. Times are results of Pool.getElapsed.
 type endpoint struct {
@@ -64,7 +67,10 @@ func (e *endpoint) startConnecting(now time.Duration) (attemptDone <-chan struct
 func (e *endpoint) runConnection() {
 	s, err := openStream(e)
 	if err == nil {
-		if err = e.pool.updateView(s.cluster); err != nil {
+		if err = e.pool.updateView(s.cluster); err == nil && isJoining(s.cluster) {
+			err = errJoining
+		}
+		if err != nil {
 			s.cancel(err)
 		}
 	}

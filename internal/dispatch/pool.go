@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -33,6 +34,8 @@ type Pool struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	view      atomic.Pointer[clusterView]
+	// instance is the first that a node has reported.
+	instance atomic.Pointer[rpc.Instance]
 
 	// mutex orders the start of goroutines before Close, and the updates of view.
 	mutex      sync.Mutex
@@ -48,7 +51,8 @@ func Dial(ctx context.Context, config Config) (*Pool, error) {
 	}
 	p.view.Store(&clusterView{homeSite: config.HomeSite, endpoints: endpoints})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
-	if _, failure := p.selectStream(ctx, &protocol.Request{}, p.getElapsed()); failure != nil {
+	// A node that is still joining gives a description, but no stream.
+	if _, failure := p.selectStream(ctx, &protocol.Request{}, p.getElapsed()); failure != nil && p.GetTopology() == nil {
 		p.Close()
 		return nil, failure
 	}

@@ -13,13 +13,14 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
 var library = hosting.RootLibrary.(hosting.Library[fencetx.Tx, fencetx.Client, fencetx.Registry])
 
 // NewClient returns a client that passes its requests to dispatcher, and the function that stops its renewals.
-func NewClient(dispatcher hosting.Dispatcher, getLayout func() *topology.Topology) (client *fencetx.Client, stop func()) {
-	return library.NewClient(dispatcher, getLayout)
+func NewClient(dispatcher hosting.Dispatcher, getLayout func() *topology.Topology, getInstance func() *rpc.Instance) (client *fencetx.Client, stop func()) {
+	return library.NewClient(dispatcher, getLayout, getInstance)
 }
 
 // CopyPolicy returns what registry, which may be nil, lets network clients reach.
@@ -46,7 +47,7 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 			return nil, keyedrun.DeleteKey(a, getLayout(), string(key))
 		},
 		membership.ProcedureName: membership.RunProcedure,
-		scan.ProcedureName:       activity.AdaptBuiltin(scan.RunProcedure),
+		scan.ProcedureName:       activity.AdaptBuiltin(scan.NewCheckedProcedure(getLayout)),
 		query.ShardProcedureName: activity.AdaptBuiltin(query.RunAtShard),
 		query.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
 			return query.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
 // Library is what a node needs of the unexported parts of the root package. The type parameters are that
@@ -15,7 +16,7 @@ import (
 type Library[Tx, Client, Registry any] struct {
 	NewTx func(executor Executor[Tx], layout *topology.Topology) Tx
 	// NewClient returns an in-process client, and the function that stops its renewals.
-	NewClient func(dispatcher Dispatcher, getLayout func() *topology.Topology) (client *Client, stop func())
+	NewClient func(dispatcher Dispatcher, getLayout func() *topology.Topology, getInstance func() *rpc.Instance) (client *Client, stop func())
 	// CopyRegistry returns values that later changes of registry do not affect. registry may be nil.
 	CopyRegistry func(registry *Registry) (map[string]Procedure[Tx], Policy)
 }

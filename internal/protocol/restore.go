@@ -8,7 +8,18 @@ const (
 	ScanProcedure    = OperatorPrefix + "scan"
 	// ReasonRestoreUnfinished is the reason with which such a shard refuses other work.
 	ReasonRestoreUnfinished = "restore_unfinished"
+	// ReasonClusterReplaced is the reason of NewClusterReplacedError.
+	ReasonClusterReplaced = "cluster_replaced"
 )
+
+// NewClusterReplacedError returns the error for a node of another instance than the one that a client has used. Like that
+// for an untrusted certificate, it means that the request did not run.
+func NewClusterReplacedError(nodeName string) *txerror.Error {
+	err := txerror.New(txerror.Unauthenticated,
+		"node %s belongs to another instance of the cluster than the one that this client has used, as after a restore; create a new client", nodeName)
+	err.Reason = ReasonClusterReplaced
+	return err
+}
 
 // RestoreKey names the record, in each shard, that holds its RestoreMarker.
 var RestoreKey = Key{Space: SpaceMetadata, Name: "restore"}

@@ -269,7 +269,9 @@ type DescribeClusterResponse struct {
 	NodeName string  `protobuf:"bytes,2,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	Sites    []*Site `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	// Grows when a node or a site is added or removed.
-	Version       uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Absent if the node's release does not report it.
+	Instance      *Instance `protobuf:"bytes,5,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,68 @@ func (x *DescribeClusterResponse) GetVersion() uint32 {
 	return 0
 }
 
+func (x *DescribeClusterResponse) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+// Instance tells apart the clusters with one cluster_id, such as a cluster and the one that replaced it for a restore.
+type Instance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. It is 0 while a node with a new data directory has not joined a cluster.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The wall clock of the node that created the cluster, in Unix milliseconds.
+	CreatedAtMs   int64 `protobuf:"varint,2,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Instance) Reset() {
+	*x = Instance{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Instance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Instance) ProtoMessage() {}
+
+func (x *Instance) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Instance.ProtoReflect.Descriptor instead.
+func (*Instance) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Instance) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Instance) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
+}
+
 // Site is a region that owns records.
 type Site struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -349,7 +413,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[4]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +425,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[4]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +438,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{4}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Site) GetName() string {
@@ -430,7 +494,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[5]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +506,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[5]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +519,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{5}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Node) GetName() string {
@@ -491,7 +555,7 @@ type RunRequest struct {
 
 func (x *RunRequest) Reset() {
 	*x = RunRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[6]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +567,7 @@ func (x *RunRequest) String() string {
 func (*RunRequest) ProtoMessage() {}
 
 func (x *RunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[6]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +580,7 @@ func (x *RunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
 func (*RunRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunRequest) GetProcedure() string {
@@ -573,7 +637,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[7]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +649,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[7]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +662,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetMinTimestamp() int64 {
@@ -626,7 +690,7 @@ type RunResponse struct {
 
 func (x *RunResponse) Reset() {
 	*x = RunResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[8]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +702,7 @@ func (x *RunResponse) String() string {
 func (*RunResponse) ProtoMessage() {}
 
 func (x *RunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[8]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +715,7 @@ func (x *RunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResponse.ProtoReflect.Descriptor instead.
 func (*RunResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunResponse) GetResult() []byte {
@@ -680,7 +744,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[9]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +756,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[9]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +769,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BeginRequest) GetTimeoutMs() uint32 {
@@ -735,7 +799,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[10]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +811,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[10]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +824,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BeginResponse) GetHandle() string {
@@ -795,7 +859,7 @@ type BeginChildRequest struct {
 
 func (x *BeginChildRequest) Reset() {
 	*x = BeginChildRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[11]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +871,7 @@ func (x *BeginChildRequest) String() string {
 func (*BeginChildRequest) ProtoMessage() {}
 
 func (x *BeginChildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[11]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +884,7 @@ func (x *BeginChildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginChildRequest.ProtoReflect.Descriptor instead.
 func (*BeginChildRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BeginChildRequest) GetHandle() string {
@@ -846,7 +910,7 @@ type BeginChildResponse struct {
 
 func (x *BeginChildResponse) Reset() {
 	*x = BeginChildResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[12]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +922,7 @@ func (x *BeginChildResponse) String() string {
 func (*BeginChildResponse) ProtoMessage() {}
 
 func (x *BeginChildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[12]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +935,7 @@ func (x *BeginChildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginChildResponse.ProtoReflect.Descriptor instead.
 func (*BeginChildResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BeginChildResponse) GetHandle() string {
@@ -895,7 +959,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[13]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +971,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[13]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +984,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequest) GetHandle() string {
@@ -961,7 +1025,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[14]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1037,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[14]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1050,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetResponse) GetValue() *Value {
@@ -1007,7 +1071,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1083,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1096,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetKey() *Key {
@@ -1072,7 +1136,7 @@ type ReadRangeRequest struct {
 
 func (x *ReadRangeRequest) Reset() {
 	*x = ReadRangeRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1148,7 @@ func (x *ReadRangeRequest) String() string {
 func (*ReadRangeRequest) ProtoMessage() {}
 
 func (x *ReadRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1161,7 @@ func (x *ReadRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangeRequest.ProtoReflect.Descriptor instead.
 func (*ReadRangeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRangeRequest) GetHandle() string {
@@ -1184,7 +1248,7 @@ type ReadRangeResponse struct {
 
 func (x *ReadRangeResponse) Reset() {
 	*x = ReadRangeResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1260,7 @@ func (x *ReadRangeResponse) String() string {
 func (*ReadRangeResponse) ProtoMessage() {}
 
 func (x *ReadRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1273,7 @@ func (x *ReadRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangeResponse.ProtoReflect.Descriptor instead.
 func (*ReadRangeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRangeResponse) GetRecords() []*Record {
@@ -1250,7 +1314,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1326,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1339,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadIndexRequest) GetIndex() string {
@@ -1333,7 +1397,7 @@ type ReadIndexResponse struct {
 
 func (x *ReadIndexResponse) Reset() {
 	*x = ReadIndexResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1409,7 @@ func (x *ReadIndexResponse) String() string {
 func (*ReadIndexResponse) ProtoMessage() {}
 
 func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1422,7 @@ func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadIndexResponse) GetRecords() []*Record {
@@ -1394,7 +1458,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1470,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1483,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutRequest) GetHandle() string {
@@ -1458,7 +1522,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1534,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1547,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 type DeleteRequest struct {
@@ -1497,7 +1561,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1573,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1586,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteRequest) GetHandle() string {
@@ -1554,7 +1618,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1630,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1643,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 type AddRequest struct {
@@ -1598,7 +1662,7 @@ type AddRequest struct {
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1674,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1687,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddRequest) GetHandle() string {
@@ -1676,7 +1740,7 @@ type AddResponse struct {
 
 func (x *AddResponse) Reset() {
 	*x = AddResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1752,7 @@ func (x *AddResponse) String() string {
 func (*AddResponse) ProtoMessage() {}
 
 func (x *AddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1765,7 @@ func (x *AddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
 func (*AddResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 type CallRequest struct {
@@ -1721,7 +1785,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1797,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1810,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CallRequest) GetHandle() string {
@@ -1800,7 +1864,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1876,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1889,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CallResponse) GetResult() []byte {
@@ -1849,7 +1913,7 @@ type Alternative struct {
 
 func (x *Alternative) Reset() {
 	*x = Alternative{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1925,7 @@ func (x *Alternative) String() string {
 func (*Alternative) ProtoMessage() {}
 
 func (x *Alternative) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1938,7 @@ func (x *Alternative) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alternative.ProtoReflect.Descriptor instead.
 func (*Alternative) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Alternative) GetAt() *Key {
@@ -1923,7 +1987,7 @@ type CallFirstRequest struct {
 
 func (x *CallFirstRequest) Reset() {
 	*x = CallFirstRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +1999,7 @@ func (x *CallFirstRequest) String() string {
 func (*CallFirstRequest) ProtoMessage() {}
 
 func (x *CallFirstRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2012,7 @@ func (x *CallFirstRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallFirstRequest.ProtoReflect.Descriptor instead.
 func (*CallFirstRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CallFirstRequest) GetHandle() string {
@@ -1976,7 +2040,7 @@ type CallFirstResponse struct {
 
 func (x *CallFirstResponse) Reset() {
 	*x = CallFirstResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2052,7 @@ func (x *CallFirstResponse) String() string {
 func (*CallFirstResponse) ProtoMessage() {}
 
 func (x *CallFirstResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2065,7 @@ func (x *CallFirstResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallFirstResponse.ProtoReflect.Descriptor instead.
 func (*CallFirstResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CallFirstResponse) GetIndex() uint32 {
@@ -2027,7 +2091,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2103,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2116,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CommitRequest) GetHandle() string {
@@ -2072,7 +2136,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2148,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2161,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommitResponse) GetTimestamp() int64 {
@@ -2116,7 +2180,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2192,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2205,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AbortRequest) GetHandle() string {
@@ -2161,7 +2225,7 @@ type AbortResponse struct {
 
 func (x *AbortResponse) Reset() {
 	*x = AbortResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2237,7 @@ func (x *AbortResponse) String() string {
 func (*AbortResponse) ProtoMessage() {}
 
 func (x *AbortResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2250,7 @@ func (x *AbortResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortResponse.ProtoReflect.Descriptor instead.
 func (*AbortResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AbortResponse) GetOutcome() Outcome {
@@ -2205,7 +2269,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2281,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2294,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetOutcomeRequest) GetHandle() string {
@@ -2251,7 +2315,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2327,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2340,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -2302,7 +2366,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2378,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2391,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RenewRequest) GetHandles() []string {
@@ -2348,7 +2412,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2424,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2437,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{38}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RenewResponse) GetFailures() []*RenewalFailure {
@@ -2404,7 +2468,7 @@ type RenewalFailure struct {
 
 func (x *RenewalFailure) Reset() {
 	*x = RenewalFailure{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2480,7 @@ func (x *RenewalFailure) String() string {
 func (*RenewalFailure) ProtoMessage() {}
 
 func (x *RenewalFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2493,7 @@ func (x *RenewalFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalFailure.ProtoReflect.Descriptor instead.
 func (*RenewalFailure) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RenewalFailure) GetHandle() string {
@@ -2467,7 +2531,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2543,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2556,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{40}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Event) GetTopic() string {
@@ -2526,7 +2590,7 @@ type EmitRequest struct {
 
 func (x *EmitRequest) Reset() {
 	*x = EmitRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2602,7 @@ func (x *EmitRequest) String() string {
 func (*EmitRequest) ProtoMessage() {}
 
 func (x *EmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2615,7 @@ func (x *EmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmitRequest.ProtoReflect.Descriptor instead.
 func (*EmitRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{41}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EmitRequest) GetHandle() string {
@@ -2576,7 +2640,7 @@ type EmitResponse struct {
 
 func (x *EmitResponse) Reset() {
 	*x = EmitResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2652,7 @@ func (x *EmitResponse) String() string {
 func (*EmitResponse) ProtoMessage() {}
 
 func (x *EmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2665,7 @@ func (x *EmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmitResponse.ProtoReflect.Descriptor instead.
 func (*EmitResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{42}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{43}
 }
 
 type ReadFeedRequest struct {
@@ -2625,7 +2689,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2701,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2714,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{43}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadFeedRequest) GetCursor() string {
@@ -2715,7 +2779,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2791,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2804,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{44}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReadFeedResponse) GetChanges() []*Change {
@@ -2777,7 +2841,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2853,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2866,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{45}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Change) GetTimestamp() int64 {
@@ -2844,7 +2908,7 @@ type RetentionCriteria struct {
 
 func (x *RetentionCriteria) Reset() {
 	*x = RetentionCriteria{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2920,7 @@ func (x *RetentionCriteria) String() string {
 func (*RetentionCriteria) ProtoMessage() {}
 
 func (x *RetentionCriteria) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2933,7 @@ func (x *RetentionCriteria) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionCriteria.ProtoReflect.Descriptor instead.
 func (*RetentionCriteria) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{46}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RetentionCriteria) GetRule() string {
@@ -2920,7 +2984,7 @@ type RaiseFloorRequest struct {
 
 func (x *RaiseFloorRequest) Reset() {
 	*x = RaiseFloorRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +2996,7 @@ func (x *RaiseFloorRequest) String() string {
 func (*RaiseFloorRequest) ProtoMessage() {}
 
 func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3009,7 @@ func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFloorRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{47}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RaiseFloorRequest) GetCriteria() *RetentionCriteria {
@@ -2983,7 +3047,7 @@ type RaiseFloorResponse struct {
 
 func (x *RaiseFloorResponse) Reset() {
 	*x = RaiseFloorResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3059,7 @@ func (x *RaiseFloorResponse) String() string {
 func (*RaiseFloorResponse) ProtoMessage() {}
 
 func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3072,7 @@ func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloorResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFloorResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{48}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RaiseFloorResponse) GetCriteria() *RetentionCriteria {
@@ -3042,7 +3106,7 @@ type ListFinishedRequest struct {
 
 func (x *ListFinishedRequest) Reset() {
 	*x = ListFinishedRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3118,7 @@ func (x *ListFinishedRequest) String() string {
 func (*ListFinishedRequest) ProtoMessage() {}
 
 func (x *ListFinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3131,7 @@ func (x *ListFinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFinishedRequest.ProtoReflect.Descriptor instead.
 func (*ListFinishedRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{49}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListFinishedRequest) GetCriteria() *RetentionCriteria {
@@ -3096,7 +3160,7 @@ type FinishedRecord struct {
 
 func (x *FinishedRecord) Reset() {
 	*x = FinishedRecord{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3172,7 @@ func (x *FinishedRecord) String() string {
 func (*FinishedRecord) ProtoMessage() {}
 
 func (x *FinishedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3185,7 @@ func (x *FinishedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedRecord.ProtoReflect.Descriptor instead.
 func (*FinishedRecord) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{50}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FinishedRecord) GetDocument() string {
@@ -3150,7 +3214,7 @@ type ListFinishedResponse struct {
 
 func (x *ListFinishedResponse) Reset() {
 	*x = ListFinishedResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3226,7 @@ func (x *ListFinishedResponse) String() string {
 func (*ListFinishedResponse) ProtoMessage() {}
 
 func (x *ListFinishedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3239,7 @@ func (x *ListFinishedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFinishedResponse.ProtoReflect.Descriptor instead.
 func (*ListFinishedResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{51}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListFinishedResponse) GetRecords() []*FinishedRecord {
@@ -3203,7 +3267,7 @@ type FreeFinishedRequest struct {
 
 func (x *FreeFinishedRequest) Reset() {
 	*x = FreeFinishedRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3279,7 @@ func (x *FreeFinishedRequest) String() string {
 func (*FreeFinishedRequest) ProtoMessage() {}
 
 func (x *FreeFinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3292,7 @@ func (x *FreeFinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeFinishedRequest.ProtoReflect.Descriptor instead.
 func (*FreeFinishedRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{52}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FreeFinishedRequest) GetCriteria() *RetentionCriteria {
@@ -3260,7 +3324,7 @@ type FreeFinishedResponse struct {
 
 func (x *FreeFinishedResponse) Reset() {
 	*x = FreeFinishedResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3336,7 @@ func (x *FreeFinishedResponse) String() string {
 func (*FreeFinishedResponse) ProtoMessage() {}
 
 func (x *FreeFinishedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3349,7 @@ func (x *FreeFinishedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeFinishedResponse.ProtoReflect.Descriptor instead.
 func (*FreeFinishedResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{53}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FreeFinishedResponse) GetDeletedCount() uint32 {
@@ -3330,13 +3394,17 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fH\x00R\x04data\x12\x1a\n" +
 	"\acounter\x18\x02 \x01(\x03H\x00R\acounterB\x06\n" +
 	"\x04kind\"\x18\n" +
-	"\x16DescribeClusterRequest\"\x97\x01\n" +
+	"\x16DescribeClusterRequest\"\xc9\x01\n" +
 	"\x17DescribeClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12&\n" +
 	"\x05sites\x18\x03 \x03(\v2\x10.fencetx.v1.SiteR\x05sites\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\rR\aversion\"\xd0\x01\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x120\n" +
+	"\binstance\x18\x05 \x01(\v2\x14.fencetx.v1.InstanceR\binstance\"D\n" +
+	"\bInstance\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\"\n" +
+	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\"\xd0\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x10.fencetx.v1.NodeR\x05nodes\x12\x1f\n" +
@@ -3592,149 +3660,151 @@ func file_fencetx_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                    // 0: fencetx.v1.Outcome
 	(*Key)(nil),                     // 1: fencetx.v1.Key
 	(*Value)(nil),                   // 2: fencetx.v1.Value
 	(*DescribeClusterRequest)(nil),  // 3: fencetx.v1.DescribeClusterRequest
 	(*DescribeClusterResponse)(nil), // 4: fencetx.v1.DescribeClusterResponse
-	(*Site)(nil),                    // 5: fencetx.v1.Site
-	(*Node)(nil),                    // 6: fencetx.v1.Node
-	(*RunRequest)(nil),              // 7: fencetx.v1.RunRequest
-	(*Snapshot)(nil),                // 8: fencetx.v1.Snapshot
-	(*RunResponse)(nil),             // 9: fencetx.v1.RunResponse
-	(*BeginRequest)(nil),            // 10: fencetx.v1.BeginRequest
-	(*BeginResponse)(nil),           // 11: fencetx.v1.BeginResponse
-	(*BeginChildRequest)(nil),       // 12: fencetx.v1.BeginChildRequest
-	(*BeginChildResponse)(nil),      // 13: fencetx.v1.BeginChildResponse
-	(*GetRequest)(nil),              // 14: fencetx.v1.GetRequest
-	(*GetResponse)(nil),             // 15: fencetx.v1.GetResponse
-	(*Record)(nil),                  // 16: fencetx.v1.Record
-	(*ReadRangeRequest)(nil),        // 17: fencetx.v1.ReadRangeRequest
-	(*ReadRangeResponse)(nil),       // 18: fencetx.v1.ReadRangeResponse
-	(*ReadIndexRequest)(nil),        // 19: fencetx.v1.ReadIndexRequest
-	(*ReadIndexResponse)(nil),       // 20: fencetx.v1.ReadIndexResponse
-	(*PutRequest)(nil),              // 21: fencetx.v1.PutRequest
-	(*PutResponse)(nil),             // 22: fencetx.v1.PutResponse
-	(*DeleteRequest)(nil),           // 23: fencetx.v1.DeleteRequest
-	(*DeleteResponse)(nil),          // 24: fencetx.v1.DeleteResponse
-	(*AddRequest)(nil),              // 25: fencetx.v1.AddRequest
-	(*AddResponse)(nil),             // 26: fencetx.v1.AddResponse
-	(*CallRequest)(nil),             // 27: fencetx.v1.CallRequest
-	(*CallResponse)(nil),            // 28: fencetx.v1.CallResponse
-	(*Alternative)(nil),             // 29: fencetx.v1.Alternative
-	(*CallFirstRequest)(nil),        // 30: fencetx.v1.CallFirstRequest
-	(*CallFirstResponse)(nil),       // 31: fencetx.v1.CallFirstResponse
-	(*CommitRequest)(nil),           // 32: fencetx.v1.CommitRequest
-	(*CommitResponse)(nil),          // 33: fencetx.v1.CommitResponse
-	(*AbortRequest)(nil),            // 34: fencetx.v1.AbortRequest
-	(*AbortResponse)(nil),           // 35: fencetx.v1.AbortResponse
-	(*GetOutcomeRequest)(nil),       // 36: fencetx.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 37: fencetx.v1.GetOutcomeResponse
-	(*RenewRequest)(nil),            // 38: fencetx.v1.RenewRequest
-	(*RenewResponse)(nil),           // 39: fencetx.v1.RenewResponse
-	(*RenewalFailure)(nil),          // 40: fencetx.v1.RenewalFailure
-	(*Event)(nil),                   // 41: fencetx.v1.Event
-	(*EmitRequest)(nil),             // 42: fencetx.v1.EmitRequest
-	(*EmitResponse)(nil),            // 43: fencetx.v1.EmitResponse
-	(*ReadFeedRequest)(nil),         // 44: fencetx.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),        // 45: fencetx.v1.ReadFeedResponse
-	(*Change)(nil),                  // 46: fencetx.v1.Change
-	(*RetentionCriteria)(nil),       // 47: fencetx.v1.RetentionCriteria
-	(*RaiseFloorRequest)(nil),       // 48: fencetx.v1.RaiseFloorRequest
-	(*RaiseFloorResponse)(nil),      // 49: fencetx.v1.RaiseFloorResponse
-	(*ListFinishedRequest)(nil),     // 50: fencetx.v1.ListFinishedRequest
-	(*FinishedRecord)(nil),          // 51: fencetx.v1.FinishedRecord
-	(*ListFinishedResponse)(nil),    // 52: fencetx.v1.ListFinishedResponse
-	(*FreeFinishedRequest)(nil),     // 53: fencetx.v1.FreeFinishedRequest
-	(*FreeFinishedResponse)(nil),    // 54: fencetx.v1.FreeFinishedResponse
-	(*Error)(nil),                   // 55: fencetx.v1.Error
-	(*timestamppb.Timestamp)(nil),   // 56: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 57: google.protobuf.Duration
+	(*Instance)(nil),                // 5: fencetx.v1.Instance
+	(*Site)(nil),                    // 6: fencetx.v1.Site
+	(*Node)(nil),                    // 7: fencetx.v1.Node
+	(*RunRequest)(nil),              // 8: fencetx.v1.RunRequest
+	(*Snapshot)(nil),                // 9: fencetx.v1.Snapshot
+	(*RunResponse)(nil),             // 10: fencetx.v1.RunResponse
+	(*BeginRequest)(nil),            // 11: fencetx.v1.BeginRequest
+	(*BeginResponse)(nil),           // 12: fencetx.v1.BeginResponse
+	(*BeginChildRequest)(nil),       // 13: fencetx.v1.BeginChildRequest
+	(*BeginChildResponse)(nil),      // 14: fencetx.v1.BeginChildResponse
+	(*GetRequest)(nil),              // 15: fencetx.v1.GetRequest
+	(*GetResponse)(nil),             // 16: fencetx.v1.GetResponse
+	(*Record)(nil),                  // 17: fencetx.v1.Record
+	(*ReadRangeRequest)(nil),        // 18: fencetx.v1.ReadRangeRequest
+	(*ReadRangeResponse)(nil),       // 19: fencetx.v1.ReadRangeResponse
+	(*ReadIndexRequest)(nil),        // 20: fencetx.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil),       // 21: fencetx.v1.ReadIndexResponse
+	(*PutRequest)(nil),              // 22: fencetx.v1.PutRequest
+	(*PutResponse)(nil),             // 23: fencetx.v1.PutResponse
+	(*DeleteRequest)(nil),           // 24: fencetx.v1.DeleteRequest
+	(*DeleteResponse)(nil),          // 25: fencetx.v1.DeleteResponse
+	(*AddRequest)(nil),              // 26: fencetx.v1.AddRequest
+	(*AddResponse)(nil),             // 27: fencetx.v1.AddResponse
+	(*CallRequest)(nil),             // 28: fencetx.v1.CallRequest
+	(*CallResponse)(nil),            // 29: fencetx.v1.CallResponse
+	(*Alternative)(nil),             // 30: fencetx.v1.Alternative
+	(*CallFirstRequest)(nil),        // 31: fencetx.v1.CallFirstRequest
+	(*CallFirstResponse)(nil),       // 32: fencetx.v1.CallFirstResponse
+	(*CommitRequest)(nil),           // 33: fencetx.v1.CommitRequest
+	(*CommitResponse)(nil),          // 34: fencetx.v1.CommitResponse
+	(*AbortRequest)(nil),            // 35: fencetx.v1.AbortRequest
+	(*AbortResponse)(nil),           // 36: fencetx.v1.AbortResponse
+	(*GetOutcomeRequest)(nil),       // 37: fencetx.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 38: fencetx.v1.GetOutcomeResponse
+	(*RenewRequest)(nil),            // 39: fencetx.v1.RenewRequest
+	(*RenewResponse)(nil),           // 40: fencetx.v1.RenewResponse
+	(*RenewalFailure)(nil),          // 41: fencetx.v1.RenewalFailure
+	(*Event)(nil),                   // 42: fencetx.v1.Event
+	(*EmitRequest)(nil),             // 43: fencetx.v1.EmitRequest
+	(*EmitResponse)(nil),            // 44: fencetx.v1.EmitResponse
+	(*ReadFeedRequest)(nil),         // 45: fencetx.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 46: fencetx.v1.ReadFeedResponse
+	(*Change)(nil),                  // 47: fencetx.v1.Change
+	(*RetentionCriteria)(nil),       // 48: fencetx.v1.RetentionCriteria
+	(*RaiseFloorRequest)(nil),       // 49: fencetx.v1.RaiseFloorRequest
+	(*RaiseFloorResponse)(nil),      // 50: fencetx.v1.RaiseFloorResponse
+	(*ListFinishedRequest)(nil),     // 51: fencetx.v1.ListFinishedRequest
+	(*FinishedRecord)(nil),          // 52: fencetx.v1.FinishedRecord
+	(*ListFinishedResponse)(nil),    // 53: fencetx.v1.ListFinishedResponse
+	(*FreeFinishedRequest)(nil),     // 54: fencetx.v1.FreeFinishedRequest
+	(*FreeFinishedResponse)(nil),    // 55: fencetx.v1.FreeFinishedResponse
+	(*Error)(nil),                   // 56: fencetx.v1.Error
+	(*timestamppb.Timestamp)(nil),   // 57: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 58: google.protobuf.Duration
 }
 var file_fencetx_v1_transaction_proto_depIdxs = []int32{
-	5,  // 0: fencetx.v1.DescribeClusterResponse.sites:type_name -> fencetx.v1.Site
-	6,  // 1: fencetx.v1.Site.nodes:type_name -> fencetx.v1.Node
-	8,  // 2: fencetx.v1.RunRequest.snapshot:type_name -> fencetx.v1.Snapshot
-	1,  // 3: fencetx.v1.GetRequest.key:type_name -> fencetx.v1.Key
-	2,  // 4: fencetx.v1.GetResponse.value:type_name -> fencetx.v1.Value
-	1,  // 5: fencetx.v1.Record.key:type_name -> fencetx.v1.Key
-	2,  // 6: fencetx.v1.Record.value:type_name -> fencetx.v1.Value
-	8,  // 7: fencetx.v1.ReadRangeRequest.snapshot:type_name -> fencetx.v1.Snapshot
-	16, // 8: fencetx.v1.ReadRangeResponse.records:type_name -> fencetx.v1.Record
-	8,  // 9: fencetx.v1.ReadIndexRequest.snapshot:type_name -> fencetx.v1.Snapshot
-	16, // 10: fencetx.v1.ReadIndexResponse.records:type_name -> fencetx.v1.Record
-	1,  // 11: fencetx.v1.PutRequest.key:type_name -> fencetx.v1.Key
-	2,  // 12: fencetx.v1.PutRequest.value:type_name -> fencetx.v1.Value
-	1,  // 13: fencetx.v1.DeleteRequest.key:type_name -> fencetx.v1.Key
-	1,  // 14: fencetx.v1.AddRequest.key:type_name -> fencetx.v1.Key
-	1,  // 15: fencetx.v1.CallRequest.at:type_name -> fencetx.v1.Key
-	1,  // 16: fencetx.v1.Alternative.at:type_name -> fencetx.v1.Key
-	29, // 17: fencetx.v1.CallFirstRequest.alternatives:type_name -> fencetx.v1.Alternative
-	0,  // 18: fencetx.v1.AbortResponse.outcome:type_name -> fencetx.v1.Outcome
-	0,  // 19: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
-	40, // 20: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
-	0,  // 21: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
-	55, // 22: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
-	41, // 23: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
-	46, // 24: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
-	56, // 25: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
-	41, // 26: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
-	56, // 27: fencetx.v1.RetentionCriteria.before:type_name -> google.protobuf.Timestamp
-	47, // 28: fencetx.v1.RaiseFloorRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
-	57, // 29: fencetx.v1.RaiseFloorRequest.older_than:type_name -> google.protobuf.Duration
-	47, // 30: fencetx.v1.RaiseFloorResponse.criteria:type_name -> fencetx.v1.RetentionCriteria
-	47, // 31: fencetx.v1.ListFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
-	51, // 32: fencetx.v1.ListFinishedResponse.records:type_name -> fencetx.v1.FinishedRecord
-	47, // 33: fencetx.v1.FreeFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
-	3,  // 34: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
-	7,  // 35: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
-	10, // 36: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
-	12, // 37: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
-	14, // 38: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
-	17, // 39: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
-	19, // 40: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
-	21, // 41: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
-	23, // 42: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
-	25, // 43: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
-	27, // 44: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
-	30, // 45: fencetx.v1.TransactionService.CallFirst:input_type -> fencetx.v1.CallFirstRequest
-	32, // 46: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
-	34, // 47: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
-	36, // 48: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
-	38, // 49: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
-	42, // 50: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
-	44, // 51: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
-	48, // 52: fencetx.v1.TransactionService.RaiseFloor:input_type -> fencetx.v1.RaiseFloorRequest
-	50, // 53: fencetx.v1.TransactionService.ListFinished:input_type -> fencetx.v1.ListFinishedRequest
-	53, // 54: fencetx.v1.TransactionService.FreeFinished:input_type -> fencetx.v1.FreeFinishedRequest
-	4,  // 55: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
-	9,  // 56: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
-	11, // 57: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
-	13, // 58: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
-	15, // 59: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
-	18, // 60: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
-	20, // 61: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
-	22, // 62: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
-	24, // 63: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
-	26, // 64: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
-	28, // 65: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
-	31, // 66: fencetx.v1.TransactionService.CallFirst:output_type -> fencetx.v1.CallFirstResponse
-	33, // 67: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
-	35, // 68: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
-	37, // 69: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
-	39, // 70: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
-	43, // 71: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
-	45, // 72: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
-	49, // 73: fencetx.v1.TransactionService.RaiseFloor:output_type -> fencetx.v1.RaiseFloorResponse
-	52, // 74: fencetx.v1.TransactionService.ListFinished:output_type -> fencetx.v1.ListFinishedResponse
-	54, // 75: fencetx.v1.TransactionService.FreeFinished:output_type -> fencetx.v1.FreeFinishedResponse
-	55, // [55:76] is the sub-list for method output_type
-	34, // [34:55] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	6,  // 0: fencetx.v1.DescribeClusterResponse.sites:type_name -> fencetx.v1.Site
+	5,  // 1: fencetx.v1.DescribeClusterResponse.instance:type_name -> fencetx.v1.Instance
+	7,  // 2: fencetx.v1.Site.nodes:type_name -> fencetx.v1.Node
+	9,  // 3: fencetx.v1.RunRequest.snapshot:type_name -> fencetx.v1.Snapshot
+	1,  // 4: fencetx.v1.GetRequest.key:type_name -> fencetx.v1.Key
+	2,  // 5: fencetx.v1.GetResponse.value:type_name -> fencetx.v1.Value
+	1,  // 6: fencetx.v1.Record.key:type_name -> fencetx.v1.Key
+	2,  // 7: fencetx.v1.Record.value:type_name -> fencetx.v1.Value
+	9,  // 8: fencetx.v1.ReadRangeRequest.snapshot:type_name -> fencetx.v1.Snapshot
+	17, // 9: fencetx.v1.ReadRangeResponse.records:type_name -> fencetx.v1.Record
+	9,  // 10: fencetx.v1.ReadIndexRequest.snapshot:type_name -> fencetx.v1.Snapshot
+	17, // 11: fencetx.v1.ReadIndexResponse.records:type_name -> fencetx.v1.Record
+	1,  // 12: fencetx.v1.PutRequest.key:type_name -> fencetx.v1.Key
+	2,  // 13: fencetx.v1.PutRequest.value:type_name -> fencetx.v1.Value
+	1,  // 14: fencetx.v1.DeleteRequest.key:type_name -> fencetx.v1.Key
+	1,  // 15: fencetx.v1.AddRequest.key:type_name -> fencetx.v1.Key
+	1,  // 16: fencetx.v1.CallRequest.at:type_name -> fencetx.v1.Key
+	1,  // 17: fencetx.v1.Alternative.at:type_name -> fencetx.v1.Key
+	30, // 18: fencetx.v1.CallFirstRequest.alternatives:type_name -> fencetx.v1.Alternative
+	0,  // 19: fencetx.v1.AbortResponse.outcome:type_name -> fencetx.v1.Outcome
+	0,  // 20: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
+	41, // 21: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
+	0,  // 22: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
+	56, // 23: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
+	42, // 24: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
+	47, // 25: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
+	57, // 26: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
+	42, // 27: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
+	57, // 28: fencetx.v1.RetentionCriteria.before:type_name -> google.protobuf.Timestamp
+	48, // 29: fencetx.v1.RaiseFloorRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	58, // 30: fencetx.v1.RaiseFloorRequest.older_than:type_name -> google.protobuf.Duration
+	48, // 31: fencetx.v1.RaiseFloorResponse.criteria:type_name -> fencetx.v1.RetentionCriteria
+	48, // 32: fencetx.v1.ListFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	52, // 33: fencetx.v1.ListFinishedResponse.records:type_name -> fencetx.v1.FinishedRecord
+	48, // 34: fencetx.v1.FreeFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	3,  // 35: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
+	8,  // 36: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
+	11, // 37: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
+	13, // 38: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
+	15, // 39: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
+	18, // 40: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
+	20, // 41: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
+	22, // 42: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
+	24, // 43: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
+	26, // 44: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
+	28, // 45: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
+	31, // 46: fencetx.v1.TransactionService.CallFirst:input_type -> fencetx.v1.CallFirstRequest
+	33, // 47: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
+	35, // 48: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
+	37, // 49: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
+	39, // 50: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
+	43, // 51: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
+	45, // 52: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
+	49, // 53: fencetx.v1.TransactionService.RaiseFloor:input_type -> fencetx.v1.RaiseFloorRequest
+	51, // 54: fencetx.v1.TransactionService.ListFinished:input_type -> fencetx.v1.ListFinishedRequest
+	54, // 55: fencetx.v1.TransactionService.FreeFinished:input_type -> fencetx.v1.FreeFinishedRequest
+	4,  // 56: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
+	10, // 57: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
+	12, // 58: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
+	14, // 59: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
+	16, // 60: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
+	19, // 61: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
+	21, // 62: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
+	23, // 63: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
+	25, // 64: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
+	27, // 65: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
+	29, // 66: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
+	32, // 67: fencetx.v1.TransactionService.CallFirst:output_type -> fencetx.v1.CallFirstResponse
+	34, // 68: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
+	36, // 69: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
+	38, // 70: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
+	40, // 71: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
+	44, // 72: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
+	46, // 73: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
+	50, // 74: fencetx.v1.TransactionService.RaiseFloor:output_type -> fencetx.v1.RaiseFloorResponse
+	53, // 75: fencetx.v1.TransactionService.ListFinished:output_type -> fencetx.v1.ListFinishedResponse
+	55, // 76: fencetx.v1.TransactionService.FreeFinished:output_type -> fencetx.v1.FreeFinishedResponse
+	56, // [56:77] is the sub-list for method output_type
+	35, // [35:56] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_v1_transaction_proto_init() }
@@ -3747,15 +3817,15 @@ func file_fencetx_v1_transaction_proto_init() {
 		(*Value_Data)(nil),
 		(*Value_Counter)(nil),
 	}
-	file_fencetx_v1_transaction_proto_msgTypes[24].OneofWrappers = []any{}
-	file_fencetx_v1_transaction_proto_msgTypes[30].OneofWrappers = []any{}
+	file_fencetx_v1_transaction_proto_msgTypes[25].OneofWrappers = []any{}
+	file_fencetx_v1_transaction_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_v1_transaction_proto_rawDesc), len(file_fencetx_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -116,6 +116,9 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 		default:
 			err = caller.CheckRight(auth.RightApplication)
 		}
+		if err == nil {
+			err = s.checkInstance(writer, request)
+		}
 		if err != nil {
 			refuseRequest(writer, request, err)
 			return

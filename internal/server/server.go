@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/server/batching"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
@@ -59,6 +60,7 @@ type Server struct {
 	logWriter *telemetry.LogWriter
 	clock     *faultClock
 	directory *datadir.Directory
+	instance  atomic.Pointer[rpc.Instance]
 	transport *transport.Transport
 	executors *executorPool
 	engine    *engine.Engine
@@ -159,6 +161,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 		return err
 	}
 	s.closers = append(s.closers, s.directory.Close)
+	s.publishInstance()
 	// This creates the version file of a new directory.
 	if err := s.raiseVersions(s.directory.GetInstance().GetInitialVersion(), 0); err != nil {
 		return err

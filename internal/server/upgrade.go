@@ -46,6 +46,7 @@ func (s *Server) saveInstance(id instance.ID) error {
 	if err := s.directory.SaveInstance(id); err != nil {
 		return err
 	}
+	s.publishInstance()
 	return s.raiseVersions(id.GetInitialVersion(), 0)
 }
 

@@ -17,7 +17,7 @@ func listMutants() []mutant {
 	return slices.Concat(listDeadlineMutants(), listLeaseMutants(), listRevokeMutants(), listRevocationMutants(), listNestingMutants(), listOutcomeMutants(),
 		listExtensionMutants(), listCommitMutants(), listFinalAnswerMutants(), listSkipMutants(), listRequiredMutants(), listFirstMutants(),
 		listInputMutants(), listClientMutants(),
-		listTimerMutants(), listRetentionMutants(), listFlowMutants(),
+		listTimerMutants(), listRetentionMutants(), listBackupMutants(), listFlowMutants(),
 		listRecoveryMutants(), listMembershipMutants(), listDamageMutants(), listLockMutants(), listSnapshotMutants(), listExecutorMutants(),
 		listLargeTransactionMutants(), listDirectCallMutants(), listHandoverMutants(), listFreshnessMutants(), listFeedMutants(),
 		listCleanupMutants(), listProcessMutants(),

@@ -16,12 +16,17 @@ export interface ClientOptions extends CredentialOptions {
 
 /** Other nodes are preferred for this long after a node's failure. */
 const endpointBackoffMs = 5000;
+/** A node refuses a request whose header names another instance of the cluster. It answers any other with its own. */
+const instanceHeader = "Fencetx-Instance";
+const anyInstance = "0";
 
 /** Channel sends each request to the most preferred node that works. No node receives a request twice. */
 export class Channel {
   readonly #endpoints: Endpoint[];
   #isClosed = false;
   #latestTimestamp = 0n;
+  /** That of the first successful response. Timestamps and handles are valid only there. */
+  #instance: string | null = null;
 
   constructor({ urls, failureTimeoutMs = 2000, ...credentialOptions }: ClientOptions) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
@@ -50,8 +55,14 @@ export class Channel {
         const transport = await endpoint.openConnection();
         this.#checkActive(attempt.signal);
         isSent = true;
-        return await endpoint.sendRequest(transport, method, request, attempt);
+        const headers = new Headers(attempt.headers);
+        headers.set(instanceHeader, this.#instance ?? anyInstance);
+        const response = await endpoint.sendRequest(transport, method, request, { ...attempt, headers });
+        this.#instance ??= response.header.get(instanceHeader);
+        return response;
       } catch (error) {
+        // Such a request has not run, and the next node may belong to the right instance.
+        isSent &&= !isFencetxError(error, "unauthenticated", "cluster_replaced");
         if (!attempt.signal?.aborted && (!isSent || isFencetxError(error, "unavailable") || isFencetxError(error, "outcome_unknown"))) {
           endpoint.backoffDeadline = performance.now() + endpointBackoffMs;
         }

@@ -82,12 +82,27 @@ export class Cluster {
   }
 
   async stopCluster(): Promise<void> {
+    await this.#stopProcesses("SIGINT");
+    await rm(this.directory, { recursive: true });
+  }
+
+  /** restartDeployment kills the nodes of startDeployment and starts them, with or without their data. */
+  async restartDeployment(data: "kept" | "deleted"): Promise<void> {
+    await this.#stopProcesses("SIGKILL");
+    for (const site of sites) {
+      if (data === "deleted") {
+        await rm(this.getDeploymentPath(`nodes/${site}/data`), { recursive: true, force: true });
+      }
+      this.#startProcess("node", "--config", this.getDeploymentPath(`nodes/${site}/node.toml`));
+    }
+  }
+
+  async #stopProcesses(signal: NodeJS.Signals): Promise<void> {
     for (const child of this.processes.filter(({ exitCode, signalCode }) => exitCode === null && signalCode === null)) {
       child.kill("SIGCONT");
-      child.kill("SIGINT");
+      child.kill(signal);
       await once(child, "exit");
     }
-    await rm(this.directory, { recursive: true });
   }
 
   async #buildBinary(packagePath: string): Promise<void> {

@@ -2,9 +2,12 @@ package scan
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -23,7 +26,10 @@ func OpenIncompleteCluster(ctx context.Context, run Runner, layout *topology.Top
 
 func pinCluster(ctx context.Context, run Runner, layout *topology.Topology, pin action) (*Snapshot, error) {
 	snapshot, err := pinViews(ctx, run, Range{Shards: layout.GetShards("")}, pin)
-	if err != nil {
+	if errors.Is(err, errShardOmitted) {
+		// The client learns of an added site soon.
+		return nil, txerror.New(txerror.Unavailable, "%v", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := snapshot.checkSites(ctx, layout); err != nil {
@@ -46,6 +52,35 @@ func (s *Snapshot) checkSites(ctx context.Context, layout *topology.Topology) er
 			if change.Kind == topology.ChangeAddSite && layout.FindSite(change.Site) == nil {
 				return txerror.New(txerror.Unavailable, "site %s has joined the cluster, and the client has not learned of it yet", change.Site)
 			}
+		}
+	}
+	return nil
+}
+
+// errShardOmitted is not retryable, because a repeat of the request has the same shards.
+var errShardOmitted = &txerror.Error{Code: txerror.InvalidArgument, Reason: "shard_omitted", Message: "shard omitted"}
+
+// NewCheckedProcedure returns RunProcedure with a check that the pin of a whole cluster names every shard of getLayout.
+func NewCheckedProcedure(getLayout func() *topology.Topology) func(hosting.Activity, []byte) ([]byte, error) {
+	return func(a hosting.Activity, arguments []byte) ([]byte, error) {
+		q, err := decodeRequest(arguments)
+		if err == nil && (q.action == actionPin || q.action == actionPinIncomplete) && q.prefix == "" && len(q.shards) > 0 {
+			err = checkShards(getLayout(), q.shards)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return RunProcedure(a, arguments)
+	}
+}
+
+func checkShards(layout *topology.Topology, shards []ident.GroupID) error {
+	slices.Sort(shards)
+	for _, shard := range layout.GetShards("") {
+		if _, isListed := slices.BinarySearch(shards, shard); !isListed {
+			err := *errShardOmitted
+			err.Message = "the snapshot would omit shard " + layout.GetGroup(shard).Name + ", which the client has not learned of"
+			return &err
 		}
 	}
 	return nil

@@ -39,6 +39,8 @@ const (
 type Service struct {
 	// IsSlow, unless nil, reports that clients should prefer another node.
 	IsSlow func() bool
+	// GetInstance, unless nil, returns the same pointer until the node joins a cluster.
+	GetInstance func() *rpc.Instance
 
 	submitter   dispatch.Submitter[engine.Ticket]
 	node        *config.Node
@@ -125,8 +127,13 @@ type description struct {
 
 func (s *Service) getDescription() *rpc.DescribeClusterResponse {
 	cached := s.description.Load()
-	if source := s.node.Live.GetCluster(); cached == nil || cached.source != source {
+	var instance *rpc.Instance
+	if s.GetInstance != nil {
+		instance = s.GetInstance()
+	}
+	if source := s.node.Live.GetCluster(); cached == nil || cached.source != source || cached.message.Instance != instance {
 		cached = &description{source: source, message: describeCluster(source, s.node.Name)}
+		cached.message.Instance = instance
 		s.description.Store(cached)
 	}
 	return cached.message

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file fencetx/v1/transaction.proto.
  */
 export const file_fencetx_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QicgoXRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USEgoKY2x1c3Rlcl9pZBgBIAEoCRIRCglub2RlX25hbWUYAiABKAkSHwoFc2l0ZXMYAyADKAsyEC5mZW5jZXR4LnYxLlNpdGUSDwoHdmVyc2lvbhgEIAEoDSKOAQoEU2l0ZRIMCgRuYW1lGAEgASgJEh8KBW5vZGVzGAIgAygLMhAuZmVuY2V0eC52MS5Ob2RlEhMKC3NoYXJkX2NvdW50GAMgASgNEhkKEWNvb3JkaW5hdG9yX2NvdW50GAQgASgNEhUKDXJlcGxpY2Ffc2l0ZXMYBSADKAkSEAoIaXNfYWRkZWQYBiABKAgiIQoETm9kZRIMCgRuYW1lGAEgASgJEgsKA3VybBgCIAEoCSKUAQoKUnVuUmVxdWVzdBIRCglwcm9jZWR1cmUYASABKAkSEQoJYXJndW1lbnRzGAIgASgMEhIKCnRpbWVvdXRfbXMYAyABKA0SCwoDYWdlGAQgASgDEhcKD2lkZW1wb3RlbmN5X2tleRgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiOwoIU25hcHNob3QSFQoNbWluX3RpbWVzdGFtcBgBIAEoAxIYChBtYXhfc3RhbGVuZXNzX21zGAIgASgNIjAKC1J1blJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDBIRCgl0aW1lc3RhbXAYAiABKAMiLwoMQmVnaW5SZXF1ZXN0EhIKCnRpbWVvdXRfbXMYASABKA0SCwoDYWdlGAIgASgDIkEKDUJlZ2luUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJEhMKC2RlYWRsaW5lX21zGAIgASgNEgsKA2FnZRgDIAEoAyI3ChFCZWdpbkNoaWxkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSEgoKdGltZW91dF9tcxgCIAEoDSIkChJCZWdpbkNoaWxkUmVzcG9uc2USDgoGaGFuZGxlGAEgASgJIl8KCkdldFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhIKCmZvcl91cGRhdGUYAyABKAgSDwoHbm9fd2FpdBgEIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUiSAoGUmVjb3JkEhwKA2tleRgBIAEoCzIPLmZlbmNldHgudjEuS2V5EiAKBXZhbHVlGAIgASgLMhEuZmVuY2V0eC52MS5WYWx1ZSLGAQoQUmVhZFJhbmdlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSDAoEc2l0ZRgCIAEoCRIQCghhZmZpbml0eRgDIAEoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEg0KBWxpbWl0GAcgASgNEg4KBmN1cnNvchgIIAEoCRIPCgdub193YWl0GAkgASgIEiYKCHNuYXBzaG90GAogASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkUmFuZ2VSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyKEAQoQUmVhZEluZGV4UmVxdWVzdBINCgVpbmRleBgBIAEoCRIMCgRzaXRlGAIgASgJEgwKBHRlcm0YAyABKAwSDQoFbGltaXQYBCABKA0SDgoGY3Vyc29yGAUgASgJEiYKCHNuYXBzaG90GAYgASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkSW5kZXhSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyJtCgpQdXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgDIAEoCzIRLmZlbmNldHgudjEuVmFsdWUSDwoHbm9fd2FpdBgEIAEoCCINCgtQdXRSZXNwb25zZSJOCg1EZWxldGVSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIPCgdub193YWl0GAMgASgIIhAKDkRlbGV0ZVJlc3BvbnNlIosBCgpBZGRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRINCgVkZWx0YRgDIAEoAxINCgVmbG9vchgEIAEoAxIUCgdjZWlsaW5nGAUgASgDSACIAQESDwoHbm9fd2FpdBgGIAEoCEIKCghfY2VpbGluZyINCgtBZGRSZXNwb25zZSKKAQoLQ2FsbFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhsKAmF0GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAMgASgJEhEKCWFyZ3VtZW50cxgEIAEoDBISCgp0aW1lb3V0X21zGAUgASgNEhQKDGxvbmdfcnVubmluZxgGIAEoCCIeCgxDYWxsUmVzcG9uc2USDgoGcmVzdWx0GAEgASgMInoKC0FsdGVybmF0aXZlEhsKAmF0GAEgASgLMg8uZmVuY2V0eC52MS5LZXkSEQoJcHJvY2VkdXJlGAIgASgJEhEKCWFyZ3VtZW50cxgDIAEoDBISCgp0aW1lb3V0X21zGAQgASgNEhQKDGxvbmdfcnVubmluZxgFIAEoCCJRChBDYWxsRmlyc3RSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRItCgxhbHRlcm5hdGl2ZXMYAiADKAsyFy5mZW5jZXR4LnYxLkFsdGVybmF0aXZlIkEKEUNhbGxGaXJzdFJlc3BvbnNlEhIKBWluZGV4GAEgASgNSACIAQESDgoGcmVzdWx0GAIgASgMQggKBl9pbmRleCIfCg1Db21taXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSIjCg5Db21taXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiHgoMQWJvcnRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSI1Cg1BYm9ydFJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUiIwoRR2V0T3V0Y29tZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIk0KEkdldE91dGNvbWVSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEhEKCXRpbWVzdGFtcBgCIAEoAyIfCgxSZW5ld1JlcXVlc3QSDwoHaGFuZGxlcxgBIAMoCSJSCg1SZW5ld1Jlc3BvbnNlEiwKCGZhaWx1cmVzGAEgAygLMhouZmVuY2V0eC52MS5SZW5ld2FsRmFpbHVyZRITCgtkZWFkbGluZV9tcxgCIAEoDSJoCg5SZW5ld2FsRmFpbHVyZRIOCgZoYW5kbGUYASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZRIgCgVjYXVzZRgDIAEoCzIRLmZlbmNldHgudjEuRXJyb3IiMgoFRXZlbnQSDQoFdG9waWMYASABKAkSCwoDa2V5GAIgASgJEg0KBXZhbHVlGAMgASgMIj8KC0VtaXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIgCgVldmVudBgCIAEoCzIRLmZlbmNldHgudjEuRXZlbnQiDgoMRW1pdFJlc3BvbnNlIpYBCg9SZWFkRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEQoJcGFydGl0aW9uGAQgASgNEhcKD3BhcnRpdGlvbl9jb3VudBgFIAEoDRIXCg9hZnRlcl90aW1lc3RhbXAYBiABKAMSDgoGdG9waWNzGAcgAygJIlkKEFJlYWRGZWVkUmVzcG9uc2USIwoHY2hhbmdlcxgBIAMoCzISLmZlbmNldHgudjEuQ2hhbmdlEg4KBmN1cnNvchgCIAEoCRIQCghoYXNfbW9yZRgDIAEoCCJoCgZDaGFuZ2USEQoJdGltZXN0YW1wGAEgASgDEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiEKBmV2ZW50cxgDIAMoCzIRLmZlbmNldHgudjEuRXZlbnQihAEKEVJldGVudGlvbkNyaXRlcmlhEgwKBHJ1bGUYASABKAkSKgoGYmVmb3JlGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBISCgpwYXJhbWV0ZXJzGAMgASgJEhEKCWlkX3ByZWZpeBgEIAEoCRIOCgZzaGFyZHMYBSADKA0ihAEKEVJhaXNlRmxvb3JSZXF1ZXN0Ei8KCGNyaXRlcmlhGAEgASgLMh0uZmVuY2V0eC52MS5SZXRlbnRpb25Dcml0ZXJpYRItCgpvbGRlcl90aGFuGAIgASgLMhkuZ29vZ2xlLnByb3RvYnVmLkR1cmF0aW9uEg8KB2RyeV9ydW4YAyABKAgiawoSUmFpc2VGbG9vclJlc3BvbnNlEi8KCGNyaXRlcmlhGAEgASgLMh0uZmVuY2V0eC52MS5SZXRlbnRpb25Dcml0ZXJpYRIPCgdjdXJzb3JzGAIgAygJEhMKC2lzX2FyY2hpdmVkGAMgASgIIlYKE0xpc3RGaW5pc2hlZFJlcXVlc3QSLwoIY3JpdGVyaWEYASABKAsyHS5mZW5jZXR4LnYxLlJldGVudGlvbkNyaXRlcmlhEg4KBmN1cnNvchgCIAEoCSIxCg5GaW5pc2hlZFJlY29yZBIQCghkb2N1bWVudBgBIAEoCRINCgV0b2tlbhgCIAEoDCJTChRMaXN0RmluaXNoZWRSZXNwb25zZRIrCgdyZWNvcmRzGAEgAygLMhouZmVuY2V0eC52MS5GaW5pc2hlZFJlY29yZBIOCgZjdXJzb3IYAiABKAkiVgoTRnJlZUZpbmlzaGVkUmVxdWVzdBIvCghjcml0ZXJpYRgBIAEoCzIdLmZlbmNldHgudjEuUmV0ZW50aW9uQ3JpdGVyaWESDgoGdG9rZW5zGAIgAygMInMKFEZyZWVGaW5pc2hlZFJlc3BvbnNlEhUKDWRlbGV0ZWRfY291bnQYASABKA0SFwoPdG9tYnN0b25lX2NvdW50GAIgASgNEhIKCmtlcHRfY291bnQYAyABKA0SFwoPY2hhbmdlZF9pbmRleGVzGAQgAygNKnUKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhMKD09VVENPTUVfVU5LTk9XThABEhAKDE9VVENPTUVfT1BFThACEhUKEU9VVENPTUVfQ09NTUlUVEVEEAMSEwoPT1VUQ09NRV9BQk9SVEVEEAQytAsKElRyYW5zYWN0aW9uU2VydmljZRJaCg9EZXNjcmliZUNsdXN0ZXISIi5mZW5jZXR4LnYxLkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QaIy5mZW5jZXR4LnYxLkRlc2NyaWJlQ2x1c3RlclJlc3BvbnNlEjYKA1J1bhIWLmZlbmNldHgudjEuUnVuUmVxdWVzdBoXLmZlbmNldHgudjEuUnVuUmVzcG9uc2USPAoFQmVnaW4SGC5mZW5jZXR4LnYxLkJlZ2luUmVxdWVzdBoZLmZlbmNldHgudjEuQmVnaW5SZXNwb25zZRJLCgpCZWdpbkNoaWxkEh0uZmVuY2V0eC52MS5CZWdpbkNoaWxkUmVxdWVzdBoeLmZlbmNldHgudjEuQmVnaW5DaGlsZFJlc3BvbnNlEjYKA0dldBIWLmZlbmNldHgudjEuR2V0UmVxdWVzdBoXLmZlbmNldHgudjEuR2V0UmVzcG9uc2USSAoJUmVhZFJhbmdlEhwuZmVuY2V0eC52MS5SZWFkUmFuZ2VSZXF1ZXN0Gh0uZmVuY2V0eC52MS5SZWFkUmFuZ2VSZXNwb25zZRJICglSZWFkSW5kZXgSHC5mZW5jZXR4LnYxLlJlYWRJbmRleFJlcXVlc3QaHS5mZW5jZXR4LnYxLlJlYWRJbmRleFJlc3BvbnNlEjYKA1B1dBIWLmZlbmNldHgudjEuUHV0UmVxdWVzdBoXLmZlbmNldHgudjEuUHV0UmVzcG9uc2USPwoGRGVsZXRlEhkuZmVuY2V0eC52MS5EZWxldGVSZXF1ZXN0GhouZmVuY2V0eC52MS5EZWxldGVSZXNwb25zZRI2CgNBZGQSFi5mZW5jZXR4LnYxLkFkZFJlcXVlc3QaFy5mZW5jZXR4LnYxLkFkZFJlc3BvbnNlEjkKBENhbGwSFy5mZW5jZXR4LnYxLkNhbGxSZXF1ZXN0GhguZmVuY2V0eC52MS5DYWxsUmVzcG9uc2USSAoJQ2FsbEZpcnN0EhwuZmVuY2V0eC52MS5DYWxsRmlyc3RSZXF1ZXN0Gh0uZmVuY2V0eC52MS5DYWxsRmlyc3RSZXNwb25zZRI/CgZDb21taXQSGS5mZW5jZXR4LnYxLkNvbW1pdFJlcXVlc3QaGi5mZW5jZXR4LnYxLkNvbW1pdFJlc3BvbnNlEjwKBUFib3J0EhguZmVuY2V0eC52MS5BYm9ydFJlcXVlc3QaGS5mZW5jZXR4LnYxLkFib3J0UmVzcG9uc2USSwoKR2V0T3V0Y29tZRIdLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlcXVlc3QaHi5mZW5jZXR4LnYxLkdldE91dGNvbWVSZXNwb25zZRI8CgVSZW5ldxIYLmZlbmNldHgudjEuUmVuZXdSZXF1ZXN0GhkuZmVuY2V0eC52MS5SZW5ld1Jlc3BvbnNlEjkKBEVtaXQSFy5mZW5jZXR4LnYxLkVtaXRSZXF1ZXN0GhguZmVuY2V0eC52MS5FbWl0UmVzcG9uc2USRQoIUmVhZEZlZWQSGy5mZW5jZXR4LnYxLlJlYWRGZWVkUmVxdWVzdBocLmZlbmNldHgudjEuUmVhZEZlZWRSZXNwb25zZRJLCgpSYWlzZUZsb29yEh0uZmVuY2V0eC52MS5SYWlzZUZsb29yUmVxdWVzdBoeLmZlbmNldHgudjEuUmFpc2VGbG9vclJlc3BvbnNlElEKDExpc3RGaW5pc2hlZBIfLmZlbmNldHgudjEuTGlzdEZpbmlzaGVkUmVxdWVzdBogLmZlbmNldHgudjEuTGlzdEZpbmlzaGVkUmVzcG9uc2USUQoMRnJlZUZpbmlzaGVkEh8uZmVuY2V0eC52MS5GcmVlRmluaXNoZWRSZXF1ZXN0GiAuZmVuY2V0eC52MS5GcmVlRmluaXNoZWRSZXNwb25zZUIyWjBnaXRodWIuY29tL2dhbGxvd2F5LWZyZWlnaHQvZmVuY2V0eC9pbnRlcm5hbC9ycGNiBnByb3RvMw", [file_fencetx_v1_error, file_google_protobuf_duration, file_google_protobuf_timestamp]);
+  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QimgEKF0Rlc2NyaWJlQ2x1c3RlclJlc3BvbnNlEhIKCmNsdXN0ZXJfaWQYASABKAkSEQoJbm9kZV9uYW1lGAIgASgJEh8KBXNpdGVzGAMgAygLMhAuZmVuY2V0eC52MS5TaXRlEg8KB3ZlcnNpb24YBCABKA0SJgoIaW5zdGFuY2UYBSABKAsyFC5mZW5jZXR4LnYxLkluc3RhbmNlIjAKCEluc3RhbmNlEg0KBW5vbmNlGAEgASgGEhUKDWNyZWF0ZWRfYXRfbXMYAiABKAMijgEKBFNpdGUSDAoEbmFtZRgBIAEoCRIfCgVub2RlcxgCIAMoCzIQLmZlbmNldHgudjEuTm9kZRITCgtzaGFyZF9jb3VudBgDIAEoDRIZChFjb29yZGluYXRvcl9jb3VudBgEIAEoDRIVCg1yZXBsaWNhX3NpdGVzGAUgAygJEhAKCGlzX2FkZGVkGAYgASgIIiEKBE5vZGUSDAoEbmFtZRgBIAEoCRILCgN1cmwYAiABKAkilAEKClJ1blJlcXVlc3QSEQoJcHJvY2VkdXJlGAEgASgJEhEKCWFyZ3VtZW50cxgCIAEoDBISCgp0aW1lb3V0X21zGAMgASgNEgsKA2FnZRgEIAEoAxIXCg9pZGVtcG90ZW5jeV9rZXkYBSABKAkSJgoIc25hcHNob3QYBiABKAsyFC5mZW5jZXR4LnYxLlNuYXBzaG90IjsKCFNuYXBzaG90EhUKDW1pbl90aW1lc3RhbXAYASABKAMSGAoQbWF4X3N0YWxlbmVzc19tcxgCIAEoDSIwCgtSdW5SZXNwb25zZRIOCgZyZXN1bHQYASABKAwSEQoJdGltZXN0YW1wGAIgASgDIi8KDEJlZ2luUmVxdWVzdBISCgp0aW1lb3V0X21zGAEgASgNEgsKA2FnZRgCIAEoAyJBCg1CZWdpblJlc3BvbnNlEg4KBmhhbmRsZRgBIAEoCRITCgtkZWFkbGluZV9tcxgCIAEoDRILCgNhZ2UYAyABKAMiNwoRQmVnaW5DaGlsZFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhIKCnRpbWVvdXRfbXMYAiABKA0iJAoSQmVnaW5DaGlsZFJlc3BvbnNlEg4KBmhhbmRsZRgBIAEoCSJfCgpHZXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRISCgpmb3JfdXBkYXRlGAMgASgIEg8KB25vX3dhaXQYBCABKAgiLwoLR2V0UmVzcG9uc2USIAoFdmFsdWUYASABKAsyES5mZW5jZXR4LnYxLlZhbHVlIkgKBlJlY29yZBIcCgNrZXkYASABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgCIAEoCzIRLmZlbmNldHgudjEuVmFsdWUixgEKEFJlYWRSYW5nZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEgwKBHNpdGUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkSDgoGcHJlZml4GAQgASgJEg0KBXN0YXJ0GAUgASgJEgsKA2VuZBgGIAEoCRINCgVsaW1pdBgHIAEoDRIOCgZjdXJzb3IYCCABKAkSDwoHbm9fd2FpdBgJIAEoCBImCghzbmFwc2hvdBgKIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiWwoRUmVhZFJhbmdlUmVzcG9uc2USIwoHcmVjb3JkcxgBIAMoCzISLmZlbmNldHgudjEuUmVjb3JkEg4KBmN1cnNvchgCIAEoCRIRCgl0aW1lc3RhbXAYAyABKAMihAEKEFJlYWRJbmRleFJlcXVlc3QSDQoFaW5kZXgYASABKAkSDAoEc2l0ZRgCIAEoCRIMCgR0ZXJtGAMgASgMEg0KBWxpbWl0GAQgASgNEg4KBmN1cnNvchgFIAEoCRImCghzbmFwc2hvdBgGIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QiWwoRUmVhZEluZGV4UmVzcG9uc2USIwoHcmVjb3JkcxgBIAMoCzISLmZlbmNldHgudjEuUmVjb3JkEg4KBmN1cnNvchgCIAEoCRIRCgl0aW1lc3RhbXAYAyABKAMibQoKUHV0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSIAoFdmFsdWUYAyABKAsyES5mZW5jZXR4LnYxLlZhbHVlEg8KB25vX3dhaXQYBCABKAgiDQoLUHV0UmVzcG9uc2UiTgoNRGVsZXRlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDwoHbm9fd2FpdBgDIAEoCCIQCg5EZWxldGVSZXNwb25zZSKLAQoKQWRkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDQoFZGVsdGEYAyABKAMSDQoFZmxvb3IYBCABKAMSFAoHY2VpbGluZxgFIAEoA0gAiAEBEg8KB25vX3dhaXQYBiABKAhCCgoIX2NlaWxpbmciDQoLQWRkUmVzcG9uc2UiigEKC0NhbGxSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIbCgJhdBgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhEKCXByb2NlZHVyZRgDIAEoCRIRCglhcmd1bWVudHMYBCABKAwSEgoKdGltZW91dF9tcxgFIAEoDRIUCgxsb25nX3J1bm5pbmcYBiABKAgiHgoMQ2FsbFJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDCJ6CgtBbHRlcm5hdGl2ZRIbCgJhdBgBIAEoCzIPLmZlbmNldHgudjEuS2V5EhEKCXByb2NlZHVyZRgCIAEoCRIRCglhcmd1bWVudHMYAyABKAwSEgoKdGltZW91dF9tcxgEIAEoDRIUCgxsb25nX3J1bm5pbmcYBSABKAgiUQoQQ2FsbEZpcnN0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSLQoMYWx0ZXJuYXRpdmVzGAIgAygLMhcuZmVuY2V0eC52MS5BbHRlcm5hdGl2ZSJBChFDYWxsRmlyc3RSZXNwb25zZRISCgVpbmRleBgBIAEoDUgAiAEBEg4KBnJlc3VsdBgCIAEoDEIICgZfaW5kZXgiHwoNQ29tbWl0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkiIwoOQ29tbWl0UmVzcG9uc2USEQoJdGltZXN0YW1wGAEgASgDIh4KDEFib3J0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkiNQoNQWJvcnRSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lIiMKEUdldE91dGNvbWVSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSJNChJHZXRPdXRjb21lUmVzcG9uc2USJAoHb3V0Y29tZRgBIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZRIRCgl0aW1lc3RhbXAYAiABKAMiHwoMUmVuZXdSZXF1ZXN0Eg8KB2hhbmRsZXMYASADKAkiUgoNUmVuZXdSZXNwb25zZRIsCghmYWlsdXJlcxgBIAMoCzIaLmZlbmNldHgudjEuUmVuZXdhbEZhaWx1cmUSEwoLZGVhZGxpbmVfbXMYAiABKA0iaAoOUmVuZXdhbEZhaWx1cmUSDgoGaGFuZGxlGAEgASgJEiQKB291dGNvbWUYAiABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUSIAoFY2F1c2UYAyABKAsyES5mZW5jZXR4LnYxLkVycm9yIjIKBUV2ZW50Eg0KBXRvcGljGAEgASgJEgsKA2tleRgCIAEoCRINCgV2YWx1ZRgDIAEoDCI/CgtFbWl0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSIAoFZXZlbnQYAiABKAsyES5mZW5jZXR4LnYxLkV2ZW50Ig4KDEVtaXRSZXNwb25zZSKWAQoPUmVhZEZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIPCgd3YWl0X21zGAMgASgNEhEKCXBhcnRpdGlvbhgEIAEoDRIXCg9wYXJ0aXRpb25fY291bnQYBSABKA0SFwoPYWZ0ZXJfdGltZXN0YW1wGAYgASgDEg4KBnRvcGljcxgHIAMoCSJZChBSZWFkRmVlZFJlc3BvbnNlEiMKB2NoYW5nZXMYASADKAsyEi5mZW5jZXR4LnYxLkNoYW5nZRIOCgZjdXJzb3IYAiABKAkSEAoIaGFzX21vcmUYAyABKAgiaAoGQ2hhbmdlEhEKCXRpbWVzdGFtcBgBIAEoAxIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIhCgZldmVudHMYAyADKAsyES5mZW5jZXR4LnYxLkV2ZW50IoQBChFSZXRlbnRpb25Dcml0ZXJpYRIMCgRydWxlGAEgASgJEioKBmJlZm9yZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEgoKcGFyYW1ldGVycxgDIAEoCRIRCglpZF9wcmVmaXgYBCABKAkSDgoGc2hhcmRzGAUgAygNIoQBChFSYWlzZUZsb29yUmVxdWVzdBIvCghjcml0ZXJpYRgBIAEoCzIdLmZlbmNldHgudjEuUmV0ZW50aW9uQ3JpdGVyaWESLQoKb2xkZXJfdGhhbhgCIAEoCzIZLmdvb2dsZS5wcm90b2J1Zi5EdXJhdGlvbhIPCgdkcnlfcnVuGAMgASgIImsKElJhaXNlRmxvb3JSZXNwb25zZRIvCghjcml0ZXJpYRgBIAEoCzIdLmZlbmNldHgudjEuUmV0ZW50aW9uQ3JpdGVyaWESDwoHY3Vyc29ycxgCIAMoCRITCgtpc19hcmNoaXZlZBgDIAEoCCJWChNMaXN0RmluaXNoZWRSZXF1ZXN0Ei8KCGNyaXRlcmlhGAEgASgLMh0uZmVuY2V0eC52MS5SZXRlbnRpb25Dcml0ZXJpYRIOCgZjdXJzb3IYAiABKAkiMQoORmluaXNoZWRSZWNvcmQSEAoIZG9jdW1lbnQYASABKAkSDQoFdG9rZW4YAiABKAwiUwoUTGlzdEZpbmlzaGVkUmVzcG9uc2USKwoHcmVjb3JkcxgBIAMoCzIaLmZlbmNldHgudjEuRmluaXNoZWRSZWNvcmQSDgoGY3Vyc29yGAIgASgJIlYKE0ZyZWVGaW5pc2hlZFJlcXVlc3QSLwoIY3JpdGVyaWEYASABKAsyHS5mZW5jZXR4LnYxLlJldGVudGlvbkNyaXRlcmlhEg4KBnRva2VucxgCIAMoDCJzChRGcmVlRmluaXNoZWRSZXNwb25zZRIVCg1kZWxldGVkX2NvdW50GAEgASgNEhcKD3RvbWJzdG9uZV9jb3VudBgCIAEoDRISCgprZXB0X2NvdW50GAMgASgNEhcKD2NoYW5nZWRfaW5kZXhlcxgEIAMoDSp1CgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABITCg9PVVRDT01FX1VOS05PV04QARIQCgxPVVRDT01FX09QRU4QAhIVChFPVVRDT01FX0NPTU1JVFRFRBADEhMKD09VVENPTUVfQUJPUlRFRBAEMrQLChJUcmFuc2FjdGlvblNlcnZpY2USWgoPRGVzY3JpYmVDbHVzdGVyEiIuZmVuY2V0eC52MS5EZXNjcmliZUNsdXN0ZXJSZXF1ZXN0GiMuZmVuY2V0eC52MS5EZXNjcmliZUNsdXN0ZXJSZXNwb25zZRI2CgNSdW4SFi5mZW5jZXR4LnYxLlJ1blJlcXVlc3QaFy5mZW5jZXR4LnYxLlJ1blJlc3BvbnNlEjwKBUJlZ2luEhguZmVuY2V0eC52MS5CZWdpblJlcXVlc3QaGS5mZW5jZXR4LnYxLkJlZ2luUmVzcG9uc2USSwoKQmVnaW5DaGlsZBIdLmZlbmNldHgudjEuQmVnaW5DaGlsZFJlcXVlc3QaHi5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXNwb25zZRI2CgNHZXQSFi5mZW5jZXR4LnYxLkdldFJlcXVlc3QaFy5mZW5jZXR4LnYxLkdldFJlc3BvbnNlEkgKCVJlYWRSYW5nZRIcLmZlbmNldHgudjEuUmVhZFJhbmdlUmVxdWVzdBodLmZlbmNldHgudjEuUmVhZFJhbmdlUmVzcG9uc2USSAoJUmVhZEluZGV4EhwuZmVuY2V0eC52MS5SZWFkSW5kZXhSZXF1ZXN0Gh0uZmVuY2V0eC52MS5SZWFkSW5kZXhSZXNwb25zZRI2CgNQdXQSFi5mZW5jZXR4LnYxLlB1dFJlcXVlc3QaFy5mZW5jZXR4LnYxLlB1dFJlc3BvbnNlEj8KBkRlbGV0ZRIZLmZlbmNldHgudjEuRGVsZXRlUmVxdWVzdBoaLmZlbmNldHgudjEuRGVsZXRlUmVzcG9uc2USNgoDQWRkEhYuZmVuY2V0eC52MS5BZGRSZXF1ZXN0GhcuZmVuY2V0eC52MS5BZGRSZXNwb25zZRI5CgRDYWxsEhcuZmVuY2V0eC52MS5DYWxsUmVxdWVzdBoYLmZlbmNldHgudjEuQ2FsbFJlc3BvbnNlEkgKCUNhbGxGaXJzdBIcLmZlbmNldHgudjEuQ2FsbEZpcnN0UmVxdWVzdBodLmZlbmNldHgudjEuQ2FsbEZpcnN0UmVzcG9uc2USPwoGQ29tbWl0EhkuZmVuY2V0eC52MS5Db21taXRSZXF1ZXN0GhouZmVuY2V0eC52MS5Db21taXRSZXNwb25zZRI8CgVBYm9ydBIYLmZlbmNldHgudjEuQWJvcnRSZXF1ZXN0GhkuZmVuY2V0eC52MS5BYm9ydFJlc3BvbnNlEksKCkdldE91dGNvbWUSHS5mZW5jZXR4LnYxLkdldE91dGNvbWVSZXF1ZXN0Gh4uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVzcG9uc2USPAoFUmVuZXcSGC5mZW5jZXR4LnYxLlJlbmV3UmVxdWVzdBoZLmZlbmNldHgudjEuUmVuZXdSZXNwb25zZRI5CgRFbWl0EhcuZmVuY2V0eC52MS5FbWl0UmVxdWVzdBoYLmZlbmNldHgudjEuRW1pdFJlc3BvbnNlEkUKCFJlYWRGZWVkEhsuZmVuY2V0eC52MS5SZWFkRmVlZFJlcXVlc3QaHC5mZW5jZXR4LnYxLlJlYWRGZWVkUmVzcG9uc2USSwoKUmFpc2VGbG9vchIdLmZlbmNldHgudjEuUmFpc2VGbG9vclJlcXVlc3QaHi5mZW5jZXR4LnYxLlJhaXNlRmxvb3JSZXNwb25zZRJRCgxMaXN0RmluaXNoZWQSHy5mZW5jZXR4LnYxLkxpc3RGaW5pc2hlZFJlcXVlc3QaIC5mZW5jZXR4LnYxLkxpc3RGaW5pc2hlZFJlc3BvbnNlElEKDEZyZWVGaW5pc2hlZBIfLmZlbmNldHgudjEuRnJlZUZpbmlzaGVkUmVxdWVzdBogLmZlbmNldHgudjEuRnJlZUZpbmlzaGVkUmVzcG9uc2VCMlowZ2l0aHViLmNvbS9nYWxsb3dheS1mcmVpZ2h0L2ZlbmNldHgvaW50ZXJuYWwvcnBjYgZwcm90bzM", [file_fencetx_v1_error, file_google_protobuf_duration, file_google_protobuf_timestamp]);
 
 /**
  * Key names a record.
@@ -120,6 +120,13 @@ export type DescribeClusterResponse = Message<"fencetx.v1.DescribeClusterRespons
    * @generated from field: uint32 version = 4;
    */
   version: number;
+
+  /**
+   * Absent if the node's release does not report it.
+   *
+   * @generated from field: fencetx.v1.Instance instance = 5;
+   */
+  instance?: Instance;
 };
 
 /**
@@ -128,6 +135,34 @@ export type DescribeClusterResponse = Message<"fencetx.v1.DescribeClusterRespons
  */
 export const DescribeClusterResponseSchema: GenMessage<DescribeClusterResponse> = /*@__PURE__*/
   messageDesc(file_fencetx_v1_transaction, 3);
+
+/**
+ * Instance tells apart the clusters with one cluster_id, such as a cluster and the one that replaced it for a restore.
+ *
+ * @generated from message fencetx.v1.Instance
+ */
+export type Instance = Message<"fencetx.v1.Instance"> & {
+  /**
+   * Random. It is 0 while a node with a new data directory has not joined a cluster.
+   *
+   * @generated from field: fixed64 nonce = 1;
+   */
+  nonce: bigint;
+
+  /**
+   * The wall clock of the node that created the cluster, in Unix milliseconds.
+   *
+   * @generated from field: int64 created_at_ms = 2;
+   */
+  createdAtMs: bigint;
+};
+
+/**
+ * Describes the message fencetx.v1.Instance.
+ * Use `create(InstanceSchema)` to create a new message.
+ */
+export const InstanceSchema: GenMessage<Instance> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 4);
 
 /**
  * Site is a region that owns records.
@@ -175,7 +210,7 @@ export type Site = Message<"fencetx.v1.Site"> & {
  * Use `create(SiteSchema)` to create a new message.
  */
 export const SiteSchema: GenMessage<Site> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 4);
+  messageDesc(file_fencetx_v1_transaction, 5);
 
 /**
  * Node is one server process.
@@ -199,7 +234,7 @@ export type Node = Message<"fencetx.v1.Node"> & {
  * Use `create(NodeSchema)` to create a new message.
  */
 export const NodeSchema: GenMessage<Node> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 5);
+  messageDesc(file_fencetx_v1_transaction, 6);
 
 /**
  * @generated from message fencetx.v1.RunRequest
@@ -251,7 +286,7 @@ export type RunRequest = Message<"fencetx.v1.RunRequest"> & {
  * Use `create(RunRequestSchema)` to create a new message.
  */
 export const RunRequestSchema: GenMessage<RunRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 6);
+  messageDesc(file_fencetx_v1_transaction, 7);
 
 /**
  * Snapshot bounds the timestamp of a read-only transaction.
@@ -277,7 +312,7 @@ export type Snapshot = Message<"fencetx.v1.Snapshot"> & {
  * Use `create(SnapshotSchema)` to create a new message.
  */
 export const SnapshotSchema: GenMessage<Snapshot> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 7);
+  messageDesc(file_fencetx_v1_transaction, 8);
 
 /**
  * @generated from message fencetx.v1.RunResponse
@@ -301,7 +336,7 @@ export type RunResponse = Message<"fencetx.v1.RunResponse"> & {
  * Use `create(RunResponseSchema)` to create a new message.
  */
 export const RunResponseSchema: GenMessage<RunResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 8);
+  messageDesc(file_fencetx_v1_transaction, 9);
 
 /**
  * @generated from message fencetx.v1.BeginRequest
@@ -327,7 +362,7 @@ export type BeginRequest = Message<"fencetx.v1.BeginRequest"> & {
  * Use `create(BeginRequestSchema)` to create a new message.
  */
 export const BeginRequestSchema: GenMessage<BeginRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 9);
+  messageDesc(file_fencetx_v1_transaction, 10);
 
 /**
  * @generated from message fencetx.v1.BeginResponse
@@ -358,7 +393,7 @@ export type BeginResponse = Message<"fencetx.v1.BeginResponse"> & {
  * Use `create(BeginResponseSchema)` to create a new message.
  */
 export const BeginResponseSchema: GenMessage<BeginResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 10);
+  messageDesc(file_fencetx_v1_transaction, 11);
 
 /**
  * @generated from message fencetx.v1.BeginChildRequest
@@ -382,7 +417,7 @@ export type BeginChildRequest = Message<"fencetx.v1.BeginChildRequest"> & {
  * Use `create(BeginChildRequestSchema)` to create a new message.
  */
 export const BeginChildRequestSchema: GenMessage<BeginChildRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 11);
+  messageDesc(file_fencetx_v1_transaction, 12);
 
 /**
  * @generated from message fencetx.v1.BeginChildResponse
@@ -399,7 +434,7 @@ export type BeginChildResponse = Message<"fencetx.v1.BeginChildResponse"> & {
  * Use `create(BeginChildResponseSchema)` to create a new message.
  */
 export const BeginChildResponseSchema: GenMessage<BeginChildResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 12);
+  messageDesc(file_fencetx_v1_transaction, 13);
 
 /**
  * @generated from message fencetx.v1.GetRequest
@@ -435,7 +470,7 @@ export type GetRequest = Message<"fencetx.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 13);
+  messageDesc(file_fencetx_v1_transaction, 14);
 
 /**
  * @generated from message fencetx.v1.GetResponse
@@ -454,7 +489,7 @@ export type GetResponse = Message<"fencetx.v1.GetResponse"> & {
  * Use `create(GetResponseSchema)` to create a new message.
  */
 export const GetResponseSchema: GenMessage<GetResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 14);
+  messageDesc(file_fencetx_v1_transaction, 15);
 
 /**
  * Record is a key with its value.
@@ -478,7 +513,7 @@ export type Record = Message<"fencetx.v1.Record"> & {
  * Use `create(RecordSchema)` to create a new message.
  */
 export const RecordSchema: GenMessage<Record> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 15);
+  messageDesc(file_fencetx_v1_transaction, 16);
 
 /**
  * @generated from message fencetx.v1.ReadRangeRequest
@@ -550,7 +585,7 @@ export type ReadRangeRequest = Message<"fencetx.v1.ReadRangeRequest"> & {
  * Use `create(ReadRangeRequestSchema)` to create a new message.
  */
 export const ReadRangeRequestSchema: GenMessage<ReadRangeRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 16);
+  messageDesc(file_fencetx_v1_transaction, 17);
 
 /**
  * @generated from message fencetx.v1.ReadRangeResponse
@@ -583,7 +618,7 @@ export type ReadRangeResponse = Message<"fencetx.v1.ReadRangeResponse"> & {
  * Use `create(ReadRangeResponseSchema)` to create a new message.
  */
 export const ReadRangeResponseSchema: GenMessage<ReadRangeResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 17);
+  messageDesc(file_fencetx_v1_transaction, 18);
 
 /**
  * @generated from message fencetx.v1.ReadIndexRequest
@@ -631,7 +666,7 @@ export type ReadIndexRequest = Message<"fencetx.v1.ReadIndexRequest"> & {
  * Use `create(ReadIndexRequestSchema)` to create a new message.
  */
 export const ReadIndexRequestSchema: GenMessage<ReadIndexRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 18);
+  messageDesc(file_fencetx_v1_transaction, 19);
 
 /**
  * @generated from message fencetx.v1.ReadIndexResponse
@@ -662,7 +697,7 @@ export type ReadIndexResponse = Message<"fencetx.v1.ReadIndexResponse"> & {
  * Use `create(ReadIndexResponseSchema)` to create a new message.
  */
 export const ReadIndexResponseSchema: GenMessage<ReadIndexResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 19);
+  messageDesc(file_fencetx_v1_transaction, 20);
 
 /**
  * @generated from message fencetx.v1.PutRequest
@@ -694,7 +729,7 @@ export type PutRequest = Message<"fencetx.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 20);
+  messageDesc(file_fencetx_v1_transaction, 21);
 
 /**
  * @generated from message fencetx.v1.PutResponse
@@ -707,7 +742,7 @@ export type PutResponse = Message<"fencetx.v1.PutResponse"> & {
  * Use `create(PutResponseSchema)` to create a new message.
  */
 export const PutResponseSchema: GenMessage<PutResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 21);
+  messageDesc(file_fencetx_v1_transaction, 22);
 
 /**
  * @generated from message fencetx.v1.DeleteRequest
@@ -734,7 +769,7 @@ export type DeleteRequest = Message<"fencetx.v1.DeleteRequest"> & {
  * Use `create(DeleteRequestSchema)` to create a new message.
  */
 export const DeleteRequestSchema: GenMessage<DeleteRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 22);
+  messageDesc(file_fencetx_v1_transaction, 23);
 
 /**
  * @generated from message fencetx.v1.DeleteResponse
@@ -747,7 +782,7 @@ export type DeleteResponse = Message<"fencetx.v1.DeleteResponse"> & {
  * Use `create(DeleteResponseSchema)` to create a new message.
  */
 export const DeleteResponseSchema: GenMessage<DeleteResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 23);
+  messageDesc(file_fencetx_v1_transaction, 24);
 
 /**
  * @generated from message fencetx.v1.AddRequest
@@ -793,7 +828,7 @@ export type AddRequest = Message<"fencetx.v1.AddRequest"> & {
  * Use `create(AddRequestSchema)` to create a new message.
  */
 export const AddRequestSchema: GenMessage<AddRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 24);
+  messageDesc(file_fencetx_v1_transaction, 25);
 
 /**
  * @generated from message fencetx.v1.AddResponse
@@ -806,7 +841,7 @@ export type AddResponse = Message<"fencetx.v1.AddResponse"> & {
  * Use `create(AddResponseSchema)` to create a new message.
  */
 export const AddResponseSchema: GenMessage<AddResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 25);
+  messageDesc(file_fencetx_v1_transaction, 26);
 
 /**
  * @generated from message fencetx.v1.CallRequest
@@ -854,7 +889,7 @@ export type CallRequest = Message<"fencetx.v1.CallRequest"> & {
  * Use `create(CallRequestSchema)` to create a new message.
  */
 export const CallRequestSchema: GenMessage<CallRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 26);
+  messageDesc(file_fencetx_v1_transaction, 27);
 
 /**
  * @generated from message fencetx.v1.CallResponse
@@ -871,7 +906,7 @@ export type CallResponse = Message<"fencetx.v1.CallResponse"> & {
  * Use `create(CallResponseSchema)` to create a new message.
  */
 export const CallResponseSchema: GenMessage<CallResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 27);
+  messageDesc(file_fencetx_v1_transaction, 28);
 
 /**
  * Alternative is one call of CallFirst. Its fields are those of CallRequest, but its loss never aborts the transaction.
@@ -910,7 +945,7 @@ export type Alternative = Message<"fencetx.v1.Alternative"> & {
  * Use `create(AlternativeSchema)` to create a new message.
  */
 export const AlternativeSchema: GenMessage<Alternative> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 28);
+  messageDesc(file_fencetx_v1_transaction, 29);
 
 /**
  * @generated from message fencetx.v1.CallFirstRequest
@@ -934,7 +969,7 @@ export type CallFirstRequest = Message<"fencetx.v1.CallFirstRequest"> & {
  * Use `create(CallFirstRequestSchema)` to create a new message.
  */
 export const CallFirstRequestSchema: GenMessage<CallFirstRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 29);
+  messageDesc(file_fencetx_v1_transaction, 30);
 
 /**
  * @generated from message fencetx.v1.CallFirstResponse
@@ -958,7 +993,7 @@ export type CallFirstResponse = Message<"fencetx.v1.CallFirstResponse"> & {
  * Use `create(CallFirstResponseSchema)` to create a new message.
  */
 export const CallFirstResponseSchema: GenMessage<CallFirstResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 30);
+  messageDesc(file_fencetx_v1_transaction, 31);
 
 /**
  * @generated from message fencetx.v1.CommitRequest
@@ -975,7 +1010,7 @@ export type CommitRequest = Message<"fencetx.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 31);
+  messageDesc(file_fencetx_v1_transaction, 32);
 
 /**
  * @generated from message fencetx.v1.CommitResponse
@@ -994,7 +1029,7 @@ export type CommitResponse = Message<"fencetx.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 32);
+  messageDesc(file_fencetx_v1_transaction, 33);
 
 /**
  * @generated from message fencetx.v1.AbortRequest
@@ -1011,7 +1046,7 @@ export type AbortRequest = Message<"fencetx.v1.AbortRequest"> & {
  * Use `create(AbortRequestSchema)` to create a new message.
  */
 export const AbortRequestSchema: GenMessage<AbortRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 33);
+  messageDesc(file_fencetx_v1_transaction, 34);
 
 /**
  * @generated from message fencetx.v1.AbortResponse
@@ -1030,7 +1065,7 @@ export type AbortResponse = Message<"fencetx.v1.AbortResponse"> & {
  * Use `create(AbortResponseSchema)` to create a new message.
  */
 export const AbortResponseSchema: GenMessage<AbortResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 34);
+  messageDesc(file_fencetx_v1_transaction, 35);
 
 /**
  * @generated from message fencetx.v1.GetOutcomeRequest
@@ -1047,7 +1082,7 @@ export type GetOutcomeRequest = Message<"fencetx.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 35);
+  messageDesc(file_fencetx_v1_transaction, 36);
 
 /**
  * @generated from message fencetx.v1.GetOutcomeResponse
@@ -1071,7 +1106,7 @@ export type GetOutcomeResponse = Message<"fencetx.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 36);
+  messageDesc(file_fencetx_v1_transaction, 37);
 
 /**
  * @generated from message fencetx.v1.RenewRequest
@@ -1088,7 +1123,7 @@ export type RenewRequest = Message<"fencetx.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 37);
+  messageDesc(file_fencetx_v1_transaction, 38);
 
 /**
  * @generated from message fencetx.v1.RenewResponse
@@ -1112,7 +1147,7 @@ export type RenewResponse = Message<"fencetx.v1.RenewResponse"> & {
  * Use `create(RenewResponseSchema)` to create a new message.
  */
 export const RenewResponseSchema: GenMessage<RenewResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 38);
+  messageDesc(file_fencetx_v1_transaction, 39);
 
 /**
  * RenewalFailure describes a handle that was not renewed.
@@ -1145,7 +1180,7 @@ export type RenewalFailure = Message<"fencetx.v1.RenewalFailure"> & {
  * Use `create(RenewalFailureSchema)` to create a new message.
  */
 export const RenewalFailureSchema: GenMessage<RenewalFailure> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 39);
+  messageDesc(file_fencetx_v1_transaction, 40);
 
 /**
  * Event is an element of the change feed.
@@ -1178,7 +1213,7 @@ export type Event = Message<"fencetx.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 40);
+  messageDesc(file_fencetx_v1_transaction, 41);
 
 /**
  * @generated from message fencetx.v1.EmitRequest
@@ -1200,7 +1235,7 @@ export type EmitRequest = Message<"fencetx.v1.EmitRequest"> & {
  * Use `create(EmitRequestSchema)` to create a new message.
  */
 export const EmitRequestSchema: GenMessage<EmitRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 41);
+  messageDesc(file_fencetx_v1_transaction, 42);
 
 /**
  * @generated from message fencetx.v1.EmitResponse
@@ -1213,7 +1248,7 @@ export type EmitResponse = Message<"fencetx.v1.EmitResponse"> & {
  * Use `create(EmitResponseSchema)` to create a new message.
  */
 export const EmitResponseSchema: GenMessage<EmitResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 42);
+  messageDesc(file_fencetx_v1_transaction, 43);
 
 /**
  * @generated from message fencetx.v1.ReadFeedRequest
@@ -1272,7 +1307,7 @@ export type ReadFeedRequest = Message<"fencetx.v1.ReadFeedRequest"> & {
  * Use `create(ReadFeedRequestSchema)` to create a new message.
  */
 export const ReadFeedRequestSchema: GenMessage<ReadFeedRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 43);
+  messageDesc(file_fencetx_v1_transaction, 44);
 
 /**
  * @generated from message fencetx.v1.ReadFeedResponse
@@ -1303,7 +1338,7 @@ export type ReadFeedResponse = Message<"fencetx.v1.ReadFeedResponse"> & {
  * Use `create(ReadFeedResponseSchema)` to create a new message.
  */
 export const ReadFeedResponseSchema: GenMessage<ReadFeedResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 44);
+  messageDesc(file_fencetx_v1_transaction, 45);
 
 /**
  * Change has the selected events of one committed transaction.
@@ -1334,7 +1369,7 @@ export type Change = Message<"fencetx.v1.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 45);
+  messageDesc(file_fencetx_v1_transaction, 46);
 
 /**
  * RetentionCriteria selects the records of one run of a retention rule.
@@ -1381,7 +1416,7 @@ export type RetentionCriteria = Message<"fencetx.v1.RetentionCriteria"> & {
  * Use `create(RetentionCriteriaSchema)` to create a new message.
  */
 export const RetentionCriteriaSchema: GenMessage<RetentionCriteria> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 46);
+  messageDesc(file_fencetx_v1_transaction, 47);
 
 /**
  * @generated from message fencetx.v1.RaiseFloorRequest
@@ -1412,7 +1447,7 @@ export type RaiseFloorRequest = Message<"fencetx.v1.RaiseFloorRequest"> & {
  * Use `create(RaiseFloorRequestSchema)` to create a new message.
  */
 export const RaiseFloorRequestSchema: GenMessage<RaiseFloorRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 47);
+  messageDesc(file_fencetx_v1_transaction, 48);
 
 /**
  * @generated from message fencetx.v1.RaiseFloorResponse
@@ -1445,7 +1480,7 @@ export type RaiseFloorResponse = Message<"fencetx.v1.RaiseFloorResponse"> & {
  * Use `create(RaiseFloorResponseSchema)` to create a new message.
  */
 export const RaiseFloorResponseSchema: GenMessage<RaiseFloorResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 48);
+  messageDesc(file_fencetx_v1_transaction, 49);
 
 /**
  * @generated from message fencetx.v1.ListFinishedRequest
@@ -1467,7 +1502,7 @@ export type ListFinishedRequest = Message<"fencetx.v1.ListFinishedRequest"> & {
  * Use `create(ListFinishedRequestSchema)` to create a new message.
  */
 export const ListFinishedRequestSchema: GenMessage<ListFinishedRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 49);
+  messageDesc(file_fencetx_v1_transaction, 50);
 
 /**
  * FinishedRecord is a record that FreeFinished can free.
@@ -1493,7 +1528,7 @@ export type FinishedRecord = Message<"fencetx.v1.FinishedRecord"> & {
  * Use `create(FinishedRecordSchema)` to create a new message.
  */
 export const FinishedRecordSchema: GenMessage<FinishedRecord> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 50);
+  messageDesc(file_fencetx_v1_transaction, 51);
 
 /**
  * @generated from message fencetx.v1.ListFinishedResponse
@@ -1519,7 +1554,7 @@ export type ListFinishedResponse = Message<"fencetx.v1.ListFinishedResponse"> & 
  * Use `create(ListFinishedResponseSchema)` to create a new message.
  */
 export const ListFinishedResponseSchema: GenMessage<ListFinishedResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 51);
+  messageDesc(file_fencetx_v1_transaction, 52);
 
 /**
  * @generated from message fencetx.v1.FreeFinishedRequest
@@ -1543,7 +1578,7 @@ export type FreeFinishedRequest = Message<"fencetx.v1.FreeFinishedRequest"> & {
  * Use `create(FreeFinishedRequestSchema)` to create a new message.
  */
 export const FreeFinishedRequestSchema: GenMessage<FreeFinishedRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 52);
+  messageDesc(file_fencetx_v1_transaction, 53);
 
 /**
  * FreeFinishedResponse does not mention a record that an earlier request has freed.
@@ -1581,7 +1616,7 @@ export type FreeFinishedResponse = Message<"fencetx.v1.FreeFinishedResponse"> & 
  * Use `create(FreeFinishedResponseSchema)` to create a new message.
  */
 export const FreeFinishedResponseSchema: GenMessage<FreeFinishedResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 53);
+  messageDesc(file_fencetx_v1_transaction, 54);
 
 /**
  * Outcome is the state of a top-level transaction.
