@@ -30,7 +30,7 @@ func (f ProgressFunc) reportProgress(phase backup.Phase, recordCount, totalCount
 }
 
 func (c *Client) getBackupCluster(onProgress ProgressFunc) backup.Cluster {
-	return backup.Cluster{Layout: c.getLayout(), Run: c.runOperatorProcedure, OnProgress: onProgress.reportProgress}
+	return backup.Cluster{Layout: c.getLayout(), Run: c.runOperatorProcedure, GetInstance: c.getInstance, OnProgress: onProgress.reportProgress}
 }
 
 // WriteBackup writes every record of the cluster, idempotency keys included, from one Snapshot. It needs
@@ -42,6 +42,7 @@ func (c *Client) WriteBackup(ctx context.Context, output io.Writer, onProgress P
 
 // WriteIncrementalBackup is WriteBackup, but writes only the differences from the last backup of chain. A chain is a
 // full backup and incremental ones, each based on the one before. It still reads every record of the cluster and of chain.
+// It refuses the chain of another cluster, unless this one is newer and has finished a restore.
 func (c *Client) WriteIncrementalBackup(ctx context.Context, output io.Writer, chain []io.Reader, onProgress ProgressFunc) (BackupSummary, error) {
 	return c.getBackupCluster(onProgress).Write(ctx, output, chain)
 }

@@ -69,8 +69,9 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE | --incremental DIRECTORY",
 		Short: "Write every record of the cluster, at one timestamp, to a file",
 		Long: "Write every record of the cluster, at one timestamp, to FILE. Transactions go on meanwhile.\n" +
-			"An existing FILE must be a backup, and is replaced only by a complete one. If a shard's leader changes,\n" +
-			"the backup starts again.\n\nWith --incremental, add a file to DIRECTORY: a full backup at first, and then the differences from the last one.",
+			"An existing FILE must be a backup, and is replaced only by a complete and later one of the same cluster or its\n" +
+			"restored successor. If a shard's leader changes, the backup starts again.\n\n" +
+			"With --incremental, add a file to DIRECTORY: a full backup at first, and then the differences from the last one.",
 		Args: cobra.ExactArgs(1),
 	}
 	remote := AddRemoteFlags(command, 0)
@@ -94,15 +95,9 @@ func newBackupCommand() *cobra.Command {
 			if err := checkNoLoss(ctx, remote); err != nil {
 				return err
 			}
-			return RetryLostSnapshot(command, func() error {
-				progress := NewProgress(command)
-				defer progress.Clear()
-				return WriteFile(path, func(output io.Writer) error {
-					return readFiles(baseChain, func(chain []io.Reader) (err error) {
-						summary, err = client.WriteIncrementalBackup(ctx, output, chain, progress.ReportRecords)
-						return err
-					})
-				})
+			return RetryLostSnapshot(command, func() (err error) {
+				summary, err = writeBackupFile(ctx, command, client, path, baseChain)
+				return err
 			})
 		})
 		if err != nil {

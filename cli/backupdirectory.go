@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -29,27 +30,63 @@ type backupPoint struct {
 	err error
 }
 
-// backupPoints is in the order in which the backups were started.
+// isBefore reports whether p has an earlier snapshot than other, whose number is not higher. Commands that overlap do
+// not take their snapshots in the order of their numbers.
+func (p backupPoint) isBefore(other backupPoint) bool {
+	hasSameNumber := p.number == other.number
+	switch {
+	case p.err != nil || other.err != nil:
+		// Of two such backups, the damaged one may be the later.
+		return hasSameNumber && p.err == nil
+	case p.BaseID == other.ID:
+		return false
+	case p.Instance == other.Instance && (p.Instance != 0 || hasSameNumber):
+		return p.Timestamp < other.Timestamp
+	default:
+		// Timestamps start again in a restored cluster, and the commands' clocks may differ.
+		return p.CreatedAt.Before(other.CreatedAt) && (hasSameNumber || p.Timestamp < other.Timestamp)
+	}
+}
+
+// backupPoints is in the order of the snapshots.
 type backupPoints []backupPoint
 
 func listBackupPoints(directory string) (points backupPoints, _ error) {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		point := backupPoint{Path: filepath.Join(directory, entry.Name())}
-		_, nameErr := fmt.Sscanf(entry.Name(), backupNameFormat, &point.number, new(string))
-		if nameErr != nil || filepath.Ext(point.Path) != filepath.Ext(backupNameFormat) {
+		number, isMember := parseMemberName(entry.Name())
+		if !isMember {
 			continue
 		}
-		err := readFiles([]string{point.Path}, func(inputs []io.Reader) (err error) {
-			point.Header, err = backup.ReadHeader(inputs[0])
-			return err
-		})
-		if err != nil {
-			point.err = fmt.Errorf("%s: %w", point.Path, err)
+		point := backupPoint{Path: filepath.Join(directory, entry.Name()), number: number}
+		point.Header, point.err = readBackupHeader(point.Path)
+		index := len(points)
+		for index > 0 && point.isBefore(points[index-1]) {
+			index--
 		}
-		points = append(points, point)
+		points = slices.Insert(points, index, point)
 	}
 	return points, WithExitCode(err, ExitUsage)
+}
+
+// parseMemberName recognizes the name of a backup in a directory of backups.
+func parseMemberName(name string) (number int, isMember bool) {
+	_, err := fmt.Sscanf(name, backupNameFormat, &number, new(string))
+	return number, err == nil && filepath.Ext(name) == filepath.Ext(backupNameFormat)
+}
+
+// generatedNamePattern matches the names that planIncrement returns.
+var generatedNamePattern = regexp.MustCompile(`^[0-9]{6}-[A-Z2-7]{8}\.backup$`)
+
+func readBackupHeader(path string) (header backup.Header, _ error) {
+	err := readFiles([]string{path}, func(inputs []io.Reader) (err error) {
+		header, err = backup.ReadHeader(inputs[0])
+		return err
+	})
+	if err != nil {
+		return backup.Header{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return header, nil
 }
 
 // readFiles calls read with the open files at paths.
@@ -101,10 +138,13 @@ func planIncrement(directory string) (path string, chain []string, _ error) {
 	if err := durablefile.CreateDirectory(directory, 0o700); err != nil {
 		return "", nil, WithExitCode(err, ExitUsage)
 	}
+	durablefile.RemoveAbandonedFiles(directory, generatedNamePattern.MatchString)
 	points, err := listBackupPoints(directory)
 	number := 1
+	for _, point := range points {
+		number = max(number, point.number+1)
+	}
 	if err == nil && len(points) > 0 {
-		number += points[len(points)-1].number
 		chain, err = points.listChain("")
 	}
 	return filepath.Join(directory, fmt.Sprintf(backupNameFormat, number, rand.Text()[:8])), chain, err

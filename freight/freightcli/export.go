@@ -95,7 +95,8 @@ func (e *exporter) checkFlags() error {
 	case e.format != "" && e.format != "csv" && e.format != "jsonl":
 		return newUsageError("--format %q is not csv or jsonl", e.format)
 	}
-	return cmp.Or(checkOutputKind(e.inventoryPath, "an inventory export", "kind,site,id,quantity\n", `{"kind":"`),
+	inventoryPrefixes := []string{"kind,site,id,quantity\n", `{"kind":"voyage","site":`, `{"kind":"berth","site":`, `{"kind":"account","site":`}
+	return cmp.Or(checkOutputKind(e.inventoryPath, "an inventory export", inventoryPrefixes...),
 		checkOutputKind(e.bookingsPath, "a bookings export", "booking_id,status,kind,", `{"booking":{"id":`))
 }
 

@@ -74,6 +74,7 @@ func TestExportBackupAndRestore(t *testing.T) {
 		t.Fatal(err)
 	}
 	source := startCluster()
+	runCommand(t, source, "backup cluster.backup", 0, ": 0 records")
 	for _, arguments := range []string{"load initial.jsonl", "book --id bk-1 --slot site-01:007:2 --berth site-02:B1:1 --payment site-03:@C9:30",
 		"book --id +2 --berth site-02:B1:1,site-02:B1:2", "book --id bk-3 --slot site-01:007:1", "cancel bk-3"} {
 		runCommand(t, source, arguments, 0, "")
@@ -106,9 +107,10 @@ func TestExportBackupAndRestore(t *testing.T) {
 	runCommand(t, loaded, "load inventory.jsonl", 0, "0 created, 5 already existed")
 
 	runCommand(t, source, "backup .", cli.ExitUsage, "not a regular file")
-	runCommand(t, loaded, "backup cluster.backup", 0, ": 5 records")
+	runCommand(t, loaded, "backup cluster.backup", cli.ExitUsage, "is of another cluster")
 	runCommand(t, source, "backup cluster.backup", 0, `^wrote backup \w{26} of \S+Z: 11 records, \d+ bytes, timestamp \d+\n$`)
-	runCommand(t, source, "restore --check --json cluster.backup", 0, `^\{"id":"\w{26}","timestamp":"\d+","createdAt":"\S+","recordCount":11,"byteCount":\d+\}\n$`)
+	runCommand(t, source, "restore --check --json cluster.backup", 0,
+		`^\{"id":"\w{26}","timestamp":"\d+","createdAt":"[^"]+","instance":"\d+","instanceCreatedAt":"[^"]+","recordCount":11,"byteCount":\d+\}\n$`)
 	runCommand(t, loaded, "restore cluster.backup", cli.ExitUsage, "not empty.*nothing was changed")
 	restored := startCluster()
 	runCommand(t, restored, "restore inventory.CSV", cli.ExitUsage, "not a backup.*nothing was changed")
@@ -132,4 +134,13 @@ func TestCSVExportHasMetadataAndLoadReportsDifferences(t *testing.T) {
 	runCommand(t, cluster, "export --bookings - --format csv", 0, regexp.QuoteMeta(expectedRow))
 	runCommand(t, cluster, "load initial.jsonl", 0, `differs from the file's in 1 of 5 records.* voyage "007" at site-01 has 3, and the file 5`)
 	runCommand(t, cluster, "load --json initial.jsonl", 0, `"differingCount":1`)
+}
+
+func TestExportKeepsOtherJSONFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "deployment.json")
+	if err := os.WriteFile(path, []byte(`{"kind":"Deployment"}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{StableLeaders: true})
+	runCommand(t, cluster, "export --inventory "+path, cli.ExitUsage, "is not an inventory export")
 }

@@ -35,6 +35,9 @@ const (
 // namePattern matches a file of a segment. Its groups are the stem, the rule, the digest of the data and the extension.
 var namePattern = regexp.MustCompile(`^(([a-z0-9-]+)_\w+)_([0-9a-f]{64})(\.jsonl|\.pending)$`)
 
+// IsFileName reports whether name is that of a file of an archive.
+func IsFileName(name string) bool { return namePattern.MatchString(name) }
+
 // ErrDamaged matches the error for a file that differs from what was written.
 var ErrDamaged = &txerror.Error{Code: txerror.InvalidArgument, Reason: "archive_damaged", Message: "archive damaged"}
 

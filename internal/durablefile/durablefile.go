@@ -6,6 +6,7 @@ package durablefile
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -21,9 +22,35 @@ var syncFile = (*os.File).Sync
 // Replace creates or replaces the file at path with what write writes. If write fails, path is unchanged.
 // A symbolic link at path stays, and its target is replaced. The file never has permissions beyond mode.
 func Replace(path string, mode fs.FileMode, write func(output io.Writer) error) error {
+	return replaceFile(path, mode, write, os.Rename)
+}
+
+// ReplaceChecked is Replace, but leaves path unchanged if check fails. check runs after write, and no other ReplaceChecked
+// changes path between it and the replacement, unless the file system has no locks.
+func ReplaceChecked(ctx context.Context, path string, mode fs.FileMode, write func(output io.Writer) error, check func() error) error {
+	return replaceFile(path, mode, write, func(partialPath, path string) error {
+		unlock, err := lockReplacement(ctx, path)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		if err := check(); err != nil {
+			return err
+		}
+		return os.Rename(partialPath, path)
+	})
+}
+
+// ResolveLinks returns the path of the file that Replace replaces.
+func ResolveLinks(path string) string {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+		return target
 	}
+	return path
+}
+
+func replaceFile(path string, mode fs.FileMode, write func(output io.Writer) error, rename func(partialPath, path string) error) error {
+	path = ResolveLinks(path)
 	file, err := createPartial(path)
 	if err != nil {
 		return err
@@ -35,7 +62,7 @@ func Replace(path string, mode fs.FileMode, write func(output io.Writer) error) 
 	}
 	if err == nil {
 		// The file stays open, and so locked, for as long as it has its temporary name.
-		err = os.Rename(file.Name(), path)
+		err = rename(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()), file.Close())
@@ -64,6 +91,16 @@ func CreateDirectory(path string, mode fs.FileMode) error {
 		return err
 	}
 	return syncParent(path)
+}
+
+// CreateLink gives the file at path the second name linkPath, unless it has that name already.
+func CreateLink(path, linkPath string) error {
+	if err := os.Link(path, linkPath); err != nil {
+		if info, statErr := os.Stat(path); statErr != nil || !hasPath(info, linkPath) {
+			return err
+		}
+	}
+	return syncParent(linkPath)
 }
 
 // Remove removes the file at path, if there is one.

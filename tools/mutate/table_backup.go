@@ -4,5 +4,11 @@ func listBackupMutants() []mutant {
 	return []mutant{
 		newMutant("client-accepts-another-instance", disableCondition("dispatch/discovery.go", "nonce != p.GetInstance().Nonce")).withTestDirectory("."),
 		newMutant("cluster-snapshot-omits-shard", disableCondition("builtin/scan/cluster.go", "!isListed")).withTestDirectory("internal/builtin/scan"),
+		newMutant("restore-selects-earlier-snapshot", disableCondition("../cli/backupdirectory.go", "point.isBefore(points[index-1])")).withTestDirectory("cli"),
+		newMutant("earlier-snapshot-replaces-backup", disableCondition("builtin/backup/lineage.go", "isSame && h.Timestamp < previous.Timestamp")).withTestDirectory("cli"),
+		newMutant("rebuilt-cluster-replaces-backup", disableCondition("builtin/backup/lineage.go", `h.RestoredID == ""`)).withTestDirectory("cli"),
+		newMutant("output-replaces-only-copy", disableCondition("../cli/file.go", "archivefile.IsFileName(name)")).withTestDirectory("cli"),
+		newMutant("increment-keeps-abandoned-files",
+			replaceText("../cli/backupdirectory.go", "durablefile.RemoveAbandonedFiles(directory, generatedNamePattern.MatchString)", "")).withTestDirectory("cli"),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
 // Phase names a pass over the records.
@@ -29,9 +30,11 @@ type ProgressFunc func(phase Phase, recordCount, totalCount int64)
 
 // Cluster is the source of a backup or the target of a restore.
 type Cluster struct {
-	Layout     *topology.Topology
-	Run        scan.Runner
-	OnProgress ProgressFunc
+	Layout *topology.Topology
+	Run    scan.Runner
+	// GetInstance returns the instance that has answered Run, or nil.
+	GetInstance func() *rpc.Instance
+	OnProgress  ProgressFunc
 }
 
 // visitRecords calls visit for the records of snapshot that belong in a backup, with the site of their shard.
@@ -48,7 +51,7 @@ func (c Cluster) visitRecords(ctx context.Context, snapshot *scan.Snapshot, visi
 // Write writes every record of the cluster at one timestamp or, unless baseChain is empty, the differences from
 // the end of that chain. After an error, output has no trailer.
 func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Reader) (Summary, error) {
-	base, baseID, err := c.readBase(ctx, baseChain)
+	base, err := c.readBase(ctx, baseChain)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -57,8 +60,11 @@ func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Rea
 		return Summary{}, err
 	}
 	defer snapshot.Close()
-	createdAt := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
-	e, err := newEncoder(output, Header{ID: rand.Text(), BaseID: baseID, Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: createdAt})
+	header, err := c.newHeader(ctx, snapshot, base.header)
+	if err != nil {
+		return Summary{}, err
+	}
+	e, err := newEncoder(output, header)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -79,6 +85,20 @@ func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Rea
 		err = e.writeTrailer()
 	}
 	return e.summary, err
+}
+
+// newHeader takes the zero base for a full backup.
+func (c Cluster) newHeader(ctx context.Context, snapshot *scan.Snapshot, base Header) (Header, error) {
+	createdAt := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
+	marker, err := c.readMarker(ctx, snapshot)
+	header := Header{ID: rand.Text(), BaseID: base.ID, Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: createdAt, RestoredID: marker.BackupID}
+	if instance := c.GetInstance(); instance != nil {
+		header.Instance, header.InstanceCreatedAt = instance.Nonce, time.UnixMilli(instance.CreatedAtMs).UTC()
+	}
+	if err == nil && base.ID != "" {
+		err = header.CheckSuccessor(base)
+	}
+	return header, err
 }
 
 // Check reads a whole chain, and fails with ErrDamaged unless it is complete and intact.

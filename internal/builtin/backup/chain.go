@@ -79,16 +79,17 @@ func decodeChain[Input io.Reader](chain []Input, visit pageVisitor) (total Summa
 // baseState is the records of the base of an increment.
 type baseState struct {
 	fingerprinter
+	header Header
 	// sorted has the fingerprints, and isUnchanged an element for each.
 	sorted      []fingerprint
 	isUnchanged []bool
 }
 
-// readBase returns the state at the end of chain, and the ID of that backup. Both are empty for an empty chain.
-func (c Cluster) readBase(ctx context.Context, chain []io.Reader) (_ *baseState, baseID string, _ error) {
+// readBase returns the state at the end of chain, which may be empty.
+func (c Cluster) readBase(ctx context.Context, chain []io.Reader) (*baseState, error) {
 	base := &baseState{}
 	if len(chain) == 0 {
-		return base, "", nil
+		return base, nil
 	}
 	summary, err := decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
 		for _, record := range records {
@@ -98,8 +99,8 @@ func (c Cluster) readBase(ctx context.Context, chain []io.Reader) (_ *baseState,
 		return ctx.Err()
 	})
 	slices.SortFunc(base.sorted, compareFingerprints)
-	base.isUnchanged = make([]bool, len(base.sorted))
-	return base, summary.ID, err
+	base.header, base.isUnchanged = summary.Header, make([]bool, len(base.sorted))
+	return base, err
 }
 
 // removeUnchanged returns the records that the base lacks, and marks the others.

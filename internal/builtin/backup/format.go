@@ -53,6 +53,11 @@ type Header struct {
 	// Timestamp is that of the snapshot, and CreatedAt the client's wall clock just after that was opened.
 	Timestamp int64     `json:"timestamp,string"`
 	CreatedAt time.Time `json:"createdAt"`
+	// Instance and InstanceCreatedAt identify the cluster. They are zero if its release did not report them.
+	Instance          uint64    `json:"instance,omitempty,string"`
+	InstanceCreatedAt time.Time `json:"instanceCreatedAt,omitzero"`
+	// RestoredID names the backup from which the cluster was restored, if any.
+	RestoredID string `json:"restoredId,omitempty"`
 }
 
 func (h Header) getVersion() uint32 {

@@ -74,11 +74,16 @@ func (c Cluster) Restore(ctx context.Context, chain []io.ReadSeeker) (Summary, e
 	for index := 0; index < len(chain) && err == nil; index++ {
 		_, err = chain[index].Seek(offsets[index], io.SeekStart)
 	}
+	var state protocol.RestoreState
 	if err == nil {
-		err = retryScan(func() error { return c.checkTarget(ctx, summary.ID) })
+		state, err = c.checkTarget(ctx, summary.ID)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing was changed", err)
+	}
+	// Without a marker, the cluster stays ready for a backup that has records.
+	if summary.RecordCount == 0 && state == protocol.RestoreAbsent {
+		return summary, nil
 	}
 	err = c.startRestore(ctx, summary.ID)
 	if err == nil {
@@ -125,37 +130,48 @@ func (c Cluster) openSnapshot(ctx context.Context) (*scan.Snapshot, protocol.Res
 	if err != nil {
 		return nil, protocol.RestoreMarker{}, err
 	}
-	var current protocol.RestoreMarker
-	prefix := protocol.NewPrefix(protocol.RestoreKey.Space, protocol.RestoreKey.Name)
-	for record, err := range snapshot.Iterate(ctx, scan.Range{Shards: []ident.GroupID{locateMarker(c.Layout)}, Prefix: prefix}) {
-		if err != nil {
-			snapshot.Close()
-			return nil, protocol.RestoreMarker{}, err
-		}
-		current = protocol.DecodeRestoreMarker(record.Value)
+	current, err := c.readMarker(ctx, snapshot)
+	if err != nil {
+		snapshot.Close()
+		return nil, protocol.RestoreMarker{}, err
 	}
 	return snapshot, current, nil
 }
 
-// checkTarget withdraws a prepared restore if an application wrote before the cluster was closed to it.
-func (c Cluster) checkTarget(ctx context.Context, backupID string) error {
-	snapshot, current, err := c.openSnapshot(ctx)
-	if err != nil {
-		return err
+func (c Cluster) readMarker(ctx context.Context, snapshot *scan.Snapshot) (current protocol.RestoreMarker, _ error) {
+	prefix := protocol.NewPrefix(protocol.RestoreKey.Space, protocol.RestoreKey.Name)
+	for record, err := range snapshot.Iterate(ctx, scan.Range{Shards: []ident.GroupID{locateMarker(c.Layout)}, Prefix: prefix}) {
+		if err != nil {
+			return protocol.RestoreMarker{}, err
+		}
+		current = protocol.DecodeRestoreMarker(record.Value)
 	}
-	defer snapshot.Close()
-	if current.State != protocol.RestoreAbsent {
-		if err := checkUnfinished(current, backupID); err != nil || current.State == protocol.RestoreStarted {
+	return current, nil
+}
+
+// checkTarget returns the state that it has found. It withdraws a prepared restore if an application wrote before the
+// cluster was closed to it.
+func (c Cluster) checkTarget(ctx context.Context, backupID string) (state protocol.RestoreState, _ error) {
+	err := retryScan(func() error {
+		snapshot, current, err := c.openSnapshot(ctx)
+		if err != nil {
 			return err
 		}
-	}
-	err = c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
-		return newTargetNotEmpty("the cluster is not empty: a shard of site %s has the record %.64q", site, records[0].Key.Name)
+		defer snapshot.Close()
+		if state = current.State; state != protocol.RestoreAbsent {
+			if err := checkUnfinished(current, backupID); err != nil || state == protocol.RestoreStarted {
+				return err
+			}
+		}
+		err = c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
+			return newTargetNotEmpty("the cluster is not empty: a shard of site %s has the record %.64q", site, records[0].Key.Name)
+		})
+		if state == protocol.RestorePrepared && errors.Is(err, ErrTargetNotEmpty) {
+			return cmp.Or(c.setMarker(ctx, protocol.RestoreAbsent, backupID), err)
+		}
+		return err
 	})
-	if current.State == protocol.RestorePrepared && errors.Is(err, ErrTargetNotEmpty) {
-		return cmp.Or(c.setMarker(ctx, protocol.RestoreAbsent, backupID), err)
-	}
-	return err
+	return state, err
 }
 
 // startRestore closes the cluster to applications, and checks that it is still empty.
@@ -163,7 +179,7 @@ func (c Cluster) startRestore(ctx context.Context, backupID string) error {
 	if err := c.setMarker(ctx, protocol.RestorePrepared, backupID); err != nil {
 		return err
 	}
-	if err := retryScan(func() error { return c.checkTarget(ctx, backupID) }); err != nil {
+	if _, err := c.checkTarget(ctx, backupID); err != nil {
 		return err
 	}
 	return c.setMarker(ctx, protocol.RestoreStarted, backupID)

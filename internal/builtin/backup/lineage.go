@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// hasSameInstance reports whether h, which is being written, is of the cluster that previous is of.
+func (h Header) hasSameInstance(previous Header) bool {
+	if h.Instance != 0 && previous.Instance != 0 {
+		return h.Instance == previous.Instance
+	}
+	// The timestamps of a new cluster start again.
+	hasClockRestarted := h.Timestamp < previous.Timestamp && h.CreatedAt.After(previous.CreatedAt)
+	return !hasClockRestarted && !h.InstanceCreatedAt.After(previous.CreatedAt)
+}
+
+// CheckSuccessor returns an error unless h may take the place of previous as the latest backup. It must be a later
+// snapshot of the same cluster, or one of a later cluster that has finished a restore.
+func (h Header) CheckSuccessor(previous Header) error {
+	createdAt := previous.CreatedAt.Format(time.RFC3339)
+	switch isSame := h.hasSameInstance(previous); {
+	case isSame && h.Timestamp < previous.Timestamp:
+		return txerror.New(txerror.InvalidArgument, "backup %s of %s stays, because its timestamp %d is later than this snapshot's %d",
+			previous.ID, createdAt, previous.Timestamp, h.Timestamp)
+	case !isSame && (h.RestoredID == "" || h.InstanceCreatedAt.Before(previous.InstanceCreatedAt)):
+		return txerror.New(txerror.InvalidArgument, "backup %s of %s stays, because it is of another cluster, and this one is not its restored successor; "+
+			"restore it first, or choose another path", previous.ID, createdAt)
+	default:
+		return nil
+	}
+}
+
+// IncludesCommits reports whether h, which has passed CheckSuccessor, is known to have every commit of previous.
+func (h Header) IncludesCommits(previous Header) bool {
+	return h.hasSameInstance(previous) || h.RestoredID == previous.ID
+}

@@ -1,0 +1,25 @@
+package backup
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSuccessorOfBackupWithoutAnInstance(t *testing.T) {
+	previous := Header{ID: "previous", Timestamp: 50, CreatedAt: time.Unix(50, 0)}
+	for name, test := range map[string]struct {
+		next       Header
+		isAccepted bool
+	}{
+		"same cluster":             {Header{Instance: 7, InstanceCreatedAt: time.Unix(1, 0), Timestamp: 60}, true},
+		"rebuilt cluster":          {Header{Instance: 7, InstanceCreatedAt: time.Unix(51, 0), Timestamp: 60}, false},
+		"restored cluster":         {Header{Instance: 7, InstanceCreatedAt: time.Unix(51, 0), Timestamp: 1, RestoredID: "previous"}, true},
+		"same, earlier release":    {Header{Timestamp: 60}, true},
+		"rebuilt, earlier release": {Header{Timestamp: 1}, false},
+	} {
+		test.next.CreatedAt = time.Unix(200, 0)
+		if err := test.next.CheckSuccessor(previous); (err == nil) != test.isAccepted {
+			t.Errorf("%s: CheckSuccessor returned %v, expected acceptance %t", name, err, test.isAccepted)
+		}
+	}
+}
