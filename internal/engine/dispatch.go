@@ -175,9 +175,16 @@ func (e *Executor) handleCall(from ident.NodeID, call *protocol.Call) {
 
 func (e *Executor) handleInquiry(from ident.NodeID, inquiry *protocol.Inquiry) {
 	e.env.Routes.Update(&protocol.RouteInfo{Group: inquiry.Shard, Leader: from, Term: inquiry.ShardTerm})
-	if replica := e.findCoordinator(inquiry.Coordinator); replica != nil {
-		replica.HandleInquiry(from, inquiry)
-		e.sendRouteInfo(from, inquiry.Coordinator)
+	replica := e.findCoordinator(inquiry.Coordinator)
+	isForwarded := inquiry.ShardTerm == 0
+	if replica == nil || isForwarded && replica.GetLeader() == nil {
+		return
+	}
+	replica.HandleInquiry(from, inquiry)
+	e.sendRouteInfo(from, inquiry.Coordinator)
+	// Only the leader can log the entry that closes an intent's release time, and the shard may not reach it.
+	if leader := e.newRouteInfo(inquiry.Coordinator).Leader; leader != e.env.Self && e.env.Topology.GetNode(leader) != nil {
+		e.env.Links.Send(leader, &protocol.Inquiry{Pair: inquiry.Pair})
 	}
 }
 

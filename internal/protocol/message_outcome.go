@@ -163,7 +163,7 @@ type Question struct {
 // Inquiry asks a coordinator's replica for Outcomes.
 type Inquiry struct {
 	Pair
-	// ShardTerm is the term in which the sender leads the shard.
+	// ShardTerm is the term in which the sender leads the shard. It is 0 if a follower forwards the inquiry to its leader.
 	ShardTerm uint64
 	// Closed is the timestamp up to which the shard has every commit.
 	Closed clock.Timestamp

@@ -258,7 +258,7 @@ func (a *Activity) finishActivity() {
 	invariant.Check(a.phase == phaseEnding && a.runningCount == 0, "an activity finishes once, after all its children (rule F7)")
 	a.isFinishQueued = false
 	if a.err == nil {
-		if err := cmp.Or(a.findUnknownOutcome(), a.checkEvents()); err != nil {
+		if err := cmp.Or(a.findUnknownOutcome(), a.checkEvents(), a.tree.checkFailureCount(maxKnownFailures)); err != nil {
 			a.failActivity(err, errParentFailed)
 		}
 	}

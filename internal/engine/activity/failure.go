@@ -6,6 +6,10 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+// maxKnownFailures bounds the failures in a reply, a round or a decision. The children that were running when a tree
+// reached protocol.MaxFailedChildren may still fail.
+const maxKnownFailures = protocol.MaxFailedChildren + protocol.MaxRunningChildren
+
 // recordFailure schedules the report of a new failure, so that the locks which it covers go while the tree runs on.
 func (t *tree) recordFailure(failure nesting.Fact) {
 	if t.top.err != nil {
@@ -24,6 +28,10 @@ func (t *tree) reportFailures() {
 	failures := *t.newFailures
 	t.newFailures = nil
 	if t.top.phase == phaseFinished {
+		return
+	}
+	if err := t.checkFailureCount(maxKnownFailures); err != nil {
+		t.fenceTree(err)
 		return
 	}
 	for _, p := range t.participants {
@@ -77,10 +85,9 @@ func (t *tree) checkFailureCount(limit int) *txerror.Error {
 		len(t.knowledge.GetFailures()), protocol.MaxFailedChildren)
 }
 
-// enforceFailureLimit bounds the failures that other nodes report. The children that were running when the
-// tree reached the limit may still fail.
+// enforceFailureLimit bounds the failures that other nodes report.
 func (t *tree) enforceFailureLimit() {
-	if err := t.checkFailureCount(protocol.MaxFailedChildren + protocol.MaxRunningChildren); err != nil {
+	if err := t.checkFailureCount(maxKnownFailures); err != nil {
 		t.fenceTree(err)
 	}
 }

@@ -96,11 +96,9 @@ func (l *Leader) handleInquiry(inquiry *protocol.Inquiry) {
 		}
 	}
 	s.markDirty()
-	// The shard may need a later closed timestamp than the log has.
-	if len(inquiry.Questions) == 0 {
-		if l.batcher.IsIdle() {
-			l.batcher.BeginRecord(recordTick)
-		}
-		l.unclosed.PushBack(&s.unclosedLink, s)
+	// The shard may need a later closed timestamp than the log has, also while it has questions about other transactions.
+	if l.batcher.IsIdle() {
+		l.batcher.BeginRecord(recordTick)
 	}
+	l.unclosed.PushBack(&s.unclosedLink, s)
 }

@@ -19,7 +19,7 @@ const (
 	silenceTimeout = 150 * time.Millisecond
 	// pathTimeout is how long a path works after the departure of a probe that it has answered.
 	pathTimeout = time.Second
-	// candidateCount is the number of third nodes that are tried in turn.
+	// candidateCount is the number of third nodes with the shortest paths, which are tried first and most often.
 	candidateCount = 4
 	// directFailbackDelay is how long the direct link must work before frames return to it.
 	directFailbackDelay = 3 * time.Second
@@ -105,13 +105,26 @@ func (r *Router) probeSilentPeer(n *neighbour, now time.Duration) {
 		r.sendPathProbe(n.id, d.candidate, now, flagProbe)
 	} else if d.attemptCount > 0 {
 		if candidates := r.listCandidates(n.id, now); len(candidates) > 0 {
-			r.sendPathProbe(n.id, candidates[(d.attemptCount-1)%len(candidates)], now, flagProbe)
+			r.sendPathProbe(n.id, candidates[getCandidateIndex(d.attemptCount-1, len(candidates))], now, flagProbe)
 		}
 	}
 	d.attemptCount++
 }
 
-// listCandidates returns the connected nodes with the shortest paths to peer.
+// getCandidateIndex alternates, after the first candidateCount attempts, between those candidates and all others.
+func getCandidateIndex(attemptIndex, count int) int {
+	if attemptIndex < candidateCount || count <= candidateCount {
+		return attemptIndex % count
+	}
+	round := (attemptIndex - candidateCount) / 2
+	if (attemptIndex-candidateCount)%2 == 1 {
+		return round % candidateCount
+	}
+	return candidateCount + round%(count-candidateCount)
+}
+
+// listCandidates returns the connected nodes: the candidateCount with the shortest paths to peer, then those that
+// share a group with peer, and then the rest.
 func (r *Router) listCandidates(peer ident.NodeID, now time.Duration) (candidates []ident.NodeID) {
 	layout := r.config.Topology
 	if layout.GetNode(peer).IsRemoved || layout.GetNode(r.config.Self).IsRemoved {
@@ -130,7 +143,16 @@ func (r *Router) listCandidates(peer ident.NodeID, now time.Duration) (candidate
 		return layout.GetRoundTrip(r.site, site) + layout.GetRoundTrip(site, layout.GetNode(peer).Site)
 	}
 	slices.SortStableFunc(candidates, func(left, right ident.NodeID) int { return cmp.Compare(getRoundTrip(left), getRoundTrip(right)) })
-	return candidates[:min(len(candidates), candidateCount)]
+	ranks := map[ident.NodeID]int{}
+	for index := range layout.Groups {
+		if replicas := layout.Groups[index].Replicas; slices.Contains(replicas, peer) {
+			for _, node := range replicas {
+				ranks[node] = -1
+			}
+		}
+	}
+	slices.SortStableFunc(candidates[min(len(candidates), candidateCount):], func(left, right ident.NodeID) int { return ranks[left] - ranks[right] })
+	return candidates
 }
 
 func (r *Router) checkDetour(n *neighbour, now time.Duration) {

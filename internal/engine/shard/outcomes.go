@@ -121,7 +121,8 @@ func (o *origin) queueQuestion(id ident.TransactionID, urgency protocol.Urgency)
 func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 	o := l.getOrigin(message.Coordinator)
 	if from == l.env.Routes.GetLeader(o.coordinator) {
-		o.isUnanswered = false
+		// The leader also sends unasked, so only a later closed timestamp counts as an answer.
+		o.isUnanswered = o.isUnanswered && message.Closed <= o.closed
 	} else {
 		// Inquiries go to another node, so this message does not show that they arrive.
 		l.env.Routes.Probe(o.coordinator)

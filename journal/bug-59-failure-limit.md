@@ -1,0 +1,16 @@
+# One transaction panicked its coordinator
+
+**Found by** the model-labelled stress tester. A procedure started 90,000 calls at depth 32 and then cancelled every second one. The coordinator panicked on the
+size of the decision. From a timer it stopped one leader after another, also after restarts.
+
+**Cause.** The limit of 8,192 failed children was checked when a child starts and when another node reports failures. A tree's own failures after its last start
+met no check, and the decision lists them all.
+
+**Fix.** A tree checks the limit in the step that records a failure, and each activity checks it again when it finishes, because that effect can be queued
+first. Fencing from inside `settleChild` was rejected: its callers iterate over the children. A decision is now at most about 1.4 MB of failures, 0.5 MB of
+aborted handles and 1 MB of events, below the 3 MiB of one record. A stored timer of this kind now fails with `invalid_argument` at each run.
+
+**Tests.** `TestOwnFailuresExceedLimit` commits with 8,192 failures and is refused with 8,193. At 9e281f6 the second commits.
+
+**Left.** `Knowledge.Add` moves a sorted slice, so accepting tens of thousands of children in an alternating order is quadratic within one step. That was read,
+not measured.
