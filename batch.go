@@ -44,10 +44,15 @@ type Batch struct {
 	err error
 	// continuesSequence applies to the next step.
 	continuesSequence bool
+	// needsLocks reports an operation that a snapshot refuses.
+	needsLocks bool
 }
 
 // batchStep locates a step in the arguments of its call. Only a sequence has several steps.
-type batchStep struct{ callIndex, offset int32 }
+type batchStep struct {
+	callIndex, offset int32
+	isRequired        bool
+}
 
 // NewBatch returns an empty Batch of tx.
 func (tx *Tx) NewBatch() *Batch { return &Batch{tx: tx} }
@@ -83,15 +88,17 @@ func (p *Procedure[In, Out]) Queue(batch *Batch, at Key, input *In, options ...C
 
 func (b *Batch) queueOperation(key Key, operation *protocol.Operation, options []LockOption) {
 	shard, err := b.tx.completeOperation(key, operation, options)
+	b.needsLocks = b.needsLocks || operation.Kind != protocol.OperationGet
 	if b.continuesSequence && len(b.calls) > 0 {
 		w := wire.Writer{Data: b.calls[len(b.calls)-1].Arguments}
 		protocol.PutOperation(&w, operation)
 		b.extendSequence(shard, w.Data, err)
-		return
+	} else {
+		w := wire.Writer{Data: b.allocateArguments()}
+		protocol.PutOperation(&w, operation)
+		b.queueCall(hosting.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
 	}
-	w := wire.Writer{Data: b.allocateArguments()}
-	protocol.PutOperation(&w, operation)
-	b.queueCall(hosting.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
+	b.steps[len(b.steps)-1].isRequired = operation.IsRequired
 }
 
 // allocateArguments returns the empty buffer of the next call. Until then the last call's arguments may grow.
@@ -127,6 +134,9 @@ func (b *Batch) Run(ctx context.Context) {
 	if len(b.calls) > MaxRunningChildren {
 		b.err = txerror.New(CodeInvalidArgument, "count %d of parallel calls is above the limit %d", len(b.calls), MaxRunningChildren)
 	}
+	if executor, isInProcedure := b.tx.executor.(hosting.ProcedureExecutor); b.needsLocks && isInProcedure && executor.GetSnapshotActivity() != nil {
+		b.err = txerror.New(CodeInvalidArgument, "a snapshot transaction cannot write or lock a record, as a step of the batch would")
+	}
 	b.results = slices.Grow(b.results, len(b.steps))[:len(b.steps)]
 	if b.err == nil {
 		calls, steps := b.calls, b.steps
@@ -143,6 +153,9 @@ func (b *Batch) Run(ctx context.Context) {
 		}
 		if err := b.results[index].Err; err != nil {
 			b.addFailure(index, err)
+			if b.steps[index].isRequired {
+				b.tx.recordRequiredError(ctx, err)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -18,6 +19,7 @@ const MaxSequenceLength = protocol.MaxSequenceLength
 //
 // A sequence is one call and one subtransaction, whose steps run in order. ErrNotFound, ErrOutOfBounds, ErrSkipped
 // and a conflict under NoWait or Required are results of single steps. Any other error undoes the sequence, and each step has it.
+// One that describes a record stays with the step or fallback that caused it, and the others have the reason "sequence_undone".
 func (b *Batch) ContinueSequence() { b.continuesSequence = true }
 
 // QueueFallback adds a step to the sequence of the previous one, which must be a QueueInsert, and ends that sequence.
@@ -47,6 +49,8 @@ func (b *Batch) extendSequence(shard ident.GroupID, arguments []byte, err error)
 		err = b.newSequenceError("does not follow an operation at its shard")
 	case len(b.steps) >= MaxSequenceLength && b.steps[len(b.steps)-MaxSequenceLength].callIndex == callIndex:
 		err = b.newSequenceError("exceeds MaxSequenceLength")
+	case len(arguments) > MaxPayloadBytes:
+		err = b.newSequenceError("exceeds MaxPayloadBytes")
 	}
 	b.err, b.continuesSequence = cmp.Or(b.err, err), false
 	b.steps = append(b.steps, batchStep{callIndex: callIndex, offset: int32(len(call.Arguments))})
@@ -71,9 +75,31 @@ func (b *Batch) splitResults() {
 				result = readStepResult(&r)
 			}
 			b.results[index] = result
+			if !isSplit && end-first > 1 {
+				b.results[index].Err = b.attributeError(index, result.Err)
+			}
 		}
 		end = first
 	}
+}
+
+// attributeError returns the error of the step at index after err has undone its sequence. It is no statement about
+// the step's record, unless that step caused it.
+func (b *Batch) attributeError(index int, err error) error {
+	step, failure := b.steps[index], *txerror.Convert(err)
+	encoded := b.calls[step.callIndex].Arguments[step.offset:]
+	switch {
+	case encoded[0] == protocol.FallbackMarker:
+		return err
+	case failure.Code == CodeNotFound || failure.Code == CodeOutOfBounds:
+		failure.Code = CodeApplication
+	case failure.Reason == protocol.ReasonSkipped:
+	case failure.Reason == idfloor.ReasonExpired && failure != *idfloor.NewExpiredError(idfloor.ExtractUUID(protocol.GetOperationKey(encoded))):
+	default:
+		return err
+	}
+	failure.Reason, failure.Message = "sequence_undone", "another step has undone the sequence: "+failure.Message
+	return &failure
 }
 
 func readStepResult(r *wire.Reader) hosting.Result {

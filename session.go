@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -48,6 +49,8 @@ type Session struct {
 	blockedCount atomic.Int32
 	// hasBegunCommit is set before Commit reads failure.
 	hasBegunCommit atomic.Bool
+	// hasRequiredFailure keeps a Session without a parent from committing.
+	hasRequiredFailure atomic.Bool
 	// renewalLink belongs to the renewer of client.
 	renewalLink container.Link[*Session]
 
@@ -177,6 +180,9 @@ func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 		return 0, err
 	}
 	s.awaitChildren(ctx)
+	if s.hasRequiredFailure.Load() {
+		s.recordFailure(nesting.ErrRequiredFailed)
+	}
 	s.mutex.Lock()
 	outcome, timestamp, failure, commitErr := s.outcome, s.timestamp, s.failure, s.commitErr
 	s.mutex.Unlock()

@@ -106,6 +106,19 @@ func (e sessionExecutor) AddFailedChild(err error) hosting.Child {
 	return c
 }
 
+// FailRequirement aborts a resumed session, because the process that commits it would not learn of the failure.
+func (e sessionExecutor) FailRequirement(ctx context.Context) {
+	top := e.session
+	for top.parent != nil {
+		top = top.parent
+	}
+	top.hasRequiredFailure.Store(true)
+	if top.principal == nil {
+		// If the abort is lost too, this Session still cannot commit.
+		_ = top.Abort(ctx)
+	}
+}
+
 func (e sessionExecutor) EmitEvent(ctx context.Context, event []byte) error {
 	defer e.beginBlocking()()
 	_, err := e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestEmit, Arguments: bytes.Clone(event)})

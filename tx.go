@@ -113,22 +113,36 @@ func (tx *Tx) putValue(ctx context.Context, key Key, value protocol.Value, optio
 
 func (tx *Tx) accessRecord(ctx context.Context, key Key, operation protocol.Operation, options []LockOption) (protocol.Value, error) {
 	shard, err := tx.completeOperation(key, &operation, options)
-	if err != nil {
-		return protocol.Value{}, err
+	var value protocol.Value
+	if err == nil {
+		value, err = tx.executor.AccessRecord(ctx, shard, operation)
 	}
-	return tx.executor.AccessRecord(ctx, shard, operation)
+	if operation.IsRequired {
+		tx.recordRequiredError(ctx, err)
+	}
+	return value, err
+}
+
+// recordRequiredError handles err, which may be nil, of a required operation. A shard records its own answers.
+func (tx *Tx) recordRequiredError(ctx context.Context, err error) {
+	if !protocol.IsStepResult(&protocol.Operation{IsRequired: true}, txerror.Convert(err)) {
+		tx.executor.FailRequirement(ctx)
+	}
 }
 
 // completeOperation validates operation, adds key and options to it, and returns its shard.
 func (tx *Tx) completeOperation(key Key, operation *protocol.Operation, options []LockOption) (shard ident.GroupID, err error) {
+	settings := applyOptions(options)
+	operation.NoWait, operation.SkipsLocked, operation.IsRequired = settings.noWait, settings.skipsLocked, settings.isRequired
 	if operation.Floor > operation.Ceiling {
 		return 0, txerror.New(CodeInvalidArgument, "floor %d of record %s is above ceiling %d", operation.Floor, key, operation.Ceiling)
 	}
-	settings := applyOptions(options)
-	operation.NoWait, operation.SkipsLocked, operation.IsRequired = settings.noWait, settings.skipsLocked, settings.isRequired
 	if settings.isExclusive && operation.Kind == protocol.OperationGet {
 		operation.Kind = protocol.OperationGetForUpdate
 	}
 	shard, operation.Key, err = keyspace.LocateRecord(tx.layout, key.Site, key.Affinity, key.Name)
+	if err == nil {
+		err = toError(operation.Validate())
+	}
 	return shard, err
 }

@@ -96,6 +96,10 @@ func (e activityExecutor[R]) AddFailedChild(err error) hosting.Child {
 	return e.reference.PinActivity().AddFailedChild(err)
 }
 
+func (e activityExecutor[R]) FailRequirement(context.Context) {
+	e.reference.PinActivity().FailRequirement()
+}
+
 func (e activityExecutor[R]) EmitEvent(ctx context.Context, event []byte) error {
 	return e.reference.PinActivity().EmitEvent(ctx, event)
 }

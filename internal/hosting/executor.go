@@ -22,6 +22,8 @@ type Executor[Tx any] interface {
 	StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) Child
 	// AddFailedChild returns a child that has failed with err, which the transaction therefore cannot ignore.
 	AddFailedChild(err error) Child
+	// FailRequirement prevents the commit after a required operation has failed, perhaps before it reached a node.
+	FailRequirement(ctx context.Context)
 	// EmitEvent does not retain event, a valid result of changefeed.PutEvent.
 	EmitEvent(ctx context.Context, event []byte) error
 }

@@ -57,3 +57,13 @@ func NeedsFallback(insert *Operation, existing Value, err *txerror.Error) bool {
 	}
 	return existing.Kind == ValueBytes && !bytes.Equal(existing.Bytes, insert.Value.Bytes)
 }
+
+// HasRequiredOperation reports whether the arguments of an operation or a sequence contain a required operation.
+func HasRequiredOperation(arguments []byte) bool {
+	for r := (wire.Reader{Data: arguments}); r.HasMore() && r.Data[0] != FallbackMarker; {
+		if GetOperation(&r).IsRequired {
+			return true
+		}
+	}
+	return false
+}

@@ -37,7 +37,8 @@ func TestPromptCountsAsAnswer(t *testing.T) {
 
 // Only Q reaches both A and X, and four other nodes have paths that are as short.
 func TestDetourTriesOnlyNearestNodes(t *testing.T) {
-	s := newScenario(t, withReplicas(shardX, nodeX, nodeA, nodeQ), func(config *harness.Config) { config.Settings.IsPlacementFixed = false })
+	s := newScenario(t, withReplicas(shardX, nodeX, nodeA, nodeQ),
+		func(config *harness.Config) { config.Settings.IsPlacementFixed = false })
 	s.partitionNode(nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP)
 	hasDetour := s.runUntil(progressTimeout, func() bool { return slices.Contains(s.getStatus(nodeX).DetouredPeers, nodeA) })
 	if !hasDetour {

@@ -3,13 +3,13 @@ package main
 func listRequiredMutants() []mutant {
 	const file = "engine/activity/required.go"
 	return []mutant{
-		newMutant("required-failure-by-deposed-leader", replaceText(file, "t.residency.RequireReadIndex()", "")),
+		newMutant("required-failure-by-deposed-leader", replaceText(file, "a.tree.residency.RequireReadIndex()", "")),
 		newMutant("required-failure-ignores-refund", replaceText("engine/lock/escrow.go", "highest.isBelow(failureFloor);",
 			"highest.isBelow(failureFloor) || operation.IsRequired && newWide(committed).isBelow(failureFloor);")),
 		newMutant("required-failure-counts-holder", replaceText("engine/lock/escrow.go", "highest.isBelow(failureFloor);",
 			"highest.isBelow(failureFloor) || operation.IsRequired && highest.addWide(newWide(e.others.negative)).isBelow(failureFloor);")),
 		newMutant("commit-after-required-failure", disableCondition("engine/activity/root.go", "t.commitsDespiteRequiredFailure()")),
-		newMutant("required-failure-leaves-waits", replaceText(file, "t.top.withdrawWaits()", "")),
+		newMutant("required-failure-leaves-waits", replaceText(file, "scope.withdrawWaits()", "_ = scope")),
 		newMutant("scarce-counter-ignores-rank", replaceText("engine/activity/scarcity.go", "t.scarceCount <= 1", "true")),
 	}
 }

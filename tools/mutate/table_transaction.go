@@ -7,5 +7,18 @@ func listTransactionMutants() []mutant {
 		newMutant("follower-keeps-inquiry", replaceText("engine/dispatch.go", "e.env.Links.Send(leader, &protocol.Inquiry{Pair: inquiry.Pair})", "")),
 		newMutant("prompt-counts-as-answer", disableCondition("engine/shard/outcomes.go", "message.Closed <= o.closed")),
 		newMutant("detour-tries-only-nearest-nodes", replaceText("engine/relay/detour.go", "(attemptIndex-candidateCount)%2 == 1", "true")),
+		newMutant("loser-stays-in-view", replaceText("engine/activity/alternative.go", "p.Flags &^= protocol.ParticipantInView", "")),
+		newMutant("failed-loser-keeps-locks", disableCondition("engine/activity/alternative.go", "len(participants) > 0")),
+		newMutant("alternatives-without-winner-leave-view", disableCondition("engine/activity/alternative.go", "!a.isFenced")),
+		newMutant("required-failure-leaves-alternative", replaceText("engine/activity/alternative.go", "if passesData && c.flags", "if c.flags")),
+		newMutant("alternative-wins-after-required-failure", disableCondition("engine/activity/outcome.go", "c.isUncommittableAlternative()")),
+		newMutant("required-failure-without-winner-is-forgotten", replaceText("engine/activity/alternative.go", "a.markRequiredFailure()", "")),
+		newMutant("lost-long-call-holds-extension", replaceText("engine/activity/longcall.go", "delete(counts, c.shard)", "")),
+		newMutant("failed-callee-holds-extension", replaceText("engine/activity/longcall.go", "t.residency.RemoveCallee(c.shard)", "")),
+		newMutant("failed-call-drops-callee-in-view", replaceText("engine/activity/reply.go", "c.keepCallee()", "")),
+		newMutant("lost-callee-of-long-call-aborts-root", replaceText("engine/activity/longcall.go", "return reachable[p.Shard] &&", "return p.Shard == shard &&")),
+		newMutant("context-deadline-aborts-parent", disableCondition("engine/activity/fanout.go", "caller.getTimeout(t) > 0")),
+		newMutant("required-error-allows-commit", replaceText("../tx.go", "tx.executor.FailRequirement(ctx)", "")).withTestDirectory("."),
+		newMutant("key-forgets-permanent-abort", replaceText("engine/activity/keyed.go", "k.abortCause != nil ||", "true ||")).withTestDirectory("."),
 	}
 }

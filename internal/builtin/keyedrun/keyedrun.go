@@ -35,8 +35,7 @@ func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments 
 	var insert wire.Writer
 	protocol.PutOperation(&insert, &protocol.Operation{Kind: protocol.OperationInsert, Key: key, Value: protocol.Value{Kind: protocol.ValueBytes}})
 	lookup := root.StartCall(activity.Call{Shard: shard, IsOperation: true, Arguments: insert.Data})
-	// The procedure has a goroutine of its own, so that its runtime.Goexit does not end the root.
-	body := root.StartCall(activity.Call{Procedure: invocation.Procedure, Arguments: invocation.Arguments})
+	body := startBody(root, &invocation)
 	// The arguments leave the cache during the round trip.
 	record := idempotency.Record{Hash: invocation.ComputeHash()}
 
@@ -68,6 +67,14 @@ func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments 
 		record.Result = nil
 	}
 	return record.Result, root.SetFinalAnswer(activity.FinalAnswer{Replacement: replacement, Err: record.Err})
+}
+
+func startBody(root *activity.Activity, invocation *idempotency.Invocation) *activity.Child {
+	if err := root.GetErrorToRecord(); err != nil {
+		return root.AddFailedChild(err)
+	}
+	// The procedure has a goroutine of its own, so that its runtime.Goexit does not end the root.
+	return root.StartCall(activity.Call{Procedure: invocation.Procedure, Arguments: invocation.Arguments})
 }
 
 // answerRepeat discards whatever the procedure has done, and answers from the stored record.

@@ -87,6 +87,7 @@ func (a *Activity) tryAccess(access *lock.Access) (isFinished bool) {
 		access.Err = validateOperation(&access.Operation, t.isSnapshot())
 	}
 	if access.Err != nil {
+		a.recordRequiredResult(access)
 		return true
 	}
 	access.Path, t.hasAccessed = a.path, true
@@ -111,7 +112,7 @@ func (a *Activity) recordResult(access *lock.Access) {
 	if access.Err != nil && access.Err.Reason == protocol.ReasonSkipped {
 		a.tree.residency.RequireReadIndex()
 	}
-	a.tree.recordRequiredResult(access)
+	a.recordRequiredResult(access)
 }
 
 // accessWait is an operation that waits at the hosting shard.
@@ -139,7 +140,7 @@ func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
 	if a.tree.isTraced() {
 		a.tree.runtime.tracer.AddEvent(a.getID(), "wait began", wait.describeWait())
 	}
-	if a.tree.flags&protocol.CallRequiredFailed != 0 {
+	if a.hasRequiredFailure() {
 		wait.withdrawIfRequired()
 	}
 	return wait

@@ -55,10 +55,13 @@ type Activity struct {
 	hasTask bool
 	// isKeyedRun marks the root of a run with an idempotency key.
 	isKeyedRun bool
-	// isSelecting marks a selector without a successful alternative, and isHedged any selector and its local descendants.
-	isSelecting, isHedged bool
-	indexLink             container.Link[*Activity]
-	context               atomic.Pointer[cancelContext]
+	// isSelecting marks a selector without a successful alternative.
+	isSelector, isSelecting bool
+	// isHedged lets the activity outlive the loss of its calls. It marks a selector, a local call with a timeout,
+	// and their local descendants.
+	isHedged  bool
+	indexLink container.Link[*Activity]
+	context   atomic.Pointer[cancelContext]
 }
 
 // parentState has the fields of an Activity that each reply to it uses, so that one prefetch covers them.
@@ -268,6 +271,9 @@ func (a *Activity) finishActivity() {
 		if !isPrepared {
 			return
 		}
+	}
+	if a.isSelector {
+		a.settleAlternatives()
 	}
 	a.phase, a.children = phaseFinished, nil
 	a.cancelContext()

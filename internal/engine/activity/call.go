@@ -17,7 +17,7 @@ import (
 
 // inheritedFlags pass from an activity to its calls.
 const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protocol.CallSnapshot | protocol.CallTracked | protocol.CallSampled |
-	protocol.CallFresh | protocol.CallSerial | protocol.CallRequiredFailed
+	protocol.CallFresh | protocol.CallSerial
 
 // call is the part of a Child that only a remote call uses.
 type call struct {
@@ -29,8 +29,10 @@ type call struct {
 	mayFail bool
 	// hasContextTimeout reports that timeoutAt is the deadline of the caller's context.
 	hasContextTimeout bool
-	// isExtended reports that the call counts in root.longCallCount.
+	// isExtended reports that the call counts in root.longCalls, or in the callees of its caller's shard.
 	isExtended bool
+	// hasRequiredOperation marks an operation or a sequence whose failure, for any cause, prevents the commit.
+	hasRequiredOperation bool
 	// shardFlags is what the reply of a tentative call said about the called shard.
 	shardFlags protocol.ParticipantFlags
 	// creditSequence is the result of admission.Gate.ChargeCall.
@@ -77,6 +79,9 @@ func (a *Activity) startProcedure(c *Child, call *Call, caller *callerContext) {
 	case call.Shard == 0:
 		procedure, err := t.runtime.findProcedure(call.Procedure)
 		a.startLocal(c, procedure, call.Arguments, cmp.Or(caller.err, err))
+		if c.local != nil && (call.Timeout > 0 || caller.getTimeout(t) > 0) {
+			c.local.isHedged = true
+		}
 		return
 	case call.IsLongRunning && (t.isSnapshot() || (t.root == nil && t.flags&protocol.CallLongRunning == 0)):
 		invalid = txerror.New(txerror.InvalidArgument,
@@ -97,6 +102,7 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	if invalid == nil && len(call.Arguments) > link.MaxUnlimitedBytes {
 		invalid = t.runtime.checkLinkCapacity(env.Routes.GetLeader(call.Shard), call.Arguments)
 	}
+	c.hasRequiredOperation = (call.IsOperation || call.IsSequence) && protocol.HasRequiredOperation(call.Arguments)
 	a.addChild(c, invalid)
 	if !c.isRunning() {
 		return
@@ -104,6 +110,7 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	c.mayFail = a.isHedged
 	// A timeout that travels with the call lets the caller continue without an acknowledgement or a revocation.
 	timeout := caller.getTimeout(t)
+	c.mayFail = c.mayFail || timeout > 0
 	if timeout > 0 && (call.Timeout == 0 || timeout < call.Timeout) && (call.IsLongRunning || timeout < env.Policy.Deadline) {
 		limited := *call
 		limited.Timeout = timeout
@@ -121,6 +128,9 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	t := c.parent.tree
 	c.shard, c.procedure, c.payload = call.Shard, call.Procedure, call.Arguments
 	c.flags = t.flags&inheritedFlags | flags
+	if c.parent.hasRequiredFailure() {
+		c.flags |= protocol.CallRequiredFailed
+	}
 	if call.IsOperation {
 		c.flags |= protocol.CallOperation
 	}
@@ -143,14 +153,12 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	if call.Timeout > 0 {
 		c.setTimer()
 	}
+	c.startExtension()
 	if t.root != nil {
-		c.startExtension()
 		c.routeCall()
 		return
 	}
-	if t.flags&protocol.CallTracked != 0 {
-		t.residency.AddCallee(c.shard)
-	} else if t.isVoting() {
+	if t.flags&protocol.CallTracked == 0 && t.isVoting() {
 		// The vote shares the entry that the call waits for, so that the reply needs none of its own.
 		t.residency.Prepare()
 	}

@@ -222,8 +222,10 @@ func (t *tree) sendReply() {
 	for _, p := range t.participants {
 		reply.Participants = append(reply.Participants, protocol.Participant{Shard: p.Shard, Flags: p.Flags & mask})
 	}
-	if t.flags&protocol.CallRequiredFailed != 0 && len(reply.Participants) > 0 {
-		// A subtree without a participant has had no operation, and got the flag from its caller.
+	if t.flags&protocol.CallRequiredFailed != 0 {
+		if len(reply.Participants) == 0 {
+			reply.Participants = append(reply.Participants, protocol.Participant{Shard: t.shard})
+		}
 		reply.Participants[0].Flags |= protocol.ParticipantRequiredFailed
 	}
 	if len(t.knowledge) > 0 && !a.isFenced {

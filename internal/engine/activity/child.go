@@ -48,7 +48,7 @@ type childExtra struct {
 	timer          timer.Timer
 	// questions has the shards that wait for the child to settle.
 	questions *questions
-	// participants has the shards of a tentative call's subtree, except the called one.
+	// participants has the shards of a tentative call's subtree, except the called one, or all those of an alternative.
 	participants []protocol.Participant
 	// events are those of a tentative call.
 	events []byte

@@ -1,10 +1,8 @@
 package activity
 
 import (
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -111,68 +109,10 @@ func (c *Child) newExtensionError() *txerror.Error {
 		c.getID(), c.getShardName())
 }
 
-// hasAcknowledged reports whether shard has logged a release time of at least release for the transaction.
-func (t *root) hasAcknowledged(shard ident.GroupID, release clock.Timestamp) bool {
-	membership := t.addParticipant(shard, 0).membership
-	return membership != nil && membership.GetRelease() >= release
-}
-
-// startExtension makes the rounds of a root cover the shards of its call c, if that is long-running.
-func (c *Child) startExtension() {
-	if c.isLongRunning() {
-		t := c.parent.tree.root
-		c.isExtended = true
-		t.longCallCount++
-		t.HandleCallee(c.shard)
-	}
-}
-
-// stopExtension follows the end or the cancellation of c. After the last long-running call, a shard that has
-// nothing in the root's view no longer holds its quiesce time back.
-func (c *Child) stopExtension() {
-	if !c.isExtended {
-		return
-	}
-	t := c.parent.tree.root
-	c.isExtended = false
-	t.longCallCount--
-	if t.longCallCount > 0 {
-		return
-	}
-	for index := range t.participants {
-		p := &t.participants[index]
-		p.isCallee = false
-		if !p.needsExtension() {
-			p.leaveCohort()
-			p.release = 0
-		}
-	}
-}
-
-// HandleCallee implements coordinator.Root. The transaction earns nothing more until the shard has acknowledged it.
-func (t *root) HandleCallee(group ident.GroupID) {
-	env := t.runtime.env
-	if (t.state != rootRunning && t.state != rootPreparing) || !env.HasRole(group, topology.RoleShard) {
-		return
-	}
-	p := t.addParticipant(group, 0)
-	if t.longCallCount == 0 {
-		return
-	}
-	p.limitRelease(t.quiesce)
-	wasExtended := p.needsExtension()
-	p.isCallee = true
-	// A root that is already being extended has no period to spare for each level of calls.
-	if !wasExtended && env.Policy.ExpiresLocks && env.Clock.GetNow().Sub(t.age) > env.Settings.CohortPeriod {
-		t.runtime.queueFunction(func() { t.enrolCallee(group) })
-	}
-}
-
-func (t *root) enrolCallee(group ident.GroupID) {
-	p := t.addParticipant(group, 0)
-	if p.isCallee && p.membership == nil && t.state == rootRunning && !t.isExtensionSuspended {
-		p.membership = t.leader.Enrol(&t.entry, group)
-		p.membership.Expedite()
+func (p *participant) stopUnusedExtension() {
+	if !p.needsExtension() {
+		p.leaveCohort()
+		p.release = 0
 	}
 }
 

@@ -20,7 +20,7 @@ func (a *Activity) StartCalls(calls []Call) []*Child {
 	children, r := make([]*Child, len(calls)), a.tree.runtime
 	r.mutex.Lock()
 	defer r.unlockEngine()
-	a.prepareFanOut(calls)
+	a.prepareFanOut(calls, &callerContext{})
 	for index := range calls {
 		children[index] = &Child{defersAcceptance: true}
 		a.startProcedure(children[index], &calls[index], &callerContext{})
@@ -36,7 +36,7 @@ func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result)
 	r, caller := a.tree.runtime, a.inspectContext(ctx)
 	r.mutex.Lock()
 	defer r.unlockEngine()
-	a.prepareFanOut(calls)
+	a.prepareFanOut(calls, &caller)
 	if len(calls) > narrowFanOut && !a.isFenced {
 		r.wideBatchCallCount += len(calls) - narrowFanOut
 		defer func() { r.wideBatchCallCount -= len(calls) - narrowFanOut }()
@@ -108,7 +108,7 @@ func (c *Child) freeIfUnused() {
 
 // prepareFanOut makes room for calls. It treats a fan-out to an unreachable shard as a lost call, before that
 // takes locks at the other shards.
-func (a *Activity) prepareFanOut(calls []Call) {
+func (a *Activity) prepareFanOut(calls []Call, caller *callerContext) {
 	t := a.tree
 	if a.phase == phaseRunning {
 		a.children = slices.Grow(a.children, len(calls))
@@ -125,7 +125,7 @@ func (a *Activity) prepareFanOut(calls []Call) {
 		t.fenceTree(errFanOutsFull)
 	}
 	t.rankByScarcity(calls)
-	if a.isHedged {
+	if a.isHedged || caller.getTimeout(t) > 0 {
 		return
 	}
 	env := t.runtime.env

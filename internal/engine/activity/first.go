@@ -19,13 +19,13 @@ func (a *Activity) startSelector(c *Child, call *Call, caller *callerContext) {
 	if selector == nil {
 		return
 	}
-	selector.isSelecting, selector.isHedged = true, true
+	selector.isSelector, selector.isSelecting, selector.isHedged = true, true, true
 	calls := make([]Call, len(alternatives))
 	for index, next := range alternatives {
 		calls[index] = Call{Shard: next.Shard, Procedure: next.Procedure, Arguments: next.Arguments,
 			Timeout: cmp.Or(min(next.Timeout, call.Timeout), next.Timeout, call.Timeout), IsLongRunning: next.IsLongRunning}
 	}
-	selector.prepareFanOut(calls)
+	selector.prepareFanOut(calls, caller)
 	for index := range calls {
 		selector.startProcedure(&Child{}, &calls[index], caller)
 	}

@@ -44,6 +44,10 @@ func (c *Child) stopChild() {
 // completeChild records the success of a running child.
 func (c *Child) completeChild(result []byte) {
 	invariant.Check(c.outcome.IsRunning(), "a child finishes once")
+	if c.isUncommittableAlternative() {
+		c.failChild(c.getDataFailureStatus(), nesting.ErrRequiredFailed)
+		return
+	}
 	c.outcome.MarkTentative()
 	c.payload = result
 	// RunCalls has returned, or will discard the result, if the parent has stopped running.
@@ -72,6 +76,9 @@ func (c *Child) failChild(status nesting.Status, err *txerror.Error) {
 	c.stopChild()
 	c.parent.tree.recordDeadlock(err)
 	c.settleChild(status)
+	if c.hasRequiredOperation {
+		c.parent.recordRequiredFailure()
+	}
 }
 
 // acceptChild passes the writes and locks of a tentative child to its parent.
@@ -113,7 +120,7 @@ func (c *Child) settleChild(status nesting.Status) {
 }
 
 func (c *Child) forgetIfKnown() {
-	if children := c.parent.children; c.outcome.IsKnown() && int(c.index) < len(children) && children[c.index] == c {
+	if children := c.parent.children; c.outcome.IsKnown() && !c.parent.isSelector && int(c.index) < len(children) && children[c.index] == c {
 		children[c.index] = nil
 	}
 }

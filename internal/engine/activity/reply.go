@@ -73,30 +73,34 @@ func (c *Child) applyReply(reply *protocol.Reply) {
 func (c *Child) addReportedParticipant(reported protocol.Participant) {
 	if reported.Flags&protocol.ParticipantRequiredFailed != 0 {
 		c.flags |= protocol.CallRequiredFailed
-		c.parent.tree.markRequiredFailure()
+		if !c.parent.isSelector {
+			c.parent.markRequiredFailure()
+		}
+		reported.Flags &^= protocol.ParticipantRequiredFailed
 	}
-	p := c.parent.tree.addParticipant(reported.Shard, 0)
 	if reported.Flags&protocol.ParticipantInView == 0 || c.isQuiescing() {
+		c.parent.tree.addParticipant(reported.Shard, 0)
 		return
 	}
-	p.limitRelease(c.release)
-	p.Flags |= protocol.ParticipantInView
+	c.keepCallee()
+	passed := protocol.Participant{Shard: reported.Shard}
 	switch {
 	case !c.defersAcceptance:
-		p.Flags |= reported.Flags
+		passed = reported
 	case reported.Shard == c.shard:
 		c.shardFlags |= reported.Flags
 	default:
 		c.ensureExtra().participants = append(c.getExtra().participants, reported)
 	}
+	p := c.passParticipant(passed)
+	p.limitRelease(c.release)
 }
 
 func (c *Child) inheritParticipants() {
-	t := c.parent.tree
 	if c.shardFlags&^protocol.ParticipantInView != 0 {
-		t.addParticipant(c.shard, c.shardFlags)
+		c.passParticipant(protocol.Participant{Shard: c.shard, Flags: c.shardFlags})
 	}
 	for _, p := range c.getExtra().participants {
-		t.addParticipant(p.Shard, p.Flags)
+		c.passParticipant(p)
 	}
 }

@@ -105,14 +105,22 @@ func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol
 	default:
 		t = r.beginSnapshot(request, timeout)
 	}
-	r.oneShotCount++
-	t.acquireMemory()
 	t.stages.AdmissionDelay = admissionDelay
-	t.top.isKeyedRun = request.Procedure == protocol.KeyedRunProcedure
+	if request.Kind == protocol.RequestRun && request.Procedure == protocol.KeyedRunProcedure {
+		run := &keyedRun{runtime: r, leader: leader, request: request, done: done}
+		run.startRoot(t, procedure)
+		return run
+	}
+	t.startOneShot(procedure, request, done)
+	return t
+}
+
+func (t *root) startOneShot(procedure Procedure, request *protocol.Request, done func(protocol.Response)) {
+	t.runtime.oneShotCount++
+	t.acquireMemory()
 	t.observeStart(request.GetProcedureName(), request.TraceParent)
 	t.listeners = append(t.listeners, done)
 	t.startBody(procedure, request.Arguments)
-	return t
 }
 
 func (r *Runtime) checkStart(leader *coordinator.Leader, request *protocol.Request) (Procedure, *txerror.Error) {

@@ -12,27 +12,58 @@ import (
 var errWithdrawn = &txerror.Error{Code: txerror.Conflict, Reason: protocol.ReasonWithdrawn,
 	Message: "the operation stopped waiting, because another required operation of its transaction failed"}
 
-var errRequiredFailed = txerror.New(txerror.InvalidArgument, "the transaction cannot commit, because a required operation failed")
-
 // recordRequiredResult follows each result of an operation at the hosting shard.
-func (t *tree) recordRequiredResult(access *lock.Access) {
-	if !access.HasFailedRequirement() {
+func (a *Activity) recordRequiredResult(access *lock.Access) {
+	if !access.Operation.IsRequired || access.Err == nil && !access.HasFailedRequirement() {
 		return
 	}
 	// The failure takes no lock, so no other log entry would expose a deposed leader.
 	if access.Err != nil && access.Err.Code == txerror.OutOfBounds {
-		t.residency.RequireReadIndex()
+		a.tree.residency.RequireReadIndex()
 	}
-	t.markRequiredFailure()
+	a.recordRequiredFailure()
 }
 
-// markRequiredFailure records that the transaction cannot commit, and stops the waits of the tree's required operations.
-func (t *tree) markRequiredFailure() {
-	if t.flags&protocol.CallRequiredFailed != 0 {
-		return
+// FailRequirement records the failure of a required operation that its caller has refused to start.
+func (a *Activity) FailRequirement() {
+	r := a.tree.runtime
+	r.mutex.Lock()
+	defer r.unlockEngine()
+	a.recordRequiredFailure()
+}
+
+// recordRequiredFailure ignores an operation that the end of a has interrupted, unless that is a timeout.
+func (a *Activity) recordRequiredFailure() {
+	hasTimedOut := a.phase == phaseEnding && a.isFenced && a.self != nil && a.err.Reason == txerror.ReasonDeadlineExceeded
+	if (a.phase == phaseRunning || hasTimedOut) && !a.IsSnapshot() {
+		a.markRequiredFailure()
 	}
-	t.flags |= protocol.CallRequiredFailed
-	t.top.withdrawWaits()
+}
+
+// markRequiredFailure records that the transaction, or the alternative that contains a, cannot commit. It stops the
+// waits of the required operations there.
+func (a *Activity) markRequiredFailure() {
+	flags, scope := &a.tree.flags, &a.tree.top
+	if alternative := a.self.findAlternative(); alternative != nil {
+		flags, scope = &alternative.flags, alternative.local
+	}
+	if *flags&protocol.CallRequiredFailed == 0 {
+		*flags |= protocol.CallRequiredFailed
+		scope.withdrawWaits()
+	}
+}
+
+// hasRequiredFailure reports whether a required failure keeps the work of a from committing.
+func (a *Activity) hasRequiredFailure() bool {
+	if alternative := a.self.findAlternative(); alternative != nil {
+		return alternative.flags&protocol.CallRequiredFailed != 0 || alternative.parent.hasRequiredFailure()
+	}
+	return a.tree.flags&protocol.CallRequiredFailed != 0
+}
+
+// isUncommittableAlternative reports an alternative that must not win, because another one could commit.
+func (c *Child) isUncommittableAlternative() bool {
+	return c.flags&protocol.CallRequiredFailed != 0 && c.parent.isSelector && !c.parent.hasRequiredFailure()
 }
 
 func (a *Activity) withdrawWaits() {
@@ -73,7 +104,7 @@ func (w *accessWait) withdrawIfRequired() {
 // HandleWithdraw ignores a call that has been answered.
 func (r *Runtime) HandleWithdraw(message *protocol.Withdraw) {
 	if a := r.activities.findActivity(message.Activity); a != nil {
-		a.tree.markRequiredFailure()
+		a.markRequiredFailure()
 	}
 }
 

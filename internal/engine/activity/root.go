@@ -55,8 +55,10 @@ type root struct {
 	timeout   time.Duration
 	// renewedUntil is when the client must next renew an interactive transaction.
 	renewedUntil clock.Timestamp
-	// longCallCount counts the long-running calls that have neither finished nor been cancelled.
-	longCallCount int
+	// longCalls is nil until the first long-running call.
+	longCalls *longCalls
+	// errorToRecord is nil except in the second transaction of a keyedRun.
+	errorToRecord *txerror.Error
 	// periodTimer drives the extension, and while aborting the release of finished children.
 	periodTimer timer.Timer
 	// listeners receive the outcome.
@@ -149,7 +151,7 @@ func (t *root) finishPreparing() (isFinished bool) {
 		return true
 	}
 	if t.commitsDespiteRequiredFailure() {
-		t.fenceTree(errRequiredFailed)
+		t.fenceTree(nesting.ErrRequiredFailed)
 		return false
 	}
 	if t.state == rootRunning {

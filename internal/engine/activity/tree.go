@@ -21,6 +21,10 @@ type participant struct {
 	protocol.Participant
 	// isCallee reports that a running long-running call may have locks at the shard.
 	isCallee bool
+	// The shard is in the tree's view for good if isInFinalView, and otherwise while alternativeCount unsettled
+	// alternatives have used it.
+	isInFinalView    bool
+	alternativeCount int32
 	// release and membership are used by a root. release is a lower bound of the shard's release time.
 	release    clock.Timestamp
 	membership *coordinator.Membership

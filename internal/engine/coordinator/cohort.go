@@ -174,9 +174,7 @@ func (l *Leader) HandleExtendAck(ack *protocol.ExtendAck) {
 	// The callees come first: the release time counts only together with theirs.
 	for _, member := range ack.Callees {
 		if entry := l.entries[member.Sequence]; entry != nil {
-			for _, shard := range member.Shards {
-				entry.root.HandleCallee(shard)
-			}
+			entry.root.HandleCallees(ack.Shard, member.Shards)
 		}
 	}
 	c.ackedRound, c.ackedRelease, c.unackedSince = ack.Round, ack.Release, l.env.Clock.GetElapsed()

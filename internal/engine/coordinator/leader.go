@@ -34,8 +34,8 @@ type Root interface {
 	HandleStepDown(cause *txerror.Error)
 	// HandleQuestion reports that a shard has asked about the transaction.
 	HandleQuestion(urgency protocol.Urgency)
-	// HandleCallee reports that a tracked activity has called shard.
-	HandleCallee(shard ident.GroupID)
+	// HandleCallees reports the shards that the tracked activities at caller still need. It does not keep callees.
+	HandleCallees(caller ident.GroupID, callees []ident.GroupID)
 	// GetFailures returns the failed activities that the root knows.
 	GetFailures() []nesting.Fact
 	// GetEvents returns the encoded events that commit with the transaction.

@@ -22,7 +22,7 @@ type cohort struct {
 func (c *cohort) addMember(t *transaction) {
 	switch long := t.getLongState(); {
 	case long.isUnnamed:
-	case len(long.callees) > 0:
+	case long.callees != nil:
 		c.callers.PushBack(&long.memberLink, t)
 	default:
 		c.others.PushBack(&long.memberLink, t)

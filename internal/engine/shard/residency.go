@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -128,16 +126,6 @@ func (r *Residency) CanVote() bool { return r.transaction != nil && r.transactio
 
 // GetRelease returns the transaction's release time at the shard.
 func (r *Residency) GetRelease() clock.Timestamp { return r.transaction.getRelease() }
-
-// AddCallee records that a tracked activity is about to call shard (rule F8).
-func (r *Residency) AddCallee(shard ident.GroupID) {
-	if t := r.transaction; !slices.Contains(t.getCallees(), shard) {
-		t.getLongState().callees, t.isHeaderDirty = append(t.getCallees(), shard), true
-		if t.isMember() {
-			t.origin.cohort.addMember(t)
-		}
-	}
-}
 
 // Prepare votes for the transaction. The vote is valid once WaitDurable has called back. A remote resident has
 // voted for its earlier writes, and its calls vote for the later ones.

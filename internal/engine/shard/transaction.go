@@ -41,8 +41,10 @@ type transactionState struct {
 // longState is the state that a transaction of a few round trips does not need.
 type longState struct {
 	timer timer.Timer
-	// callees has the shards that tracked activities have called from here.
+	// callees has the shards that tracked activities have called from here, and calleeCounts the number of those
+	// calls that run or have passed data.
 	callees                 []ident.GroupID
+	calleeCounts            map[ident.GroupID]int
 	memberLink, inDoubtLink container.Link[*transaction]
 	// isUnnamed reports that memberLink is in cohort.unnamed.
 	isUnnamed bool

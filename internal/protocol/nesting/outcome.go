@@ -13,6 +13,9 @@ var ErrCanceledAfterAcceptance = txerror.New(txerror.Canceled,
 var ErrPendingOperation = txerror.New(txerror.InvalidArgument,
 	"the transaction's function returned while another goroutine waited for one of its operations")
 
+// ErrRequiredFailed refuses the commit of a transaction, or the success of an alternative, after a required operation has failed.
+var ErrRequiredFailed = txerror.New(txerror.InvalidArgument, "the transaction cannot commit, because a required operation failed")
+
 type outcomeState uint8
 
 const (

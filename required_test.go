@@ -1,0 +1,84 @@
+package fencetx_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+)
+
+// listHosts returns the ways to run body as part of a transaction that then commits.
+func listHosts(ctx context.Context, client *fencetx.Client, first, second fencetx.Key) map[string]func(txFunc) error {
+	runAt := func(at fencetx.Key) func(txFunc) error {
+		return func(body txFunc) error {
+			return runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error { return callAt(ctx, tx, at, body) })
+		}
+	}
+	return map[string]func(txFunc) error{
+		"root":         func(body txFunc) error { return runRoot(ctx, client, body) },
+		"first shard":  runAt(first),
+		"second shard": runAt(second),
+		"session":      func(body txFunc) error { return client.RunTransaction(ctx, body) },
+	}
+}
+
+func TestRequiredErrorAllowsCommit(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	client := cluster.Dial()
+	locked, other, order := newKeys(t)
+	text := fencetx.Key{Site: locked.Site, Name: "text"}
+	requireNoError(t, runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error { return tx.Put(ctx, text, []byte("text")) }))
+	holder, err := client.Begin(ctx)
+	requireNoError(t, err)
+	requireNoError(t, holder.PutCounter(ctx, locked, 5))
+
+	operations := map[string]func(context.Context, *fencetx.Tx, fencetx.Key) error{
+		"Add": func(ctx context.Context, tx *fencetx.Tx, key fencetx.Key) error {
+			return tx.Add(ctx, key, -1, 0, math.MaxInt64, fencetx.Required())
+		},
+		"QueueAdd": func(ctx context.Context, tx *fencetx.Tx, key fencetx.Key) error {
+			batch := tx.NewBatch()
+			batch.QueueAdd(key, -1, 0, math.MaxInt64, fencetx.Required())
+			batch.Run(ctx)
+			return batch.GetError(0)
+		},
+	}
+	failures := map[string]struct {
+		key     fencetx.Key
+		timeout time.Duration
+	}{"timeout": {locked, 20 * time.Millisecond}, "ended context": {locked, 0}, "wrong kind": {text, time.Minute}, "invalid key": {fencetx.Key{}, time.Minute}}
+	for hostName, run := range listHosts(ctx, client, locked, other) {
+		for operationName, operation := range operations {
+			for failureName, failure := range failures {
+				err := run(func(ctx context.Context, tx *fencetx.Tx) error {
+					limited, cancel := context.WithTimeout(ctx, failure.timeout)
+					defer cancel()
+					if operation(limited, tx, failure.key) == nil {
+						return errors.New("the required operation succeeded")
+					}
+					return tx.PutCounter(ctx, order, 1)
+				})
+				if !errors.Is(err, fencetx.ErrInvalidArgument) {
+					t.Errorf("%s, %s, %s: the transaction ended with %v, expected an invalid argument", hostName, operationName, failureName, err)
+				}
+			}
+		}
+	}
+	requireNoError(t, holder.Abort(ctx))
+	checkCounters(ctx, t, client, map[fencetx.Key]int64{order: absent})
+}
+
+func TestRequiredErrorOfResumedSession(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	owner, err := cluster.Dial().Begin(ctx)
+	requireNoError(t, err)
+	resumed, err := cluster.Dial().Resume(owner.GetHandle())
+	requireNoError(t, err)
+	checkError(t, resumed.Add(ctx, fencetx.Key{}, -1, 0, 1, fencetx.Required()), fencetx.ErrInvalidArgument)
+	_, err = owner.Commit(ctx)
+	checkError(t, err, fencetx.ErrAborted)
+}
