@@ -16,6 +16,9 @@ import (
 // roleLearner is consensus.RoleLearner. A learner passes through a loss that a later entry accepted.
 const roleLearner = "learner"
 
+// roleSuperseded is consensus.RoleSuperseded.
+const roleSuperseded = "superseded"
+
 // RecoverGroup starts the forced recovery of a group.
 func (c *Client) RecoverGroup(ctx context.Context, request *adminv1.RecoverGroupRequest) error {
 	_, err := callMethod(ctx, c, c.service.RecoverGroup, request)
@@ -59,7 +62,11 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 				node.UnfinishedRestore)
 		}
 		for _, replica := range node.Replicas {
-			if replica.Loss != nil && replica.Role != roleLearner {
+			if replica.IsConflicting {
+				bySubject[replica.Group+" "+node.Name] = fmt.Sprintf("%s refuses service, because it was recovered without its replica on %s, "+
+					"which has other commits; choose one with recover --from", replica.Group, node.Name)
+			}
+			if replica.Loss != nil && replica.Role != roleLearner && replica.Role != roleSuperseded {
 				bySubject[replica.Group] = fmt.Sprintf("%s refuses service until the recover command accepts that %s",
 					replica.Group, DescribeLoss(replica.LogTime, replica.Loss))
 			}

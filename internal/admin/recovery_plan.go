@@ -29,6 +29,9 @@ func collectReplicas(nodes []*adminv1.NodeStatus) map[string]groupReplicas {
 	for _, node := range nodes {
 		for _, replica := range node.Replicas {
 			generation := node.ForcedRecoveries[replica.Group].GetGeneration()
+			if replica.SupersededGeneration != nil {
+				generation = *replica.SupersededGeneration
+			}
 			replicasByGroup[replica.Group] = append(replicasByGroup[replica.Group], locatedReplica{node.Name, generation, replica})
 		}
 	}
@@ -68,7 +71,7 @@ func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 		if r.hasData() {
 			nodes = append(nodes, r.node)
 			// A binary without cluster version 5 reports no term.
-			hasConflict = hasConflict || (r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0) && compareReplicas(r, best) < 0
+			hasConflict = hasConflict || (r.IsConflicting || r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0) && compareReplicas(r, best) < 0
 		}
 	}
 	if !hasConflict {
@@ -79,7 +82,7 @@ func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 
 func (replicas groupReplicas) needsRecovery() bool {
 	return !slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.Leader != "" }) ||
-		slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.isLeader() && r.Loss != nil })
+		slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.IsConflicting || r.isLeader() && r.Loss != nil })
 }
 
 // planGroup requires a replica.
@@ -122,6 +125,16 @@ func PlanRecovery(groups []string, nodes []*adminv1.NodeStatus, sourceNode strin
 		}
 	}
 	return plan
+}
+
+// ListConflictingGenerations returns the generations that a recovery of group gives up besides the group's own.
+func ListConflictingGenerations(group string, nodes []*adminv1.NodeStatus) (generations []uint64) {
+	for _, r := range collectReplicas(nodes)[group] {
+		if r.IsConflicting {
+			generations = append(generations, r.generation)
+		}
+	}
+	return generations
 }
 
 // CheckRecovery fails if request would discard commits that its plan did not show: those of another recovery, of

@@ -30,6 +30,10 @@ type Config struct {
 	OpenMachine func(group ident.GroupID) (machine Machine, waitForApply func() error)
 	// CloseMachine discards the state machine of a replica that the Host deletes.
 	CloseMachine func(group ident.GroupID)
+	// IsMachineLeading, unless nil, is false while a machine refuses to serve after BecomeLeader.
+	IsMachineLeading func(group ident.GroupID) bool
+	// MayListGenerations, unless nil, reports whether every node can read topology.Descriptor.Replaced.
+	MayListGenerations func() bool
 	// IsSlow, unless nil, reports a node to which no leadership should return.
 	IsSlow func(node ident.NodeID) bool
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again

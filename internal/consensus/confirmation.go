@@ -14,13 +14,15 @@ type confirmation struct {
 	// authority is the last argument of ConfirmDescriptor.
 	authority     ident.NodeID
 	nextRequestAt time.Duration
+	// confirmedUntil is the end of the validity of the last answer.
+	confirmedUntil time.Duration
 }
 
 // ConfirmDescriptor reports that the node authority, which may be this one, has the current descriptor of a group.
 // The caller repeats the call.
 func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 	e := h.directory.findEntry(id)
-	if e == nil || !e.isGenerationUnknown {
+	if e == nil || !e.isGenerationUnknown && !e.isConflicting() {
 		return
 	}
 	e.confirmation.authority = authority
@@ -32,9 +34,18 @@ func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 	}
 }
 
+// IsDescriptorConfirmed reports whether the authority of a known group has just sent the node's descriptor.
+func (h *Host) IsDescriptorConfirmed(id ident.GroupID) bool {
+	return h.now < h.directory.findEntry(id).confirmation.confirmedUntil
+}
+
 // recordConfirmation requires that the node from has sent the descriptor of e.
 func (h *Host) recordConfirmation(e *directoryEntry, from ident.NodeID) {
-	if e.isGenerationUnknown && from == e.confirmation.authority {
+	if from != e.confirmation.authority {
+		return
+	}
+	e.confirmation.confirmedUntil = h.now + answeringTimeouts*h.config.ElectionTimeout
+	if e.isGenerationUnknown {
 		e.isGenerationUnknown = false
 		h.saveEntry(e)
 		h.markUnsettled(e)

@@ -252,7 +252,7 @@ func (g *group) advanceSalvage() {
 		g.salvageCheckpoint()
 	}
 	if !g.isCheckpointDamaged() {
-		h.ForceRecovery(g.id)
+		h.ForceRecovery(g.id, g.directoryEntry.replacedGenerations...)
 	}
 }
 

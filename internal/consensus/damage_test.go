@@ -347,6 +347,9 @@ func TestDamagedDirectoryKeepsTheReplicaOfAForcedRecovery(t *testing.T) {
 	forced := *c.getNode(2).host.GetDescriptor(1)
 	c.restartDamaged(2, func(disk *memdisk.Disk) { disk.DamageRange(storage.GetPointRange(getDirectoryKey(1))) })
 	c.getNode(2).host.SetDescriptor(1, forced)
+	// A sole voter needs the answers of its placement.
+	c.restartNode(1, memdisk.New())
+	c.restartNode(3, memdisk.New())
 	c.waitForLeader(2)
 	requireEqual(t, "applied proposals", c.getMachine(2).appliedCount, len(c.histories[0].proposals))
 }

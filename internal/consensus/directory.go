@@ -14,10 +14,12 @@ import (
 )
 
 // The store key of a directory entry is directoryKeyPrefix and the group, in 4 big-endian bytes. Its value is
-// directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown.
+// directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown. The entry of a
+// superseded replica has supersededVersion, which an earlier release refuses, and ends with its supersession.
 const (
 	directoryKeyPrefix = 'd'
 	directoryVersion   = 1
+	supersededVersion  = 2
 )
 
 // directory has the newest committed descriptor that the node knows of each group, hosted or not. It decides
@@ -43,6 +45,8 @@ type directoryEntry struct {
 	// ConfirmDescriptor ends that.
 	isGenerationUnknown bool
 	confirmation        confirmation
+	// superseded is nil unless the replica belongs to another generation than descriptor.
+	superseded *supersession
 	// wasStored reports that the entry was read from the store, and readError is the damage that prevented that.
 	wasStored bool
 	readError error
@@ -52,7 +56,9 @@ type directoryEntry struct {
 	resetPosition storage.Position
 	// forced, unless nil, is the descriptor of a ForceRecovery that is not durable yet.
 	forced *topology.Descriptor
-	// isForcedHere reports a ForceRecovery by this process.
+	// replacedGenerations has the arguments of the last ForceRecovery.
+	replacedGenerations []uint64
+	// isForcedHere reports that this process has forced the generation of descriptor, from the present replica.
 	isForcedHere bool
 }
 
@@ -66,19 +72,28 @@ func (e *directoryEntry) encodeWrite() storage.Write {
 	topology.PutDescriptor(&w, cmp.Or(e.forced, &e.descriptor))
 	w.PutString(e.damage.checkpoint)
 	w.PutString(e.damage.log)
-	w.PutBool(e.isGenerationUnknown)
+	w.PutBool(e.isGenerationUnknown && e.forced == nil)
+	if e.superseded != nil && e.forced == nil {
+		w.Data[0] = supersededVersion
+		w.PutUint(e.superseded.generation)
+		w.PutBool(e.superseded.isConflicting)
+	}
 	return storage.Write{Key: getDirectoryKey(e.id), Value: w.Data}
 }
 
 func (e *directoryEntry) decodeValue(value []byte) error {
 	r := &wire.Reader{Data: value}
-	if version := r.GetByte(); version != directoryVersion {
-		return fmt.Errorf("format version is %d, expected %d", version, directoryVersion)
+	version := r.GetByte()
+	if version != directoryVersion && version != supersededVersion {
+		return fmt.Errorf("format version is %d, expected %d or %d", version, directoryVersion, supersededVersion)
 	}
 	e.hasReplica = r.GetBool()
 	stored := topology.GetDescriptor(r)
 	e.damage = replicaDamage{checkpoint: r.GetString(), log: r.GetString()}
 	e.isGenerationUnknown = r.GetBool()
+	if version == supersededVersion {
+		e.superseded = &supersession{generation: r.GetUint(), isConflicting: r.GetBool()}
+	}
 	if r.Err == nil && stored.GetVersion() > e.descriptor.GetVersion() {
 		e.descriptor = stored
 	}
@@ -126,15 +141,12 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 		next = e.descriptor
 	case next.GetVersion() <= e.descriptor.GetVersion() || e.forced != nil:
 		return
-	case e.isGenerationUnknown && next.Generation > e.descriptor.Generation && next.HasVoter(h.config.Self):
-		// A node becomes a voter of a generation only with a replica of it.
-	case next.Generation != e.descriptor.Generation && e.hasReplica:
-		// One batch stores next and deletes the replica.
-		e.descriptor = next
-		h.deleteReplica(e)
-	case g != nil && g.leader == h.config.Self:
-		// Another leader committed next, so this one's quorums may be several entries out of date.
-		g.resignLeadership()
+	default:
+		h.classifyReplica(e, &next)
+		if g != nil && g.leader == h.config.Self {
+			// Another leader committed next, so this one's quorums may be several entries out of date.
+			g.resignLeadership()
+		}
 	}
 	h.adoptDescriptor(e, next)
 }
@@ -160,7 +172,7 @@ func (h *Host) saveEntry(e *directoryEntry, deleteRanges ...storage.KeyRange) {
 // needsReplica keeps the data of a removed replica until its replacement votes.
 func (h *Host) needsReplica(e *directoryEntry) bool {
 	d := &e.descriptor
-	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown)
+	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown || e.isConflicting() || h.isRecoveryPending(e))
 }
 
 func (h *Host) isEntrySettled(e *directoryEntry) bool {
@@ -179,9 +191,10 @@ func (h *Host) HasUnsettledReplica() bool {
 	return len(h.directory.unsettled) > 0 || slices.ContainsFunc(h.groups, isChanging)
 }
 
-// HasUnstartedVoter reports that the node is a voter of a group that GetStatus does not list yet.
+// HasUnstartedVoter reports that the node is a voter of a group, and that GetStatus does not list it as one yet.
 func (h *Host) HasUnstartedVoter() bool {
-	return slices.ContainsFunc(h.directory.unsettled, func(e *directoryEntry) bool { return e.descriptor.HasVoter(h.config.Self) })
+	return slices.ContainsFunc(h.directory.unsettled, func(e *directoryEntry) bool { return e.descriptor.HasVoter(h.config.Self) }) ||
+		slices.ContainsFunc(h.groups, func(g *group) bool { return g.isSuperseded() && g.descriptor.HasVoter(h.config.Self) })
 }
 
 func (h *Host) advanceDirectory() {
@@ -237,7 +250,7 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 		g.logger.Info("deleted the replica", "epoch", e.descriptor.Epoch)
 	}
 	e.hasReplica = false
-	e.damage, e.isGenerationUnknown = replicaDamage{}, false
+	e.damage, e.isGenerationUnknown, e.superseded, e.isForcedHere = replicaDamage{}, false, nil, false
 	h.saveEntry(e, GetKeyRange(e.id))
 	h.deletionTicket = e.ticket
 }

@@ -54,7 +54,7 @@ func (h *Host) GetDivergenceCount() int { return h.divergenceCount }
 // nothing while an operator recovers the group from that replica.
 func (h *Host) DiscardReplica(group ident.GroupID) {
 	g := h.groupsByID[group]
-	if g.directoryEntry.forced == nil && g.salvageTicket == 0 {
+	if !h.isRecoveryPending(g.directoryEntry) {
 		h.deleteReplica(g.directoryEntry)
 		h.markUnsettled(g.directoryEntry)
 	}

@@ -8,36 +8,51 @@ import (
 
 // A forced recovery continues a group from one replica, whose log may lack committed entries. Every other log
 // may then conflict with it in committed entries, which Raft cannot repair. So the recovery starts a new
-// generation of descriptors, and a node that learns of one deletes its replica of the previous generation.
+// generation of descriptors, which supersedes the replicas of every other.
 
 const (
 	// epochGap, plus a random part of up to as much, separates a forced descriptor from those that the node has
 	// missed, and orders two forced descriptors of one group.
 	epochGap = 1 << 20
-	// soleVoterTimeouts is the number of election timeouts after a start for which an only voter waits. No member's
-	// report shows whether its disk is old, but any node may have a later descriptor.
+	// soleVoterTimeouts is the number of election timeouts after a start for which an only voter waits for
+	// the nodes that its topology lacks.
 	soleVoterTimeouts = 10
 )
 
 // ForceRecovery makes this node the only voter of a known group, with its replica or else with an empty one.
-// Committed entries that this replica lacks are lost.
-func (h *Host) ForceRecovery(id ident.GroupID) {
+// Committed entries that this replica lacks are lost, also those of the conflicting replicas of replacedGenerations.
+func (h *Host) ForceRecovery(id ident.GroupID, replacedGenerations ...uint64) {
 	e := h.directory.findEntry(id)
 	if e.forced != nil {
 		return
 	}
+	e.replacedGenerations = replacedGenerations
 	if g := h.groupsByID[id]; g != nil && e.damage.getReason() != "" {
 		g.startSalvage()
 		return
 	}
 	e.damage = replicaDamage{}
 	next := e.descriptor
+	next.Replaced = nil
+	if h.config.MayListGenerations == nil || h.config.MayListGenerations() {
+		replaced := slices.Concat(e.descriptor.Replaced, replacedGenerations, []uint64{e.descriptor.Generation, e.getReplicaGeneration()})
+		next.Replaced = slices.Compact(slices.Sorted(slices.Values(replaced)))
+	}
 	next.Epoch += epochGap + h.config.Random.Uint64N(epochGap)
 	next.Origin, next.Generation = 0, next.Epoch
 	next.Voters, next.Learners = []ident.NodeID{h.config.Self}, nil
 	e.forced = &next
 	h.saveEntry(e)
 	h.directory.forced = append(h.directory.forced, e)
+}
+
+// IsForcedHere reports whether an operator has forced the generation of a known group on this process. No descriptor
+// shows that, because the replica may have been lost since.
+func (h *Host) IsForcedHere(id ident.GroupID) bool { return h.directory.findEntry(id).isForcedHere }
+
+func (h *Host) isRecoveryPending(e *directoryEntry) bool {
+	g := h.groupsByID[e.id]
+	return e.forced != nil || g != nil && g.salvageTicket != 0
 }
 
 // RecoveryState is what a node knows of the forced recoveries of a group.
@@ -54,8 +69,7 @@ func (h *Host) ListRecoveries() (states []RecoveryState) {
 		if e == nil {
 			continue
 		}
-		g := h.groupsByID[e.id]
-		isPending := e.forced != nil || g != nil && g.salvageTicket != 0
+		isPending := h.isRecoveryPending(e)
 		if isPending || e.descriptor.Generation != 0 {
 			states = append(states, RecoveryState{Group: e.id, Generation: e.descriptor.Generation, IsPending: isPending})
 		}
@@ -64,21 +78,36 @@ func (h *Host) ListRecoveries() (states []RecoveryState) {
 }
 
 // adoptForcedDescriptors waits until each is durable. After a crash the node would otherwise learn of its own
-// descriptor from a peer, and delete the group's only replica.
+// descriptor from a peer, and supersede the group's only replica.
 func (h *Host) adoptForcedDescriptors() {
 	for _, e := range h.directory.forced {
 		if e.ticket <= h.durableTicket {
 			next := *e.forced
-			e.forced, e.isForcedHere = nil, true
+			e.forced, e.isForcedHere, e.superseded, e.isGenerationUnknown = nil, true, nil, false
 			h.adoptDescriptor(e, next)
 		}
 	}
 	h.directory.forced = slices.DeleteFunc(h.directory.forced, func(e *directoryEntry) bool { return e.forced == nil })
 }
 
+func (g *group) isRestartedSoleVoter() bool {
+	return len(g.members) == 0 && g.isVoter() && g.descriptor.Generation != 0 && !g.directoryEntry.isForcedHere && !g.recovery.hasJoined
+}
+
+// listUnansweredPeers returns the nodes that a restarted sole voter waits for. No member's report shows whether its disk
+// is old, but any node may have a later descriptor.
+func (g *group) listUnansweredPeers() []ident.NodeID {
+	if !g.isRestartedSoleVoter() {
+		return nil
+	}
+	peers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.descriptor.Placement, g.host.gossip.pullPeers))))
+	return slices.DeleteFunc(peers, func(id ident.NodeID) bool {
+		return id == g.host.config.Self || slices.Contains(g.recovery.answeredPeers, id)
+	})
+}
+
 func (g *group) isUnconfirmedSoleVoter() bool {
-	return len(g.members) == 0 && g.descriptor.Generation != 0 && !g.directoryEntry.isForcedHere &&
-		g.host.now < soleVoterTimeouts*g.host.config.ElectionTimeout
+	return len(g.listUnansweredPeers()) > 0 || g.isRestartedSoleVoter() && g.host.now < soleVoterTimeouts*g.host.config.ElectionTimeout
 }
 
 // RaiseTerm makes the leader of a group resign, and campaign in a term above term.

@@ -78,6 +78,9 @@ func (h *Host) handleDescriptors(from ident.NodeID, r *wire.Reader) {
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
 		}
+		if g := h.groupsByID[id]; g != nil && slices.Contains(g.listUnansweredPeers(), from) {
+			g.recovery.answeredPeers = append(g.recovery.answeredPeers, from)
+		}
 	}
 }
 

@@ -64,6 +64,8 @@ type group struct {
 	durableIndex uint64
 	// isServing holds between Machine.BecomeLeader and Machine.StepDown.
 	isServing bool
+	// servedAt is the last time at which the machine led.
+	servedAt time.Duration
 	// divergentTerm is the last term whose leader lacked a committed entry of this replica, or 0.
 	divergentTerm uint64
 
@@ -107,7 +109,7 @@ type member struct {
 func (m *member) getRaftID() uint64 { return uint64(m.peer.id) }
 
 func newGroup(h *Host, e *directoryEntry) *group {
-	g := &group{host: h, id: e.id, directoryEntry: e, logger: h.config.Logger.With("group", e.id)}
+	g := &group{host: h, id: e.id, directoryEntry: e, servedAt: distantPast, logger: h.config.Logger.With("group", e.id)}
 	g.machine, g.waitForApply = h.config.OpenMachine(e.id)
 	g.setDescriptor(e.descriptor)
 	return g
@@ -133,6 +135,9 @@ func (g *group) reportFailure(action string, err error) {
 
 // startNode joins Raft as a follower without a leader.
 func (g *group) startNode() {
+	if g.isSuperseded() {
+		return
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: g.getRaftID(),
 		// The node is never ticked. With CheckQuorum it therefore ignores vote requests for as long as
@@ -178,6 +183,9 @@ func (g *group) runTimers() {
 	g.processReady()
 	if !g.recovery.isComplete && g.isMember() {
 		g.advanceRecovery()
+	}
+	if g.isSuperseded() && g.descriptor.HasMember(g.host.config.Self) {
+		g.requestDueReports()
 	}
 	g.expireInboundSnapshot()
 	switch {
@@ -261,6 +269,11 @@ func (g *group) applyCommitted() {
 			g.machine.BecomeLeader(g.term)
 		}
 	}
+}
+
+func (g *group) isMachineLeading() bool {
+	isLeading := g.host.config.IsMachineLeading
+	return g.isServing && (isLeading == nil || isLeading(g.id))
 }
 
 func (g *group) stopServing() {

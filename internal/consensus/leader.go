@@ -125,6 +125,9 @@ func (g *group) isReachable(m *member) bool {
 }
 
 func (g *group) runLeaderTimers() {
+	if g.isMachineLeading() {
+		g.servedAt = g.host.now
+	}
 	g.refreshProgress()
 	reachableCount := 0
 	for _, m := range g.members {

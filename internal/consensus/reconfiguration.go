@@ -136,7 +136,7 @@ func (h *Host) handlePlacementRequest(r *wire.Reader) {
 
 func (h *Host) applyPlacementRequest(request PlacementRequest) {
 	g := h.groupsByID[request.Group]
-	if g == nil || !g.isServing || !slices.Equal(g.descriptor.Placement, request.Previous) {
+	if g == nil || !g.isMachineLeading() || !slices.Equal(g.descriptor.Placement, request.Previous) {
 		return
 	}
 	if !slices.Equal(request.Previous, request.Next) {

@@ -29,12 +29,18 @@ type recovery struct {
 	finalPosition storage.Position
 	// copied is the last entry that the replica has copied from a learner.
 	copied entryID
+	// answeredPeers has the nodes that have sent a sole voter no later descriptor than its own.
+	answeredPeers []ident.NodeID
 }
 
 type positionReport struct {
 	term                              uint64
 	last                              entryID
 	isLogDamaged, isBarredFromLeading bool
+}
+
+func readPositionReport(r *wire.Reader) positionReport {
+	return positionReport{term: getOrdinal(r), last: getEntryID(r), isLogDamaged: r.GetBool(), isBarredFromLeading: r.GetBool()}
 }
 
 func (m *member) hasReported() bool { return m.reportedAt != distantPast }
@@ -66,7 +72,7 @@ func (g *group) sendPositionReport(m *member) {
 // handlePositionReport replaces an earlier report. Each one covers all that this replica has
 // forgotten, but an earlier one may name an entry that its sender has since lost in a crash.
 func (g *group) handlePositionReport(m *member, r *wire.Reader) {
-	report := positionReport{term: getOrdinal(r), last: getEntryID(r), isLogDamaged: r.GetBool(), isBarredFromLeading: r.GetBool()}
+	report := readPositionReport(r)
 	if r.Err == nil {
 		m.report, m.reportedAt = report, g.host.now
 	}
@@ -100,13 +106,8 @@ func (g *group) advanceRecovery() {
 		hasAllReports = hasAllReports && m.hasReported()
 	}
 	// Reports stay fixed while a leader is known, so that the replica can reach them under load.
-	if g.leader == 0 && h.now >= state.nextRequestAt {
-		state.nextRequestAt = h.now + h.config.HeartbeatInterval
-		for _, m := range g.members {
-			g.beginMessage(m, kindPositionRequest).PutBool(state.hasJoined)
-			g.sendMessage(m, false)
-		}
-		g.requestLogCopy()
+	if g.leader == 0 {
+		g.requestDueReports()
 	}
 	if hasAllReports {
 		g.joinRaft()
@@ -121,6 +122,22 @@ func (g *group) advanceRecovery() {
 		state.isComplete = true
 		g.logger.Debug("replica has recovered", "term", g.term, "applied_index", g.appliedIndex)
 	}
+}
+
+func (g *group) requestDueReports() {
+	h, state := g.host, &g.recovery
+	if h.now < state.nextRequestAt {
+		return
+	}
+	state.nextRequestAt = h.now + h.config.HeartbeatInterval
+	for _, m := range g.members {
+		g.beginMessage(m, kindPositionRequest).PutBool(state.hasJoined)
+		g.sendMessage(m, false)
+	}
+	for _, peer := range g.listUnansweredPeers() {
+		h.requestDescriptor(peer, g.id)
+	}
+	g.requestLogCopy()
 }
 
 func (g *group) joinRaft() {

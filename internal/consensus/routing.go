@@ -17,6 +17,10 @@ type deferredMessage struct {
 }
 
 func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
+	if g.isSuperseded() {
+		g.handleSupersededMessage(kind, r)
+		return
+	}
 	switch kind {
 	case kindRaft:
 		if message, flags := decodeRaftMessage(r, m.getRaftID(), g.getRaftID()); r.Err == nil && g.node != nil {

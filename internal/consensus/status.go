@@ -20,10 +20,12 @@ const (
 	RoleLearner    Role = "learner"
 	// RoleRemoved is that of a former member, which keeps its data until its replacement votes.
 	RoleRemoved Role = "removed"
+	// RoleSuperseded is that of a replica of another generation than the group's descriptor.
+	RoleSuperseded Role = "superseded"
 )
 
 // IsVoter reports whether a replica with the role is a voter.
-func (r Role) IsVoter() bool { return r != RoleLearner && r != RoleRemoved }
+func (r Role) IsVoter() bool { return r != RoleLearner && r != RoleRemoved && r != RoleSuperseded }
 
 // GroupStatus describes one replica.
 type GroupStatus struct {
@@ -32,6 +34,9 @@ type GroupStatus struct {
 	Term  uint64
 	// Epoch is that of the replica's descriptor.
 	Epoch uint64
+	// Generation is that of the replica's data. IsConflicting is the result of Host.IsConflicting.
+	Generation    uint64
+	IsConflicting bool
 	// Leader is 0 if the replica knows no leader of Term.
 	Leader ident.NodeID
 	// CheckpointIndex is the last entry that the durable checkpoint includes.
@@ -66,6 +71,7 @@ func (h *Host) GetStatus() []GroupStatus {
 	for index, g := range h.groups {
 		statuses[index] = GroupStatus{
 			Group: g.id, Role: g.getRole(), Term: g.term, Epoch: g.descriptor.Epoch, Leader: g.leader,
+			Generation: g.directoryEntry.getReplicaGeneration(), IsConflicting: g.directoryEntry.isConflicting(),
 			CheckpointIndex: g.manifest.last.index, AppliedIndex: g.appliedIndex,
 			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(), LastTerm: g.log.getLastID().term,
 			IsRecovered: g.recovery.isComplete && g.directoryEntry.damage.getReason() == "",
@@ -96,6 +102,8 @@ func (g *group) getRole() Role {
 	switch {
 	case g.state == raft.StateLeader:
 		return RoleLeader
+	case g.isSuperseded():
+		return RoleSuperseded
 	case !g.isMember():
 		return RoleRemoved
 	case !g.isVoter():
@@ -113,7 +121,7 @@ func (g *group) getAwaitedMembers() []ident.NodeID {
 	if g.recovery.isComplete || g.leader != 0 || !g.isMember() {
 		return nil
 	}
-	var awaited []ident.NodeID
+	awaited := g.listUnansweredPeers()
 	for _, m := range g.members {
 		if g.host.now-m.reportedAt > g.host.config.ElectionTimeout {
 			awaited = append(awaited, m.peer.id)

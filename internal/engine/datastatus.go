@@ -56,8 +56,9 @@ func (e *Executor) addRestoreStatus(status *Status) {
 }
 
 // ForceRecovery is the operator's decision that a known group continues from this node's replica, or from an
-// empty one, whatever that lacks. It refuses a group whose leader is known to serve.
-func (e *Engine) ForceRecovery(group ident.GroupID) error {
+// empty one, whatever that lacks. It refuses a group whose leader is known to serve. replacedGenerations are those
+// of the conflicting replicas that the operator gives up.
+func (e *Engine) ForceRecovery(group ident.GroupID, replacedGenerations ...uint64) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	name := e.topology.GetGroup(group).Name
@@ -70,7 +71,7 @@ func (e *Engine) ForceRecovery(group ident.GroupID) error {
 		return fmt.Errorf("group %s has a leader that serves", name)
 	}
 	e.logger.Warn("an operator forced the recovery of a group from this node", "group", name)
-	e.host.ForceRecovery(group)
+	e.host.ForceRecovery(group, replacedGenerations...)
 	e.wakeDriver()
 	return nil
 }

@@ -176,6 +176,11 @@ func (e *Engine) openMachine(id ident.GroupID) (consensus.Machine, func() error)
 	return e.progress.AddGuard(group.ID, m), m.waitForApply
 }
 
+// isMachineLeading is consensus.Config.IsMachineLeading.
+func (e *Engine) isMachineLeading(group ident.GroupID) bool {
+	return slices.ContainsFunc(e.machines, func(m *machine) bool { return m.group == group && m.isLeading })
+}
+
 // closeMachine is consensus.Config.CloseMachine.
 func (e *Engine) closeMachine(group ident.GroupID) {
 	index := slices.IndexFunc(e.machines, func(m *machine) bool { return m.group == group })

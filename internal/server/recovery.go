@@ -56,7 +56,7 @@ func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, reque
 	if err := admin.CheckRecovery(request, s.getNodeStatus(), nodes); err != nil {
 		return err
 	}
-	return s.engine.ForceRecovery(group.ID)
+	return s.engine.ForceRecovery(group.ID, admin.ListConflictingGenerations(group.Name, nodes)...)
 }
 
 // fetchRequiredNodes does not take a node that is merely slow for a lost one, because it may be recovering the group.

@@ -237,7 +237,7 @@ func (s *scenario) returnAfterFalseDeclaration() {
 	s.wipeDisks(nodeY)
 	s.restoreLinks()
 	s.runFor(time.Second)
-	s.requireSetup(s.cluster.GetNode(nodeY).GetEngine().DeclareCurrent(shardX) == nil, "the declaration failed")
+	s.declareCurrent(nodeY)
 	s.requireNoStaleRead(stepTimeout)
 	s.requireSetup(s.hasLoss(nodeZ, shardX), "Z reports no loss")
 	s.restartNode(nodeX)

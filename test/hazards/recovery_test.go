@@ -2,11 +2,14 @@ package hazards
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -101,4 +104,200 @@ func TestRecoveryPrefersEmptiedStore(t *testing.T) {
 	if plan := s.planRecovery(""); plan.Node != "Z" {
 		t.Fatalf("the plan is {%v}, expected Z, which has readable records", plan)
 	}
+}
+
+// recoverAlone continues shard X on node, while it reaches no other.
+func (s *scenario) recoverAlone(node ident.NodeID) {
+	s.t.Helper()
+	s.partitionNode(node, slices.DeleteFunc(slices.Concat(lossMembers, lossWitnesses), func(other ident.NodeID) bool { return other == node })...)
+	s.runFor(stepTimeout)
+	s.forceRecovery(node, shardX)
+	s.runFor(progressTimeout)
+	s.requireSetup(s.isServing(node), "node %d does not serve after the recovery", node)
+}
+
+func (s *scenario) isServing(node ident.NodeID) bool {
+	return s.getReplica(node).Leader == node && !s.getStatus(node).Progress[shardX].IsRefusing
+}
+
+// recoverOnZ commits x=1, stops X and Y, and continues their shard on Z alone. beforeRecovery runs in between.
+func (s *scenario) recoverOnZ(beforeRecovery func()) {
+	s.t.Helper()
+	s.commitWriter(x)
+	s.runFor(evidenceDelay)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	beforeRecovery()
+	s.runFor(time.Second)
+	s.forceRecovery(nodeZ, shardX)
+	isAnnounced := s.runUntil(stepTimeout, func() bool { return len(s.getStatus(nodeA).Recoveries) > 0 })
+	s.requireSetup(isAnnounced, "A has not learned of the recovery")
+	s.partitionNode(nodeZ, lossWitnesses...)
+	s.runFor(progressTimeout)
+	s.requireSetup(s.isServing(nodeZ), "Z does not serve after the recovery")
+}
+
+func (s *scenario) runRecoverCommand(sourceNode string) {
+	s.t.Helper()
+	if err := s.newOperator().RecoverGroup(s.planRecovery(sourceNode), sourceNode != ""); err != nil {
+		s.t.Fatalf("the recovery from node %q failed: %v", sourceNode, err)
+	}
+}
+
+// Z loses its disk while it is the only voter, and learns its own descriptor from a peer.
+func TestSoleVoterAcceptsOwnLoss(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverOnZ(func() {})
+	s.wipeDisks(lossMembers...)
+	s.restoreLinks()
+	s.requireNoStaleRead(progressTimeout)
+	if !s.hasLoss(nodeZ, shardX) {
+		t.Fatal("Z reports no loss")
+	}
+}
+
+// Z returns to its disk from before the recovery, which is the last copy.
+func TestLaterGenerationDeletesLastCopy(t *testing.T) {
+	s := newLossScenario(t)
+	var rollBack func()
+	s.recoverOnZ(func() { rollBack = s.cloneDisks(nodeZ) })
+	rollBack()
+	s.restoreLinks()
+	s.requireNoStaleRead(progressTimeout)
+	s.restartNode(nodeZ)
+	s.runFor(stepTimeout)
+	s.runRecoverCommand("")
+	s.requireCommittedValue(1, x)
+}
+
+// No node has evidence that the log of Z lacks, so only the descriptor shows that terms may have been used.
+func TestInterruptedRecoveryServes(t *testing.T) {
+	s := newLossScenario(t)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.partitionNode(nodeZ, lossWitnesses...)
+	s.runFor(time.Second)
+	s.forceRecovery(nodeZ, shardX)
+	s.runFor(time.Second)
+	s.restartNode(nodeZ)
+	s.declareCurrent(nodeZ)
+	s.runFor(progressTimeout)
+	if s.isServing(nodeZ) {
+		t.Fatal("Z serves without an acceptance")
+	}
+	s.restoreLinks()
+	s.runFor(stepTimeout)
+	s.runRecoverCommand("")
+	s.commitWriter(x)
+}
+
+func (s *scenario) declareCurrent(nodes ...ident.NodeID) {
+	s.t.Helper()
+	for _, node := range nodes {
+		err := s.cluster.GetNode(node).GetEngine().DeclareCurrent(shardX)
+		s.requireSetup(err == nil, "the declaration on node %d failed: %v", node, err)
+	}
+}
+
+func TestOldSoleVoterLeads(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverOnZ(func() {})
+	rollBack := s.cloneDisks(nodeZ)
+	s.wipeDisks(nodeX, nodeY)
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	s.commitWriter(x2)
+	s.partitionNode(nodeZ, nodeA, nodeB, nodeX, nodeY, nodeP, nodeQ)
+	rollBack()
+	if s.runUntil(2*progressTimeout, func() bool { return s.getReplica(nodeZ).Leader == nodeZ }) {
+		t.Fatal("Z leads with its old disk")
+	}
+	s.restoreLinks()
+	s.waitUntilSettled()
+	s.requireCommittedValue(1, x, x2)
+}
+
+// A topology command repeats its request throughout the recovery.
+func TestPlacementPrecedesAcceptance(t *testing.T) {
+	s := newLossScenario(t)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.runFor(time.Second)
+	earlierTerm := s.getReplica(nodeZ).Term
+	s.forceRecovery(nodeZ, shardX)
+	for range 100 {
+		s.cluster.GetNode(nodeZ).GetEngine().RequestPlacement(
+			consensus.PlacementRequest{Group: shardX, Previous: lossMembers, Next: []ident.NodeID{nodeZ, nodeP, nodeY}})
+		s.runFor(deliveryDelay)
+	}
+	if term := s.getStatus(nodeZ).Progress[shardX].LastServedTerm; term < earlierTerm+1024 {
+		t.Fatalf("the group serves in term %d after a recovery in term %d", term, earlierTerm)
+	}
+}
+
+// requireChoice fails unless the replicas on nodes stay, and none serves, until an operator chooses that of the first.
+func (s *scenario) requireChoice(nodes ...ident.NodeID) {
+	s.t.Helper()
+	generations := container.ConvertSlice(nodes, func(node ident.NodeID) uint64 { return s.getReplica(node).Generation })
+	s.restoreLinks()
+	for _, restarted := range nodes {
+		s.runFor(progressTimeout)
+		for index, node := range nodes {
+			if replica := s.getReplica(node); replica.LastIndex == 0 || replica.Generation != generations[index] || s.isServing(node) {
+				s.t.Fatalf("node %d serves, or has lost its replica of generation %d: %+v", node, generations[index], replica)
+			}
+		}
+		s.restartNode(restarted)
+	}
+	s.runFor(progressTimeout)
+	if s.newOperator().RecoverGroup(s.planRecovery(""), false) == nil {
+		s.t.Fatal("a recovery without a named source has started")
+	}
+	s.runRecoverCommand(s.getStatus(nodeA).Topology.GetNode(nodes[0]).Name)
+	s.runFor(progressTimeout)
+}
+
+func TestRecoveriesOnBothSides(t *testing.T) {
+	for _, number := range []version.Number{version.V4, version.V5} {
+		for _, nodes := range [][]ident.NodeID{{nodeY, nodeZ}, {nodeZ, nodeY}} {
+			t.Run(fmt.Sprintf("version=%d,source=%d", number, nodes[0]), func(t *testing.T) {
+				s := newScenario(t, withReplicas(shardX, lossMembers...),
+					func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return number } })
+				s.commitWriter(x)
+				s.runFor(evidenceDelay)
+				s.crashNode(nodeX)
+				s.recoverAlone(nodeY)
+				s.recoverAlone(nodeZ)
+				// No side then remembers that it has just served.
+				for _, node := range lossMembers {
+					s.restartNode(node)
+				}
+				s.requireChoice(nodes...)
+				s.waitUntilSettled()
+				s.requireCommittedValue(1, x)
+			})
+		}
+	}
+}
+
+// The last generation of Z is as far above that of Y as a successor would be.
+func TestRepeatedRecoveryHidesConflict(t *testing.T) {
+	s := newLossScenario(t)
+	s.crashNode(nodeX)
+	s.recoverAlone(nodeY)
+	for range 3 {
+		s.restartNode(nodeZ)
+		s.recoverAlone(nodeZ)
+	}
+	s.restartNode(nodeY)
+	s.requireChoice(nodeY, nodeZ)
+}
+
+// X and Y commit while the operator recovers Z, which is only cut off.
+func TestRecoveryReplacesServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.requireChoice(nodeX, nodeZ)
+	s.requireCommittedValue(1, x)
 }

@@ -2,7 +2,8 @@ package main
 
 func listLossMutants() []mutant {
 	const guard, history, evidence = "engine/progress/guard.go", "engine/progress/history.go", "engine/progress/evidence.go"
-	const replicaStatus = "server/replicastatus/replicastatus.go"
+	const replicaStatus, superseded = "server/replicastatus/replicastatus.go", "consensus/superseded.go"
+	inferConsent := replaceText(guard, "host.IsForcedHere(g.group)", "host.GetDescriptor(g.group).Epoch == host.GetDescriptor(g.group).Generation")
 	return []mutant{
 		newMutant("lost-entries-served", replaceText(history, "if m == (Mark{}) ||", "if true ||")),
 		newMutant("reply-without-evidence",
@@ -14,14 +15,22 @@ func listLossMutants() []mutant {
 		newMutant("repeated-term-hides-loss", replaceText(history, " && m.Nonce == other.Nonce", "")),
 		newMutant("deposed-leader-reports-loss",
 			insertBefore(guard, "w := beginEntry(entryEvidence)", "g.history.loss = Loss{Witness: witness, Evidence: evidence}; ")),
-		newMutant("earlier-generation-rejoins", disableCondition("consensus/directory.go", "next.Generation != e.descriptor.Generation")),
+		newMutant("earlier-generation-rejoins", disableCondition(superseded, "next.Generation != e.descriptor.Generation")),
 		newMutant("newest-replica-refuses-recovery", replaceText("engine/datastatus.go", " == 0 && !replica.NeedsEvidence", " == 0")),
 		newMutant("recovery-prefers-longer-log", replaceText(replicaStatus, "cmp.Or(history.LoggedMark.Term, group.LastTerm)", "cmp.Or[uint64](1)")),
 		newMutant("recovery-prefers-refusing-leader", replaceText(replicaStatus, "cmp.Or(history.LoggedMark.Term, ", "cmp.Or(")),
 		newMutant("elected-empty-replica-counts-as-data", disableCondition(replicaStatus, "!history.HasData")),
 		newMutant("recovery-prefers-emptied-store", disableCondition(replicaStatus, "group.IsCheckpointLost")),
 		newMutant("forced-descriptor-announced-early", replaceText("consensus/forced.go", "e.ticket <= h.durableTicket", "true")),
-		newMutant("recovery-accepts-later-loss", replaceText(guard, "d.Epoch == d.Generation && ", "")),
+		newMutant("recovery-accepts-later-loss", replaceText(guard, "host.IsForcedHere(g.group) && ", "")),
+		newMutant("sole-voter-accepts-own-loss", inferConsent),
+		newMutant("placement-precedes-acceptance", inferConsent, replaceText("consensus/reconfiguration.go", "g.isMachineLeading()", "g.isServing")),
+		newMutant("interrupted-recovery-serves", disableCondition(guard, "!g.needsAcceptance()")),
+		newMutant("later-generation-deletes-last-copy", replaceText(superseded, "g == nil ||", "true ||")),
+		newMutant("old-sole-voter-leads", disableCondition("consensus/forced.go", "len(g.listUnansweredPeers()) > 0")),
+		newMutant("recoveries-on-both-sides", disableCondition(superseded, "!isReplacedBy(generation, next)")),
+		newMutant("repeated-recovery-hides-conflict", disableCondition(superseded, "len(next.Replaced) > 0")),
+		newMutant("recovery-replaces-serving-majority", disableCondition(superseded, "g.hasServedWithout(next.Voters)")),
 		newMutant("recovered-coordinator-repeats-term",
 			replaceText(guard, "case g.term < g.history.minTerm:", "case false:"), replaceText(guard, " || g.term < g.history.minTerm", "")),
 		newMutant("earlier-instance-rejoins", replaceText("engine/link/instance.go", "id == s.config.Instance\n\tif !isSame", "s.config.Instance.IsValid()\n\tif !isSame"),

@@ -1128,6 +1128,10 @@ type ReplicaStatus struct {
 	IsEmpty bool `protobuf:"varint,66,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	// The replica has committed entries that its leader lacks.
 	IsDivergent bool `protobuf:"varint,67,opt,name=is_divergent,json=isDivergent,proto3" json:"is_divergent,omitempty"`
+	// The generation of a replica with the role "superseded", which is not that of its group.
+	SupersededGeneration *uint64 `protobuf:"varint,68,opt,name=superseded_generation,json=supersededGeneration,proto3,oneof" json:"superseded_generation,omitempty"`
+	// The superseded replica may have commits whose loss no operator has accepted.
+	IsConflicting bool `protobuf:"varint,69,opt,name=is_conflicting,json=isConflicting,proto3" json:"is_conflicting,omitempty"`
 	// The last wall clock reading in the applied log; absent if there is none.
 	LogTime *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	// Present while the group refuses service because it has lost committed entries.
@@ -1309,6 +1313,20 @@ func (x *ReplicaStatus) GetIsEmpty() bool {
 func (x *ReplicaStatus) GetIsDivergent() bool {
 	if x != nil {
 		return x.IsDivergent
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetSupersededGeneration() uint64 {
+	if x != nil && x.SupersededGeneration != nil {
+		return *x.SupersededGeneration
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetIsConflicting() bool {
+	if x != nil {
+		return x.IsConflicting
 	}
 	return false
 }
@@ -3503,7 +3521,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\x83\b\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xfe\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -3527,7 +3545,9 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\tlast_term\x18< \x01(\x04R\blastTerm\x12(\n" +
 	"\x10last_entry_count\x18A \x01(\x04R\x0elastEntryCount\x12\x19\n" +
 	"\bis_empty\x18B \x01(\bR\aisEmpty\x12!\n" +
-	"\fis_divergent\x18C \x01(\bR\visDivergent\x125\n" +
+	"\fis_divergent\x18C \x01(\bR\visDivergent\x128\n" +
+	"\x15superseded_generation\x18D \x01(\x04H\x00R\x14supersededGeneration\x88\x01\x01\x12%\n" +
+	"\x0eis_conflicting\x18E \x01(\bR\risConflicting\x125\n" +
 	"\blog_time\x18= \x01(\v2\x1a.google.protobuf.TimestampR\alogTime\x122\n" +
 	"\x04loss\x18> \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12C\n" +
 	"\raccepted_loss\x18? \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\facceptedLoss\x12\x1f\n" +
@@ -3537,7 +3557,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x15is_checkpoint_damaged\x18G \x01(\bR\x13isCheckpointDamaged\x12!\n" +
 	"\frepair_count\x18H \x01(\rR\vrepairCount\x12%\n" +
 	"\x0everified_index\x18I \x01(\x04R\rverifiedIndex\x12,\n" +
-	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputed\"\x8f\x01\n" +
+	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputedB\x18\n" +
+	"\x16_superseded_generation\"\x8f\x01\n" +
 	"\fLossEvidence\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12=\n" +
 	"\freceive_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vreceiveTime\x12&\n" +
@@ -3903,6 +3924,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	}
 	file_fencetx_admin_v1_inspect_proto_init()
 	file_fencetx_admin_v1_load_proto_init()
+	file_fencetx_admin_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	file_fencetx_admin_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	file_fencetx_admin_v1_admin_proto_msgTypes[28].OneofWrappers = []any{
 		(*InjectSiteFaultRequest_Clock)(nil),

@@ -11,6 +11,8 @@ import (
 const (
 	// originBits bounds Descriptor.Origin. The list of changes has at most 1 MiB.
 	originBits = 20
+	// replacedFlag, in the encoding of Origin, reports that Replaced ends the descriptor.
+	replacedFlag = 1 << originBits
 	// maxEpoch keeps GetVersion within 62 bits.
 	maxEpoch = 1<<42 - 1
 	// maxMemberCount bounds each list of a Descriptor.
@@ -29,6 +31,9 @@ type Descriptor struct {
 	Origin uint64
 	// Generation is the epoch of the last forced recovery, or 0. Logs of different generations may conflict.
 	Generation uint64
+	// Replaced has, in ascending order, the earlier generations that operators have given up for Generation. It is
+	// empty below cluster version 5.
+	Replaced []uint64
 	// Voters are in order of preference for the leadership.
 	Voters []ident.NodeID
 	// Learners receive the log and count in no quorum.
@@ -134,19 +139,29 @@ func GetNodes(r *wire.Reader) []ident.NodeID {
 // PutDescriptor encodes d. The encoding is part of the disk and wire formats.
 func PutDescriptor(w *wire.Writer, d *Descriptor) {
 	w.PutUint(d.Epoch)
-	w.PutUint(d.Origin)
+	if len(d.Replaced) > 0 {
+		w.PutUint(d.Origin | replacedFlag)
+	} else {
+		w.PutUint(d.Origin)
+	}
 	w.PutUint(d.Generation)
 	PutNodes(w, d.Voters)
 	PutNodes(w, d.Learners)
 	PutNodes(w, d.Placement)
 	w.PutUint(d.HashRange.Lower)
 	w.PutUint(d.HashRange.Upper)
+	if len(d.Replaced) > 0 {
+		wire.PutList(w, d.Replaced, (*wire.Writer).PutUint)
+	}
 }
 
 // GetDescriptor decodes the result of PutDescriptor, and fails r unless it is valid.
 func GetDescriptor(r *wire.Reader) Descriptor {
 	d := Descriptor{Epoch: r.GetUint(), Origin: r.GetUint(), Generation: r.GetUint(), Voters: GetNodes(r), Learners: GetNodes(r),
 		Placement: GetNodes(r), HashRange: HashRange{Lower: r.GetUint(), Upper: r.GetUint()}}
+	if d.Origin&replacedFlag != 0 {
+		d.Origin, d.Replaced = d.Origin&^replacedFlag, wire.GetList(r, (*wire.Reader).GetUint)
+	}
 	if d.Validate() != nil {
 		r.Fail()
 	}

@@ -63,6 +63,10 @@ func (t *Tracker) setEvidence(group ident.GroupID, m Mark) {
 
 // handleMark handles the mark of a leader that serves.
 func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current Mark) {
+	if t.host.IsConflicting(group) {
+		t.reportConflict(leader, group, current)
+		return
+	}
 	switch held := t.getEvidence(group).Mark; {
 	case held != (Mark{}) && !held.isSameLeadership(current):
 		t.sendEvidence(leader, group, current.Nonce, *t.getEvidence(group))
@@ -74,6 +78,20 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 	if g := t.findGuard(group); g != nil {
 		g.needsEvidence = false
 	}
+}
+
+// reportConflict stops a leader whose generation conflicts with the node's replica, unless the leader has a later
+// descriptor that resolves the conflict.
+func (t *Tracker) reportConflict(leader ident.NodeID, group ident.GroupID, current Mark) {
+	t.host.ConfirmDescriptor(group, leader)
+	if !t.host.IsDescriptorConfirmed(group) {
+		return
+	}
+	history := &t.findGuard(group).history
+	evidence := Evidence{Mark: history.getLastMark(), ReceivedAt: history.loggedAt}
+	// The leader takes the marks of earlier terms for accepted.
+	evidence.Term = max(evidence.Term, current.Term)
+	t.sendEvidence(leader, group, current.Nonce, evidence)
 }
 
 // handleReplacement handles a leader's statement that its history has checked and ends at current.

@@ -140,7 +140,7 @@ func (g *Guard) startServingIfAllowed() {
 	if g.state != stateWaiting || !g.hasHeardWitnesses() {
 		return
 	}
-	if g.history.hasLoss() || g.needsAcceptance() || g.term < g.history.minTerm {
+	if g.history.hasLoss() || g.needsAcceptance() || g.lacksAcceptance() || g.term < g.history.minTerm {
 		return
 	}
 	g.state, g.timedAt = stateServing, g.tracker.config.Clock.GetElapsed()
@@ -235,6 +235,9 @@ func (g *Guard) runTimers() {
 		g.tracker.host.RaiseTerm(g.group, g.history.minTerm)
 	case g.needsAcceptance() && g.hasHeardWitnesses():
 		g.proposeAcceptance()
+	case g.lacksAcceptance() && g.proposedEvidence == (Mark{}):
+		// The descriptor is the evidence. No history has the mark of a leader that has not served.
+		g.checkEvidence(g.tracker.config.Self, Evidence{Mark: Mark{Term: g.term, Nonce: g.nonce}, ReceivedAt: g.tracker.getWallSeconds()})
 	case g.state == stateServing:
 		g.proposeDueTime()
 	default:
@@ -243,10 +246,17 @@ func (g *Guard) runTimers() {
 	}
 }
 
-// needsAcceptance reports that an operator has forced the current descriptor, and that the log does not record that yet.
+// needsAcceptance reports that an operator has forced a generation from this replica, and that the log does not record that yet.
 func (g *Guard) needsAcceptance() bool {
+	host := g.tracker.host
+	return host.IsForcedHere(g.group) && host.GetDescriptor(g.group).Generation > g.history.generation
+}
+
+// lacksAcceptance reports that the replica from which the generation was forced is lost, or that its node has restarted
+// before the acceptance. An earlier release could omit the acceptance, but then changed the descriptor and served.
+func (g *Guard) lacksAcceptance() bool {
 	d := g.tracker.host.GetDescriptor(g.group)
-	return d.Epoch == d.Generation && d.Generation > g.history.generation
+	return d.Generation > g.history.generation && !g.needsAcceptance() && (d.Epoch == d.Generation || g.history.loggedAt == 0)
 }
 
 func (g *Guard) proposeAcceptance() {

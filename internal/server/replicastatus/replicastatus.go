@@ -47,6 +47,9 @@ func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1
 		replica.LastEntryCount = history.LoggedMark.EntryCount
 		replica.IsEmpty = !history.HasData
 	}
+	if group.Role == consensus.RoleSuperseded {
+		replica.SupersededGeneration, replica.IsConflicting = &group.Generation, group.IsConflicting
+	}
 	if leader := layout.GetNode(group.Leader); leader != nil {
 		replica.Leader = leader.Name
 	}

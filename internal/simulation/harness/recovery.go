@@ -48,5 +48,5 @@ func (o Operator) RecoverGroup(plan *adminv1.GroupRecovery, isSourceNamed bool) 
 		return err
 	}
 	source := o.nodes[index].GetEngine()
-	return source.ForceRecovery(source.GetTopology().FindGroup(plan.Group).ID)
+	return source.ForceRecovery(source.GetTopology().FindGroup(plan.Group).ID, admin.ListConflictingGenerations(plan.Group, statuses)...)
 }

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// A replica is superseded once its node knows a later generation. It takes no part in the group, and stays as a source
+// for another forced recovery until that generation shows that it has data: by a full set of voters, or by the report
+// of another member if the node is one. A conflicting replica stays until a forced recovery names its generation.
+
+type supersession struct {
+	// generation is that of the replica.
+	generation uint64
+	// isConflicting reports that the replica may have commits whose loss no operator has accepted.
+	isConflicting bool
+}
+
+func (g *group) isSuperseded() bool { return g.directoryEntry.superseded != nil }
+
+func (e *directoryEntry) isConflicting() bool {
+	return e.superseded != nil && e.superseded.isConflicting
+}
+
+func (e *directoryEntry) getReplicaGeneration() uint64 {
+	if e.superseded != nil {
+		return e.superseded.generation
+	}
+	return e.descriptor.Generation
+}
+
+// IsConflicting reports whether an operator must choose between the node's replica of a group and a later generation.
+func (h *Host) IsConflicting(id ident.GroupID) bool {
+	e := h.directory.findEntry(id)
+	return e != nil && e.isConflicting()
+}
+
+// isReplacedBy reports whether next descends from generation. Before the start of its list only the distance tells:
+// two recoveries from one descriptor are less than epochGap apart, and successive ones at least that far.
+func isReplacedBy(generation uint64, next *topology.Descriptor) bool {
+	oldest := next.Generation
+	if len(next.Replaced) > 0 {
+		oldest = next.Replaced[0]
+	}
+	return slices.Contains(next.Replaced, generation) || generation+epochGap <= oldest
+}
+
+// classifyReplica precedes the adoption of next, a later descriptor from another node.
+func (h *Host) classifyReplica(e *directoryEntry, next *topology.Descriptor) {
+	g, isNewGeneration := h.groupsByID[e.id], next.Generation != e.descriptor.Generation
+	e.isForcedHere = e.isForcedHere && !isNewGeneration
+	switch {
+	case !e.hasReplica:
+	case e.isGenerationUnknown && next.HasVoter(h.config.Self):
+		// A node becomes a voter of a generation only with a replica of it.
+		e.superseded = nil
+	case !isNewGeneration:
+	case g == nil || g.log.getLastIndex() == 0 && g.detached == nil && !g.isCheckpointDamaged():
+		// One batch stores next and deletes the empty replica.
+		e.descriptor = *next
+		h.deleteReplica(e)
+	default:
+		g.supersedeReplica(next)
+	}
+}
+
+func (g *group) supersedeReplica(next *topology.Descriptor) {
+	generation := g.directoryEntry.getReplicaGeneration()
+	isConflicting := !isReplacedBy(generation, next) || g.hasServedWithout(next.Voters)
+	g.stopNode()
+	g.stopTransfers()
+	g.resetDigest()
+	if !g.isInstallingSnapshot() {
+		g.discardInboundSnapshot()
+	}
+	// The members' reports, and the messages that wait for the disk, belong to the replica's generation.
+	g.members, g.deferred, g.recovery, g.sendDigestAt, g.servedAt = nil, nil, recovery{}, 0, distantPast
+	g.directoryEntry.superseded = &supersession{generation: generation, isConflicting: isConflicting}
+	g.logger.Warn("a forced recovery has superseded the replica", "generation", next.Generation, "is_conflicting", isConflicting)
+}
+
+// hasServedWithout reports that the group was only cut off from one of nodes, and went on committing. Evidence of the
+// other generation may have stopped the leader just before the descriptor arrives.
+func (g *group) hasServedWithout(nodes []ident.NodeID) bool {
+	timeout := g.host.config.ElectionTimeout
+	return g.host.now-g.servedAt < suspicionTimeouts*timeout && slices.ContainsFunc(nodes, func(id ident.NodeID) bool {
+		m := g.findMember(uint64(id))
+		return m == nil || g.servedAt-m.heardAt > answeringTimeouts*timeout
+	})
+}
+
+// handleSupersededMessage deletes the replica once another member has entries to replace it with. Without this node's
+// own report, members that are all empty elect no leader.
+func (g *group) handleSupersededMessage(kind messageKind, r *wire.Reader) {
+	if kind != kindPositionReport || g.directoryEntry.isConflicting() {
+		return
+	}
+	if report := readPositionReport(r); r.Err == nil && report.last.index > 0 && !report.isBarredFromLeading {
+		g.host.DiscardReplica(g.id)
+	}
+}
