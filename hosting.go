@@ -18,7 +18,18 @@ func init() {
 			client := &Client{dispatcher: dispatcher, getLayout: getLayout, getInstance: getInstance}
 			return client, client.renewer.stopRenewals
 		},
-		CopyRegistry: copyRegistry,
+		CopyRegistry:       copyRegistry,
+		AddFaultProcedures: addFaultProcedures,
+	}
+}
+
+func addFaultProcedures(registry *Registry, register func()) {
+	previous := maps.Clone(registry.handlers)
+	register()
+	for name := range registry.handlers {
+		if _, exists := previous[name]; !exists {
+			registry.policy.FaultProcedures = append(registry.policy.FaultProcedures, name)
+		}
 	}
 }
 

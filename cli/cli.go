@@ -40,6 +40,7 @@ type Options struct {
 	RecordFlags []RecordFlag
 	// RegisterFaultProcedures adds procedures that only a node with enable-fault-injection hosts. They
 	// may keep files in configDirectory, which holds the node's file and survives the loss of its data.
+	// A client's call of one also needs the operator right.
 	RegisterFaultProcedures func(registry *fencetx.Registry, configDirectory string)
 }
 

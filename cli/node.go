@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/crash"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
@@ -35,7 +36,10 @@ func newNodeCommand(application fencetx.Application, options Options) *cobra.Com
 			}
 			if cfg.EnableFaults && options.RegisterFaultProcedures != nil {
 				application.Registry = cmp.Or(application.Registry, fencetx.NewRegistry())
-				options.RegisterFaultProcedures(application.Registry, filepath.Dir(configPath))
+				library := hosting.RootLibrary.(hosting.Library[fencetx.Tx, fencetx.Client, fencetx.Registry])
+				library.AddFaultProcedures(application.Registry, func() {
+					options.RegisterFaultProcedures(application.Registry, filepath.Dir(configPath))
+				})
 			}
 			return runNode(command.Context(), configPath, application)
 		},

@@ -19,6 +19,8 @@ type Library[Tx, Client, Registry any] struct {
 	NewClient func(dispatcher Dispatcher, getLayout func() *topology.Topology, getInstance func() *rpc.Instance) (client *Client, stop func())
 	// CopyRegistry returns values that later changes of registry do not affect. registry may be nil.
 	CopyRegistry func(registry *Registry) (map[string]Procedure[Tx], Policy)
+	// AddFaultProcedures calls register, and lists the procedures that it adds to registry in Policy.FaultProcedures.
+	AddFaultProcedures func(registry *Registry, register func())
 }
 
 // RootLibrary is the Library that the root package sets when it is initialized.
@@ -50,6 +52,8 @@ type Dispatcher interface {
 type Policy struct {
 	// IsPublic has an entry for each procedure of the application.
 	IsPublic map[string]bool
+	// FaultProcedures has the names of the procedures that exist only with enable-fault-injection.
+	FaultProcedures []string
 	// PublicPrefixes and ReservedPrefixes select records by the start of their names.
 	PublicPrefixes, ReservedPrefixes []string
 	// ExpirableRules has the names of the retention rules that a node's configuration may run.

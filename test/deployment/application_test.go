@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 	if release == "2" {
 		version.Supported.Max++
 	}
-	root := cli.NewCommand("application", newApplication(release), cli.Options{})
+	root := cli.NewCommand("application", newApplication(release), cli.Options{RegisterFaultProcedures: bench.RegisterProcedures})
 	root.AddCommand(append(freightcli.NewCommands(), bench.NewCommand())...)
 	os.Exit(cli.Execute(root))
 }

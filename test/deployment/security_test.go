@@ -153,7 +153,8 @@ func checkRecordProtection(d *deployment) {
 	}
 	checkResponse(d.t, http.StatusForbidden, d.newHTTPClient("application"), d.getURL(0)+transactionPath+"Add",
 		fmt.Sprintf(`{"handle": %q, "key": {"site": "hamburg", "name": "a/C1"}, "delta": 1}`, session.GetHandle()))
-	for _, name := range []string{"freight.ops", "freight.claim", "freight.cancel_at_shard", countVisitV1.GetName()} {
+	for _, name := range []string{"freight.ops", "freight.claim", "freight.cancel_at_shard", countVisitV1.GetName(),
+		"bench.StoreArchiveBatch", "bench.BlockBooking", "bench.RunProbeTask", "application.Book"} {
 		internal := fencetx.NewProcedure[[]byte, []byte](name)
 		_, runErr := internal.Run(ctx, client, nil)
 		_, snapshotErr := internal.Run(ctx, client, nil, fencetx.WithSnapshot())

@@ -8,5 +8,7 @@ func listClientMutants() []mutant {
 			withTestDirectory("internal/server/grpcport"),
 		newMutant("refused-retry-is-definite", replaceText("../connecterror/retry.go", "encodeAttempt(HasRetryMark(header),", "encodeAttempt(false,")).
 			withTestDirectory("internal/server/limit"),
+		newMutant("polling-keeps-abandoned-locks", replaceText("engine/activity/interactive.go", "if request.Kind != protocol.RequestGetOutcome {", "{")).
+			withTestDirectory("internal/server/service"),
 	}
 }

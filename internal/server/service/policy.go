@@ -26,6 +26,8 @@ func (s *Service) authorizeProcedure(caller *auth.Caller, request *protocol.Requ
 	}
 	name = request.GetProcedureName()
 	switch isPublic, exists := s.policy.IsPublic[name]; {
+	case isPublic && slices.Contains(s.policy.FaultProcedures, name):
+		return caller.CheckRight(auth.RightOperator)
 	case isPublic:
 		return nil
 	case exists:

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"go.uber.org/goleak"
@@ -170,5 +172,17 @@ func TestStreamRefusesInvalidRequests(t *testing.T) {
 		if response := pool.Dispatch(t.Context(), request); response.Err == nil || response.Err.Code != fencetx.CodeInvalidArgument {
 			t.Errorf("%s: error is %#v, expected an invalid argument", name, response.Err)
 		}
+	}
+}
+
+func TestPollingKeepsAbandonedLocks(t *testing.T) {
+	url := startCluster(t).GetURL(0)
+	_, fields := postJSON(t, url, "Begin", `{}`)
+	request := fmt.Sprintf(`{"handle": %q}`, fields["handle"])
+	for deadline := time.Now().Add(30 * time.Second); fields["outcome"] != "OUTCOME_ABORTED"; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("GetOutcome returns %v after ten deadlines without another request", fields)
+		}
+		_, fields = postJSON(t, url, "GetOutcome", request)
 	}
 }

@@ -1660,7 +1660,7 @@ export const OutcomeSchema: GenEnum<Outcome> = /*@__PURE__*/
 
 /**
  * TransactionService runs one-shot and interactive transactions. Any node accepts any request.
- * Every request on a handle also renews the handle's transaction.
+ * Every request on a handle other than GetOutcome also renews the handle's transaction.
  *
  * @generated from service fencetx.v1.TransactionService
  */
