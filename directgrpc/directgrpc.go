@@ -46,9 +46,10 @@ type Options struct {
 	MaxRequestBytes int
 	// MinCompressedBytes is the argument of connect.WithCompressMinBytes.
 	MinCompressedBytes int
-	// JSONChecks are the arguments of strictjson.WithCodec, which every service gets.
-	JSONChecks  []strictjson.Check
-	Interceptor Interceptor
+	// MaxValueCount and JSONChecks are the arguments of strictjson.WithBoundedCodec, which every service gets.
+	MaxValueCount int
+	JSONChecks    []strictjson.Check
+	Interceptor   Interceptor
 }
 
 // NewHandler returns the path and the handler of service. newConnectHandler is its generated constructor, and Service
@@ -56,7 +57,7 @@ type Options struct {
 func NewHandler[Service any](newConnectHandler func(Service, ...connect.HandlerOption) (string, http.Handler),
 	service Service, options Options) (string, http.Handler) {
 	path, fallback := newConnectHandler(service, connect.WithReadMaxBytes(options.MaxRequestBytes),
-		connect.WithCompressMinBytes(options.MinCompressedBytes), strictjson.WithCodec(options.JSONChecks...),
+		connect.WithCompressMinBytes(options.MinCompressedBytes), strictjson.WithBoundedCodec(options.MaxValueCount, options.JSONChecks...),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(options.Interceptor.wrapConnectMethod)))
 	h := &handler{fallback: fallback, options: options, methods: map[string]*method{}}
 	for description, function := range reflect.ValueOf(&service).Elem().Methods() {

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // executeAtShard runs the operations that executeOperations cannot send as steps of their own.
@@ -25,8 +26,19 @@ func executeAtShard(ctx context.Context, tx *fencetx.Tx, input operationList) (r
 			result.index = index
 			output = appendOutcome(output, result)
 		}
+		if err := checkReadBytes(len(output)); err != nil {
+			return "", err
+		}
 	}
 	return rawString(output), nil
+}
+
+// checkReadBytes stops a request whose records can no longer fit its output.
+func checkReadBytes(byteCount int) error {
+	if byteCount > fencetx.MaxPayloadBytes {
+		return txerror.New(txerror.InvalidArgument, "the requested records have over %d bytes; request fewer at a time", fencetx.MaxPayloadBytes)
+	}
+	return nil
 }
 
 func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outcome, error) {

@@ -34,7 +34,12 @@ func readChoices(ctx context.Context, tx *fencetx.Tx, bookingIDs []string, recor
 	// The choices of booking i are choices[offsets[i]:offsets[i+1]].
 	offsets := make([]int, len(records)+1)
 	var reads []operation
+	byteCount := 0
 	for index, record := range records {
+		byteCount += len(record.data)
+		if err := checkReadBytes(byteCount); err != nil {
+			return nil, err
+		}
 		offsets[index+1] = offsets[index]
 		if record.status == outcomeAbsent {
 			continue

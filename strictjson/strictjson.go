@@ -18,9 +18,16 @@ import (
 
 // WithCodec replaces a handler's codecs. An unknown JSON field then fails with connect.CodeInvalidArgument.
 // So does an error of one of checks.
-func WithCodec(checks ...Check) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(&codec{"json", checks}), connect.WithCodec(&codec{"json; charset=utf-8", checks}),
-		connect.WithCodec(&codec{subtype: binarySubtype}))
+func WithCodec(checks ...Check) connect.HandlerOption { return WithBoundedCodec(0, checks...) }
+
+// WithBoundedCodec is WithCodec for a service whose requests have at most maxValueCount fields and elements, or any
+// number if that is 0. It counts them before decoding, because an element of two bytes can take a hundred in memory.
+func WithBoundedCodec(maxValueCount int, checks ...Check) connect.HandlerOption {
+	var options []connect.HandlerOption
+	for _, subtype := range []string{"json", "json; charset=utf-8", binarySubtype} {
+		options = append(options, connect.WithCodec(&codec{subtype: subtype, checks: checks, maxValueCount: maxValueCount}))
+	}
+	return connect.WithHandlerOptions(options...)
 }
 
 // Check validates a decoded request together with its text, in which an omitted field differs from a zero.
@@ -28,8 +35,9 @@ type Check func(data []byte, request proto.Message) error
 
 // codec is a connect.Codec.
 type codec struct {
-	subtype string
-	checks  []Check
+	subtype       string
+	checks        []Check
+	maxValueCount int
 }
 
 const binarySubtype = "proto"
@@ -77,6 +85,9 @@ func (c codec) Unmarshal(data []byte, value any) error {
 		acquireTurn()
 		defer releaseTurn()
 	}
+	if err := c.checkValueCount(data, message); err != nil {
+		return err
+	}
 	if c.subtype == binarySubtype {
 		return proto.Unmarshal(data, message)
 	}
@@ -91,6 +102,21 @@ func (c codec) Unmarshal(data []byte, value any) error {
 		err = c.checks[index](data, message)
 	}
 	return err
+}
+
+func (c codec) checkValueCount(data []byte, message proto.Message) error {
+	var count int
+	switch {
+	case c.maxValueCount == 0 || len(data) <= c.maxValueCount:
+	case c.subtype == binarySubtype:
+		count = countBinaryValues(data, message.ProtoReflect().Descriptor(), 0)
+	default:
+		count = countJSONValues(data)
+	}
+	if count > c.maxValueCount {
+		return fmt.Errorf("the request has %d fields and elements, above the limit %d", count, c.maxValueCount)
+	}
+	return nil
 }
 
 func convertMessage(value any) (proto.Message, error) {

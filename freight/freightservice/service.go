@@ -30,6 +30,9 @@ const PublicRecordPrefix = "example/"
 // MaxRequestBytes is the maximum length of a request.
 const MaxRequestBytes = 4 << 20
 
+// maxValueCount exceeds the number of hold IDs that fit MaxRequestBytes.
+const maxValueCount = 1 << 18
+
 // DefaultTimeout bounds the retries of a request whose caller set no timeout.
 const DefaultTimeout = 10 * time.Second
 
@@ -54,7 +57,7 @@ func Mount(mux *http.ServeMux, client *fencetx.Client) {
 	})
 	// Compressing a response of a few hundred bytes costs more CPU than the booking.
 	mux.Handle(directgrpc.NewHandler[freightv1.FreightServiceHandler](freightv1.NewFreightServiceHandler, service{freight.NewClient(client)},
-		directgrpc.Options{MaxRequestBytes: MaxRequestBytes, MinCompressedBytes: math.MaxInt32,
+		directgrpc.Options{MaxRequestBytes: MaxRequestBytes, MaxValueCount: maxValueCount, MinCompressedBytes: math.MaxInt32,
 			JSONChecks: []strictjson.Check{CheckRequiredFields}, Interceptor: interceptRequest}))
 }
 
@@ -155,13 +158,17 @@ func (s service) Hold(ctx context.Context, request *connect.Request[freightv1.Ho
 
 func (s service) KeepAlive(ctx context.Context, request *connect.Request[freightv1.KeepAliveRequest]) (*connect.Response[freightv1.KeepAliveResponse], error) {
 	holds, err := s.client.KeepAlive(ctx, request.Msg.HoldIds)
-	response := &freightv1.KeepAliveResponse{}
-	for _, hold := range holds {
-		state := &freightv1.HoldState{HoldId: hold.HoldID, Status: statuses[hold.Status], Cause: "the hold has committed"}
+	states := make([]*freightv1.HoldState, len(holds))
+	for index, hold := range holds {
+		states[index] = &freightv1.HoldState{HoldId: hold.HoldID, Status: statuses[hold.Status], Cause: "the hold has committed"}
 		if hold.Cause != nil {
-			state.Cause = hold.Cause.Error()
+			states[index].Cause = hold.Cause.Error()
 		}
-		if hold.Status == freight.StatusHeld {
+	}
+	count := directgrpc.CountFitting(request, states)
+	response := &freightv1.KeepAliveResponse{OmittedCount: uint32(len(states) - count)}
+	for index, state := range states[:count] {
+		if holds[index].Status == freight.StatusHeld {
 			response.Unreachable = append(response.Unreachable, state)
 		} else {
 			response.Ended = append(response.Ended, state)

@@ -1842,7 +1842,9 @@ type KeepAliveResponse struct {
 	Ended []*HoldState `protobuf:"bytes,1,rep,name=ended,proto3" json:"ended,omitempty"`
 	// The holds whose coordinator did not answer, or that have aborted and may still lock a window.
 	// They were not renewed. Include them in the next request.
-	Unreachable   []*HoldState `protobuf:"bytes,2,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []*HoldState `protobuf:"bytes,2,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// The further holds that were not renewed, and did not fit a gRPC response of 4 MiB. Repeat the request without the listed holds.
+	OmittedCount  uint32 `protobuf:"varint,3,opt,name=omitted_count,json=omittedCount,proto3" json:"omitted_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +1891,13 @@ func (x *KeepAliveResponse) GetUnreachable() []*HoldState {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *KeepAliveResponse) GetOmittedCount() uint32 {
+	if x != nil {
+		return x.OmittedCount
+	}
+	return 0
 }
 
 // HoldState describes a hold that was not renewed.
@@ -3099,10 +3108,11 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\trejection\x18\x05 \x01(\v2\x1d.fencetx.freight.v1.RejectionR\trejection\x12\x1b\n" +
 	"\tis_repeat\x18\x06 \x01(\bR\bisRepeat\"-\n" +
 	"\x10KeepAliveRequest\x12\x19\n" +
-	"\bhold_ids\x18\x01 \x03(\tR\aholdIds\"\x89\x01\n" +
+	"\bhold_ids\x18\x01 \x03(\tR\aholdIds\"\xae\x01\n" +
 	"\x11KeepAliveResponse\x123\n" +
 	"\x05ended\x18\x01 \x03(\v2\x1d.fencetx.freight.v1.HoldStateR\x05ended\x12?\n" +
-	"\vunreachable\x18\x02 \x03(\v2\x1d.fencetx.freight.v1.HoldStateR\vunreachable\"u\n" +
+	"\vunreachable\x18\x02 \x03(\v2\x1d.fencetx.freight.v1.HoldStateR\vunreachable\x12#\n" +
+	"\romitted_count\x18\x03 \x01(\rR\fomittedCount\"u\n" +
 	"\tHoldState\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\tR\x06holdId\x129\n" +
 	"\x06status\x18\x02 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x12\x14\n" +

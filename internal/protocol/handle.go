@@ -58,18 +58,19 @@ func GetTransactionID(r *wire.Reader) ident.TransactionID {
 // ones, in order and with their indexes in texts.
 func RenewHandles[Text ~string](texts []Text, renew func([]Handle) ([]Ended, error)) ([]Ended, error) {
 	var failures []Ended
+	var causes causeLimiter
 	handles, indexes := make([]Handle, 0, len(texts)), make([]int, 0, len(texts))
 	for index, text := range texts {
 		handle, err := ParseHandle(string(text))
 		if err != nil {
-			failures = append(failures, Ended{Index: index, Outcome: OutcomeUnknown, Cause: txerror.Convert(err)})
+			failures = append(failures, Ended{Index: index, Outcome: OutcomeUnknown, Cause: causes.limitCause(txerror.Convert(err))})
 			continue
 		}
 		handles, indexes = append(handles, handle), append(indexes, index)
 	}
 	ended, err := renew(handles)
 	for _, entry := range ended {
-		entry.Index = indexes[entry.Index]
+		entry.Index, entry.Cause = indexes[entry.Index], causes.limitCause(entry.Cause)
 		failures = append(failures, entry)
 	}
 	slices.SortFunc(failures, func(left, right Ended) int { return left.Index - right.Index })

@@ -65,10 +65,11 @@ func AppendResponse(w *wire.Writer, response *Response) {
 	w.PutInt(int64(response.Age))
 	w.PutByte(byte(response.Outcome))
 	w.PutInt(int64(response.Deadline))
+	var causes causeLimiter
 	wire.PutList(w, response.Ended, func(w *wire.Writer, ended Ended) {
 		w.PutUint32(uint32(ended.Index))
 		w.PutByte(byte(ended.Outcome))
-		PutError(w, ended.Cause)
+		PutError(w, causes.limitCause(ended.Cause))
 	})
 	hasHandle := response.Handle != Handle{}
 	w.PutBool(hasHandle)

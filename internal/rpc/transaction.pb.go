@@ -2404,8 +2404,10 @@ func (x *RenewRequest) GetHandles() []string {
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The handles that were not renewed.
-	Failures      []*RenewalFailure `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
-	DeadlineMs    uint32            `protobuf:"varint,2,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	Failures   []*RenewalFailure `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
+	DeadlineMs uint32            `protobuf:"varint,2,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The further failures that did not fit a gRPC response of 4 MiB. Repeat the request without the listed handles.
+	OmittedCount  uint32 `protobuf:"varint,3,opt,name=omitted_count,json=omittedCount,proto3" json:"omitted_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2450,6 +2452,13 @@ func (x *RenewResponse) GetFailures() []*RenewalFailure {
 func (x *RenewResponse) GetDeadlineMs() uint32 {
 	if x != nil {
 		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *RenewResponse) GetOmittedCount() uint32 {
+	if x != nil {
+		return x.OmittedCount
 	}
 	return 0
 }
@@ -3546,11 +3555,12 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.fencetx.v1.OutcomeR\aoutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"(\n" +
 	"\fRenewRequest\x12\x18\n" +
-	"\ahandles\x18\x01 \x03(\tR\ahandles\"h\n" +
+	"\ahandles\x18\x01 \x03(\tR\ahandles\"\x8d\x01\n" +
 	"\rRenewResponse\x126\n" +
 	"\bfailures\x18\x01 \x03(\v2\x1a.fencetx.v1.RenewalFailureR\bfailures\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\rR\n" +
-	"deadlineMs\"\x80\x01\n" +
+	"deadlineMs\x12#\n" +
+	"\romitted_count\x18\x03 \x01(\rR\fomittedCount\"\x80\x01\n" +
 	"\x0eRenewalFailure\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.fencetx.v1.OutcomeR\aoutcome\x12'\n" +

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/directgrpc"
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -189,5 +190,7 @@ func (s *Service) Renew(ctx context.Context, call *connect.Request[rpc.RenewRequ
 		message.Failures = append(message.Failures, &rpc.RenewalFailure{
 			Handle: handles[ended.Index], Outcome: outcomeMessages[ended.Outcome], Cause: connecterror.NewDetail(ended.Cause)})
 	}
+	count := directgrpc.CountFitting(call, message.Failures)
+	message.Failures, message.OmittedCount = message.Failures[:count], uint32(len(failures)-count)
 	return connect.NewResponse(message), connecterror.Encode(err)
 }
