@@ -12,14 +12,14 @@ import (
 )
 
 // messages has one message of each kind that a messageRun lacks, indexed by kind, into which frames are decoded.
-type messages [protocol.MessageLastCommit + 1]protocol.Message
+type messages [protocol.MessageSkipAnswer + 1]protocol.Message
 
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
 		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.CounterWait{}, &protocol.CreditProbe{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
-		&protocol.LastCommitQuery{}, &protocol.LastCommit{}} {
+		&protocol.LastCommitQuery{}, &protocol.LastCommit{}, &protocol.SkipQuery{}, &protocol.SkipAnswer{}} {
 		all[message.GetKind()] = message
 	}
 	return all
@@ -136,6 +136,16 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		}
 	case *protocol.ReleaseAck:
 		e.runtime.HandleReleaseAck(m)
+	case *protocol.SkipQuery:
+		if leader := e.findCoordinatorLeader(m.Owner.Transaction.Coordinator); leader != nil {
+			e.runtime.HandleSkipQuery(from, leader, m)
+		} else {
+			e.sendRouteInfo(from, m.Owner.Transaction.Coordinator)
+		}
+	case *protocol.SkipAnswer:
+		if leader := e.findShardLeader(m.Shard); leader != nil {
+			leader.HandleSkipAnswer(m)
+		}
 	case *protocol.CreditProbe:
 		e.runtime.HandleCreditProbe(from, m)
 	case *protocol.Inquiry:

@@ -71,6 +71,8 @@ func newSampleMessages() []Message {
 		&CounterWait{Shard: 3, Key: Key{Space: SpaceGlobal, Name: "stock"}},
 		&LastCommitQuery{Coordinator: 2, Round: 3, IsRequired: true, Origin: 4},
 		&LastCommit{Coordinator: 2, Round: 3, Timestamp: 4, Origin: 5},
+		&SkipQuery{Owner: ActivityID{Transaction: sampleID, Path: "\x01"}, Shard: 3, ShardTerm: 4, Number: 5},
+		&SkipAnswer{SkipQuery: SkipQuery{Owner: ActivityID{Transaction: sampleID}, Shard: 3, ShardTerm: 4, Number: 5}, IsHeld: true},
 	}
 	for _, request := range newSampleRequests() {
 		messages = append(messages, &Forward{ID: 1, Coordinator: 2, Request: request})

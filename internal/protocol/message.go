@@ -33,6 +33,8 @@ const (
 	MessageCounterWait
 	MessageLastCommitQuery
 	MessageLastCommit
+	MessageSkipQuery
+	MessageSkipAnswer
 )
 
 // Message is one message between nodes.

@@ -27,14 +27,37 @@ func (s *scenario) abortHold(node ident.NodeID, handle protocol.Handle) *harness
 	return s.submitRequest(node, protocol.Request{Kind: protocol.RequestAwaitRelease, Handle: handle})
 }
 
-// requireNoSkip fails if a skips x, whose holder's end has been acknowledged.
-func (a *actor) requireNoSkip() {
-	a.s.t.Helper()
+// startSkippingRead starts a read of x with SkipsLocked.
+func (a *actor) startSkippingRead() *result {
 	operation := x.newGet()
 	operation.SkipsLocked = true
-	err := txerror.Convert(a.s.waitForResult(a.startAccess(x, operation)).err)
-	if err != nil && err.Reason == protocol.ReasonSkipped {
-		a.s.t.Fatalf("x is skipped after the end of its holder was acknowledged: %v", err)
+	return a.startAccess(x, operation)
+}
+
+func isSkipped(err error) bool {
+	return err != nil && txerror.Convert(err).Reason == protocol.ReasonSkipped
+}
+
+// requireNoSkip fails if a skips x, which no open transaction is known to hold.
+func (a *actor) requireNoSkip() {
+	a.s.t.Helper()
+	if err := a.s.waitForResult(a.startSkippingRead()).err; isSkipped(err) {
+		a.s.t.Fatalf("x is skipped, although no open transaction is known to hold it: %v", err)
+	}
+}
+
+func (a *actor) requireSkip() {
+	a.s.t.Helper()
+	if err := a.s.waitForResult(a.startSkippingRead()).err; !isSkipped(err) {
+		a.s.t.Fatalf("the read of x has the error %v, expected a skip", err)
+	}
+}
+
+// requireRelease fails if a meets the lock on x of a transaction whose release has been acknowledged.
+func (a *actor) requireRelease() {
+	a.s.t.Helper()
+	if err := a.tryRead(x).err; err != nil && txerror.Convert(err).Code == txerror.Conflict {
+		a.s.t.Fatalf("x is locked after its release was acknowledged: %v", err)
 	}
 }
 
@@ -94,7 +117,7 @@ func TestAbortAcknowledgedBeforeRelease(t *testing.T) {
 	handle := s.openHold()
 	s.partitionNode(nodeA, nodeX)
 	s.waitForResponse(s.abortHold(nodeA, handle))
-	s.beginRoot(nodeB).requireNoSkip()
+	s.beginRoot(nodeB).requireRelease()
 }
 
 func TestReleaseAcknowledgedBeforeLogged(t *testing.T) {
@@ -113,7 +136,7 @@ func TestReleaseAcknowledgedBeforeLogged(t *testing.T) {
 		s.crashNode(nodeX)
 		s.partitionNode(nodeA, nodeY, nodeZ)
 		s.runFor(deadline)
-		s.beginRoot(nodeB).requireNoSkip()
+		s.beginRoot(nodeB).requireRelease()
 	}
 }
 
@@ -126,7 +149,7 @@ func TestNewCoordinatorAcknowledgesRelease(t *testing.T) {
 	}
 	s.runFor(deadline / 2)
 	s.waitForResponse(s.abortHold(nodeP, handle))
-	s.beginRoot(nodeB).requireNoSkip()
+	s.beginRoot(nodeB).requireRelease()
 }
 
 func withLazyElimination(config *harness.Config) {
@@ -142,7 +165,7 @@ func TestLazyReleaseAcknowledgedByTime(t *testing.T) {
 		s.restoreLinks()
 		s.waitForResponse(wait)
 	}
-	s.beginRoot(nodeB).requireNoSkip()
+	s.beginRoot(nodeB).requireRelease()
 }
 
 // The wait starts after the coordinator has discarded the list of participants.
@@ -157,7 +180,7 @@ func TestLazyReleaseOfForgottenTransaction(t *testing.T) {
 		s.restoreLinks()
 		s.waitForResponse(wait)
 	}
-	s.beginRoot(nodeB).requireNoSkip()
+	s.beginRoot(nodeB).requireRelease()
 }
 
 // Only the lost reply of the call at Y names X, so the root does not know that participant.
@@ -190,5 +213,5 @@ func TestLazyReleaseAwaitedAtDeposedLeader(t *testing.T) {
 		t.Fatalf("the wait at the isolated leader has not failed after %s", deadline)
 	}
 	s.executeRequest(nodeP, protocol.Request{Kind: protocol.RequestAwaitRelease, Handle: handle})
-	s.beginRoot(nodeB).requireNoSkip()
+	s.beginRoot(nodeB).requireRelease()
 }

@@ -14,11 +14,19 @@ func listFinalAnswerMutants() []mutant {
 }
 
 func listSkipMutants() []mutant {
+	skipWithoutAnswer := replaceText("engine/lock/skip.go", "return skipPending", "return skipConfirmed")
 	return []mutant{
-		newMutant("skip-of-prepared-holder", replaceText("engine/lock/access.go", "SkipsLocked && e.others.idle > 0", "SkipsLocked")),
-		newMutant("skip-of-earlier-attempt", replaceText("engine/lock/access.go", " && !e.repeatsPendingInsert()", "")),
+		newMutant("skip-of-prepared-holder", replaceText("engine/lock/access.go", "skip == skipConfirmed", "access.Operation.SkipsLocked")),
+		newMutant("skip-of-earlier-attempt", replaceText("engine/lock/skip.go", " || e.repeatsPendingInsert()", "")),
 		newMutant("skip-of-in-doubt-intent", insertAfter("engine/lock/access.go", `whose coordinator is unreachable")`, "; access.Err.Reason = protocol.ReasonSkipped")),
-		newMutant("skip-by-deposed-leader", disableCondition("engine/activity/access.go", "access.Err.Reason == protocol.ReasonSkipped")),
+		newMutant("skip-by-deposed-leader", skipWithoutAnswer),
+		newMutant("skip-of-ended-holder", skipWithoutAnswer),
+		newMutant("skip-of-aborting-holder", replaceText("engine/activity/skip.go", "isOpen && t.hasSucceeded(query.Owner.Path)", "isOpen || exists")),
+		newMutant("skip-of-running-request", replaceText("engine/activity/skip.go", "!c.isRunning()", "true")),
+		newMutant("skip-of-running-procedure", replaceText("engine/activity/skip.go", " && !a.isBodyRunning", "")),
+		newMutant("skip-of-aborted-child", replaceText("engine/activity/skip.go", "FindFailure(path); hasFailed", "FindFailure(path); hasFailed && false")),
+		newMutant("skip-confirmed-by-deposed-coordinator", replaceText("engine/activity/skip.go", "leader.SendAfterReadIndex(", "r.env.Links.Send(")),
+		newMutant("skip-before-finalized-upgrade", disableCondition("engine/shard/skip.go", "!i.env.HasVersion(clusterversion.V5)")),
 		newMutant("abort-acknowledged-before-release", replaceText("engine/activity/root.go", "t.runtime.trackRelease(t.id, t.timestamp)", "")),
 		newMutant("release-acknowledged-before-logged", replaceText("engine/shard/release.go", "l.requestReadIndex()", "0")),
 		newMutant("new-coordinator-acknowledges-release", disableCondition("engine/activity/release.go", "id.Term < leader.GetTerm()")),

@@ -14,7 +14,7 @@ func listFreshnessMutants() []mutant {
 		newMutant("repeat-skips-validation", replaceText(gatewayFile, "if isRefusal(response.Err) {", "if isRefusal(response.Err) || s.runCount > 1 {")),
 		newMutant("deposed-shard-serves-snapshot", replaceText(shardFile, "r.RequireReadIndex()", ""), removeDirectReadIndex),
 		newMutant("deposed-coordinator-answers-query",
-			insertBefore("engine/coordinator/lastcommit.go", "l.answers.Push(", "l.env.Links.Send(from, &message); ")),
+			insertBefore("engine/coordinator/lastcommit.go", "l.SendAfterReadIndex(from", "l.env.Links.Send(from, &message); ")),
 		newMutant("query-predates-snapshot", replaceText("engine/gateway/queries.go", "if !q.hasUnsentRound() {", "if q.rounds.GetLength() == 0 {")),
 		newMutant("checkpoint-forgets-last-commit", replaceText("engine/coordinator/replica.go", "c.lastCommit = c.closed", "")),
 		newMutant("decision-precedes-promise", replaceText(closingFile, "l.promised = nextRoundAt", "")).withTestDirectory(closingDirectory),

@@ -108,10 +108,6 @@ func (a *Activity) recordResult(access *lock.Access) {
 	if access.Operation.Kind == protocol.OperationGetForUpdate {
 		a.hasWrites = true
 	}
-	// A skip takes no lock, so no other log entry would expose a deposed leader (rule N2).
-	if access.Err != nil && access.Err.Reason == protocol.ReasonSkipped {
-		a.tree.residency.RequireReadIndex()
-	}
 	a.recordRequiredResult(access)
 }
 

@@ -14,7 +14,7 @@ const idleDelay = 10 * time.Second
 type lastCommitAnswer struct {
 	batch   uint64
 	to      ident.NodeID
-	message protocol.LastCommit
+	message protocol.Message
 }
 
 // HandleLastCommitQuery answers query after a read index (rule N1). A commit is acknowledged only
@@ -25,15 +25,20 @@ func (l *Leader) HandleLastCommitQuery(from ident.NodeID, query *protocol.LastCo
 	if !query.IsRequired && len(l.entries) == 0 && l.env.Clock.GetNow().Sub(lastCommit) > idleDelay {
 		return
 	}
-	l.requireEntry()
 	message := protocol.LastCommit{Coordinator: query.Coordinator, Round: query.Round, Timestamp: lastCommit, Origin: query.Origin}
-	l.answers.Push(lastCommitAnswer{batch: l.batcher.GetOpenBatch(), to: from, message: message})
+	l.SendAfterReadIndex(from, &message)
+}
+
+// SendAfterReadIndex sends message once an entry that is proposed after this call has committed. It keeps message.
+func (l *Leader) SendAfterReadIndex(to ident.NodeID, message protocol.Message) {
+	l.requireEntry()
+	l.answers.Push(lastCommitAnswer{batch: l.batcher.GetOpenBatch(), to: to, message: message})
 }
 
 func (l *Leader) sendConfirmedAnswers() {
 	for l.answers.GetLength() > 0 && l.batcher.IsApplied(l.answers.Get(0).batch) {
 		answer := l.answers.Get(0)
-		l.env.Links.Send(answer.to, &answer.message)
+		l.env.Links.Send(answer.to, answer.message)
 		l.answers.Pop()
 	}
 }

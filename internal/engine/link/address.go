@@ -92,6 +92,10 @@ func getAddressedGroup(message protocol.Message) ident.GroupID {
 		return m.Shard
 	case *protocol.ReleaseAck:
 		return m.Transaction.Coordinator
+	case *protocol.SkipQuery:
+		return m.Owner.Transaction.Coordinator
+	case *protocol.SkipAnswer:
+		return m.Shard
 	case *protocol.CounterWait:
 		return m.Transaction.Coordinator
 	case *protocol.OutcomeAck:

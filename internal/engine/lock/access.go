@@ -24,7 +24,9 @@ type Access struct {
 	isBlockedBySibling bool
 	// isDeferred reports that Try found an increase that must wait for an epoch.
 	isDeferred bool
-	Err        *txerror.Error
+	// skipQuery is nil unless the access has SkipsLocked and is queued.
+	skipQuery *skipQuery
+	Err       *txerror.Error
 }
 
 // HasFailedRequirement reports whether the result of the access keeps its transaction from committing.
@@ -114,12 +116,13 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 		}
 		return verdictFinished
 	}
-	switch {
+	switch skip := e.getSkipStatus(); {
 	case access.Err != nil:
 	case e.others.inDoubt > 0:
 		access.Err = table.newConflict(access, "has an in-doubt intent, whose coordinator is unreachable")
-	case access.Operation.SkipsLocked && e.others.idle > 0 && e.others.writers > 0 && !e.repeatsPendingInsert():
-		// Any other holder may have ended, with its client answered, before the operation began (rule N2).
+	case skip == skipPending:
+		return verdictBlocked
+	case skip == skipConfirmed:
 		access.Err = table.newConflict(access, "is held by an open interactive transaction")
 		access.Err.Reason = protocol.ReasonSkipped
 	case e.others.idle > 0 && !t.IsInteractive && !e.awaitsOneShotHolders():

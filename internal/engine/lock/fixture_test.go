@@ -131,3 +131,5 @@ func (f *fixture) requireCounter(expected int64) {
 		f.Fatalf("counter is %d, expected %d", f.record.Value.Counter, expected)
 	}
 }
+
+func (*inquiries) AskToSkip(protocol.ActivityID, uint64) {}

@@ -39,6 +39,7 @@ type Table struct {
 	finished         container.List[*Request]
 	claims           claimSet
 	ranges           rangeSet
+	skipQueries      skipQuerySet
 }
 
 func (table *Table) getLocks(record *Record) *recordLocks {

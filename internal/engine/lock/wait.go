@@ -60,6 +60,8 @@ type Inquirer interface {
 	AskCoordinator(holder *Transaction, urgency protocol.Urgency)
 	// AskAncestor asks whether the common ancestor of owner and the request's activity has inherited owner's locks.
 	AskAncestor(request *Request, owner ident.Path)
+	// AskToSkip asks the coordinator of owner whether its lock may be skipped. number is for Table.HandleSkipAnswer.
+	AskToSkip(owner protocol.ActivityID, number uint64)
 	// ReportWait tells the coordinator of request that it waits for a counter.
 	ReportWait(request *Request, isScarce bool)
 }
@@ -78,6 +80,7 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 	if request.isDeferred && locks.deferred.GetLength() < maxWaiters {
 		request.admissionTime = table.getAdmissionTime(request.Transaction)
 		locks.deferred.PushBack(&request.listLink, request)
+		table.addSkipQuery(request, now)
 		return
 	}
 	if request.isDeferred || locks.waiters.count >= maxWaiters {
@@ -94,6 +97,7 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 	}
 	request.hasBeenOldest, request.oldestSince = locks.waiters.getOldest() == request, now
 	request.querySibling(now)
+	table.addSkipQuery(request, now)
 }
 
 // Cancel withdraws request, whose OnFinish is then not called. It reports false if the request has
@@ -104,6 +108,7 @@ func (table *Table) Cancel(request *Request) bool {
 		return false
 	}
 	request.leaveQueue()
+	table.removeSkipQuery(request)
 	table.settleRecord(request.Record.locks)
 	return true
 }
@@ -120,6 +125,7 @@ func (r *Request) leaveQueue() {
 // finishWaiter schedules the OnFinish of a queued request that has its result. The caller settles the record.
 func (table *Table) finishWaiter(request *Request) {
 	request.leaveQueue()
+	table.removeSkipQuery(request)
 	table.finished.PushBack(&request.listLink, request)
 }
 
@@ -141,6 +147,7 @@ func (table *Table) Advance() {
 // Inspect ends the waits that have reached their deadline and asks about the holders of the others.
 func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 	table.expireClaims(now)
+	table.repeatSkipQueries(now)
 	table.dropImpliedLocks()
 	for locks := range table.contended.Iterate() {
 		// The oldest waiter is the one that may preempt the most holders. Its delay counts from when it became

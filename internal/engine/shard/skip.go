@@ -1,0 +1,22 @@
+package shard
+
+import (
+	clusterversion "github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+)
+
+func (i *inquirer) AskToSkip(owner protocol.ActivityID, number uint64) {
+	if !i.env.HasVersion(clusterversion.V5) {
+		// The coordinator may not know the query, and without its answer a skip could be wrong.
+		i.table.HandleSkipAnswer(owner, number, false)
+		return
+	}
+	i.env.SendToLeader(owner.Transaction.Coordinator, &protocol.SkipQuery{Owner: owner, Shard: i.replica.group, ShardTerm: i.term, Number: number})
+}
+
+// HandleSkipAnswer ignores the answer to a query of another term, whose number may belong to a later operation.
+func (l *Leader) HandleSkipAnswer(answer *protocol.SkipAnswer) {
+	if answer.ShardTerm == l.term {
+		l.table.HandleSkipAnswer(answer.Owner, answer.Number, answer.IsHeld)
+	}
+}
