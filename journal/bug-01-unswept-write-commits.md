@@ -18,3 +18,6 @@ log of an earlier release reach the assertion at every new leader, if it has a g
 **Cost.** One search of the transaction's facts for each entry that a grant meets. No change of format. Values that the bug has committed cannot be told from others.
 
 **Test.** `TestParentInheritsUnsweptWrite` in `internal/engine/lock`, with the mutant `parent-inherits-unswept-write`.
+
+**Simulator.** It had passed 14,633 seeds with the bug, because a first access must fall into a sweep of a few steps. The *undo probe* now aims accesses at that moment. With the
+mutant, 11 of the first 37 seeds fail. A first probe, whose parent was the root, found nothing in 100 seeds: the shard learned that the child had settled only after the sweep.

@@ -16,3 +16,6 @@ required `Add` has none, and its transaction cannot commit. `id_expired` has non
 reads the bit. An `Insert` that a leader of that release has granted is still logged as a blind write, so the fault lasts until the last such transaction ends.
 
 **Test.** `TestUndoneInsertDropsAbsence` in `test/hazards`, for the table, a slot and a failover, with the mutant `undone-insert-drops-absence`.
+
+**Simulator.** Its only `Insert` was that of a root's final answer. Trees, sessions and probes now insert too, and the checker replays the result as a read, also
+in a failed child. With the mutant, seed 1 fails.

@@ -22,3 +22,6 @@ fix acts at the successor, so it holds once a shard's replicas are upgraded.
 
 **Test.** `TestSuccessorExtendsWithinInheritedLease` in `test/hazards`, with the mutant `successor-extends-within-inherited-lease`. Two earlier versions passed with the
 mutant: in one the old leader got the commit together with the closed timestamp, and in the other the idle coordinator closed nothing before the old leader resigned.
+
+**Simulator.** The *extension probe* composes the faults around a long writer. With the mutant, 2 of 200 seeds fail, in 60 such faults. Two attempts with an ordinary kind of
+fault found nothing in 100 and 200 seeds: too few had a long lease, a suitable placement and a writer at once.

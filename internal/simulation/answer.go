@@ -24,7 +24,7 @@ func answerRequest(s *scope) error {
 	insert := newAccess(target, protocol.Operation{Kind: protocol.OperationInsert, Value: s.newRegisterValue()})
 	var arguments wire.Writer
 	protocol.PutOperation(&arguments, &insert.operation)
-	step, lifetime := s.startOperation(insert), s.startBoundedSpan(s.transaction)
+	step, lifetime := s.startOperation(newGet(target)), s.startBoundedSpan(s.transaction)
 	call := s.activity.StartCall(activity.Call{Shard: target.shard, IsOperation: true, Arguments: arguments.Data})
 
 	// The tree runs in the root itself. Its step stands for the writes that the final answer may discard.

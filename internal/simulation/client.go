@@ -24,6 +24,12 @@ func (w *workload) runClient() {
 		case kindRush:
 			w.runRush()
 			continue
+		case kindUndoProbe:
+			w.runUndoProbe()
+			continue
+		case kindExtensionProbe:
+			w.runExtensionProbe()
+			continue
 		case kindProbe:
 			w.runProbes()
 			continue

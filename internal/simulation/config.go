@@ -13,7 +13,10 @@ import (
 // variantNames is indexed by protocol.Elimination.
 var variantNames = [...]string{"hybrid", "eager", "lazy"}
 
-const shortReplacementDelay = time.Second
+const (
+	shortReplacementDelay = time.Second
+	longLease             = 1500 * time.Millisecond
+)
 
 // generator draws the random choices of a simulation.
 type generator struct{ *rand.Rand }
@@ -115,6 +118,10 @@ func drawConfig(seed uint64) config {
 		// A voter is then replaced as soon as it is suspected.
 		c.Settings.ReplacementDelay = shortReplacementDelay
 	}
+	if c.Workload.KindWeights[kindExtensionProbe] > 0 {
+		// The probe needs a lease that outlasts an election.
+		c.Settings.Lease = longLease
+	}
 	// A small budget makes ordinary transactions take the steps of large ones.
 	c.Settings.StepBudget = drawElement(g, 1, 2, 5, c.Settings.StepBudget, c.Settings.StepBudget)
 	// A small size makes ordinary messages bulk, so that they are fragmented and overtaken.
@@ -126,7 +133,7 @@ func drawSettings(g generator) protocol.Settings {
 	settings := protocol.NewSettings()
 	settings.Elimination = drawElement(g, protocol.EliminationHybrid, protocol.EliminationHybrid, protocol.EliminationEager, protocol.EliminationLazy)
 	settings.SetDeadline(drawElement(g, settings.Deadline, settings.Deadline, 2*time.Second))
-	settings.Lease = drawElement(g, settings.Lease, settings.Lease, 1500*time.Millisecond)
+	settings.Lease = drawElement(g, settings.Lease, settings.Lease, longLease)
 	settings.FrameInterval = drawElement(g, 0, settings.FrameInterval)
 	settings.ProposalInterval = drawElement(g, 0, settings.ProposalInterval)
 	settings.HedgesAppends = g.drawBool(0.5)

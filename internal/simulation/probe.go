@@ -119,15 +119,18 @@ func (p *probe) runReader(s *scope) error {
 	return nil
 }
 
-// readX brings x into the view of s: directly, or through a child that succeeds or fails.
+// readX brings x into the view of s: directly, or through a child that succeeds or fails. One that fails may read by an Insert.
 func (p *probe) readX(s *scope) error {
 	if p.drawBool(0.6) {
 		return s.executeAccess(newGet(p.x))
 	}
-	result := drawElement(p.generator, nil, errPlanned)
+	result, read := drawElement(p.generator, nil, errPlanned), newGet(p.x)
+	if result != nil && !s.transaction.IsSnapshot && p.drawBool(0.5) {
+		read = newAccess(p.x, protocol.Operation{Kind: protocol.OperationInsert, Value: p.newRegisterValue()})
+	}
 	call := activity.Call{Shard: drawElement(p.generator, 0, p.x.shard, drawElement(p.generator, p.shards...))}
 	err := s.waitForChild(s.startCall(call, func(child *scope) error {
-		if err := child.executeAccess(newGet(p.x)); err != nil {
+		if err := child.executeAccess(read); err != nil {
 			return err
 		}
 		return result

@@ -123,6 +123,9 @@ func (w *workload) drawAccess(t *transaction, shard ident.GroupID) access {
 	switch choice := w.IntN(20); {
 	case w.drawBool(w.config.TypeChangeProbability):
 		result = newPut(target, protocol.Value{})
+	case !isCounter && w.drawBool(w.config.InsertProbability):
+		insert := newAccess(target, protocol.Operation{Kind: protocol.OperationInsert, Value: w.newRegisterValue()})
+		result = drawElement(w.generator, insert, insert, newPut(target, protocol.Value{}))
 	case choice < 2 || !isCounter && choice < 8:
 		result = newGet(target)
 	case choice < 3 || !isCounter && choice < 11:
@@ -161,6 +164,8 @@ func convertOperation(operation protocol.Operation) *history.Operation {
 	switch operation.Kind {
 	case protocol.OperationPut:
 		converted.Kind, converted.Value = history.OperationPut, convertValue(operation.Value)
+	case protocol.OperationInsert:
+		converted.Kind, converted.Value = history.OperationInsert, convertValue(operation.Value)
 	case protocol.OperationAdd:
 		converted.Kind = history.OperationAdd
 	}

@@ -174,13 +174,16 @@ func (s *scope) recordOperationResult(step *history.Step, target *record, value 
 		}
 	}
 	step.Status, step.IsSuccess = history.StatusAccepted, true
+	isRead := operation.Kind == history.OperationGet || operation.Kind == history.OperationInsert
 	if operation.Kind == history.OperationGet {
 		operation.Value = convertValue(value)
+	} else if isRead {
+		operation.Existing = new(convertValue(value))
 	}
 	s.tracef("%s", operation)
 	s.recordData()
-	if operation.Kind == history.OperationGet && target.partner != nil {
-		s.addPairRead(pairRead{target, operation.Value})
+	if isRead && target.partner != nil {
+		s.addPairRead(pairRead{target, convertValue(value)})
 	}
 	if coordinator := s.transaction.id.Coordinator; coordinator != 0 {
 		s.faults.triggerFault(s.getHomeNode(target.shard), s.getHomeNode(coordinator))

@@ -22,6 +22,8 @@ const (
 	kindProbe
 	kindFinalAnswer
 	kindRush
+	kindUndoProbe
+	kindExtensionProbe
 	kindCount
 )
 
@@ -52,7 +54,7 @@ type workloadConfig struct {
 	// Probabilities for each child.
 	AsyncProbability, CancelProbability, TimeoutProbability, LongRunningProbability float64
 	// Probabilities for each operation. Reuse selects a record that the transaction has already used.
-	NoWaitProbability, TypeChangeProbability, ReuseProbability, QueryProbability float64
+	NoWaitProbability, TypeChangeProbability, ReuseProbability, QueryProbability, InsertProbability float64
 }
 
 func drawWorkloadConfig(g generator) workloadConfig {
@@ -64,7 +66,7 @@ func drawWorkloadConfig(g generator) workloadConfig {
 		CounterCount:  drawElement(g, 0, 2, 4, 8, 20),
 		KindWeights: [kindCount]int{kindTree: g.drawInt(1, 10), kindPairWrite: g.drawInt(1, 6), kindFinalAnswer: g.drawWeight(8),
 			kindSnapshot: g.drawWeight(4), kindSession: g.drawWeight(6), kindProbe: drawElement(g, 0, 1, 4, 20),
-			kindRush: drawElement(g, 0, 0, 1)},
+			kindRush: drawElement(g, 0, 0, 1), kindUndoProbe: drawElement(g, 0, 1), kindExtensionProbe: drawElement(g, 0, 0, 0, 2)},
 		ActionWeights: [actionCount]int{actionAccess: g.drawInt(1, 10), actionReadPair: g.drawWeight(8), actionCall: g.drawInt(1, 6),
 			actionFanOut: g.drawWeight(3), actionLocalChild: g.drawWeight(4), actionSleep: g.drawWeight(4)},
 		ParallelProbeCount:       drawElement(g, 1, 4, 12),
@@ -85,6 +87,7 @@ func drawWorkloadConfig(g generator) workloadConfig {
 		ReuseProbability:         g.drawProbability(0.9),
 		TypeChangeProbability:    g.drawProbability(0.05),
 		QueryProbability:         g.drawProbability(0.6),
+		InsertProbability:        g.drawProbability(0.5),
 	}
 }
 
@@ -103,10 +106,12 @@ type workload struct {
 	transactions    []*transaction
 	transactionByID map[ident.TransactionID]*transaction
 	// scopes is indexed by the arguments of a call.
-	scopes     []*scope
-	lastValue  int64
-	rushCount  int
-	isStopping bool
+	scopes                    []*scope
+	lastValue                 int64
+	rushCount, undoProbeCount int
+	isStopping                bool
+	// hasExtensionProbe reports that one is running.
+	hasExtensionProbe bool
 	// lastCommit is the timestamp of the last commit that any client received.
 	lastCommit clock.Timestamp
 	statistics *Statistics

@@ -196,7 +196,7 @@ func (c *checker) checkRealTime() error {
 				continue
 			}
 			operation := access.step.Operation
-			for _, kind := range []OperationKind{OperationPut, OperationAdd} {
+			for _, kind := range []OperationKind{OperationPut, OperationAdd, OperationInsert} {
 				writer := firstAcknowledged[writerKey{operation.Key, kind}]
 				if writer != nil && writer.Acknowledged < access.step.Started && (kind != OperationAdd || operation.Kind != OperationAdd) {
 					return newViolation(ViolationRealTime, next.transaction, "%q started at %d but precedes a write that was acknowledged at %d: %s",

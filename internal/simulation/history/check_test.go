@@ -29,6 +29,11 @@ func (b *builder) newPut(key string, value int64) *Step {
 	return b.newOperation(Operation{Kind: OperationPut, Key: key, Value: Value{ValueRegister, value}})
 }
 
+// newInsert inserts value into an absent register.
+func (b *builder) newInsert(key string, value int64) *Step {
+	return b.newOperation(Operation{Kind: OperationInsert, Key: key, Value: Value{ValueRegister, value}, Existing: &Value{}})
+}
+
 func (b *builder) newCounterPut(value int64) *Step {
 	return b.newOperation(Operation{Kind: OperationPut, Key: "c", Value: Value{ValueCounter, value}})
 }
@@ -95,6 +100,9 @@ func TestCheckAcceptsValidHistories(t *testing.T) {
 		"child inherits from a sibling that the parent never waited for": func(b *builder) transactions {
 			return transactions{b.newAbort(b.newActivity(StatusUndetermined, b.newPut("x", 1)), b.newActivity(StatusFailed, b.newGet("x", 1)))}
 		},
+		"insert after an undone insert": func(b *builder) transactions {
+			return transactions{b.newCommit(1, b.newActivity(StatusRejected, b.newInsert("x", 1)), b.newInsert("x", 2)), b.newCommit(2, b.newGet("x", 2))}
+		},
 		"escrow results": func(b *builder) transactions {
 			return transactions{b.newCommit(1, b.newAdd(1, AddNotFound), b.newCounterPut(1)), b.newCommit(2, b.newAdd(-1, AddApplied)),
 				b.newCommit(3, b.newAdd(-1, AddOutOfBounds), b.newAdd(6, AddOutOfBounds), b.newPut("c", 9), b.newAdd(1, AddNotCounter))}
@@ -129,6 +137,15 @@ func TestCheckVerifiesOrphanThatOutlivesCommit(t *testing.T) {
 				t.Errorf("Check returned %v, expected isValid=%t", err, test.isValid)
 			}
 		})
+	}
+}
+
+func TestCheckCountsUndoneInsertAsRead(t *testing.T) {
+	b := &builder{}
+	child := b.newActivity(StatusRejected, b.newInsert("x", 1))
+	_, err := Check(transactions{b.newCommit(1, b.newPut("x", 2)), b.newCommit(2, child, b.newPut("y", 3))})
+	if violation, isViolation := errors.AsType[*Violation](err); !isViolation || violation.Kind != ViolationSerializability {
+		t.Errorf("Check returned %v, expected a violation of serializability", err)
 	}
 }
 

@@ -53,6 +53,8 @@ const (
 	OperationGet OperationKind = iota
 	OperationPut
 	OperationAdd
+	// OperationInsert reads its record, and writes it if it is absent.
+	OperationInsert
 )
 
 // AddResult is what an Add observed.
@@ -75,8 +77,10 @@ func (r AddResult) String() string {
 type Operation struct {
 	Kind OperationKind
 	Key  string
-	// Value is the result of a Get or the argument of a Put.
-	Value                 Value
+	// Value is the result of a Get or the argument of a Put or an Insert.
+	Value Value
+	// Existing is the result of an Insert, or nil if the activity did not receive it.
+	Existing              *Value
 	Delta, Floor, Ceiling int64
 	AddResult             AddResult
 	// IsRequired marks an Add without which its transaction cannot commit. It is its only operation on Key.
@@ -90,12 +94,17 @@ func (o *Operation) String() string {
 		return fmt.Sprintf("get %s = %s", o.Key, o.Value)
 	case OperationPut:
 		return fmt.Sprintf("put %s %s", o.Key, o.Value)
+	case OperationInsert:
+		return fmt.Sprintf("insert %s %s = %v", o.Key, o.Value, o.Existing)
 	default:
 		return fmt.Sprintf("add %s %+d in [%d, %d] = %s", o.Key, o.Delta, o.Floor, o.Ceiling, o.AddResult)
 	}
 }
 
 func (o *Operation) isWrite() bool {
+	if o.Kind == OperationInsert {
+		return o.Existing == nil || o.Existing.Kind == ValueAbsent
+	}
 	return o.Kind == OperationPut || o.Kind == OperationAdd && o.AddResult == AddApplied
 }
 

@@ -49,9 +49,9 @@ func (p program) executeSteps(getValue func(key string) Value) (writes []write, 
 			mismatches = append(mismatches, mismatch{step: next.step, actual: value})
 		}
 		switch {
-		case operation.Kind == OperationPut:
+		case operation.Kind == OperationPut, operation.Kind == OperationInsert && value.Kind == ValueAbsent:
 			writes = append(writes, write{operation.Key, operation.Value, index})
-		case operation.isWrite():
+		case operation.Kind == OperationAdd && operation.isWrite():
 			writes = append(writes, write{operation.Key, Value{ValueCounter, value.Number + operation.Delta}, index})
 		}
 	}
@@ -65,6 +65,8 @@ func isResultEqual(operation *Operation, value Value) bool {
 		return operation.Value == value
 	case operation.Kind == OperationPut:
 		return true
+	case operation.Kind == OperationInsert:
+		return operation.Existing == nil || *operation.Existing == value
 	case value.Kind == ValueAbsent:
 		return operation.AddResult == AddNotFound
 	case value.Kind == ValueRegister:
