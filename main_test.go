@@ -60,6 +60,8 @@ func newApplication() fencetx.Application {
 	echoProcedure.RegisterPublic(registry, func(_ context.Context, _ *fencetx.Tx, input []byte) ([]byte, error) { return input, nil })
 	wordIndex.Register(registry, "text/", extractWords)
 	registry.RegisterRetention(orderRule)
+	registry.RegisterRetention(visitRule)
+	registry.RegisterRetention(blobRule)
 	return fencetx.Application{Registry: registry}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -21,8 +22,8 @@ import (
 const (
 	// maxParallelShards and maxParallelFrees, which is for each shard, hide the wide-area round trips.
 	maxParallelShards, maxParallelFrees = 32, 2
-	// A segment, which is one file of an archive, ends with the page that reaches either of these.
-	maxSegmentRecords, maxSegmentBytes = 10_000, 4 << 20
+	// A segment, which is one file of an archive, ends with the page that reaches any of these.
+	maxSegmentRecords, maxSegmentBytes, maxSegmentBatches = 10_000, 4 << 20, 64
 )
 
 // ErrArchiveDamaged means that a file of an archive differs from what was written.
@@ -49,13 +50,14 @@ type RetentionRequest struct {
 	OnProgress ProgressFunc
 }
 
-// RetentionSummary counts the records of one run. It omits those of a transaction whose response was lost.
+// RetentionSummary counts the records of one run. It may omit those of a transaction whose response was lost.
 type RetentionSummary struct {
 	Cutoff         time.Time `json:"cutoff"`
 	FinishedCount  int64     `json:"finishedCount"`
 	DeletedCount   int64     `json:"deletedCount"`
 	TombstoneCount int64     `json:"tombstoneCount"`
-	// KeptCount counts the finished records that changed during the run, or that the rule's Release has kept.
+	// KeptCount counts the finished records that changed during the run, that an open transaction has locked, that another
+	// run has archived, or that the rule's Release has kept.
 	KeptCount int64 `json:"keptCount"`
 }
 
@@ -74,7 +76,7 @@ func CheckArchive(ctx context.Context, directory string) (ArchiveSummary, error)
 
 // FreeFinished frees the finished records of a rule while transactions go on. It needs operator rights. For an archived
 // rule it frees a record only after its document is in a file that it has synced and read back. After an error or a crash,
-// call it again with the same Directory.
+// call it again with the same Directory. Every call frees only what its own request selects.
 func (c *Client) FreeFinished(ctx context.Context, request RetentionRequest) (RetentionSummary, error) {
 	raise := &rpc.RaiseFloorRequest{DryRun: true, Criteria: &rpc.RetentionCriteria{Rule: request.Rule, Parameters: request.Parameters,
 		IdPrefix: request.IDPrefix, Shards: container.ConvertSlice(request.Shards, func(shard ShardID) uint32 { return uint32(shard) })}}
@@ -135,13 +137,34 @@ type retentionRun struct {
 	summary    RetentionSummary
 }
 
-// resumeSegments finishes the segments of an interrupted run.
+// resumeSegments finishes the segments of an interrupted run, by the criteria of this one.
 func (r *retentionRun) resumeSegments(ctx context.Context) error {
 	unfinished, err := archivefile.ListUnfinished(r.Directory, r.Rule)
 	for index := 0; index < len(unfinished) && err == nil; index++ {
-		err = r.finishSegment(ctx, unfinished[index])
+		err = r.finishSegment(ctx, unfinished[index], true)
 	}
 	return err
+}
+
+// listing is the finished records of one segment.
+type listing struct {
+	batches []archivefile.Batch
+	lines   []byte
+	// lastBatchBytes is the size of the records of the last batch.
+	recordCount, lastBatchBytes int
+}
+
+func (l *listing) addRecord(record *rpc.FinishedRecord) {
+	if len(l.batches) == 0 || len(l.batches[len(l.batches)-1]) == maxFreedRecords || l.lastBatchBytes >= maxRecordBytes {
+		l.batches, l.lastBatchBytes = append(l.batches, nil), 0
+	}
+	last := &l.batches[len(l.batches)-1]
+	*last, l.lines = append(*last, record.Token), append(append(l.lines, record.Document...), '\n')
+	l.recordCount, l.lastBatchBytes = l.recordCount+1, l.lastBatchBytes+int(record.ByteCount)
+}
+
+func (l *listing) isFull() bool {
+	return l.recordCount >= maxSegmentRecords || len(l.lines) >= maxSegmentBytes || len(l.batches) >= maxSegmentBatches
 }
 
 // followCursor frees the records of one shard. It lists each segment while it frees the previous one.
@@ -149,62 +172,99 @@ func (r *retentionRun) followCursor(ctx context.Context, cursor string) error {
 	frees, ctx := errgroup.WithContext(ctx)
 	frees.SetLimit(1)
 	for cursor != "" {
-		request := &rpc.FreeFinishedRequest{Criteria: r.criteria}
-		var lines []byte
-		for cursor != "" && len(request.Tokens) < maxSegmentRecords && len(lines) < maxSegmentBytes {
+		var listed listing
+		for cursor != "" && !listed.isFull() {
 			page, err := runAsOperator(ctx, r.client, listFinishedProcedure, &rpc.ListFinishedRequest{Criteria: r.criteria, Cursor: cursor}, WithSnapshot())
 			if err != nil {
 				return cmp.Or(frees.Wait(), err)
 			}
 			for _, record := range page.Records {
-				request.Tokens, lines = append(request.Tokens, record.Token), append(append(lines, record.Document...), '\n')
+				listed.addRecord(record)
 			}
 			cursor = page.Cursor
 			r.addCounts(len(page.Records), nil)
 		}
-		frees.Go(func() error { return r.freeSegment(ctx, request, lines) })
+		frees.Go(func() error { return r.freeSegment(ctx, &listed) })
 	}
 	return frees.Wait()
 }
 
-func (r *retentionRun) freeSegment(ctx context.Context, request *rpc.FreeFinishedRequest, lines []byte) error {
-	if r.IsDryRun || len(request.Tokens) == 0 {
+func (r *retentionRun) freeSegment(ctx context.Context, listed *listing) error {
+	if r.IsDryRun || listed.recordCount == 0 {
 		return nil
 	}
 	if r.Directory == "" {
-		_, err := r.freeRecords(ctx, request)
+		_, err := r.freeRecords(ctx, nil, listed.batches)
 		return err
 	}
-	segment, err := archivefile.CreateSegment(r.Directory, request, lines)
-	if err != nil {
+	segment := archivefile.NewSegment(r.Directory, r.Rule)
+	if err := r.setReceipts(ctx, segment, listed.batches, receiptUnused); err != nil {
 		return err
 	}
-	return r.finishSegment(ctx, segment)
+	if err := segment.WriteFiles(listed.batches, listed.lines); err != nil {
+		return err
+	}
+	return r.finishSegment(ctx, segment, false)
 }
 
-func (r *retentionRun) finishSegment(ctx context.Context, segment *archivefile.Segment) error {
-	return segment.Finish(func(request *rpc.FreeFinishedRequest) ([]bool, error) { return r.freeRecords(ctx, request) })
+func (r *retentionRun) getAddress(segment *archivefile.Segment, batches []archivefile.Batch) segmentAddress {
+	return segmentAddress{Rule: r.Rule, ID: segment.GetID(), FirstToken: batches[0][0]}
 }
 
-// freeRecords reports for each token whether its record stays, with another document.
-func (r *retentionRun) freeRecords(ctx context.Context, request *rpc.FreeFinishedRequest) (isChanged []bool, _ error) {
+func (r *retentionRun) setReceipts(ctx context.Context, segment *archivefile.Segment, batches []archivefile.Batch, state receiptState) error {
+	_, err := runAsOperator(ctx, r.client, setReceiptsProcedure, receiptChange{Segment: r.getAddress(segment, batches), BatchCount: len(batches), State: state})
+	return err
+}
+
+func (r *retentionRun) finishSegment(ctx context.Context, segment *archivefile.Segment, isResumed bool) error {
+	var freed []archivefile.Batch
+	err := segment.Finish(func(batches []archivefile.Batch) ([]bool, error) {
+		if freed = batches; isResumed {
+			if err := r.setReceipts(ctx, segment, batches, receiptReopened); err != nil {
+				return nil, err
+			}
+		}
+		return r.freeRecords(ctx, segment, batches)
+	})
+	if err != nil || len(freed) == 0 {
+		return err
+	}
+	return r.setReceipts(ctx, segment, freed, receiptClosed)
+}
+
+// freeRecords reports for each token whether its document must leave segment, which is nil unless the rule is archived.
+func (r *retentionRun) freeRecords(ctx context.Context, segment *archivefile.Segment, batches []archivefile.Batch) ([]bool, error) {
 	if err := r.raiseFloor(); err != nil {
 		return nil, err
 	}
-	isChanged = make([]bool, len(request.Tokens))
+	isChanged := make([][]bool, len(batches))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(maxParallelFrees)
-	for batchIndex, tokens := range slices.Collect(slices.Chunk(request.Tokens, maxFreedRecords)) {
+	for batchIndex, tokens := range batches {
+		isChanged[batchIndex] = make([]bool, len(tokens))
 		workers.Go(func() error {
-			response, err := runAsOperator(ctx, r.client, freeFinishedProcedure, &rpc.FreeFinishedRequest{Criteria: request.Criteria, Tokens: tokens})
+			response, err := r.freeBatch(ctx, segment, batches, batchIndex)
 			for _, index := range response.GetChangedIndexes() {
-				isChanged[batchIndex*maxFreedRecords+int(index)] = true
+				isChanged[batchIndex][index] = true
 			}
 			r.addCounts(0, response)
 			return err
 		})
 	}
-	return isChanged, workers.Wait()
+	err := workers.Wait()
+	return slices.Concat(isChanged...), err
+}
+
+func (r *retentionRun) freeBatch(ctx context.Context, segment *archivefile.Segment, batches []archivefile.Batch, index int) (*rpc.FreeFinishedResponse, error) {
+	request := &rpc.FreeFinishedRequest{Criteria: r.criteria, Tokens: batches[index]}
+	if segment == nil {
+		return runAsOperator(ctx, r.client, freeFinishedProcedure, request)
+	}
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	return runAsOperator(ctx, r.client, freeBatchProcedure, batchRequest{Segment: r.getAddress(segment, batches), BatchIndex: index, Request: encoded})
 }
 
 // addCounts accepts a nil response.

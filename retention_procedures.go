@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -31,10 +33,13 @@ import (
 const (
 	// maxClientClockSkew is how far a cutoff may be ahead of the cluster time, to which it is then lowered.
 	maxClientClockSkew = time.Second
+	// maxClusterTimeError is how far the cluster time at one node may be behind a cutoff that another has resolved.
+	maxClusterTimeError = 10 * time.Second
 	// maxFreedRecords keeps one transaction's work at a shard to a few milliseconds.
 	maxFreedRecords = 1000
-	// A page has the documents of at most maxListedBytes of records, and ends after maxDocumentBytes.
-	maxListedBytes, maxDocumentBytes = 512 << 10, 1 << 20
+	// A page or a batch ends after maxRecordBytes of records, and a page also after maxDocumentBytes. That leaves a rule's
+	// dependent records most of a transaction's limit at one shard.
+	maxRecordBytes, maxDocumentBytes = 256 << 10, 1 << 20
 )
 
 var (
@@ -43,7 +48,11 @@ var (
 	freeFinishedProcedure = newProcedure[*rpc.FreeFinishedRequest, *rpc.FreeFinishedResponse](protocol.FreeFinishedProcedure)
 	raiseAtShardProcedure = newProcedure[floorChange, struct{}](reservedPrefix + "raise_floor_at_shard")
 	freeAtShardProcedure  = newProcedure[*rpc.FreeFinishedRequest, *rpc.FreeFinishedResponse](reservedPrefix + "free_at_shard")
+	// freeFirstAtShardProcedure requires that no other attempt at its request has committed, or ever will.
+	freeFirstAtShardProcedure = newProcedure[*rpc.FreeFinishedRequest, *rpc.FreeFinishedResponse](reservedPrefix + "free_first_at_shard")
 )
+
+type freeProcedure = Procedure[*rpc.FreeFinishedRequest, *rpc.FreeFinishedResponse]
 
 // retentionRules has a node's rules by name, and implements the built-in procedures of retention.
 type retentionRules map[string]*RetentionRule
@@ -56,7 +65,13 @@ func (rules retentionRules) registerProcedures(registry *Registry) retentionRule
 	raiseAtShardProcedure.Register(registry, raiseFloorAtShard)
 	listFinishedProcedure.Register(registry, all.listFinished)
 	freeFinishedProcedure.Register(registry, all.freeFinished)
-	freeAtShardProcedure.Register(registry, all.freeAtShard)
+	setReceiptsProcedure.Register(registry, all.setReceipts)
+	freeBatchProcedure.Register(registry, all.freeBatch)
+	for _, procedure := range []*freeProcedure{freeAtShardProcedure, freeFirstAtShardProcedure} {
+		procedure.Register(registry, func(ctx context.Context, tx *Tx, request *rpc.FreeFinishedRequest) (*rpc.FreeFinishedResponse, error) {
+			return all.freeAtShard(ctx, tx, request, procedure == freeFirstAtShardProcedure)
+		})
+	}
 	return all
 }
 
@@ -140,6 +155,15 @@ func resolveCutoff(ctx context.Context, tx *Tx, request *rpc.RaiseFloorRequest) 
 	}
 }
 
+// checkCutoff refuses criteria that resolveCutoff cannot have returned. A rule would take live records for finished.
+func checkCutoff(ctx context.Context, tx *Tx, criteria *rpc.RetentionCriteria) error {
+	now, err := tx.GetClusterTime(ctx)
+	if before := criteria.Before.AsTime(); err == nil && before.Sub(now.Latest) > maxClusterTimeError {
+		return txerror.New(CodeInvalidArgument, "cutoff %s is in the future; send the criteria that RaiseFloor returns", before.Format(time.RFC3339))
+	}
+	return err
+}
+
 func raiseFloorAtShard(ctx context.Context, tx *Tx, change floorChange) (struct{}, error) {
 	for _, partition := range change.Partitions {
 		key := idfloor.GetKey(partition)
@@ -198,7 +222,10 @@ func (rules retentionRules) listFinished(ctx context.Context, tx *Tx, request *r
 	if err != nil || r.Err != nil || !slices.Contains(shards, shard) {
 		return nil, txerror.New(CodeInvalidArgument, "cursor %.64q is neither from RaiseFloor nor from a page", request.Cursor)
 	}
-	selection := &protocol.Query{Range: rule.getRange(request.Criteria), After: after, Limit: maxFreedRecords, MaxBytes: maxListedBytes}
+	if err := checkCutoff(ctx, tx, request.Criteria); err != nil {
+		return nil, err
+	}
+	selection := &protocol.Query{Range: rule.getRange(request.Criteria), After: after, Limit: maxFreedRecords, MaxBytes: maxRecordBytes}
 	result, err := tx.executor.RunCall(ctx, hosting.Call{Shard: shard, Procedure: query.ShardProcedureName, Arguments: query.EncodeQuery(selection)})
 	if err != nil {
 		return nil, err
@@ -216,7 +243,8 @@ func (rules retentionRules) listFinished(ctx context.Context, tx *Tx, request *r
 	finished, err := rule.selectFinished(ctx, tx, request.Criteria, candidates)
 	response, documentBytes := &rpc.ListFinishedResponse{}, 0
 	for _, candidate := range finished {
-		response.Records = append(response.Records, &rpc.FinishedRecord{Document: candidate.Document, Token: candidate.encodeToken()})
+		response.Records = append(response.Records, &rpc.FinishedRecord{Document: candidate.Document, Token: candidate.encodeToken(),
+			ByteCount: uint32(len(rule.Prefix) + len(candidate.ID) + len(candidate.Value))})
 		documentBytes += len(candidate.Document)
 		if documentBytes > maxDocumentBytes {
 			page.HasMore, page.Last = true, rule.getKey(candidate.ID)
@@ -239,8 +267,12 @@ func (r *RetentionRule) decodeToken(token []byte) (Candidate, error) {
 	return candidate, nil
 }
 
-// freeFinished continues at the shard of the first token, which has all records of a page.
 func (rules retentionRules) freeFinished(ctx context.Context, tx *Tx, request *rpc.FreeFinishedRequest) (*rpc.FreeFinishedResponse, error) {
+	return rules.callShard(ctx, tx, freeAtShardProcedure, request)
+}
+
+// callShard continues at the shard of the first token, which has all records of a page.
+func (rules retentionRules) callShard(ctx context.Context, tx *Tx, atShard *freeProcedure, request *rpc.FreeFinishedRequest) (*rpc.FreeFinishedResponse, error) {
 	rule, _, err := rules.resolveCriteria(tx, request.Criteria)
 	if err != nil || len(request.Tokens) == 0 {
 		return &rpc.FreeFinishedResponse{}, err
@@ -249,18 +281,24 @@ func (rules retentionRules) freeFinished(ctx context.Context, tx *Tx, request *r
 		return nil, txerror.New(CodeInvalidArgument, "tokens has %d elements, above the limit %d", len(request.Tokens), maxFreedRecords)
 	}
 	first, err := rule.decodeToken(request.Tokens[0])
+	if err == nil {
+		err = checkCutoff(ctx, tx, request.Criteria)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return freeAtShardProcedure.Call(ctx, tx, Key{Site: first.Site, Name: rule.getKey(first.ID).Name}, request)
+	return atShard.Call(ctx, tx, Key{Site: first.Site, Name: rule.getKey(first.ID).Name}, request)
 }
 
-func (rules retentionRules) freeAtShard(ctx context.Context, tx *Tx, request *rpc.FreeFinishedRequest) (*rpc.FreeFinishedResponse, error) {
-	rule, _, err := rules.resolveCriteria(tx, request.Criteria)
+// freeAtShard reports a token as changed only if no attempt at request can have freed its record, because the client then
+// removes the document. With isOnlyAttempt, that is every token that it does not free.
+func (rules retentionRules) freeAtShard(ctx context.Context, tx *Tx, request *rpc.FreeFinishedRequest, isOnlyAttempt bool) (*rpc.FreeFinishedResponse, error) {
+	rule, shards, err := rules.resolveCriteria(tx, request.Criteria)
 	if err != nil {
 		return nil, err
 	}
-	// remaining has the index of each token whose record is not freed.
+	response := &rpc.FreeFinishedResponse{}
+	// remaining has the index of each token whose record this request has not freed.
 	remaining := map[string]uint32{}
 	var candidates []Candidate
 	for index, token := range request.Tokens {
@@ -268,14 +306,19 @@ func (rules retentionRules) freeAtShard(ctx context.Context, tx *Tx, request *rp
 		if err != nil {
 			return nil, err
 		}
-		value, err := tx.accessLocalKey(ctx, candidate.Site, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: rule.getKey(candidate.ID)})
-		if err != nil {
+		key := rule.getKey(candidate.ID)
+		value, err := tx.accessLocalKey(ctx, candidate.Site, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: key})
+		// An open transaction may keep its lock for hours, so its record waits for a later run.
+		switch isLocked := errors.Is(err, ErrConflict); {
+		case isLocked && !rule.IsArchived:
+			response.KeptCount++
+		case err != nil && (!isLocked || !isOnlyAttempt):
 			return nil, err
-		}
-		if !rule.isFreed(candidate.ID, value) {
+		case isOnlyAttempt || !rule.isFreed(candidate.ID, value):
 			remaining[string(token)] = uint32(index)
 		}
-		if rule.isCandidate(request.Criteria, candidate.ID, value) {
+		isSelected := strings.HasPrefix(candidate.ID, request.Criteria.IdPrefix) && slices.Contains(shards, tx.layout.LocateKey(candidate.Site, key.Name))
+		if err == nil && isSelected && rule.isCandidate(request.Criteria, candidate.ID, value) {
 			candidate.Value = value.Bytes
 			candidates = append(candidates, candidate)
 		}
@@ -292,7 +335,12 @@ func (rules retentionRules) freeAtShard(ctx context.Context, tx *Tx, request *rp
 			unchanged = append(unchanged, candidate)
 		}
 	}
-	response := &rpc.FreeFinishedResponse{ChangedIndexes: slices.Sorted(maps.Values(remaining))}
+	if rule.AtSites && rule.IsArchived && !isOnlyAttempt {
+		// The name of a freed site record can be used again.
+		response.KeptCount += uint32(len(remaining))
+	} else {
+		response.ChangedIndexes = slices.Sorted(maps.Values(remaining))
+	}
 	if len(unchanged) == 0 {
 		return response, nil
 	}

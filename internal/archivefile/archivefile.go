@@ -1,7 +1,8 @@
 // Package archivefile writes the files of an archive. docs/formats.md describes them.
 //
 // Invariant: a record is freed only while a synced file with the right digest has its document, and a document leaves
-// the files only if its record stays. A crash at any point leaves a manifest from which Finish continues.
+// the files only on proof that its segment has not freed that record and never will.
+// A crash at any point leaves a manifest from which Finish continues.
 package archivefile
 
 import (
@@ -20,10 +21,7 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/galloway-freight/fencetx/internal/durablefile"
-	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -41,7 +39,10 @@ func IsFileName(name string) bool { return namePattern.MatchString(name) }
 // ErrDamaged matches the error for a file that differs from what was written.
 var ErrDamaged = &txerror.Error{Code: txerror.InvalidArgument, Reason: "archive_damaged", Message: "archive damaged"}
 
-// Segment is a file of documents, and a manifest with the request that frees their records.
+// Batch is the tokens that one transaction frees.
+type Batch [][]byte
+
+// Segment is a file of documents, and a manifest with the batches that free their records.
 type Segment struct {
 	// stem is the path up to the digest.
 	stem, digest string
@@ -49,20 +50,23 @@ type Segment struct {
 
 func (s *Segment) getPath(extension string) string { return s.stem + "_" + s.digest + extension }
 
+// GetID returns a name that no segment of another directory has. It stays the same if the directory moves.
+func (s *Segment) GetID() string { return filepath.Base(s.stem) }
+
 func computeDigest(lines []byte) string { return fmt.Sprintf("%x", sha256.Sum256(lines)) }
 
-// CreateSegment writes the manifest and then lines, which has one line for each token of request.
-func CreateSegment(directory string, request *rpc.FreeFinishedRequest, lines []byte) (*Segment, error) {
-	name := strings.Join([]string{request.Criteria.Rule, time.Now().UTC().Format("20060102T150405Z"), rand.Text()[:8]}, "_")
-	segment := &Segment{stem: filepath.Join(directory, name), digest: computeDigest(lines)}
-	manifest, err := proto.Marshal(request)
-	if err != nil {
-		return nil, err
+// NewSegment writes no file.
+func NewSegment(directory, rule string) *Segment {
+	return &Segment{stem: filepath.Join(directory, strings.Join([]string{rule, time.Now().UTC().Format("20060102T150405Z"), rand.Text()[:16]}, "_"))}
+}
+
+// WriteFiles writes the manifest and then lines, which has one line for each token of batches.
+func (s *Segment) WriteFiles(batches []Batch, lines []byte) error {
+	s.digest = computeDigest(lines)
+	if err := durablefile.ReplaceContent(s.getPath(manifestExtension), fileMode, encodeManifest(batches)); err != nil {
+		return err
 	}
-	if err := durablefile.ReplaceContent(segment.getPath(manifestExtension), fileMode, manifest); err != nil {
-		return nil, err
-	}
-	return segment, durablefile.ReplaceContent(segment.getPath(dataExtension), fileMode, lines)
+	return durablefile.ReplaceContent(s.getPath(dataExtension), fileMode, lines)
 }
 
 // listSegments returns the segments of rule, or of every rule if that is empty, that have a file with extension.
@@ -99,8 +103,8 @@ func (s *Segment) readLines() ([][]byte, error) {
 	return slices.Collect(bytes.Lines(content)), err
 }
 
-// Finish verifies the data file, calls free, drops the documents of the records that have changed, and removes the manifest.
-func (s *Segment) Finish(free func(*rpc.FreeFinishedRequest) (isChanged []bool, _ error)) error {
+// Finish verifies the data file, calls free, drops the documents of the records that it has not freed, and removes the manifest.
+func (s *Segment) Finish(free func([]Batch) (isChanged []bool, _ error)) error {
 	manifestPath := s.getPath(manifestExtension)
 	lines, err := s.readLines()
 	if errors.Is(err, fs.ErrNotExist) {
@@ -113,11 +117,11 @@ func (s *Segment) Finish(free func(*rpc.FreeFinishedRequest) (isChanged []bool, 
 	if err != nil {
 		return err
 	}
-	request := &rpc.FreeFinishedRequest{}
-	if err := proto.Unmarshal(manifest, request); err != nil || !slices.EqualFunc(request.Tokens, lines, matchesLine) {
-		return fmt.Errorf("%w: %s does not match its %d documents", ErrDamaged, manifestPath, len(lines))
+	batches, isIntact := decodeManifest(manifest)
+	if !isIntact || !slices.EqualFunc(slices.Concat(batches...), lines, matchesLine) {
+		return fmt.Errorf("%w: %s does not match its checksum or its %d documents", ErrDamaged, manifestPath, len(lines))
 	}
-	isChanged, err := free(request)
+	isChanged, err := free(batches)
 	if err == nil && slices.Contains(isChanged, true) {
 		err = s.dropLines(lines, isChanged)
 	}

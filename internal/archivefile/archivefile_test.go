@@ -4,7 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
@@ -12,11 +15,39 @@ import (
 
 func createSample(t *testing.T) (directory string, _ *Segment) {
 	directory = t.TempDir()
-	request := &rpc.FreeFinishedRequest{Criteria: &rpc.RetentionCriteria{Rule: "some-rule"},
-		Tokens: [][]byte{ComputeTokenDigest([]byte("1")), ComputeTokenDigest([]byte("22"))}}
-	segment, err := CreateSegment(directory, request, []byte("1\n22\n"))
-	storagetest.RequireNoError(t, err)
+	segment := NewSegment(directory, "some-rule")
+	storagetest.RequireNoError(t, segment.WriteFiles([]Batch{sampleTokens[:1], sampleTokens[1:]}, []byte("1\n22\n")))
 	return directory, segment
+}
+
+var sampleTokens = Batch{append([]byte("first"), ComputeTokenDigest([]byte("1"))...), append([]byte("second"), ComputeTokenDigest([]byte("22"))...)}
+
+func TestManifestSkipsVerification(t *testing.T) {
+	_, segment := createSample(t)
+	manifest, err := os.ReadFile(segment.getPath(manifestExtension))
+	storagetest.RequireNoError(t, err)
+	for offset := range manifest {
+		damaged := slices.Clone(manifest)
+		damaged[offset]++
+		storagetest.RequireNoError(t, os.WriteFile(segment.getPath(manifestExtension), damaged, fileMode))
+		if err := segment.Finish(func([]Batch) ([]bool, error) { return nil, errors.New("records were freed") }); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with damage at byte %d, Finish returned %v", offset, err)
+		}
+	}
+}
+
+func TestManifestOfVersion1Resumes(t *testing.T) {
+	_, segment := createSample(t)
+	manifest, err := proto.Marshal(&rpc.FreeFinishedRequest{Criteria: &rpc.RetentionCriteria{Rule: "some-rule"}, Tokens: sampleTokens})
+	storagetest.RequireNoError(t, errors.Join(err, os.WriteFile(segment.getPath(manifestExtension), manifest, fileMode)))
+	var tokens Batch
+	storagetest.RequireNoError(t, segment.Finish(func(batches []Batch) ([]bool, error) {
+		tokens = slices.Concat(batches...)
+		return nil, nil
+	}))
+	if !slices.EqualFunc(tokens, sampleTokens, slices.Equal) {
+		t.Errorf("the tokens are %q, expected %q", tokens, sampleTokens)
+	}
 }
 
 func TestArchiveSkipsVerification(t *testing.T) {
@@ -25,7 +56,7 @@ func TestArchiveSkipsVerification(t *testing.T) {
 		content, err := os.ReadFile(segment.getPath(extension))
 		content[len(content)-1]++
 		storagetest.RequireNoError(t, errors.Join(err, os.WriteFile(segment.getPath(extension), content, fileMode)))
-		err = segment.Finish(func(*rpc.FreeFinishedRequest) ([]bool, error) { return nil, errors.New("records were freed") })
+		err = segment.Finish(func([]Batch) ([]bool, error) { return nil, errors.New("records were freed") })
 		_, checkErr := CheckDirectory(t.Context(), directory)
 		if !errors.Is(err, ErrDamaged) || errors.Is(checkErr, ErrDamaged) != (extension == dataExtension) {
 			t.Errorf("with a damaged %s file, Finish returned %v and CheckDirectory %v", extension, err, checkErr)
@@ -59,7 +90,7 @@ func TestFinishResumesAfterEachStep(t *testing.T) {
 		}
 		unfinished, err := ListUnfinished(directory, "some-rule")
 		storagetest.RequireNoError(t, err)
-		storagetest.RequireNoError(t, unfinished[0].Finish(func(*rpc.FreeFinishedRequest) ([]bool, error) { return isChanged, nil }))
+		storagetest.RequireNoError(t, unfinished[0].Finish(func([]Batch) ([]bool, error) { return isChanged, nil }))
 		summary, err := CheckDirectory(t.Context(), directory)
 		paths, _ := filepath.Glob(filepath.Join(directory, "*"))
 		if errors.Join(err, lock.Close()) != nil || summary != testCase.expected || len(paths) != summary.FileCount {

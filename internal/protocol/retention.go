@@ -7,6 +7,12 @@ const (
 	FreeFinishedProcedure = OperatorPrefix + "free_finished"
 )
 
+// The built-in procedures with which the Go client frees the records of an archive's file, under receipts.
+const (
+	SetReceiptsProcedure = OperatorPrefix + "set_receipts"
+	FreeBatchProcedure   = OperatorPrefix + "free_batch"
+)
+
 // FreedBytesKey names a counter in each shard. A transaction that frees records stores their size in it, from which
 // each replica learns when a compaction would return disk space.
 var FreedBytesKey = Key{Space: SpaceMetadata, Name: "freed"}

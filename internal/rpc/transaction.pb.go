@@ -3161,8 +3161,10 @@ func (x *ListFinishedRequest) GetCursor() string {
 type FinishedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One line of JSON, or empty if the rule is not archived.
-	Document      string `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
-	Token         []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Document string `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	Token    []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The size of the record's name and value.
+	ByteCount     uint32 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3209,6 +3211,13 @@ func (x *FinishedRecord) GetToken() []byte {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *FinishedRecord) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
 }
 
 type ListFinishedResponse struct {
@@ -3268,7 +3277,7 @@ func (x *ListFinishedResponse) GetCursor() string {
 type FreeFinishedRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Criteria *RetentionCriteria     `protobuf:"bytes,1,opt,name=criteria,proto3" json:"criteria,omitempty"`
-	// At most 1,000, all from one shard's pages.
+	// At most 1,000, all from one shard's pages. The transaction holds their records in memory, so send one page at a time.
 	Tokens        [][]byte `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3323,7 +3332,7 @@ type FreeFinishedResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	DeletedCount   uint32                 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
 	TombstoneCount uint32                 `protobuf:"varint,2,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
-	// The unchanged records that the rule could not free yet.
+	// The records that could not be freed yet. For an archived rule of site records, also those whose name has another record by now.
 	KeptCount uint32 `protobuf:"varint,3,opt,name=kept_count,json=keptCount,proto3" json:"kept_count,omitempty"`
 	// The tokens whose records stay because they have changed. Their documents are obsolete.
 	ChangedIndexes []uint32 `protobuf:"varint,4,rep,packed,name=changed_indexes,json=changedIndexes,proto3" json:"changed_indexes,omitempty"`
@@ -3609,10 +3618,12 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"isArchived\"h\n" +
 	"\x13ListFinishedRequest\x129\n" +
 	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"B\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"a\n" +
 	"\x0eFinishedRecord\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"d\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\rR\tbyteCount\"d\n" +
 	"\x14ListFinishedResponse\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.fencetx.v1.FinishedRecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"h\n" +

@@ -1,0 +1,148 @@
+package fencetx
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
+	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// A record's state does not show who has freed it, so each batch of an archive's file has a receipt: a metadata record that
+// the run opens before it writes the file, and closes after it has removed the manifest.
+//
+// Invariant: a batch frees records only in the transaction that stores its response in an open receipt. So every repeat gets
+// that response, and a delayed request has no effect.
+
+// receiptState is the first byte of a receipt. Its values are part of the disk format.
+type receiptState byte
+
+const (
+	// receiptClosed is stored as no record.
+	receiptClosed receiptState = iota
+	// receiptUnused proves that the batch has freed nothing.
+	receiptUnused
+	// receiptReopened proves nothing: the manifest has outlived its receipt, as it does at a restore.
+	receiptReopened
+	// receiptAnswered is followed by an rpc.FreeFinishedResponse.
+	receiptAnswered
+)
+
+var (
+	setReceiptsProcedure = newProcedure[receiptChange, struct{}](protocol.SetReceiptsProcedure)
+	freeBatchProcedure   = newProcedure[batchRequest, *rpc.FreeFinishedResponse](protocol.FreeBatchProcedure)
+)
+
+// segmentAddress locates the receipts of a segment. They share the shard of its first record, and so any loss of its commits.
+type segmentAddress struct {
+	Rule, ID   string
+	FirstToken []byte
+}
+
+// receiptChange opens or closes the receipts of a segment.
+type receiptChange struct {
+	Segment    segmentAddress
+	BatchCount int
+	State      receiptState
+}
+
+// batchRequest has an encoded rpc.FreeFinishedRequest.
+type batchRequest struct {
+	Segment    segmentAddress
+	BatchIndex int
+	Request    []byte
+}
+
+// receipt is one that a transaction has locked.
+type receipt struct {
+	shard    ident.GroupID
+	key      protocol.Key
+	state    receiptState
+	response *rpc.FreeFinishedResponse
+}
+
+func (rules retentionRules) lockReceipt(ctx context.Context, tx *Tx, segment segmentAddress, batchIndex int) (receipt, error) {
+	rule, _, err := rules.resolveCriteria(tx, &rpc.RetentionCriteria{Rule: segment.Rule})
+	if err != nil {
+		return receipt{}, err
+	}
+	first, err := rule.decodeToken(segment.FirstToken)
+	if err != nil {
+		return receipt{}, err
+	}
+	shard, err := keyspace.LocateShard(tx.layout, first.Site, "", rule.getKey(first.ID).Name)
+	if err != nil {
+		return receipt{}, err
+	}
+	r := receipt{shard: shard, key: protocol.Key{Space: protocol.SpaceMetadata, Name: fmt.Sprintf("receipt/%s/%d", segment.ID, batchIndex)}}
+	stored, err := tx.executor.AccessRecord(ctx, shard, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: r.key})
+	if err != nil || len(stored.Bytes) == 0 {
+		return r, err
+	}
+	r.state, r.response = receiptState(stored.Bytes[0]), &rpc.FreeFinishedResponse{}
+	return r, proto.Unmarshal(stored.Bytes[1:], r.response)
+}
+
+func (r receipt) putState(ctx context.Context, tx *Tx, state receiptState, response *rpc.FreeFinishedResponse) (err error) {
+	var value protocol.Value
+	if state != receiptClosed {
+		value.Kind = protocol.ValueBytes
+		value.Bytes, err = proto.MarshalOptions{}.MarshalAppend([]byte{byte(state)}, response)
+	}
+	if err == nil {
+		_, err = tx.executor.AccessRecord(ctx, r.shard, protocol.Operation{Kind: protocol.OperationPut, Key: r.key, Value: value})
+	}
+	return err
+}
+
+// setReceipts opens only a closed receipt. It does not close one whose response has removed a document from its file, so
+// that not even a delayed opening lets the batch free that record.
+func (rules retentionRules) setReceipts(ctx context.Context, tx *Tx, change receiptChange) (struct{}, error) {
+	if change.BatchCount > protocol.MaxRunningChildren {
+		return struct{}{}, txerror.New(CodeInvalidArgument, "BatchCount %d is above the limit %d", change.BatchCount, protocol.MaxRunningChildren)
+	}
+	var children []*Future[struct{}]
+	for index := range change.BatchCount {
+		children = append(children, tx.StartChild(ctx, func(ctx context.Context, tx *Tx) error {
+			r, err := rules.lockReceipt(ctx, tx, change.Segment, index)
+			if err != nil || (r.state == receiptClosed) == (change.State == receiptClosed) || len(r.response.GetChangedIndexes()) > 0 {
+				return err
+			}
+			return r.putState(ctx, tx, change.State, nil)
+		}))
+	}
+	for _, child := range children {
+		if _, err := child.Wait(ctx); err != nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, nil
+}
+
+// freeBatch is freeFinished under a receipt.
+func (rules retentionRules) freeBatch(ctx context.Context, tx *Tx, batch batchRequest) (*rpc.FreeFinishedResponse, error) {
+	request := &rpc.FreeFinishedRequest{}
+	if err := proto.Unmarshal(batch.Request, request); err != nil {
+		return nil, txerror.New(CodeInvalidArgument, "Request is malformed: %v", err)
+	}
+	r, err := rules.lockReceipt(ctx, tx, batch.Segment, batch.BatchIndex)
+	atShard := freeAtShardProcedure
+	switch {
+	case err != nil || r.state == receiptAnswered:
+		return r.response, err
+	case r.state == receiptClosed:
+		return nil, txerror.New(CodeInvalidArgument, "%.200s is closed, because another run has finished that file", r.key.Name)
+	case r.state == receiptUnused:
+		atShard = freeFirstAtShardProcedure
+	}
+	response, err := rules.callShard(ctx, tx, atShard, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, r.putState(ctx, tx, receiptAnswered, response)
+}

@@ -1,0 +1,230 @@
+package fencetx_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/rpc"
+)
+
+// visitRule is orderRule for site records. It frees nothing while the record visitGuard exists, and with parameters only the visit of that ID.
+var visitRule = fencetx.RetentionRule{
+	Name: "visits", Prefix: "visit/", AtSites: true, IsArchived: true,
+	Select: func(ctx context.Context, tx *fencetx.Tx, criteria fencetx.Criteria, candidates []fencetx.Candidate) error {
+		err := orderRule.Select(ctx, tx, criteria, candidates)
+		for index, visit := range candidates {
+			candidates[index].IsFinished = visit.IsFinished && (criteria.Parameters == "" || criteria.Parameters == visit.ID)
+		}
+		return err
+	},
+	Release: func(ctx context.Context, tx *fencetx.Tx, _ []fencetx.Candidate) error {
+		insertion, err := tx.Insert(ctx, visitGuard, nil)
+		if insertion.Exists {
+			return errSoldOut
+		} else if err != nil {
+			return err
+		}
+		return tx.Delete(ctx, visitGuard)
+	},
+}
+
+var visitGuard = fencetx.Key{Name: "visit-guard"}
+
+// blobRule refuses a transaction that holds more than 1 MiB of its records.
+var blobRule = fencetx.RetentionRule{
+	Name: "blobs", Prefix: "blob/", AtSites: true,
+	Release: func(_ context.Context, _ *fencetx.Tx, candidates []fencetx.Candidate) error {
+		if byteCount := len(candidates) * len(candidates[0].Value); byteCount > 1<<20 {
+			return fmt.Errorf("one transaction frees %d bytes", byteCount)
+		}
+		return nil
+	},
+}
+
+// putRecord deletes the record if value is nil.
+func (f *retentionFixture) putRecord(key fencetx.Key, value []byte) {
+	f.Helper()
+	requireNoError(f.T, runRoot(f.ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
+		if value == nil {
+			return tx.Delete(ctx, key)
+		}
+		return tx.Put(ctx, key, value)
+	}))
+}
+
+func (f *retentionFixture) putVisit(id, state string) {
+	f.Helper()
+	f.putRecord(fencetx.Key{Site: "site-01", Name: visitRule.Prefix + id}, []byte(state))
+}
+
+func (f *retentionFixture) archiveVisits(request fencetx.RetentionRequest) error {
+	request.Rule, request.Directory = visitRule.Name, f.directory
+	_, err := f.client.FreeFinished(f.ctx, request)
+	return err
+}
+
+// interruptAfterCommit frees the visits, and leaves the directory and the receipt as a crash right after that commit does.
+func (f *retentionFixture) interruptAfterCommit() {
+	f.Helper()
+	shard, err := f.client.Locate(fencetx.Key{Site: "site-01", Name: visitRule.Prefix})
+	requireNoError(f.T, err)
+	interrupted, copied, reportCount := *f, f.TempDir(), 0
+	var interrupt context.CancelFunc
+	interrupted.ctx, interrupt = context.WithCancel(f.ctx)
+	defer interrupt()
+	// The first report follows the listing, and the second the commit.
+	checkError(f.T, interrupted.archiveVisits(fencetx.RetentionRequest{Shards: []fencetx.ShardID{shard}, OnProgress: func(string, int64, int64) {
+		if reportCount++; reportCount == 2 {
+			err = os.CopyFS(copied, os.DirFS(f.directory))
+			interrupt()
+		}
+	}}), context.Canceled)
+	requireNoError(f.T, err)
+	f.directory = copied
+	f.requireManifest()
+}
+
+func (f *retentionFixture) requireManifest() {
+	f.Helper()
+	if paths, err := filepath.Glob(filepath.Join(f.directory, "*.pending")); len(paths) != 1 {
+		f.Fatalf("setup: the manifests are %q with error %v, expected one", paths, err)
+	}
+}
+
+// interruptBeforeCommit leaves a file and a manifest whose visits are not freed.
+func (f *retentionFixture) interruptBeforeCommit() {
+	f.Helper()
+	f.putRecord(visitGuard, []byte("present"))
+	checkError(f.T, f.archiveVisits(fencetx.RetentionRequest{}), errSoldOut)
+	f.putRecord(visitGuard, nil)
+	f.requireManifest()
+}
+
+func TestRepeatDropsFreedDocument(t *testing.T) {
+	t.Parallel()
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	f.putVisit("a", "done-in-january")
+	f.interruptAfterCommit()
+	f.putVisit("a", "arrived-in-march")
+	requireNoError(t, f.archiveVisits(fencetx.RetentionRequest{}))
+	f.checkDocuments(map[string]string{"a": "done-in-january"})
+}
+
+func TestMissingReceiptDropsDocument(t *testing.T) {
+	t.Parallel()
+	source, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
+	source.putVisit("a", "done")
+	source.putVisit("b", "done")
+	source.interruptAfterCommit()
+	source.putVisit("a", "arrived")
+	requireNoError(t, restoreBackup(target.ctx, target.client, writeBackup(source.ctx, t, source.client), nil))
+	target.directory = source.directory
+	requireNoError(t, target.archiveVisits(fencetx.RetentionRequest{}))
+	target.checkDocuments(map[string]string{"a": "done", "b": "done"})
+}
+
+func TestResumedRunIgnoresItsCriteria(t *testing.T) {
+	t.Parallel()
+	for _, corrected := range []fencetx.RetentionRequest{{Parameters: "a"}, {IDPrefix: "a"}} {
+		f := newRetentionFixture(t, fencetxtest.Options{})
+		f.putVisit("a", "done")
+		f.putVisit("b", "done")
+		f.interruptBeforeCommit()
+		requireNoError(t, f.archiveVisits(corrected))
+		f.checkDocuments(map[string]string{"a": "done"})
+		requireNoError(t, f.archiveVisits(fencetx.RetentionRequest{}))
+		f.checkDocuments(map[string]string{"a": "done", "b": "done"})
+	}
+}
+
+func TestOverlappingRunsArchiveTwice(t *testing.T) {
+	t.Parallel()
+	first := newRetentionFixture(t, fencetxtest.Options{})
+	for _, lastState := range []string{"done", "done-and-refunded"} {
+		for _, id := range []string{lastState, newOldID(len(lastState))} {
+			requireNoError(t, first.putOrder(id, "open"))
+		}
+	}
+	for _, lastState := range []string{"done", "done-and-refunded"} {
+		for _, id := range []string{lastState, newOldID(len(lastState))} {
+			second := *first
+			second.directory = t.TempDir()
+			requireNoError(t, first.putOrder(id, "done"))
+			runSecond := sync.OnceFunc(func() {
+				requireNoError(t, second.putOrder(id, lastState))
+				second.archiveOrders(testEpoch.Add(time.Hour), nil)
+			})
+			first.archiveOrders(testEpoch.Add(time.Hour), func(_ string, listedCount, _ int64) {
+				if listedCount > 0 {
+					runSecond()
+				}
+			})
+			first.checkDocuments(nil)
+			second.checkDocuments(map[string]string{id: lastState})
+		}
+	}
+}
+
+func TestOpenTransactionStopsRetention(t *testing.T) {
+	t.Parallel()
+	f := newRetentionFixture(t, fencetxtest.Options{Deadline: time.Minute})
+	session, err := f.client.Begin(f.ctx)
+	requireNoError(t, err)
+	for rule, directory := range map[*fencetx.RetentionRule]string{&visitRule: f.directory, &blobRule: ""} {
+		for _, id := range []string{"read", "unread"} {
+			f.putRecord(fencetx.Key{Site: "site-01", Name: rule.Prefix + id}, []byte("done"))
+		}
+		_, err := session.Get(f.ctx, fencetx.Key{Site: "site-01", Name: rule.Prefix + "read"})
+		requireNoError(t, err)
+		summary, err := f.client.FreeFinished(f.ctx, fencetx.RetentionRequest{Rule: rule.Name, Directory: directory})
+		if err != nil || summary.DeletedCount != 1 || summary.KeptCount != 1 {
+			t.Fatalf("rule %s has the summary %v and error %v, expected one deleted and one kept record", rule.Name, summary, err)
+		}
+	}
+	f.checkDocuments(map[string]string{"unread": "done"})
+}
+
+func TestBatchIgnoresRecordBytes(t *testing.T) {
+	t.Parallel()
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	const recordCount = 12
+	for number := range recordCount {
+		f.putRecord(fencetx.Key{Site: "site-01", Name: fmt.Sprint(blobRule.Prefix, number)}, make([]byte, 200<<10))
+	}
+	if summary, err := f.client.FreeFinished(f.ctx, fencetx.RetentionRequest{Rule: blobRule.Name}); err != nil || summary.DeletedCount != recordCount {
+		t.Errorf("summary is %v with error %v, expected %d deletions", summary, err, recordCount)
+	}
+}
+
+func TestFreeAcceptsFutureCutoff(t *testing.T) {
+	t.Parallel()
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	f.putVisit("a", "done")
+	transport := &http.Transport{}
+	defer transport.CloseIdleConnections()
+	service := rpc.NewTransactionServiceClient(&http.Client{Transport: transport}, f.cluster.GetURL(0),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(retryRequests)))
+	past := &rpc.RetentionCriteria{Rule: visitRule.Name, Before: timestamppb.New(testEpoch)}
+	plan, err := service.RaiseFloor(f.ctx, connect.NewRequest(&rpc.RaiseFloorRequest{Criteria: past}))
+	requireNoError(t, err)
+	page, err := service.ListFinished(f.ctx, connect.NewRequest(&rpc.ListFinishedRequest{Criteria: past, Cursor: plan.Msg.Cursors[0]}))
+	requireNoError(t, err)
+
+	future := &rpc.RetentionCriteria{Rule: visitRule.Name, Before: timestamppb.New(time.Now().Add(time.Hour))}
+	_, err = service.ListFinished(f.ctx, connect.NewRequest(&rpc.ListFinishedRequest{Criteria: future, Cursor: plan.Msg.Cursors[0]}))
+	checkError(t, connecterror.Decode(err, false), fencetx.ErrInvalidArgument)
+	_, err = service.FreeFinished(f.ctx, connect.NewRequest(&rpc.FreeFinishedRequest{Criteria: future, Tokens: [][]byte{page.Msg.Records[0].Token}}))
+	checkError(t, connecterror.Decode(err, true), fencetx.ErrInvalidArgument)
+}
