@@ -103,10 +103,7 @@ func amendAtShard(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 	if rejection != nil {
 		return bookingState{}, rejection
 	}
-	err = claimOverlapping(ctx, tx, booking, choices)
-	if err == nil {
-		err = keepHeldWindows(ctx, tx, booking, choices, released, closed)
-	}
+	err = keepHeldWindows(ctx, tx, booking, choices, released, closed)
 	if err == nil {
 		err = putBookingWithChoices(ctx, tx, &stored, string(choices))
 	}

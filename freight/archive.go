@@ -139,8 +139,12 @@ func deleteFallbacks(ctx context.Context, tx *fencetx.Tx, candidates []fencetx.C
 	for index := range operations {
 		operations[index].kind = operationDelete
 	}
-	_, err := executeOperations(ctx, tx, operations)
-	return err
+	for round := range slices.Chunk(operations, maxRoundOperations) {
+		if _, err := executeOperations(ctx, tx, round); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func selectRejections(_ context.Context, _ *fencetx.Tx, _ fencetx.Criteria, candidates []fencetx.Candidate) error {

@@ -1,9 +1,13 @@
 package freight_test
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
@@ -126,6 +130,56 @@ func TestAmendmentKeepsItsChoiceAfterClosedOne(t *testing.T) {
 	f.expectHolders(windows, "", "", second.ID)
 	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, second.ID))
 	f.expectHolders(windows, "", "", "")
+}
+
+func TestAmendmentKeepsWindowsOfOverlappingRequests(t *testing.T) {
+	f := newArchiveFixture(t)
+	windows := f.createWindows(siteB, siteB, siteB, siteB, siteB)
+	closed := windows[0]
+	consecutive := f.newBooking("consecutive", withBerth(closed, windows[1]), withBerth(windows[1], windows[2]))
+	equal := f.newBooking("equal", withBerth(closed, windows[3], windows[4]), withBerth(closed, windows[3], windows[4]))
+	f.commitBooking(f.newBooking("past", withBerth(closed)), closed)
+	f.commitBooking(consecutive, windows[1:3]...)
+	f.commitBooking(equal, windows[3:]...)
+	f.archiveBookings(freight.Horizon{BeforeWindow: 1}, 1)
+	for keptCount := int64(1); keptCount > 0; {
+		keptCount = f.archiveBookings(freight.Horizon{BeforeWindow: 1}, 0).Windows.KeptCount
+	}
+
+	f.expectStatus(freight.StatusCommitted, windows[1:3]...)(f.client.Amend(f.ctx, "consecutive", consecutive))
+	f.expectStatus(freight.StatusCommitted, windows[3:]...)(f.client.Amend(f.ctx, "equal", equal))
+	f.expectStatus(freight.StatusCommitted, windows[3:]...)(f.client.GetBooking(f.ctx, equal.ID))
+	f.expectHolders(windows, "", consecutive.ID, consecutive.ID, equal.ID, equal.ID)
+}
+
+// The names of these bookings' fallback records exceed the input of one call.
+func TestLongIDsWithManyBerthRequestsAreListedAndArchived(t *testing.T) {
+	const bookingCount = 500
+	f := newArchiveFixture(t)
+	voyage := f.createVoyage(siteA, "V", bookingCount)
+	f.loadItems(freight.Item{Kind: freight.KindBerth, Site: siteB, ID: "B"})
+	var bookings errgroup.Group
+	bookings.SetLimit(8)
+	for number := range bookingCount {
+		booking := f.newBooking("", withSlots(voyage, 1))
+		booking.ID = fmt.Sprintf("%0256d", number)
+		for index := range freight.MaxBerthRequests {
+			window := int64(2 * (number*freight.MaxBerthRequests + index))
+			withBerth(freight.BerthWindow{Site: siteB, Berth: "B", Window: window}, freight.BerthWindow{Site: siteB, Berth: "B", Window: window + 1})(&booking)
+		}
+		bookings.Go(func() error {
+			_, err := f.repeatWhileRetryable(func() (freight.Result, error) { return f.client.Book(f.ctx, booking) })
+			return err
+		})
+	}
+	if err := bookings.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	page, err := f.client.ListBookings(f.ctx, freight.BookingQuery{Voyage: voyage, Limit: freight.MaxListedBookings})
+	if err != nil || len(page.Bookings) != bookingCount {
+		t.Errorf("listed %d bookings with error %v, expected %d", len(page.Bookings), err, bookingCount)
+	}
+	f.archiveBookings(freight.Horizon{BeforeWindow: math.MaxInt64}, bookingCount)
 }
 
 func TestFreedWindowIsSoldAgain(t *testing.T) {

@@ -129,20 +129,28 @@ func claimWindow(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome
 // each window taken in choices. In parallel they would race.
 func claimOverlapping(ctx context.Context, tx *fencetx.Tx, booking *Booking, choices []byte) error {
 	for index := range booking.Berths {
-		if !overlapsEarlierRequest(booking.Berths, index) {
-			continue
-		}
-		claim := newBerthClaim(booking, index)
-		claim.isOverlapping = true
-		result, err := claimProcedure.Call(ctx, tx, GetWindowKey(claim.choices[0]), claim)
-		if err != nil {
+		if err := claimIfOverlapping(ctx, tx, booking, index, choices); err != nil {
 			return err
 		}
-		if result.status != outcomeDone {
-			return newBerthsTakenError(booking, index)
-		}
-		choices[index] = byte(result.number)
 	}
+	return nil
+}
+
+// claimIfOverlapping is claimOverlapping for the request at index.
+func claimIfOverlapping(ctx context.Context, tx *fencetx.Tx, booking *Booking, index int, choices []byte) error {
+	if !overlapsEarlierRequest(booking.Berths, index) {
+		return nil
+	}
+	claim := newBerthClaim(booking, index)
+	claim.isOverlapping = true
+	result, err := claimProcedure.Call(ctx, tx, GetWindowKey(claim.choices[0]), claim)
+	if err != nil {
+		return err
+	}
+	if result.status != outcomeDone {
+		return newBerthsTakenError(booking, index)
+	}
+	choices[index] = byte(result.number)
 	return nil
 }
 

@@ -100,17 +100,20 @@ func checkOpenWindows(booking *Booking, choices []byte, closed []BerthWindow) er
 	return nil
 }
 
-// keepHeldWindows is checkOpenWindows for an amendment, which may keep each window of held, closed or not. A request
-// that has taken a closed choice continues to a later one of held, and its element of choices changes.
+// keepHeldWindows is claimOverlapping and checkOpenWindows for an amendment, which may keep each window of held, closed or
+// not. A request that has taken a closed choice continues to a later one of held, before the next request can take that.
 func keepHeldWindows(ctx context.Context, tx *fencetx.Tx, booking *Booking, choices []byte, held, closed []BerthWindow) error {
 	isHeld := func(window BerthWindow) bool { return slices.Contains(held, window) }
 	closed = slices.DeleteFunc(closed, isHeld)
 	for index, request := range booking.Berths {
+		if err := claimIfOverlapping(ctx, tx, booking, index, choices); err != nil {
+			return err
+		}
 		taken := request.Choices[choices[index]]
 		if !slices.Contains(closed, taken) {
 			continue
 		}
-		selected := selectWindows(booking.Berths, string(choices))
+		selected := selectWindows(booking.Berths, string(choices[:index]))
 		keptIndex := slices.IndexFunc(request.Choices, func(window BerthWindow) bool {
 			return isHeld(window) && !slices.Contains(selected, window)
 		})

@@ -128,15 +128,22 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 	return outcomes, cmp.Or(insertErr, err)
 }
 
-// readValues is executeOperations with an outcome for every operation.
+// maxRoundOperations keeps a call of executeProcedure below the limit of an input, with names of any length.
+const maxRoundOperations = 3000
+
+// readValues is executeOperations with an outcome for every operation, and for any number of those. It takes a round for
+// each maxRoundOperations.
 func readValues(ctx context.Context, tx *fencetx.Tx, reads []operation) ([]outcome, error) {
-	outcomes, err := executeOperations(ctx, tx, reads)
-	if err != nil || len(outcomes) == len(reads) {
-		return outcomes, err
-	}
 	values := make([]outcome, len(reads))
-	for _, result := range outcomes {
-		values[result.index] = result
+	for start := 0; start < len(reads); start += maxRoundOperations {
+		outcomes, err := executeOperations(ctx, tx, reads[start:min(start+maxRoundOperations, len(reads))])
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range outcomes {
+			result.index += start
+			values[result.index] = result
+		}
 	}
 	return values, nil
 }
