@@ -62,8 +62,9 @@ type FeedPage struct {
 	// HasMore is false if the feed up to Cursor has every commit that any node acknowledged before the request.
 	HasMore bool
 
-	instance uint64
-	filter   changefeed.Filter
+	// origin has only the fields that a cursor needs.
+	origin changefeed.Page
+	filter changefeed.Filter
 }
 
 // GetCursorAfter returns the cursor that continues after Changes[index].
@@ -73,7 +74,7 @@ func (p *FeedPage) GetCursorAfter(index int) Cursor {
 }
 
 func (p *FeedPage) formatCursor(position changefeed.Position) Cursor {
-	return Cursor(changefeed.FormatCursor(p.instance, &p.filter, position))
+	return Cursor(p.origin.FormatCursor(&p.filter, position))
 }
 
 // ReadFeed returns the next committed transactions that have events of topics. Without topics it selects all, which
@@ -96,7 +97,8 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest, topics ...st
 }
 
 func decodeFeedPage(encoded *changefeed.Page, filter changefeed.Filter) FeedPage {
-	page := FeedPage{HasMore: encoded.HasMore, instance: encoded.Instance, filter: filter}
+	page := FeedPage{HasMore: encoded.HasMore, filter: filter,
+		origin: changefeed.Page{Instance: encoded.Instance, AllowsFilterDigest: encoded.AllowsFilterDigest}}
 	page.Cursor = page.formatCursor(encoded.Next)
 	var topic string
 	for coordinator, change := range encoded.IterateChanges() {

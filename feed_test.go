@@ -171,3 +171,17 @@ func TestCursorsAndPartitions(t *testing.T) {
 		checkError(t, err, fencetx.ErrInvalidArgument)
 	}
 }
+
+func TestCursorOfTopicWithEqualChecksumIsRefused(t *testing.T) {
+	t.Parallel()
+	// These names have one CRC-32.
+	const first, second = "plumless", "buckeroo"
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	client := cluster.GetClient(0)
+	page, err := client.ReadFeed(ctx, fencetx.FeedRequest{}, first)
+	requireNoError(t, err)
+	_, err = client.ReadFeed(ctx, fencetx.FeedRequest{Cursor: page.Cursor}, first)
+	requireNoError(t, err)
+	_, err = client.ReadFeed(ctx, fencetx.FeedRequest{Cursor: page.Cursor}, second)
+	checkError(t, err, fencetx.ErrCursorInvalid)
+}

@@ -131,7 +131,7 @@ func (c *consumer) recordPage(result []byte, requestedAt history.Sequence) (isAt
 		}
 		c.read.Changes = append(c.read.Changes, change)
 	}
-	c.query.Cursor = changefeed.FormatCursor(page.Instance, &c.query.Filter, page.Next)
+	c.query.Cursor = page.FormatCursor(&c.query.Filter, page.Next)
 	if !page.HasMore {
 		c.read.Ends = append(c.read.Ends, history.FeedEnd{Requested: requestedAt, ChangeCount: len(c.read.Changes)})
 	}

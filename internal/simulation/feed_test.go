@@ -25,7 +25,7 @@ func TestFeedDoesNotWaitForASiteThatHasNotStarted(t *testing.T) {
 		})
 		response := s.waitForResponse(s.GetNode(5).Submit(&protocol.Request{Kind: protocol.RequestReadFeed, Arguments: query.Encode()}))
 		page := changefeed.ReadPage(&wire.Reader{Data: response.Result})
-		query.Cursor = changefeed.FormatCursor(page.Instance, &query.Filter, page.Next)
+		query.Cursor = page.FormatCursor(&query.Filter, page.Next)
 		var actual []ident.GroupID
 		for coordinator := range page.IterateChanges() {
 			actual = append(actual, coordinator)

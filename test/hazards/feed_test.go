@@ -77,7 +77,7 @@ func (c *consumer) receivePage(call *harness.Call) (hasMore bool, err *txerror.E
 			c.keys = append(c.keys, string(event.Key))
 		}
 	}
-	c.query.Cursor = changefeed.FormatCursor(page.Instance, &c.query.Filter, page.Next)
+	c.query.Cursor = page.FormatCursor(&c.query.Filter, page.Next)
 	return page.HasMore, nil
 }
 

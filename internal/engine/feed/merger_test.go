@@ -44,7 +44,7 @@ func TestCursorWithoutCoordinator(t *testing.T) {
 		merger := newTestMerger(t, answerFetch)
 		merger.ReadPage(query.Encode(), func(response protocol.Response) {
 			page := changefeed.ReadPage(&wire.Reader{Data: response.Result})
-			query.Cursor = changefeed.FormatCursor(page.Instance, &query.Filter, page.Next)
+			query.Cursor = page.FormatCursor(&query.Filter, page.Next)
 			for coordinator := range page.IterateChanges() {
 				actual = append(actual, coordinator)
 			}

@@ -1,6 +1,8 @@
 package changefeed
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
@@ -16,7 +18,8 @@ const (
 	ReasonCursorInvalid = "cursor_invalid"
 )
 
-const cursorVersion = 1
+// A cursor of checksumVersion identifies its filter by a CRC-32, and one of digestVersion by filterDigestBytes of a SHA-256 digest.
+const checksumVersion, digestVersion, filterDigestBytes = 1, 2, 16
 
 // NewCursorError returns an error with one of the reasons above.
 func NewCursorError(reason, format string, arguments ...any) *txerror.Error {
@@ -25,39 +28,52 @@ func NewCursorError(reason, format string, arguments ...any) *txerror.Error {
 	return err
 }
 
-// cursorFields is followed by its CRC-32 in a cursor.
+// cursorFields is followed in a cursor by the result of hashFilter, and the CRC-32 of both.
 type cursorFields struct {
-	Version    byte
-	Instance   uint64
-	Position   Position
-	FilterHash uint32
+	Version  byte
+	Instance uint64
+	Position Position
+}
+
+func (f *cursorFields) hashFilter(filter *Filter) []byte {
+	if f.Version == checksumVersion {
+		return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(filter.Encode()))
+	}
+	digest := sha256.Sum256(filter.Encode())
+	return digest[:filterDigestBytes]
 }
 
 // FormatCursor returns the cursor from which a reader with filter continues after position.
-func FormatCursor(instance uint64, filter *Filter, position Position) string {
-	fields := cursorFields{Version: cursorVersion, Instance: instance, Position: position, FilterHash: crc32.ChecksumIEEE(filter.Encode())}
-	return fields.formatText()
+func (p *Page) FormatCursor(filter *Filter, position Position) string {
+	fields := cursorFields{Version: checksumVersion, Instance: p.Instance, Position: position}
+	if p.AllowsFilterDigest {
+		fields.Version = digestVersion
+	}
+	return fields.formatText(fields.hashFilter(filter))
 }
 
-func (f *cursorFields) formatText() string {
+func (f *cursorFields) formatText(filterHash []byte) string {
 	data, _ := binary.Append(nil, binary.BigEndian, f) // Every field has a fixed size.
+	data = append(data, filterHash...)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
-// ParseCursor is the inverse of FormatCursor.
+// ParseCursor is the inverse of Page.FormatCursor.
 func ParseCursor(instance uint64, filter *Filter, cursor string) (Position, *txerror.Error) {
 	var fields cursorFields
+	var offset int
 	data, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err == nil {
-		_, err = binary.Decode(data, binary.BigEndian, &fields)
+		offset, err = binary.Decode(data, binary.BigEndian, &fields)
 	}
+	filterHash, isKnownVersion := data[offset:max(offset, len(data)-crc32.Size)], fields.Version == checksumVersion || fields.Version == digestVersion
 	switch {
-	case err != nil || fields.Version != cursorVersion || fields.formatText() != cursor || fields.Position.Timestamp <= 0:
+	case err != nil || !isKnownVersion || fields.formatText(filterHash) != cursor || fields.Position.Timestamp <= 0:
 		return Position{}, NewCursorError(ReasonCursorInvalid, "cursor %.64q is malformed", cursor)
 	case fields.Instance != instance:
-		return Position{}, NewCursorError(ReasonCursorInvalid, "cursor %q belongs to another cluster, or precedes a restore", cursor)
-	case fields.FilterHash != crc32.ChecksumIEEE(filter.Encode()):
-		return Position{}, NewCursorError(ReasonCursorInvalid, "cursor %q was returned for other topics, or not for partition %d of %d",
+		return Position{}, NewCursorError(ReasonCursorInvalid, "cursor %.64q belongs to another cluster, or precedes a restore", cursor)
+	case !bytes.Equal(filterHash, fields.hashFilter(filter)):
+		return Position{}, NewCursorError(ReasonCursorInvalid, "cursor %.64q was returned for other topics, or not for partition %d of %d",
 			cursor, filter.Partition, max(filter.PartitionCount, 1))
 	}
 	return fields.Position, nil

@@ -28,7 +28,7 @@ func (s *Service) ReadFeed(ctx context.Context, call *connect.Request[rpc.ReadFe
 		After: clock.Timestamp(message.AfterTimestamp), Limit: int(message.Limit), Wait: convertMilliseconds(message.WaitMs)}
 	return executeRequest(ctx, s, query.NewRequest(ctx), func(response protocol.Response) *rpc.ReadFeedResponse {
 		page := changefeed.ReadPage(&wire.Reader{Data: response.Result})
-		result := &rpc.ReadFeedResponse{Cursor: changefeed.FormatCursor(page.Instance, &query.Filter, page.Next), HasMore: page.HasMore}
+		result := &rpc.ReadFeedResponse{Cursor: page.FormatCursor(&query.Filter, page.Next), HasMore: page.HasMore}
 		for _, change := range page.IterateChanges() {
 			encoded := &rpc.Change{Timestamp: int64(change.Timestamp), Time: timestamppb.New(change.GetTime())}
 			for event := range change.IterateEvents() {
