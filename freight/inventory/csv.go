@@ -2,12 +2,17 @@ package inventory
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/galloway-freight/fencetx/freight"
 )
 
 // maxHeaderLine bounds the title rows above the header.
@@ -17,67 +22,119 @@ var errLineTooLong = fmt.Errorf("the line is longer than %d bytes", MaxLineBytes
 
 // header has the separator of a CSV file and the index of each field's column. quantityColumn may be -1.
 type header struct {
-	separator                                        rune
-	columnCount                                      int
+	separator rune
+	// cellCount includes the empty cells at the end, and columnCount does not.
+	line, columnCount, cellCount                     int
 	kindColumn, siteColumn, idColumn, quantityColumn int
 }
 
 func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error {
-	columns, headerLine, err := findHeader(text)
+	columns, err := findHeader(text)
 	if err != nil {
 		return err
 	}
-	reader := newCSVReader(text, columns.separator)
-	for {
+	reader, titleLineCount := newCSVReader(text, columns.separator), columns.line-1
+	var groups digitGroupCheck
+	for isHeader := true; ; isHeader = false {
 		cells, err := reader.Read()
 		if err == io.EOF {
 			return nil
 		} else if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
-			return &LineError{headerLine + parseErr.StartLine, parseErr.Err}
+			return &LineError{titleLineCount + parseErr.StartLine, parseErr.Err}
 		} else if err != nil {
 			return err
 		}
-		line, _ := reader.FieldPos(0)
-		line += headerLine
-		cells = trimEmptyCells(cells)
-		if len(cells) == 0 {
+		if isHeader || len(trimEmptyCells(cells)) == 0 {
 			continue
 		}
-		if len(cells) > columns.columnCount {
+		line, _ := reader.FieldPos(0)
+		line += titleLineCount
+		if len(trimEmptyCells(cells)) > columns.columnCount || len(cells) > columns.cellCount && columns.hasIgnoredValue(cells) {
 			// An unquoted 1,000 would otherwise load as 1.
-			return &LineError{line, fmt.Errorf("the row has %d values, but the header on line %d has %d", len(cells), headerLine, columns.columnCount)}
+			return &LineError{line, fmt.Errorf("the row has %d values, but the header on line %d has %d; quote a value that contains %q",
+				len(cells), columns.line, columns.columnCount, columns.separator)}
 		}
 		fields := row{getCell(cells, columns.kindColumn), unescapeCell(getCell(cells, columns.siteColumn)),
 			unescapeCell(getCell(cells, columns.idColumn)), getCell(cells, columns.quantityColumn)}
-		if err := addRow(line, fields); err != nil {
+		if err := cmp.Or(addRow(line, fields), groups.checkRow(columns, line, cells)); err != nil {
 			return err
 		}
 	}
 }
 
-// findHeader consumes text up to the first line that names the columns kind, site and id.
-func findHeader(text *bufio.Reader) (columns header, line int, err error) {
-	for line = 1; line <= maxHeaderLine && err == nil; line++ {
-		var content []byte
-		if content, err = text.ReadSlice('\n'); err == bufio.ErrBufferFull {
-			return header{}, 0, &LineError{line, errLineTooLong}
-		} else if err != nil && err != io.EOF {
-			return header{}, 0, err
+// hasIgnoredValue reports whether an unquoted separator could have moved a part of a field to a cell that nothing validates.
+func (h header) hasIgnoredValue(cells []string) bool {
+	used := []int{h.kindColumn, h.siteColumn, h.idColumn}
+	if !strings.EqualFold(strings.TrimSpace(getCell(cells, h.kindColumn)), freight.KindBerth.String()) {
+		used = append(used, h.quantityColumn)
+	}
+	for column, cell := range cells {
+		if !slices.Contains(used, column) && strings.TrimSpace(cell) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// digitGroupCheck finds an unquoted 1,200 before a further column. In a file whose rows omit their empty last cells, the
+// length of its row does not show it.
+type digitGroupCheck struct {
+	// shortestCount is the least number of cells of a row, and groupedCount the greatest of a row with such digits.
+	shortestCount, groupedCount int
+	groupedErr                  error
+}
+
+var groupedDigits = regexp.MustCompile(`^[1-9][0-9]{0,2},[0-9]{3}(\.0+)?$`)
+
+func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) error {
+	if columns.separator != ',' || columns.quantityColumn < 0 {
+		return nil
+	}
+	c.shortestCount = min(cmp.Or(c.shortestCount, len(cells)), len(cells))
+	if next := getCell(cells, columns.quantityColumn+1); next != "" && len(cells) > c.groupedCount {
+		if text := cells[columns.quantityColumn] + "," + strings.TrimSpace(next); groupedDigits.MatchString(text) {
+			c.groupedCount, c.groupedErr = len(cells), &LineError{line, fmt.Errorf("%q may be one quantity or two values, because the rows differ in length; "+
+				"write only digits in a quantity, or give every row the same number of values", text)}
+		}
+	}
+	if c.groupedCount > c.shortestCount {
+		return c.groupedErr
+	}
+	return nil
+}
+
+// findHeader consumes the lines before the first row that names the columns kind, site and id.
+func findHeader(text *bufio.Reader) (header, error) {
+	for line := 1; line <= maxHeaderLine; line++ {
+		content, err := text.Peek(MaxLineBytes)
+		if err != nil && err != io.EOF {
+			return header{}, err
+		}
+		end := bytes.IndexAny(content, "\r\n")
+		if end < 0 && err == nil {
+			return header{}, &LineError{line, errLineTooLong}
 		}
 		for _, separator := range ",;\t|" {
 			// A title row need not be valid CSV, so an error only means that this is not the header.
-			names, _ := newCSVReader(strings.NewReader(string(content)), separator).Read()
-			names = trimEmptyCells(names)
+			cells, _ := newCSVReader(bufio.NewReader(bytes.NewReader(content)), separator).Read()
+			names := trimEmptyCells(cells)
 			for index, name := range names {
 				names[index] = strings.ToLower(strings.TrimSpace(name))
 			}
-			columns = header{separator, len(names), slices.Index(names, "kind"), slices.Index(names, "site"), slices.Index(names, "id"), slices.Index(names, "quantity")}
-			if min(columns.kindColumn, columns.siteColumn, columns.idColumn) >= 0 {
-				return columns, line, checkColumns(line, names, columns)
+			columns := header{separator, line, len(names), len(cells),
+				slices.Index(names, "kind"), slices.Index(names, "site"), slices.Index(names, "id"), slices.Index(names, "quantity")}
+			if end != 0 && min(columns.kindColumn, columns.siteColumn, columns.idColumn) >= 0 {
+				return columns, checkColumns(line, names, columns)
 			}
 		}
+		if bytes.HasPrefix(content[max(end, 0):], []byte("\r\n")) {
+			end++
+		}
+		if _, err := text.Discard(end + 1); err != nil || end < 0 {
+			break
+		}
 	}
-	return header{}, 0, &LineError{1, fmt.Errorf("expected a JSON object on each line, or a CSV header with the columns kind, site, id and quantity in the first %d lines", maxHeaderLine)}
+	return header{}, &LineError{1, fmt.Errorf("expected a JSON object on each line, or a CSV header with the columns kind, site, id and quantity in the first %d lines", maxHeaderLine)}
 }
 
 func checkColumns(line int, names []string, columns header) error {
@@ -93,8 +150,8 @@ func checkColumns(line int, names []string, columns header) error {
 	return nil
 }
 
-func newCSVReader(input io.Reader, separator rune) *csv.Reader {
-	reader := csv.NewReader(input)
+func newCSVReader(text *bufio.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(&lineEndReader{text: text, isCSV: true})
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
 	// With tabs, trimming would swallow the separator after an empty cell.
 	reader.TrimLeadingSpace = separator != '\t'

@@ -8,6 +8,7 @@ package inventory
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -55,9 +56,6 @@ func Read(input io.Reader, sites []string) ([]freight.Item, error) {
 	if bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) {
 		readRows = readJSONLines
 	}
-	if end := bytes.IndexAny(start, "\r\n"); end >= 0 && start[end] == '\r' && !bytes.HasPrefix(start[end:], []byte("\r\n")) {
-		text = bufio.NewReaderSize(carriageReturnReader{text}, MaxLineBytes)
-	}
 	records := collector{sites: sites, occurrences: map[freight.Item]occurrence{}}
 	if err := readRows(text, records.addRow); err != nil {
 		return nil, err
@@ -65,15 +63,28 @@ func Read(input io.Reader, sites []string) ([]freight.Item, error) {
 	return records.items, nil
 }
 
-// carriageReturnReader converts the line ends of a spreadsheet's "CSV (Macintosh)" format to line feeds.
-// Without it the whole file would be its header.
-type carriageReturnReader struct {
-	io.Reader
+// lineEndReader converts each CR without an LF, the line end of a spreadsheet's "CSV (Macintosh)" format, to an LF.
+type lineEndReader struct {
+	text *bufio.Reader
+	// With isCSV, text starts at a row, and a CR in a quoted cell stays.
+	isCSV, isQuoted bool
 }
 
-func (r carriageReturnReader) Read(buffer []byte) (int, error) {
-	length, err := r.Reader.Read(buffer)
-	copy(buffer, bytes.ReplaceAll(buffer[:length], []byte("\r"), []byte("\n")))
+func (r *lineEndReader) Read(buffer []byte) (int, error) {
+	length, err := r.text.Read(buffer)
+	for index, character := range buffer[:length] {
+		r.isQuoted = r.isQuoted != (r.isCSV && character == '"')
+		if character != '\r' || r.isQuoted {
+			continue
+		}
+		rest := buffer[index+1 : length]
+		if len(rest) == 0 && err == nil {
+			rest, err = r.text.Peek(1)
+		}
+		if len(rest) == 0 || rest[0] != '\n' {
+			buffer[index] = '\n'
+		}
+	}
 	return length, err
 }
 
@@ -115,12 +126,17 @@ func (c *collector) parseItem(fields row) (item freight.Item, err error) {
 		return item, err
 	}
 	item.ID = strings.Clone(strings.TrimSpace(fields.id)) // The field shares the memory of its whole line.
-	if item.Kind != freight.KindBerth {
-		if item.Quantity, err = parseQuantity(strings.TrimSpace(fields.quantity)); err != nil {
-			return item, err
-		}
+	text := strings.TrimSpace(fields.quantity)
+	quantity, err := parseQuantity(text)
+	switch {
+	case item.Kind != freight.KindBerth:
+		item.Quantity = quantity
+		return item, cmp.Or(err, item.Validate())
+	case err != nil && text != "" && text != "-":
+		return item, fmt.Errorf("quantity %.64q of a berth is not a number; leave it empty, and quote an id that contains the separator", text)
+	default:
+		return item, item.Validate()
 	}
-	return item, item.Validate()
 }
 
 // findSite returns the site that equals name, or the only one that differs from it in letter case.

@@ -33,34 +33,49 @@ func TestReadAcceptsVariants(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, content := range map[string]string{
-		"clean CSV":             cleanCSV,
-		"byte order mark":       "\ufeff" + cleanCSV,
-		"UTF-16":                utf16CSV,
-		"CRLF":                  strings.ReplaceAll(cleanCSV, "\n", "\r\n"),
-		"CR":                    strings.ReplaceAll(cleanCSV, "\n", "\r"),
-		"no final line feed":    strings.TrimSpace(cleanCSV),
-		"semicolons":            strings.ReplaceAll(cleanCSV, ",", ";"),
-		"separator hint":        "sep=;\n" + strings.ReplaceAll(cleanCSV, ",", ";"),
-		"tabs":                  strings.ReplaceAll(cleanCSV, ",", "\t"),
-		"spaces":                strings.ReplaceAll(cleanCSV, ",", " , "),
-		"header case":           strings.Replace(cleanCSV, "kind,site,id,quantity", ` Kind,"SITE",ID ,Quantity`, 1),
-		"value case":            strings.Replace(cleanCSV, "voyage,site-01", "Voyage,SITE-01", 1),
-		"empty rows":            "\n" + strings.ReplaceAll(cleanCSV, "\n", "\n,,,\n\n  \n"),
-		"title rows":            "Inventory of \"Galloway\", 2027,,\n\n" + cleanCSV,
-		"trailing separators":   strings.ReplaceAll(cleanCSV, "\n", ",,\n"),
-		"short berth row":       strings.Replace(cleanCSV, "B1,", "B1", 1),
-		"berth with a quantity": strings.Replace(cleanCSV, "B1,", "B1,1", 1),
-		"zero fraction":         strings.Replace(cleanCSV, "1200", `"1200,00"`, 1),
-		"identical duplicate":   cleanCSV + "voyage,site-01,Göteborg 1,1200\n",
-		"other columns":         "note,quantity,id,site,kind\n\"a,\nb\",1200,Göteborg 1,site-01,voyage\n,,B1,site-02,berth\n,0,007,site-02,account\n",
-		"clean JSON Lines":      cleanJSONLines,
-		"JSON from Windows":     "\ufeff\r\n" + strings.ReplaceAll(cleanJSONLines, "\n", "\r\n\r\n"),
-		"JSON quoted quantity":  strings.Replace(cleanJSONLines, `"quantity":1200`, `"Quantity":"1200"`, 1),
-		"JSON null quantity":    strings.Replace(cleanJSONLines, `"B1"`, `"B1","quantity":null`, 1),
+		"clean CSV":                 cleanCSV,
+		"byte order mark":           "\ufeff" + cleanCSV,
+		"UTF-16":                    utf16CSV,
+		"CRLF":                      strings.ReplaceAll(cleanCSV, "\n", "\r\n"),
+		"CR":                        strings.ReplaceAll(cleanCSV, "\n", "\r"),
+		"no final line feed":        strings.TrimSpace(cleanCSV),
+		"semicolons":                strings.ReplaceAll(cleanCSV, ",", ";"),
+		"separator hint":            "sep=;\n" + strings.ReplaceAll(cleanCSV, ",", ";"),
+		"tabs":                      strings.ReplaceAll(cleanCSV, ",", "\t"),
+		"spaces":                    strings.ReplaceAll(cleanCSV, ",", " , "),
+		"header case":               strings.Replace(cleanCSV, "kind,site,id,quantity", ` Kind,"SITE",ID ,Quantity`, 1),
+		"value case":                strings.Replace(cleanCSV, "voyage,site-01", "Voyage,SITE-01", 1),
+		"empty rows":                "\n" + strings.ReplaceAll(cleanCSV, "\n", "\n,,,\n\n  \n"),
+		"title rows":                "Inventory of \"Galloway\", 2027,,\n\n" + cleanCSV,
+		"trailing separators":       strings.ReplaceAll(cleanCSV, "\n", ",,\n"),
+		"short berth row":           strings.Replace(cleanCSV, "B1,", "B1", 1),
+		"berth with a quantity":     strings.Replace(cleanCSV, "B1,", "B1,1", 1),
+		"zero fraction":             strings.Replace(cleanCSV, "1200", `"1200,00"`, 1),
+		"identical duplicate":       cleanCSV + "voyage,site-01,Göteborg 1,1200\n",
+		"other columns":             "note,quantity,id,site,kind\n\"a,\nb\",1200,Göteborg 1,site-01,voyage\n,,B1,site-02,berth\n,0,007,site-02,account\n",
+		"wrapped last header cell":  strings.Replace(cleanCSV, "quantity", "quantity,\"Notes\n(optional)\"", 1),
+		"wrapped first header cell": "\"Ref\nNo.\"," + strings.ReplaceAll(cleanCSV, "\n", "\r\n,"),
+		"wrapped title above CR":    "\"Inventory\nJanuary\",,,\r" + strings.ReplaceAll(cleanCSV, "\n", "\r"),
+		"title with LF above CR":    "Slots of 20\"\n" + strings.ReplaceAll(cleanCSV, "\n", "\r"),
+		"header with LF above CR":   strings.Replace(strings.ReplaceAll(cleanCSV, "\n", "\r"), "\r", "\n", 1),
+		"separator after a row":     strings.Replace(cleanCSV, "1200", "1200,", 1),
+		"JSON with mixed line ends": "\n" + strings.ReplaceAll(cleanJSONLines, "\n", "\r"),
+		"clean JSON Lines":          cleanJSONLines,
+		"JSON from Windows":         "\ufeff\r\n" + strings.ReplaceAll(cleanJSONLines, "\n", "\r\n\r\n"),
+		"JSON quoted quantity":      strings.Replace(cleanJSONLines, `"quantity":1200`, `"Quantity":"1200"`, 1),
+		"JSON null quantity":        strings.Replace(cleanJSONLines, `"B1"`, `"B1","quantity":null`, 1),
 	} {
 		if items, err := Read(strings.NewReader(content), sites); err != nil || !slices.Equal(items, expectedItems) {
 			t.Errorf("%s: read %v with error %v, expected %v", name, items, err, expectedItems)
 		}
+	}
+}
+
+func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
+	expected := []freight.Item{{Kind: freight.KindVoyage, Site: "site-01", ID: "V1", Quantity: 5}, {Kind: freight.KindBerth, Site: "site-01", ID: "B\r1"}}
+	items, err := Read(strings.NewReader("kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,\n"), sites)
+	if err != nil || !slices.Equal(items, expected) {
+		t.Errorf("read %v with error %v, expected %v", items, err, expected)
 	}
 }
 
@@ -82,6 +97,14 @@ func TestReadNamesLineAndCause(t *testing.T) {
 		{cleanCSV + "voyage,site-01,V1,1.000\n", 5, `quantity "1.000"`},
 		{cleanCSV + "voyage,site-01,V1,2.5\n", 5, `quantity "2.5"`},
 		{cleanCSV + "voyage,site-01,V1,1,000\n", 5, "5 values"},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V1,1,200,\n", 2, "6 values"},
+		{"kind,site,quantity,id,note\nvoyage,site-01,1,200,V1,\n", 2, "6 values"},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V1,1,200\nvoyage,site-01,V2,800\n", 2, `"1,200" may be one quantity`},
+		{"kind,site,id,quantity,note,,\nvoyage,site-01,V2,800,\nvoyage,site-01,V1,1,200,\n", 3, `"1,200" may be one quantity`},
+		{cleanCSV + "berth,site-01,Terminal,2,\n", 5, "5 values"},
+		{cleanCSV + "berth,site-01,Terminal 1, North\n", 5, `quantity "North"`},
+		{"\r\ntitle\r\nkind,site,id,quantity,\"a\nb\"\r\nship,site-01,V1,5\r\n", 5, `kind "ship"`},
+		{cleanJSONLines + `{"kind":"voyage","site":"site-01","id":"V1","quantity":5,"Quantity":7}`, 4, "occurs twice"},
 		{cleanCSV + "voyage,site-01,V1,9223372036854775808\n", 5, "64-bit integer"},
 		{cleanCSV + "voyage,site-01,\"V1,5\nberth,site-01,B2\n", 5, "quote"},
 		{cleanCSV + "voyage,site-01,Göteborg 1,7\n", 5, "quantity 1200 on line 2"},

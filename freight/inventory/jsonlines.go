@@ -11,6 +11,7 @@ import (
 )
 
 func readJSONLines(text *bufio.Reader, addRow func(line int, fields row) error) error {
+	text = bufio.NewReaderSize(&lineEndReader{text: text}, MaxLineBytes)
 	for line := 1; ; line++ {
 		content, readErr := text.ReadSlice('\n')
 		if readErr == bufio.ErrBufferFull {
@@ -38,23 +39,27 @@ func parseJSONRow(content []byte) (row, error) {
 		// Package json would replace the bytes, and so change an ID without an error.
 		return row{}, errors.New("the text is not valid UTF-8")
 	}
-	var object struct {
-		Kind, Site   string
-		ID, Quantity scalar
-	}
+	var object struct{ Kind, Site, ID, Quantity scalar }
 	if err := json.Unmarshal(content, &object); err != nil {
 		return row{}, fmt.Errorf("expected one JSON object with the fields kind, site, id and quantity: %w", err)
 	}
-	return row{object.Kind, object.Site, string(object.ID), string(object.Quantity)}, nil
+	return row{object.Kind.text, object.Site.text, object.ID.text, object.Quantity.text}, nil
 }
 
 // scalar is a JSON string, or the text of a JSON number. The protobuf JSON mapping quotes 64-bit integers.
-type scalar string
+type scalar struct {
+	text  string
+	isSet bool
+}
 
 func (s *scalar) UnmarshalJSON(data []byte) error {
+	if s.isSet {
+		return fmt.Errorf("a field occurs twice, with the values %.64q and %.64s", s.text, data)
+	}
+	s.isSet = true
 	if data[0] == '-' || data[0] >= '0' && data[0] <= '9' {
-		*s = scalar(data)
+		s.text = string(data)
 		return nil
 	}
-	return json.Unmarshal(data, (*string)(s))
+	return json.Unmarshal(data, &s.text)
 }
