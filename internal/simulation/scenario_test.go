@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -55,6 +56,10 @@ func startScenario(t *testing.T, settings protocol.Settings) *scenario {
 	s := &scenario{t: t, topology: layout}
 	settings.IsPlacementFixed = true
 	s.Cluster = harness.New(harness.Config{Topology: layout, Settings: settings, Procedures: map[string]activity.Procedure{procedureName: s.runBody, membership.ProcedureName: membership.RunProcedure,
+		backup.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
+			// This layout lacks the sites that a test adds.
+			return nil, backup.RunProcedure(activity.Builtin{Activity: a}, layout, arguments)
+		},
 		scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure)},
 		GetRoundTrip: getRoundTrip, DiskLatency: time.Millisecond, TaskLatency: 50 * time.Microsecond, Trace: t.Output()})
 	t.Cleanup(func() {

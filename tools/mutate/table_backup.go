@@ -10,5 +10,8 @@ func listBackupMutants() []mutant {
 		newMutant("output-replaces-only-copy", disableCondition("../cli/file.go", "archivefile.IsFileName(name)")).withTestDirectory("cli"),
 		newMutant("increment-keeps-abandoned-files",
 			replaceText("../cli/backupdirectory.go", "durablefile.RemoveAbandonedFiles(directory, generatedNamePattern.MatchString)", "")).withTestDirectory("cli"),
+		newMutant("site-joins-during-restore", disableCondition("builtin/membership/record.go", "marker.IsUnfinished()")).withTestDirectory("internal/simulation"),
+		newMutant("restore-marker-omits-added-site",
+			replaceText("builtin/backup/procedure.go", "changes.Bytes, layout", "changes.Bytes[:0], layout")).withTestDirectory("internal/simulation"),
 	}
 }

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/hosting"
@@ -92,8 +94,12 @@ func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byt
 	return txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ProcedureName)
 }
 
-// advanceMarker writes the marker of every shard.
+// advanceMarker writes the marker of every shard. Its lock on the topology excludes the addition of a site.
 func advanceMarker(a hosting.Activity, layout *topology.Topology, next protocol.RestoreMarker) error {
+	changes, err := a.Access(a.GetContext(), topologyrecord.Shard, protocol.Operation{Kind: protocol.OperationGet, Key: topologyrecord.Key})
+	if err := cmp.Or(err, topologyrecord.CheckSites(changes.Bytes, layout)); err != nil {
+		return err
+	}
 	operation := protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: protocol.RestoreKey}
 	stored, err := a.Access(a.GetContext(), locateMarker(layout), operation)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
+	"slices"
 )
 
 const (
@@ -41,8 +42,26 @@ func RunProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 	if uint64(storedVersion) > expectedVersion {
 		return nil, txerror.New(txerror.Conflict, "the topology has version %d, expected %d", storedVersion, expectedVersion)
 	}
+	if err := checkNoRestore(a, r.Data, int(expectedVersion)); err != nil {
+		return nil, err
+	}
 	if topologyrecord.DecodeVersion(r.Data) > storedVersion {
 		_, err = a.Access(a.GetContext(), topologyrecord.Shard, protocol.Operation{Kind: protocol.OperationPut, Key: topologyrecord.Key, Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: r.Data}})
 	}
 	return nil, err
+}
+
+// checkNoRestore refuses a site that encodedChanges adds after version during a restore, because its shards would have no
+// marker. In turn, the transaction that writes the markers reads the topology.
+func checkNoRestore(a *activity.Activity, encodedChanges []byte, version int) error {
+	changes, err := topologyrecord.DecodeChanges(encodedChanges)
+	addsSite := func(change topology.Change) bool { return change.Kind == topology.ChangeAddSite }
+	if err != nil || !slices.ContainsFunc(changes[min(version, len(changes)):], addsSite) {
+		return err
+	}
+	stored, err := a.Access(a.GetContext(), topologyrecord.Shard, protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})
+	if marker := protocol.DecodeRestoreMarker(stored); marker.IsUnfinished() {
+		return marker.NewRefusal(txerror.Unavailable)
+	}
+	return err
 }

@@ -44,14 +44,8 @@ func (s *Snapshot) checkSites(ctx context.Context, layout *topology.Topology) er
 		if err != nil {
 			return err
 		}
-		changes, err := topologyrecord.DecodeChanges(record.Value.Bytes)
-		if err != nil {
+		if err := topologyrecord.CheckSites(record.Value.Bytes, layout); err != nil {
 			return err
-		}
-		for _, change := range changes {
-			if change.Kind == topology.ChangeAddSite && layout.FindSite(change.Site) == nil {
-				return txerror.New(txerror.Unavailable, "site %s has joined the cluster, and the client has not learned of it yet", change.Site)
-			}
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
@@ -45,4 +46,15 @@ func DecodeVersion(value []byte) int {
 	r := wire.Reader{Data: value}
 	r.GetByte()
 	return r.GetCount()
+}
+
+// CheckSites returns a retryable error if value, which is that of the record Key, adds a site that layout lacks.
+func CheckSites(value []byte, layout *topology.Topology) error {
+	changes, err := DecodeChanges(value)
+	for _, change := range changes {
+		if change.Kind == topology.ChangeAddSite && layout.FindSite(change.Site) == nil {
+			return txerror.New(txerror.Unavailable, "site %s has joined the cluster, and the client or its node has not learned of it yet", change.Site)
+		}
+	}
+	return err
 }
