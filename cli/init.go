@@ -32,7 +32,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return WithExitCode(err, ExitUsage)
 		}
-		deployment, err := provision.Initialize(*directory, topology)
+		deployment, err := provision.Initialize(command.Context(), *directory, topology)
 		if err != nil {
 			return err
 		}
@@ -92,7 +92,7 @@ func newIssueCommand(directory *string) *cobra.Command {
 		for _, name := range *rightNames {
 			rights = append(rights, auth.Right(name))
 		}
-		tokenFile, err := provision.IssueToken(*directory, arguments[0], rights)
+		tokenFile, err := provision.IssueToken(command.Context(), *directory, arguments[0], rights)
 		if err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func newRevokeCommand(directory *string) *cobra.Command {
 	return &cobra.Command{
 		Use: "revoke NAME", Short: "Remove a client", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := provision.RevokeToken(*directory, arguments[0]); err != nil {
+			if err := provision.RevokeToken(command.Context(), *directory, arguments[0]); err != nil {
 				return err
 			}
 			return printClientChange(command, *directory, map[string]string{"name": arguments[0]}, "Removed client "+arguments[0])

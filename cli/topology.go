@@ -135,16 +135,16 @@ func (t *topologyCommands) newRemoveCommand(usage, summary string, getGoal func(
 func (t *topologyCommands) recordChanges(command *cobra.Command, directory string) error {
 	ctx, cancel := t.remote.NewContext(command)
 	defer cancel()
-	identity, changes, err := t.fetchChanges(ctx)
+	identity, changes, err := t.remote.fetchChanges(ctx)
 	if err != nil {
 		return err
 	}
-	return provision.RecordChanges(directory, identity, changes)
+	return provision.RecordChanges(ctx, directory, identity, changes)
 }
 
 // fetchChanges returns the running cluster's storage identity and its committed changes.
-func (t *topologyCommands) fetchChanges(ctx context.Context) (identity string, changes []topology.Change, err error) {
-	response, err := t.remote.newAdminClient().GetTopology(ctx)
+func (r *Remote) fetchChanges(ctx context.Context) (identity string, changes []topology.Change, err error) {
+	response, err := r.newAdminClient().GetTopology(ctx)
 	if err != nil {
 		return "", nil, err
 	}
@@ -247,10 +247,10 @@ func (t *topologyCommands) addNode(command *cobra.Command, change topology.Chang
 	if err != nil {
 		return err
 	}
-	if _, file.Changes, err = t.fetchChanges(ctx); err != nil {
+	if _, file.Changes, err = t.remote.fetchChanges(ctx); err != nil {
 		return err
 	}
-	if result.Directory, err = provision.AddNode(directory, file, change.Node); err != nil {
+	if result.Directory, err = provision.AddNode(ctx, directory, file, change.Node); err != nil {
 		return err
 	}
 	return PrintResult(command, result, fmt.Sprintf("Copy %s to its host, and run there: %s node --config %s",

@@ -61,10 +61,20 @@ func TestLeaderServesBesideUnknownNode(t *testing.T) {
 }
 
 func TestRebuiltClusterNeedsNoRemovedNode(t *testing.T) {
+	checkRebuildAfterRemoval(t, "topology", "remove-node", "node-3")
+}
+
+func TestFinalizeUpgradeRecordsEarlierRemovals(t *testing.T) {
+	checkRebuildAfterRemoval(t, "finalize-upgrade")
+}
+
+// checkRebuildAfterRemoval requires that recordCommand adds an unrecorded removal to the deployment's cluster file.
+func checkRebuildAfterRemoval(t *testing.T, recordCommand ...string) {
 	t.Parallel()
 	d := startDeployment(t, "", 1)
 	checkContains(t, d.runTopology(0, 0, "remove-node", "node-3"), "repeat the command with --deployment-dir")
-	d.runTopology(0, 0, "remove-node", "node-3", "--deployment-dir", d.directory)
+	checkContains(t, d.runAsOperator(0, recordCommand...), "repeat the command with --deployment-dir")
+	d.runAsOperator(0, append(recordCommand, "--deployment-dir", d.directory)...)
 	d.wipeNodes(0, 1, 2, 3)
 	for index := range sites {
 		writeFile(t, filepath.Join(d.nodes[index].directory, "cluster.toml"), readFile(t, filepath.Join(d.directory, "cluster.toml")))

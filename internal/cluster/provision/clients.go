@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -64,8 +65,8 @@ func ListClients(directory string) (*auth.ClientList, error) {
 	return list, nil
 }
 
-func updateClients(directory string, update func(*auth.ClientList) error) error {
-	unlock, err := lockDirectory(directory)
+func updateClients(ctx context.Context, directory string, update func(*auth.ClientList) error) error {
+	unlock, err := lockDirectory(ctx, directory)
 	if err != nil {
 		return err
 	}
@@ -85,8 +86,8 @@ func updateClients(directory string, update func(*auth.ClientList) error) error 
 }
 
 // IssueToken adds a client to the deployment in directory, and returns the file with its token.
-func IssueToken(directory, name string, rights []auth.Right) (tokenFile string, err error) {
-	err = updateClients(directory, func(list *auth.ClientList) error {
+func IssueToken(ctx context.Context, directory, name string, rights []auth.Right) (tokenFile string, err error) {
+	err = updateClients(ctx, directory, func(list *auth.ClientList) error {
 		tokenFile, err = writeToken(directory, list, name, rights)
 		return err
 	})
@@ -94,8 +95,8 @@ func IssueToken(directory, name string, rights []auth.Right) (tokenFile string, 
 }
 
 // RevokeToken removes a client and its token file from the deployment in directory.
-func RevokeToken(directory, name string) error {
-	return updateClients(directory, func(list *auth.ClientList) error {
+func RevokeToken(ctx context.Context, directory, name string) error {
+	return updateClients(ctx, directory, func(list *auth.ClientList) error {
 		if err := list.RemoveClient(name); err != nil {
 			return txerror.New(txerror.InvalidArgument, "%v", err)
 		}

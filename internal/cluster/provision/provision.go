@@ -6,13 +6,14 @@
 package provision
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
-	"syscall"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -33,6 +34,9 @@ const (
 
 	directoryMode = 0o700
 )
+
+// lockTimeout is far above the time for which a command locks a directory. The dev command locks its own until it ends.
+const lockTimeout = 30 * time.Second
 
 // Deployment describes the files that Initialize wrote.
 type Deployment struct {
@@ -62,11 +66,11 @@ type Group struct {
 
 // Initialize writes the deployment of topology to directory. In a directory that already holds the same
 // cluster, it rewrites the configuration files and issues only the certificates that are absent.
-func Initialize(directory string, topology *config.Topology) (*Deployment, error) {
+func Initialize(ctx context.Context, directory string, topology *config.Topology) (*Deployment, error) {
 	if err := durablefile.CreateDirectory(directory, directoryMode); err != nil {
 		return nil, err
 	}
-	unlock, err := lockDirectory(directory)
+	unlock, err := lockDirectory(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -114,8 +118,8 @@ func CheckDeployment(directory string, topology *config.Topology, identity strin
 
 // AddNode writes the directory of the node that one of topology.Changes adds, and returns its path. It
 // issues no certificate for another node, whose directory the operator may have moved to its host.
-func AddNode(directory string, topology *config.Topology, name string) (nodeDirectory string, err error) {
-	unlock, err := lockDirectory(directory)
+func AddNode(ctx context.Context, directory string, topology *config.Topology, name string) (nodeDirectory string, err error) {
+	unlock, err := lockDirectory(ctx, directory)
 	if err != nil {
 		return "", err
 	}
@@ -141,8 +145,8 @@ func AddNode(directory string, topology *config.Topology, name string) (nodeDire
 
 // RecordChanges adds committed changes to the cluster file of directory, which must hold the cluster with the
 // given storage identity.
-func RecordChanges(directory, identity string, changes []topology.Change) error {
-	unlock, err := lockDirectory(directory)
+func RecordChanges(ctx context.Context, directory, identity string, changes []topology.Change) error {
+	unlock, err := lockDirectory(ctx, directory)
 	if err != nil {
 		return err
 	}
@@ -163,13 +167,15 @@ func RecordChanges(directory, identity string, changes []topology.Change) error 
 }
 
 // lockDirectory excludes a concurrent command, whose change of the clients file could undo a revocation.
-func lockDirectory(directory string) (unlock func(), err error) {
+func lockDirectory(ctx context.Context, directory string) (unlock func(), err error) {
 	file, err := os.Open(directory)
 	if err != nil {
 		return nil, txerror.New(txerror.InvalidArgument, "open the deployment's directory: %v", err)
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory, err), file.Close())
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	if err := durablefile.AwaitLock(ctx, file); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock the deployment's directory: %w", err), file.Close())
 	}
 	return func() { _ = file.Close() }, nil
 }

@@ -1,6 +1,7 @@
 package provision_test
 
 import (
+	"context"
 	"io/fs"
 	"maps"
 	"os"
@@ -8,9 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/provision"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
@@ -52,7 +55,7 @@ func initializeText(t *testing.T, directory, text string) (*provision.Deployment
 	if err != nil {
 		return nil, err
 	}
-	return provision.Initialize(directory, topology)
+	return provision.Initialize(t.Context(), directory, topology)
 }
 
 // readFiles returns the content of every file under directory whose name ends with one of suffixes.
@@ -106,7 +109,7 @@ func TestNodeDirectoriesAreSelfContainedAndHoldNoClusterSecret(t *testing.T) {
 	if expected := []string{"https://a.example:7400", "https://a.example:7401", "https://192.0.2.2:7400", "https://[2001:db8::3]:7400", "https://d.example:2"}; !slices.Equal(urls, expected) {
 		t.Errorf("URLs = %v; expected %v", urls, expected)
 	}
-	_, err = provision.IssueToken(directory, "after-the-move", []auth.Right{auth.RightOperator})
+	_, err = provision.IssueToken(t.Context(), directory, "after-the-move", []auth.Right{auth.RightOperator})
 	checkNoError(t, err)
 }
 
@@ -114,8 +117,8 @@ func TestRepeatedInitializeKeepsEveryKeyAndRevocation(t *testing.T) {
 	directory := t.TempDir()
 	_, err := initializeText(t, directory, topologyText)
 	checkNoError(t, err)
-	checkNoError(t, provision.RevokeToken(directory, "application"))
-	checkNoError(t, provision.RevokeToken(directory, "operator"))
+	checkNoError(t, provision.RevokeToken(t.Context(), directory, "application"))
+	checkNoError(t, provision.RevokeToken(t.Context(), directory, "operator"))
 	expected := readFiles(t, directory, ".pem", ".token", "clients.toml")
 
 	deployment, err := initializeText(t, directory, "log-level = 'debug'\n"+topologyText)
@@ -196,11 +199,11 @@ func TestInvalidClientChangeIsRefused(t *testing.T) {
 		"does not match": {Name: "../name", Rights: []auth.Right{auth.RightOperator}},
 		"has the rights": {Name: "name", Rights: []auth.Right{"root"}},
 	} {
-		_, err := provision.IssueToken(directory, client.Name, client.Rights)
+		_, err := provision.IssueToken(t.Context(), directory, client.Name, client.Rights)
 		checkError(t, err, message)
 	}
-	checkError(t, provision.RevokeToken(directory, "absent"), "does not exist")
-	checkError(t, provision.RevokeToken(t.TempDir(), "operator"), "holds no deployment")
+	checkError(t, provision.RevokeToken(t.Context(), directory, "absent"), "does not exist")
+	checkError(t, provision.RevokeToken(t.Context(), t.TempDir(), "operator"), "holds no deployment")
 	if !maps.Equal(readFiles(t, directory, ""), expected) {
 		t.Error("a refused command has changed a file")
 	}
@@ -212,4 +215,16 @@ func TestSampleTopologyIsValid(t *testing.T) {
 	if !topology.AuthenticateClients {
 		t.Error("the sample does not authenticate clients")
 	}
+}
+
+func TestWaitForALockedDirectoryEndsWithItsContext(t *testing.T) {
+	directory := t.TempDir()
+	lock, err := durablefile.LockDirectory(directory)
+	checkNoError(t, err)
+	// The timer ends a wait that ignores its context.
+	defer time.AfterFunc(10*time.Second, func() { _ = lock.Close() }).Reset(0)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	checkError(t, provision.RecordChanges(ctx, directory, "", nil), "locked by another process")
+	checkError(t, provision.RevokeToken(ctx, directory, "operator"), "locked by another process")
 }
