@@ -220,7 +220,7 @@ func listRecoveryMutants() []mutant {
 		newMutant("old-disk-acknowledges-append", replaceText("consensus/recovery.go", "if hasAllReports {", "if true {")).withTestDirectory(directory),
 		newMutant("old-disk-votes-twice", replaceText("consensus/entrylog.go", "Vote: new(g.getRaftID())", "Vote: new(uint64(0))")).withTestDirectory(directory),
 		newMutant("restart-with-dead-member", replaceText("consensus/recovery.go", "g.recovery.isComplete = true", "")).withTestDirectory(directory),
-		newMutant("snapshot-that-omits-a-site", disableCondition("builtin/scan/cluster.go", "layout.FindSite(change.Site) == nil")).withTestDirectory("internal/simulation"),
+		newMutant("snapshot-that-omits-a-site", disableCondition("builtin/topologyrecord/record.go", "layout.FindSite(change.Site) == nil")).withTestDirectory("internal/simulation"),
 		newMutant("change-of-an-outdated-version", disableCondition("builtin/membership/record.go", "uint64(storedVersion) > expectedVersion")).withTestDirectory("internal/simulation"),
 	}
 }
