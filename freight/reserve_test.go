@@ -3,6 +3,7 @@ package freight_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"sync"
 	"testing"
@@ -171,4 +172,35 @@ func TestExpiryIgnoresConfirmation(t *testing.T) {
 	}
 	f.expectStatus(freight.StatusCommitted)(f.client.GetBooking(f.ctx, booking.ID))
 	f.expectSlots(voyage, 1)
+}
+
+// readInOverlappingSessions keeps a shared lock on window until ctx ends, unless a reader has to wait.
+func (f *fixture) readInOverlappingSessions(ctx context.Context, window freight.BerthWindow, readers *sync.WaitGroup) {
+	const sessionDuration = 600 * time.Millisecond
+	for ; ctx.Err() == nil; time.Sleep(sessionDuration / 6) {
+		readers.Go(func() {
+			// The expiry may make the read fail.
+			_ = f.cluster.GetClient(1).RunTransaction(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+				_, err := tx.Get(ctx, freight.GetWindowKey(window))
+				time.Sleep(sessionDuration)
+				return err
+			}, fencetx.WithMaxAttempts(1))
+		})
+	}
+}
+
+func TestExpiryPrecedesLaterReaders(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true, LogLevel: slog.LevelError}))
+	windows := f.createWindows(siteB, siteB, siteC)
+	booking := f.newBooking("bk", withBerth(windows[0]), withBerth(windows[1]), withBerth(windows[2]))
+	f.expectStatus(freight.StatusReserved, windows...)(f.client.Reserve(f.ctx, booking, 500*time.Millisecond))
+	var readers sync.WaitGroup
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer readers.Wait()
+	defer cancel()
+	for _, window := range windows {
+		readers.Go(func() { f.readInOverlappingSessions(ctx, window, &readers) })
+	}
+	f.waitForStatus(booking.ID, freight.StatusExpired)
 }

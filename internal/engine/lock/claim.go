@@ -60,11 +60,22 @@ func (table *Table) addClaimant(access *Access, older *waiterSummary) {
 	}
 }
 
-// satisfyClaim removes the claim for which access has been granted.
+// satisfyClaim removes the claim for which access has been granted. That of a write stays until the commit, because the
+// transaction may be refused at another record, and would never have all of them at once.
 func (table *Table) satisfyClaim(access *Access) {
-	c := table.claims.byRecord[access.Record]
-	if c.age == access.Transaction.Age && c.class == classifyOperation(&access.Operation) {
+	switch c := table.claims.byRecord[access.Record]; {
+	case c.age != access.Transaction.Age || c.class != classifyOperation(&access.Operation):
+	case access.HasWritten:
+		c.expiry = 0
+	default:
 		table.removeClaim(c)
+	}
+}
+
+// removeCommittedClaim follows the commit of h.
+func (table *Table) removeCommittedClaim(h *holder) {
+	if h.record.isClaimed && table.claims.byRecord[h.record].age == h.transaction.Age {
+		table.removeClaim(table.claims.byRecord[h.record])
 	}
 }
 

@@ -36,3 +36,12 @@ func TestClaimWithoutRetryExpires(t *testing.T) {
 	f.table.Inspect(1+clock.Timestamp(claimTimeout), &f.inquiries)
 	f.requireResult(read, succeeded)
 }
+
+func TestClaimEndsBeforeCommit(t *testing.T) {
+	f := newFixture(t, 1)
+	read, retry := f.refuseWriter(), newTransaction(1)
+	f.requireResult(f.submitOperation(retry, "", newPut(5)), succeeded)
+	f.table.Release(retry)
+	f.table.Advance()
+	f.requireWaiting(read)
+}

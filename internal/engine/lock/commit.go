@@ -29,6 +29,7 @@ type WriteHandler func(record *Record, previous protocol.Value, isDelta bool)
 func (table *Table) Commit(t *Transaction, decision Decision, onWrite WriteHandler) {
 	for _, h := range t.holders {
 		h.installWrites(decision, onWrite)
+		table.removeCommittedClaim(h)
 	}
 	table.Budget.Spend(t.changedBytes / BytesPerUnit)
 }
@@ -46,6 +47,7 @@ func (table *Table) CommitLastRecord(t *Transaction, decision Decision, onWrite 
 	h := t.holders[len(t.holders)-1]
 	t.isInstalling = true
 	h.installWrites(decision, onWrite)
+	table.removeCommittedClaim(h)
 	table.Budget.Spend(1 + (2*len(h.record.Key.Name)+len(h.record.Value.Bytes))/BytesPerUnit)
 	table.logRemoval(t, h.record.Key)
 	h.entries = nil

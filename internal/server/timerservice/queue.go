@@ -19,6 +19,8 @@ type queue struct {
 	// next bounds the timers that no pass has tried, failed those whose last attempt has failed, and position those
 	// that the running pass has yet to try.
 	next, failed, position protocol.DueTime
+	// lastFailure is the highest argument of recordFailure.
+	lastFailure protocol.DueTime
 	// retryAt is the local time from which a pass includes the failed timers.
 	retryAt    time.Time
 	retryDelay time.Duration
@@ -83,6 +85,13 @@ func (q *queue) recordFailure(due protocol.DueTime) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.addFailure(due)
+	q.lastFailure = max(q.lastFailure, due)
+}
+
+func (q *queue) getLastFailure() protocol.DueTime {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.lastFailure
 }
 
 func (q *queue) addFailure(due protocol.DueTime) {

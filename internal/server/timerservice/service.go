@@ -11,13 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/builtin/timers"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
@@ -48,7 +49,10 @@ type Statistics struct {
 // Service fires timers while Run runs.
 type Service struct {
 	config Config
-	pacer  *pacer
+	// pacer admits first attempts and retryPacer the others, so that timers which keep failing delay no new one.
+	pacer, retryPacer *pacer
+	conflictSlots     *semaphore.Weighted
+	failures          failureSet
 	// ctx is that of Run.
 	ctx        context.Context
 	goroutines sync.WaitGroup
@@ -59,15 +63,19 @@ type Service struct {
 	lagMilliseconds          atomic.Int64
 
 	// The other fields belong to the goroutine of Run. A queue outlives its leadership, because no bound is given twice.
-	queues map[ident.GroupID]*queue
+	queues map[ident.GroupID]shardQueues
 	// now is the last ClusterTime.Earliest, and readAt the local time of its arrival.
 	now    protocol.DueTime
 	readAt time.Time
 }
 
+// shardQueues separates the timers of a shard that have yet to be tried from those whose attempt has failed.
+type shardQueues struct{ untried, retries *queue }
+
 // New returns a Service that has not started.
 func New(config Config) *Service {
-	return &Service{config: config, pacer: newPacer(), queues: map[ident.GroupID]*queue{}}
+	return &Service{config: config, pacer: newPacer(), retryPacer: newPacer(), conflictSlots: semaphore.NewWeighted(maxConflictCount),
+		queues: map[ident.GroupID]shardQueues{}}
 }
 
 // GetStatistics is safe for concurrent use.
@@ -96,33 +104,38 @@ func (s *Service) pollShards(ctx context.Context) {
 	bounds := s.config.TakeBounds()
 	for shard, q := range s.queues {
 		if _, isServed := bounds[shard]; !isServed {
-			q.cancelPass()
+			q.untried.cancelPass()
+			q.retries.cancelPass()
 		}
 	}
 	earliest := protocol.NeverDue
 	for shard, bound := range bounds {
-		if s.queues[shard] == nil {
-			s.queues[shard] = newQueue()
+		q, exists := s.queues[shard]
+		if !exists {
+			q = shardQueues{untried: newQueue(), retries: newQueue()}
+			s.queues[shard] = q
 		}
-		earliest = min(earliest, s.queues[shard].addBound(bound))
+		earliest = min(earliest, q.untried.addBound(bound), q.retries.addBound(protocol.NeverDue))
 	}
 	if earliest != protocol.NeverDue {
 		s.updateClock(ctx, earliest)
 	}
 	s.lagMilliseconds.Store(int64(max(s.now-earliest, 0)))
 	if earliest > s.now {
-		s.pacer.adjustRate(0)
+		s.adjustRates(0)
 		return
 	}
-	s.pacer.adjustRate(s.config.GetQueueingDelay())
+	s.adjustRates(s.config.GetQueueingDelay())
 	for shard := range bounds {
-		p := pass{shard: shard, queue: s.queues[shard], end: s.now}
-		var passContext context.Context
-		passContext, p.start = p.queue.beginPass(ctx, s.now)
-		if passContext != nil {
-			s.goroutines.Go(func() { s.runPass(passContext, p) })
-		}
+		q := s.queues[shard]
+		s.startPass(ctx, pass{shard: shard, queue: q.untried, retries: q.retries, pacer: s.pacer, end: s.now})
+		s.startPass(ctx, pass{shard: shard, queue: q.retries, retries: q.retries, pacer: s.retryPacer, end: s.now})
 	}
+}
+
+func (s *Service) adjustRates(queueingDelay time.Duration) {
+	s.pacer.adjustRate(queueingDelay)
+	s.retryPacer.adjustRate(queueingDelay)
 }
 
 // updateClock uses the local clock only to decide when it asks.
@@ -151,9 +164,21 @@ func (s *Service) runProcedure(ctx context.Context, kind protocol.RequestKind, p
 
 // pass tries the timers of one snapshot of a shard that are due from start to end.
 type pass struct {
-	shard      ident.GroupID
-	queue      *queue
-	start, end protocol.DueTime
+	shard ident.GroupID
+	// retries gets the failures. It is queue in a pass that repeats them.
+	queue, retries *queue
+	pacer          *pacer
+	start, end     protocol.DueTime
+}
+
+func (p *pass) isRetry() bool { return p.queue == p.retries }
+
+// startPass does nothing if the queue of p has a running pass, or no timer to try.
+func (s *Service) startPass(ctx context.Context, p pass) {
+	ctx, p.start = p.queue.beginPass(ctx, p.end)
+	if ctx != nil {
+		s.goroutines.Go(func() { s.runPass(ctx, p) })
+	}
 }
 
 func (s *Service) runPass(ctx context.Context, p pass) {
@@ -177,43 +202,35 @@ func (s *Service) startDueTimers(ctx context.Context, p pass) error {
 			return err
 		}
 		due := protocol.ParseDueTime(record.Key.Name)
+		if p.isRetry() && due > p.retries.getLastFailure() {
+			break
+		}
 		p.queue.advancePass(due)
 		if due > p.end {
 			return nil
 		}
-		if err := s.pacer.acquireSlot(ctx); err != nil {
+		if err := s.startTimer(ctx, p, record.Key.Name); err != nil {
 			return err
 		}
-		s.goroutines.Go(func() {
-			err := s.fireTimer(record.Key.Name)
-			s.pacer.releaseSlot(err != nil && err.Code == txerror.Overloaded)
-			if err != nil {
-				p.queue.recordFailure(due)
-			}
-		})
 	}
 	p.queue.advancePass(protocol.NeverDue)
 	return nil
 }
 
-// fireTimer outlives its pass, so that a slow procedure delays no other timer.
-func (s *Service) fireTimer(recordName string) *txerror.Error {
-	_, isRunning := s.runningNames.LoadOrStore(recordName, nil)
-	if isRunning {
+// startTimer waits for the pacer of p, unless the timer has failed before and p has only untried ones.
+func (s *Service) startTimer(ctx context.Context, p pass, recordName string) error {
+	due := protocol.ParseDueTime(recordName)
+	if !p.isRetry() && s.failures.getAge(recordName) != 0 {
+		p.retries.recordFailure(due)
 		return nil
 	}
-	defer s.runningNames.Delete(recordName)
-	result, _, err := s.runProcedure(s.ctx, protocol.RequestRun, timers.FireProcedure, []byte(recordName))
-	if len(result) > 0 {
-		s.firedCount.Add(1)
+	if err := p.pacer.acquireSlot(ctx); err != nil {
+		return err
 	}
-	failure := txerror.Convert(err)
-	if failure == nil || s.ctx.Err() != nil {
-		return failure
-	}
-	s.failureCount.Add(1)
-	if failure.GetRetryClass() == txerror.RetryNever {
-		s.config.Logger.Warn("a timer has failed and will run again", "timer", recordName[protocol.TimerHeaderBytes:], "error", failure)
-	}
-	return failure
+	s.goroutines.Go(func() {
+		if isGone := s.fireTimer(recordName, p.pacer); !isGone {
+			p.retries.recordFailure(due)
+		}
+	})
+	return nil
 }

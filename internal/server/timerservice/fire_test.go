@@ -1,0 +1,105 @@
+package timerservice
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// fakeDispatcher has no other method of its interface.
+type fakeDispatcher struct {
+	hosting.Dispatcher
+	respond func(protocol.Request) protocol.Response
+}
+
+func (d fakeDispatcher) Dispatch(_ context.Context, request protocol.Request) protocol.Response {
+	return d.respond(request)
+}
+
+func newService(t *testing.T, respond func(protocol.Request) protocol.Response) *Service {
+	s := New(Config{Dispatcher: fakeDispatcher{respond: respond}, Logger: slog.New(slog.DiscardHandler)})
+	s.ctx = t.Context()
+	return s
+}
+
+// newFiring returns a function that fires one timer at a service whose transactions respond answers.
+func newFiring(t *testing.T, respond func(protocol.Request) protocol.Response) func() (isGone bool) {
+	s := newService(t, respond)
+	return func() bool {
+		if err := s.pacer.acquireSlot(s.ctx); err != nil {
+			t.Error(err)
+		}
+		return s.fireTimer(protocol.NewTimerKey(1, "name").Name, s.pacer)
+	}
+}
+
+func TestRescheduledTimerIsForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		responses := make(chan protocol.Response)
+		fireTimer := newFiring(t, func(protocol.Request) protocol.Response { return <-responses })
+		go fireTimer()
+		synctest.Wait()
+		if fireTimer() {
+			t.Error("a record counts as gone because an earlier one with its name is being fired")
+		}
+		close(responses)
+	})
+}
+
+func TestTimerRetryLosesAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conflict := txerror.New(txerror.Conflict, "the record is locked")
+		errs := []*txerror.Error{conflict, conflict, txerror.New(txerror.Unavailable, "the shard has no leader"), nil, nil}
+		var ages []clock.Timestamp
+		previous := time.Now()
+		fireTimer := newFiring(t, func(request protocol.Request) protocol.Response {
+			if delay := time.Since(previous); delay >= time.Second {
+				t.Errorf("attempt %d starts after %s, when its claim has expired", len(ages), delay)
+			}
+			ages, previous = append(ages, request.Age), time.Now()
+			return protocol.Response{Age: 7, Err: errs[len(ages)-1]}
+		})
+		results := []bool{fireTimer(), fireTimer(), fireTimer()}
+		if !slices.Equal(results, []bool{false, true, true}) || !slices.Equal(ages, []clock.Timestamp{0, 7, 7, 7, 0}) {
+			t.Errorf("the results are %v and the ages %v, expected the first age until the commit", results, ages)
+		}
+	})
+}
+
+// Each timer fails at once, and its next attempt blocks.
+func TestBlockedRetriesDelayNewTimer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unblock := make(chan struct{})
+		defer close(unblock)
+		s := newService(t, func(request protocol.Request) protocol.Response {
+			if request.Age != 0 {
+				<-unblock
+			}
+			return protocol.Response{Age: 7, Err: txerror.New(txerror.Unavailable, "the shard has no leader")}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
+		defer cancel()
+		retries := newQueue()
+		untried := pass{queue: newQueue(), retries: retries, pacer: s.pacer}
+		for _, p := range []pass{untried, untried, {queue: retries, retries: retries, pacer: s.retryPacer}} {
+			for index := range maxRunningCount {
+				if err := s.startTimer(ctx, p, protocol.NewTimerKey(1, fmt.Sprint(index)).Name); err != nil {
+					t.Fatal(err)
+				}
+			}
+			synctest.Wait()
+		}
+		if err := s.startTimer(ctx, untried, protocol.NewTimerKey(2, "new").Name); err != nil {
+			t.Fatalf("a new timer has not started beside %d blocked retries: %v", maxRunningCount, err)
+		}
+	})
+}
