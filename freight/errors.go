@@ -40,6 +40,10 @@ func newInvalidError(format string, arguments ...any) error {
 	return newError(ErrInvalidField, format, arguments...)
 }
 
+func newUnknownOutcomeError(format string, arguments ...any) error {
+	return &fencetx.Error{Code: fencetx.CodeOutcomeUnknown, Message: fmt.Sprintf(format, arguments...)}
+}
+
 func newBookingNotFoundError(bookingID string) error {
 	return newError(ErrBookingNotFound, "booking %q has not committed", bookingID)
 }

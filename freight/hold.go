@@ -22,15 +22,16 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 		return Result{}, err
 	}
 	var result Result
-	err = c.resolveBooking(ctx, bookRequest{booking: booking}, &result, func(request bookRequest) (bookingState, error) {
+	attempt := func(request bookRequest) (bookingState, error) {
 		for start := time.Now(); ; {
 			state, err := c.attemptHold(ctx, request, &result)
 			isConflictFinal := errors.Is(err, fencetx.ErrConflict) && time.Since(start) >= ConflictTimeout
-			if fencetx.GetRetryClass(err) == fencetx.RetryNever || isConflictFinal || !waitForRetry(ctx) {
+			if fencetx.GetRetryClass(err) == fencetx.RetryNever || errors.Is(err, fencetx.ErrOutcomeUnknown) || isConflictFinal || !waitForRetry(ctx) {
 				return state, err
 			}
 		}
-	})
+	}
+	err = repeatWhileUnknown(ctx, func() error { return c.resolveBooking(ctx, bookRequest{booking: booking}, &result, attempt) })
 	if errors.Is(err, ErrRejected) {
 		// A hold's ID is not prepared, so a transaction of its own records the rejection.
 		return c.runBook(ctx, bookRequest{booking: booking, rejection: getRejectionReason(err)}, result)
@@ -45,18 +46,38 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 		return bookingState{}, err
 	}
 	state, err := bookProcedure.Call(ctx, session.Tx, fencetx.Key{}, request)
+	if err == nil {
+		err = c.renewSession(ctx, session)
+	}
 	if err != nil {
-		// After a lost or preempted call the wait takes a deadline. Only a caller that skips locks needs it.
-		if fencetx.GetRetryClass(err) != fencetx.RetryNever && !request.booking.SkipLocked {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, retryReleaseTimeout)
-			defer cancel()
-		}
-		_ = c.abortSession(ctx, session) // Nobody renews the transaction, so it ends at its deadline if this fails.
-		return bookingState{}, err
+		return bookingState{}, c.abortAttempt(ctx, session, err)
 	}
 	state.status, result.HoldID = StatusHeld, string(session.GetHandle())
 	return state, nil
+}
+
+// renewSession gives a new hold a whole deadline. Its call may have used most of the first one.
+func (c *Client) renewSession(ctx context.Context, session *fencetx.Session) error {
+	ended, err := c.cluster.Renew(ctx, []fencetx.Handle{session.GetHandle()})
+	if len(ended) > 0 {
+		return ended[0].Cause
+	}
+	return err
+}
+
+// abortAttempt ends the session of an attempt that has failed with cause, and returns the attempt's error.
+func (c *Client) abortAttempt(ctx context.Context, session *fencetx.Session, cause error) error {
+	if err := session.Abort(ctx); err != nil {
+		// Nobody renews the transaction. Until its deadline it is a hold, if only the call's result was lost.
+		if errors.Is(cause, fencetx.ErrUnavailable) || errors.Is(cause, fencetx.ErrCanceled) {
+			return newUnknownOutcomeError("the hold may be open for one deadline: %v; its abort failed with: %v", cause, err)
+		}
+		return cause
+	}
+	ctx, cancel := context.WithTimeout(ctx, retryReleaseTimeout)
+	defer cancel()
+	_ = c.cluster.WaitForRelease(ctx, session.GetHandle()) // The wait only spares the next request a conflict.
+	return cause
 }
 
 // KeepAlive renews holds of any sites by one deadline, and returns those that it did not renew. After
@@ -126,12 +147,12 @@ func (c *Client) AbortHold(ctx context.Context, holdID string) (Result, error) {
 	}
 }
 
-// abortSession returns once a later request with SkipLocked cannot meet the locks of session (rule N2).
+// abortSession returns once the locks of session are released (rule N2).
 func (c *Client) abortSession(ctx context.Context, session *fencetx.Session) error {
 	if err := session.Abort(ctx); err != nil {
 		return err
 	}
-	return c.cluster.WaitForRelease(ctx, session.GetHandle())
+	return c.confirmRelease(ctx, string(session.GetHandle()))
 }
 
 func (c *Client) resumeHold(holdID string) (*fencetx.Session, error) {

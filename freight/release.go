@@ -14,14 +14,15 @@ import (
 // maxReleaseWaits bounds the concurrent requests of one confirmReleases.
 const maxReleaseWaits = 256
 
-// confirmRelease returns an error if the hold has aborted and a later booking may still skip its windows (rule N2).
+// confirmRelease returns an error if the hold has aborted and a site may still have its locks (rule N2). That is an
+// unknown outcome, because the caller's request may have caused the abort.
 func (c *Client) confirmRelease(ctx context.Context, holdID string) error {
 	err := c.cluster.WaitForRelease(ctx, fencetx.Handle(holdID))
-	if errors.Is(err, fencetx.ErrInvalidArgument) {
-		// The hold has not aborted.
+	// ErrInvalidArgument means that the hold has not aborted.
+	if err == nil || errors.Is(err, fencetx.ErrInvalidArgument) {
 		return nil
 	}
-	return err
+	return newUnknownOutcomeError("the release of the hold is not confirmed; repeat the request: %v", err)
 }
 
 // confirmReleases changes StatusAborted to StatusHeld in each of holds whose release takes longer than timeout.

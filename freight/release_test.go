@@ -1,6 +1,7 @@
 package freight_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -75,4 +76,16 @@ func (f *fixture) locateKey(key fencetx.Key) uint64 {
 		f.Fatal(err)
 	}
 	return uint64(shard)
+}
+
+func TestUnconfirmedAbortIsUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	// In lazy, only the shard's acknowledgement ends the wait for the release.
+	f := newFixture(t, startCluster(t, fencetxtest.Options{Elimination: "lazy", StableLeaders: true}))
+	windows := f.createWindows(siteC)
+	held := f.expectStatus(freight.StatusHeld, windows...)(f.client.Hold(f.ctx, f.newBooking("held", withBerth(windows...))))
+	f.cluster.CutLink(0, 2)
+	ctx, cancel := context.WithTimeout(f.ctx, 200*time.Millisecond)
+	defer cancel()
+	f.expectError(fencetx.ErrOutcomeUnknown)(f.client.AbortHold(ctx, held.HoldID))
 }
