@@ -159,7 +159,18 @@ func interpretOutcomes(booking *Booking, operations []operation, outcomes []outc
 			rejection = newShortageError(op.key, uint64(-op.number))
 		}
 	}
-	return cmp.Or(callErr, rejection, conflict, withdrawal)
+	if callErr != nil {
+		return selectError(callErr, conflict)
+	}
+	return cmp.Or(rejection, conflict, withdrawal)
+}
+
+// selectError returns the first error, unless that is a withdrawal and the second the conflict that names its cause.
+func selectError(first, second error) error {
+	if first == nil || errors.Is(first, fencetx.ErrWithdrawn) && errors.Is(second, fencetx.ErrConflict) {
+		return second
+	}
+	return first
 }
 
 func newUnknownBookingRecordError(op *operation, status outcomeStatus) error {

@@ -125,7 +125,7 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 		id.Insertion, insertErr = f.batch.GetInsertion(f.stepCount)
 	}
 	outcomes, err := f.collectOutcomes(buffer[:0])
-	return outcomes, cmp.Or(insertErr, err)
+	return outcomes, selectError(insertErr, err)
 }
 
 // maxRoundOperations keeps a call of executeProcedure below the limit of an input, with names of any length.
@@ -262,9 +262,7 @@ func (f *fanOut) collectOutcomes(outcomes []outcome) ([]outcome, error) {
 			result.index = int(s.operationIndex)
 			outcomes = append(outcomes, result)
 		}
-		if firstErr == nil {
-			firstErr = err
-		}
+		firstErr = selectError(firstErr, err)
 	}
 	slices.SortFunc(outcomes, func(left, right outcome) int { return left.index - right.index })
 	return outcomes, firstErr

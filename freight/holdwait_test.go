@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
 )
@@ -26,5 +27,26 @@ func TestHoldThatWaitedHasWholeDeadline(t *testing.T) {
 	f.expectStatus(freight.StatusCommitted)(f.client.CommitHold(f.ctx, second.HoldID))
 	if err := <-abortErrors; err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The second hold waits for the slots and then for the window, in one sequence.
+func TestHoldBehindHoldIsConflict(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
+	voyage, windows := f.createVoyage(siteB, "V", 1), f.createWindows(siteB, siteB)
+	session, err := f.cluster.GetClient(0).Begin(f.ctx)
+	if err == nil {
+		_, err = freight.BookProcedure.Call(f.ctx, session.Tx, fencetx.Key{}, f.newBooking("first", withSlots(voyage, 1), withBerth(windows...)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, booking := range []freight.Booking{
+		f.newBooking("fallback", withSlots(voyage, 1), withBerth(windows...)),
+		f.newBooking("single", withSlots(voyage, 1), withBerth(windows[0])),
+		f.newBooking("first", withSlots(voyage, 1), withBerth(windows...)),
+	} {
+		f.expectError(fencetx.ErrConflict, `record "`)(f.client.Hold(f.ctx, booking))
 	}
 }

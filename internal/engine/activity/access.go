@@ -132,6 +132,8 @@ func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
 		a.waits = wait.ownWaits.initializeSlices()
 	}
 	a.getWaits().accesses = append(a.getWaits().accesses, wait)
+	// A sequence continues after the timeout of a required operation. A second timeout would outlast its call.
+	wait.SharesTimeout = a.tree.flags&protocol.CallSequence != 0 && a.hasRequiredFailure()
 	a.tree.residency.Wait(&wait.Wait, a.tree.age)
 	if a.tree.isTraced() {
 		a.tree.runtime.tracer.AddEvent(a.getID(), "wait began", wait.describeWait())

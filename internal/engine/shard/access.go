@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -13,6 +15,8 @@ type Wait struct {
 	snapshotWait
 	// writers is the result of Residency.GetWriters.
 	writers *ident.GroupSet
+	// SharesTimeout makes a wait for a lock end with the timeout of the residency's first one.
+	SharesTimeout bool
 	// load is nil unless the operation waits for the store.
 	load *loadWaiter
 }
@@ -61,7 +65,11 @@ func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 	}
 	l.promoteRecord(wait.Record)
 	now := l.env.Clock.GetNow()
-	l.table.Wait(&wait.Request, now, now.Add(l.env.Settings.Deadline/2), (*inquirer)(l))
+	start := now
+	if r.firstWaitAt = cmp.Or(r.firstWaitAt, now); wait.SharesTimeout {
+		start = r.firstWaitAt
+	}
+	l.table.Wait(&wait.Request, now, start.Add(l.env.Settings.Deadline/2), (*inquirer)(l))
 }
 
 // Cancel withdraws wait, whose OnFinish is then not called. It reports false if wait already has its result.

@@ -26,8 +26,10 @@ type Resident interface {
 // Residency is a Resident's connection to the leader. After Leave or an eviction only
 // Learn, Leave and Cancel may be called.
 type Residency struct {
-	resident Resident
-	leader   *Leader
+	// firstWaitAt is 0 until an operation waits for a lock.
+	firstWaitAt clock.Timestamp
+	resident    Resident
+	leader      *Leader
 	// transaction is nil in a snapshot transaction.
 	transaction                 *transaction
 	leaderLink, transactionLink container.Link[*Residency]
