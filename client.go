@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
+	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -27,8 +28,9 @@ type Client struct {
 	// copiesArguments reports that dispatcher keeps no part of a request after Dispatch. A node's engine may.
 	copiesArguments bool
 	// latestTimestamp is the highest commit or snapshot timestamp that the Client has returned.
-	latestTimestamp atomic.Int64
-	retryBudget     retryBudget
+	latestTimestamp   atomic.Int64
+	retryBudget       retryBudget
+	operatorTransfers scan.Transfers
 }
 
 // GetSites returns the names of the cluster's sites. A connected Client learns of a new site as soon as its node does.

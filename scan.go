@@ -14,7 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// operatorTimeout bounds the retries of one request of a snapshot, a backup or a restore.
+// operatorTimeout bounds the retries of one request of a snapshot, a backup or a restore, unless others make progress.
 const operatorTimeout = time.Minute
 
 // ErrSnapshotLost means that a shard no longer has a Snapshot, usually because its leader changed.
@@ -93,14 +93,17 @@ func (s *Snapshot) Close() { s.snapshot.Close() }
 
 // runOperatorProcedure implements scan.Runner.
 func (c *Client) runOperatorProcedure(ctx context.Context, kind protocol.RequestKind, procedure string, arguments []byte) ([]byte, clock.Timestamp, error) {
-	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	ctx, cancel := c.operatorTransfers.WithStallTimeout(ctx, operatorTimeout)
 	defer cancel()
-	settings := runSettings{isSnapshot: kind == protocol.RequestRunSnapshot, isIdempotent: true, info: &RunInfo{}}
+	settings := runSettings{isSnapshot: kind == protocol.RequestRunSnapshot, isIdempotent: true, timeout: operatorTimeout, info: &RunInfo{}}
 	request, err := c.newRunRequest(procedure, arguments, &settings)
 	if err != nil {
 		return nil, 0, err
 	}
 	result, err := c.runRequest(ctx, request, &settings)
+	if err == nil {
+		c.operatorTransfers.AddBytes(len(arguments) + len(result))
+	}
 	return result, clock.Timestamp(settings.info.Timestamp), err
 }
 

@@ -45,7 +45,7 @@ type stream struct {
 	ctx      context.Context
 	// cancel closes the connection.
 	cancel context.CancelCauseFunc
-	// hasReceived is set by each frame and cleared by each liveness check.
+	// hasReceived is set by any input and cleared by each liveness check.
 	hasReceived atomic.Bool
 	// announcedVersion is that of the node's description, as of its last frame.
 	announcedVersion atomic.Uint32
@@ -58,12 +58,15 @@ type stream struct {
 	lastID      uint64
 	pending     map[uint64]pendingRequest
 	meanLatency time.Duration
+	// queuedOffset counts the bytes of all requests but renewals, and answeredOffset those up to the last answered request.
+	queuedOffset, answeredOffset int64
 }
 
 type pendingRequest struct {
 	waiter    *waiter
 	kind      protocol.RequestKind
 	startTime time.Duration
+	endOffset int64
 }
 
 // openStream connects to e and receives the cluster's description. The stream ends with its pool.
@@ -84,7 +87,7 @@ func openStream(e *endpoint) (_ *stream, err error) {
 	}
 	// Close reports only that the connection was already broken.
 	context.AfterFunc(s.ctx, func() { _ = connection.Close() })
-	s.framer = exchange.NewFramer(connection, connection, maxResponseBytes)
+	s.framer = exchange.NewFramer(progressReader{connection, &s.hasReceived}, connection, maxResponseBytes)
 	control, payload, err := s.framer.ReadFrame()
 	if err != nil {
 		return nil, err
@@ -168,10 +171,26 @@ func (s *stream) dispatchRequest(ctx context.Context, request *protocol.Request,
 		return protocol.Response{}, false
 	}
 	s.lastID++
-	id, w := s.lastID, newWaiter()
-	s.pending[id] = pendingRequest{waiter: w, kind: request.Kind, startTime: now}
+	id, offset := s.lastID, s.queuedOffset
+	byteCount, err := s.queue.AddRequest(id, request)
+	if err != nil {
+		s.mutex.Unlock()
+		return protocol.Response{Err: err}, true
+	}
+	w := newWaiter()
+	if request.Kind != protocol.RequestRenew {
+		s.queuedOffset += int64(byteCount)
+	}
+	s.pending[id] = pendingRequest{waiter: w, kind: request.Kind, startTime: now, endOffset: s.queuedOffset}
 	s.mutex.Unlock()
-	s.queue.AddRequest(id, request)
+	if request.Kind == protocol.RequestRenew && s.hasBacklog(offset) {
+		var bypass sync.WaitGroup
+		defer bypass.Wait()
+		bypassContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		renewal := *request
+		bypass.Go(func() { s.bypassBacklog(bypassContext, renewal, offset) })
+	}
 	return w.awaitResponse(ctx, request.Kind, func() { s.queue.AddCancellation(id) }), true
 }
 
@@ -209,6 +228,7 @@ func (s *stream) deliverBatch(batch []byte) (int, error) {
 			return
 		}
 		delete(s.pending, id)
+		s.answeredOffset = max(s.answeredOffset, request.endOffset)
 		latency := min(now-request.startTime, 2*latencyPerInterval*exchange.MaxBatchInterval)
 		s.meanLatency += (latency - s.meanLatency) / latencySmoothing
 		s.endpoint.recordResponse(request.kind, response.Err, now)

@@ -43,6 +43,8 @@ func (q *Query) Encode() []byte {
 // NewRequest returns the request for q, whose wait ends a second before the deadline of ctx.
 func (q *Query) NewRequest(ctx context.Context) protocol.Request {
 	limited := *q
+	// A longer cursor is malformed, and so is this part of it, which fits any message.
+	limited.Cursor = q.Cursor[:min(len(q.Cursor), protocol.MaxKeyBytes)]
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		limited.Wait = min(q.Wait, max(time.Until(deadline)-time.Second, 0))
 	}

@@ -5,14 +5,23 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// AddRequest queues request.
-func (q *Queue) AddRequest(id uint64, request *protocol.Request) {
+// maxRequestBytes keeps a batch that ends with the request within MaxMessageBytes, above which a node ends the stream.
+const maxRequestBytes = MaxMessageBytes - fullBatchBytes
+
+// AddRequest queues request and returns its size, unless that is too large.
+func (q *Queue) AddRequest(id uint64, request *protocol.Request) (byteCount int, err *txerror.Error) {
 	q.addEntry(func(w *wire.Writer) {
+		earlier := w.Data
 		w.PutUint(id << 1)
 		protocol.AppendRequest(w, request)
+		if byteCount = len(w.Data) - len(earlier); byteCount > maxRequestBytes {
+			w.Data, err = earlier, txerror.New(txerror.InvalidArgument, "the request has %d bytes, above the limit %d", byteCount, maxRequestBytes)
+		}
 	})
+	return byteCount, err
 }
 
 // AddCancellation queues the cancellation of the request with the given id.

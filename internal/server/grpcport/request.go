@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/internal/server/limit"
 )
 
 const (
@@ -120,6 +121,7 @@ type requestBody struct {
 	// signals and deadline are set at the first wait for the client.
 	signals  chan struct{}
 	deadline time.Time
+	progress limit.Progress
 }
 
 func (b *requestBody) appendFrame(frame *http2.DataFrame) {
@@ -194,6 +196,9 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	}
 	count := copy(buffer, b.unread)
 	b.unread = b.unread[count:]
+	if b.progress.AddBytes(count) {
+		b.deadline = time.Time{}
+	}
 	b.updateCharge()
 	b.renewWindow()
 	if len(b.unread) == 0 {

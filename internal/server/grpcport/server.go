@@ -31,7 +31,7 @@ type Config struct {
 	TLS      *tls.Config
 	Logger   *slog.Logger
 	Batches  *batching.Schedule
-	// IOTimeout is how long a client may take to send one request, or to accept one response.
+	// IOTimeout is how long a client may take to send one request or limit.ProgressBytes of it, or to accept one write.
 	HandshakeTimeout, IOTimeout, IdleTimeout time.Duration
 	MaxConcurrentStreams, MaxHeaderBytes     uint32
 }

@@ -33,7 +33,8 @@ type Handler struct {
 	Budget *Budget
 	// MaxBodyBytes bounds a request's body. Next must apply it to the decompressed body too.
 	MaxBodyBytes int64
-	// WriteTimeout bounds each write of a response. http.Server.WriteTimeout would also bound the handler's own time.
+	// WriteTimeout bounds each ProgressBytes of a response, and those of a body after its first.
+	// http.Server.WriteTimeout would also bound the handler's own time.
 	WriteTimeout time.Duration
 }
 
@@ -69,7 +70,7 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	body := &chargedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, h.MaxBodyBytes), budget: h.Budget,
-		connection: connection, header: request.Header, maxBytes: h.MaxBodyBytes, ratio: 1}
+		connection: connection, writer: writer, timeout: h.WriteTimeout, header: request.Header, maxBytes: h.MaxBodyBytes, ratio: 1}
 	body.remainingBytes.Store(h.MaxBodyBytes)
 	defer body.releaseCharge()
 	for _, name := range [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
@@ -91,6 +92,9 @@ type chargedBody struct {
 	header          http.Header
 	maxBytes, ratio int64
 	readBytes       int64
+	writer          http.ResponseWriter
+	timeout         time.Duration
+	progress        Progress
 	isReleased      atomic.Bool
 	// remainingBytes is how much more the request can be charged. It is 0 after releaseCharge.
 	remainingBytes atomic.Int64
@@ -117,6 +121,10 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 	b.connection.addReceivingBytes(-heldBytes)
 	if count == 0 {
 		return 0, err
+	}
+	// After the body's end, a deadline would cancel the handler of an HTTP/1 request.
+	if err == nil && b.progress.AddBytes(count) {
+		_ = http.NewResponseController(b.writer).SetReadDeadline(time.Now().Add(b.timeout)) // It fails only if the read will.
 	}
 	remaining := b.remainingBytes.Load()
 	expansion := GetExpansionBytes(b.readBytes+int64(count)) - GetExpansionBytes(b.readBytes)
@@ -158,10 +166,16 @@ func (w *timedWriter) startWrite(byteCount int) (unsentBytes int64) {
 }
 
 // Write leaves its deadline in place for the flush that follows the handler.
-func (w *timedWriter) Write(data []byte) (int, error) {
+func (w *timedWriter) Write(data []byte) (writtenCount int, _ error) {
 	unsentBytes := w.startWrite(len(data))
 	defer w.body.connection.AddUnsentBytes(-unsentBytes)
-	return w.ResponseWriter.Write(data)
+	for {
+		count, err := w.ResponseWriter.Write(data[writtenCount:min(writtenCount+ProgressBytes, len(data))])
+		if writtenCount += count; err != nil || writtenCount == len(data) {
+			return writtenCount, err
+		}
+		setWriteDeadline(w.ResponseWriter, time.Now().Add(w.timeout))
+	}
 }
 
 // Flush implements http.Flusher. A streaming response may be idle for any time after it.

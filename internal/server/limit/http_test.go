@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -94,5 +95,35 @@ func TestRefusedRetryIsDefinite(t *testing.T) {
 				t.Errorf("the refusal of the %s of attempt %s has code %q, expected %q", name, attemptCount, code, expected)
 			}
 		}
+	}
+}
+
+// deadlineRecorder counts the calls of an http.ResponseController.
+type deadlineRecorder struct {
+	*httptest.ResponseRecorder
+	readCount, writeCount int
+}
+
+func (r *deadlineRecorder) SetReadDeadline(time.Time) error {
+	r.readCount++
+	return nil
+}
+
+func (r *deadlineRecorder) SetWriteDeadline(time.Time) error {
+	r.writeCount++
+	return nil
+}
+
+func TestProgressRestartsBothTimeouts(t *testing.T) {
+	const chunkCount = 8
+	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+	echo := func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(iotest.OneByteReader(request.Body))
+		_, _ = writer.Write(body)
+	}
+	request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat("x", chunkCount*ProgressBytes)))
+	Handler{Next: http.HandlerFunc(echo), Budget: NewBudget(16 << 20), MaxBodyBytes: 1 << 20}.ServeHTTP(recorder, request)
+	if recorder.readCount != chunkCount || recorder.writeCount != chunkCount || recorder.Body.Len() != chunkCount*ProgressBytes {
+		t.Errorf("%d bytes had %d read and %d write deadlines, expected %d each", recorder.Body.Len(), recorder.readCount, recorder.writeCount, chunkCount)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -45,8 +44,8 @@ type clientStream struct {
 	queue   *exchange.Queue
 	alarm   *batching.Alarm
 	// caller is authenticated once, by the request that opened the stream.
-	caller     *auth.Caller
-	connection net.Conn
+	caller   *auth.Caller
+	transfer *frameTransfer
 	// account receives the size of queue.
 	account     *limit.Connection
 	closeStream context.CancelFunc
@@ -93,18 +92,14 @@ func (s *Service) serveStream(writer http.ResponseWriter, request *http.Request)
 	ctx, cancel := context.WithCancel(s.closeContext)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	framer := exchange.NewFramer(buffered, connection, exchange.MaxMessageBytes)
-	writeFrame := func(payload []byte) error {
-		if err := connection.SetWriteDeadline(s.getIODeadline()); err != nil {
-			return err
-		}
-		return framer.WriteFrame(s.getControlWord(), payload)
-	}
+	transfer := &frameTransfer{connection: connection, reader: buffered, queue: exchange.NewQueue(), timeout: s.tuning.ClientIOTimeout.Duration}
+	framer := exchange.NewFramer(transfer, transfer, exchange.MaxMessageBytes)
+	writeFrame := func(payload []byte) error { return framer.WriteFrame(s.getControlWord(), payload) }
 	if writeFrame(description) != nil {
 		return
 	}
-	c := &clientStream{service: s, queue: exchange.NewQueue(), caller: auth.GetCaller(request.Context()),
-		connection: connection, account: limit.GetConnection(request.Context()),
+	c := &clientStream{service: s, queue: transfer.queue, caller: auth.GetCaller(request.Context()),
+		transfer: transfer, account: limit.GetConnection(request.Context()),
 		closeStream: cancel, tickets: map[uint64]engine.Ticket{}}
 	c.alarm = s.batches.NewAlarm(c.queue.RequestBatch)
 	c.queue.UseAlarm(c.alarm.Set)
@@ -147,8 +142,6 @@ func (s *Service) getControlWord() uint32 {
 	return control
 }
 
-func (s *Service) getIODeadline() time.Time { return time.Now().Add(s.tuning.ClientIOTimeout.Duration) }
-
 // readFrame lets the stream be idle for any time between frames, but not within one.
 func (c *clientStream) readFrame(ctx context.Context, framer *exchange.Framer) (interval uint32, batch []byte, err error) {
 	byteCount, isComplete, err := framer.AwaitFrame()
@@ -160,9 +153,8 @@ func (c *clientStream) readFrame(ctx context.Context, framer *exchange.Framer) (
 			return 0, nil, err
 		}
 		defer c.account.ReleaseFrame(byteCount)
-		// A deadline fails only on a closed connection, which ReadFrame reports.
-		_ = c.connection.SetReadDeadline(c.service.getIODeadline())
-		defer func() { _ = c.connection.SetReadDeadline(time.Time{}) }()
+		c.transfer.startFrame()
+		defer c.transfer.endFrame()
 	}
 	return framer.ReadFrame()
 }

@@ -1,0 +1,22 @@
+# On a slow link, large requests and `restore` never finished
+
+**Found by** the model-labelled clients tester and the model-labelled backup tester.
+
+**How it showed.** At 3 Mbit/s, each attempt at a `Put` or `Get` of 1 MiB ended with "no response within 2s". At 4 Mbit/s, a restore of 38 MB failed after a minute, and so did its repeat.
+
+**Cause.** Timeouts counted whole messages and not bytes. Only a complete frame was a sign of life, and a probe queued behind the large frame. A restore's batch had a minute, which
+included its wait behind 63 others.
+
+**Fix.** The client counts any received byte, and a node sends empty batches while a frame arrives. A request of a backup, restore or scan fails only after a minute in which the client's other such requests made no progress.
+
+**Twins.**
+
+- Renewals queue behind a large request too, so a transaction expired while its own `Put` arrived. A delayed renewal is now repeated on a connection of its own.
+- `client-io-timeout` bounded a whole frame, request or response, on both ports. It now applies to each 64 KiB.
+- The TypeScript client's ping queues behind its upload. It now counts the node's window updates. I have no test of that on a slow link.
+
+**What remains.** A transaction still expires if a link's own buffer delays every connection by more than a deadline. The TypeScript client renews on its one connection.
+
+**Cost.** A client can keep a request pending for as long as it sends 64 KiB in each timeout. Under memory pressure, the search for stalled connections closes it as before.
+
+**Test.** `TestLargeValueCrossesASlowLink`, `TestProgressRestartsBothTimeouts` and `TestRequestWaitsWhileOthersMakeProgress`.
