@@ -6,8 +6,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/hosting"
 )
 
-// CheckOutsideTransaction fails with CodeInvalidArgument if ctx derives from that of a procedure or of a function of
-// Client.RunTransaction. A top-level transaction that started there would commit even if the enclosing one aborted, and
+// CheckOutsideTransaction fails with CodeInvalidArgument if ctx derives from that of a procedure, a Session, or a function
+// that runs in one. A top-level transaction that started there would commit even if the enclosing one aborted, and
 // again at each of its retries. Procedure.Run, Client.RunTransaction and Client.Begin make this check, except for a snapshot.
 func CheckOutsideTransaction(ctx context.Context) error {
 	if isInside, _ := ctx.Value(hosting.TransactionKey{}).(bool); isInside {
@@ -20,4 +20,8 @@ func CheckOutsideTransaction(ctx context.Context) error {
 // DetachContext returns ctx with the permission to start a top-level transaction that commits whatever the enclosing one does.
 func DetachContext(ctx context.Context) context.Context {
 	return context.WithValue(ctx, hosting.TransactionKey{}, false)
+}
+
+func markInsideTransaction(ctx context.Context) context.Context {
+	return context.WithValue(ctx, hosting.TransactionKey{}, true)
 }

@@ -146,7 +146,7 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 		session, err := c.beginSession(ctx, &settings, &age)
 		if err == nil {
 			session.bodyDeadline, _ = ctx.Deadline()
-			timestamp, err = session.runBody(context.WithValue(ctx, hosting.TransactionKey{}, true), body)
+			timestamp, err = session.runBody(ctx, body)
 		}
 		settings.recordAttempt(retries.failureCount+1, timestamp, err == nil)
 		if err == nil {
@@ -162,7 +162,7 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 func (s *Session) runBody(ctx context.Context, body func(context.Context, *Tx) error) (Timestamp, error) {
 	// An abort that fails has stopped the renewal, or has prevented the parent's commit.
 	defer func() { _ = s.Abort(ctx) }()
-	bodyContext, cancel := hosting.MergeContexts(ctx, s.ctx)
+	bodyContext, cancel := hosting.MergeContexts(markInsideTransaction(ctx), s.ctx)
 	defer cancel()
 	err := txerror.ReplaceNilPointer(body(bodyContext, s.Tx))
 	if err == nil {

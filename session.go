@@ -53,6 +53,7 @@ type Session struct {
 	hasRequiredFailure atomic.Bool
 	// renewalLink belongs to the renewer of client.
 	renewalLink container.Link[*Session]
+	receipts    receiptList
 
 	mutex sync.Mutex
 	// failure is why the Session must not commit.
@@ -62,10 +63,8 @@ type Session struct {
 	// outcome is OutcomeOpen until a coordinator has reported another.
 	outcome   protocol.Outcome
 	timestamp Timestamp
-	// children are those whose outcome the caller's code does not know, and receivedIDs name those whose
-	// outcome it has learned since the last request.
-	children    []*sessionChild
-	receivedIDs []uint64
+	// children are those whose outcome the caller's code does not know.
+	children []*sessionChild
 }
 
 // Begin opens a top-level transaction. ctx limits only this call. The Client renews the transaction
@@ -128,7 +127,7 @@ func (c *Client) Resume(handle Handle) (*Session, error) {
 func (c *Client) newSession(handle protocol.Handle, parent *Session) *Session {
 	s := &Session{client: c, handle: handle, parent: parent, outcome: protocol.OutcomeOpen}
 	s.Tx = &Tx{executor: sessionExecutor{s}, layout: c.getLayout()}
-	parentContext := context.Background()
+	parentContext := markInsideTransaction(context.Background())
 	if parent != nil {
 		parentContext, s.deadline, s.principal = parent.ctx, parent.deadline, parent.principal
 		s.bodyDeadline = parent.bodyDeadline
@@ -247,8 +246,12 @@ func (s *Session) sendUntilDecided(ctx context.Context, kind protocol.RequestKin
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	retries := retrier{isIdempotent: true, unknownErr: unknownErr}
+	request := protocol.Request{Kind: kind, Handle: s.handle, Principal: s.getPrincipal(ctx)}
+	if kind == protocol.RequestCommit {
+		request.ReceivedIDs = s.listCommitReceipts()
+	}
 	for {
-		response := s.client.dispatcher.Dispatch(ctx, protocol.Request{Kind: kind, Handle: s.handle, Principal: s.getPrincipal(ctx)})
+		response := s.client.dispatcher.Dispatch(ctx, request)
 		if response.Err == nil || response.Outcome == protocol.OutcomeAborted {
 			return response, toError(response.Err)
 		}
@@ -267,11 +270,13 @@ func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (
 		return protocol.Response{}, err
 	}
 	request.Handle, request.Principal = s.handle, s.getPrincipal(ctx)
-	request.ReceivedIDs = s.takeReceivedIDs()
+	var receiptEndIndex int
+	request.ReceivedIDs, receiptEndIndex = s.receipts.listIDs(request.ChildID != 0)
 	var retries retrier
 	for {
 		response := s.client.dispatcher.Dispatch(ctx, request)
 		if response.Err == nil {
+			s.receipts.confirmIDs(receiptEndIndex)
 			return response, nil
 		}
 		switch class := response.Err.GetRetryClass(); {

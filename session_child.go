@@ -141,7 +141,7 @@ func (s *Session) forgetChild(c *sessionChild) {
 	defer s.mutex.Unlock()
 	if index := slices.Index(s.children, c); index >= 0 {
 		s.children = slices.Delete(s.children, index, index+1)
-		s.receivedIDs = append(s.receivedIDs, c.id)
+		s.receipts.addID(c.id)
 	}
 }
 
@@ -175,7 +175,7 @@ func (c *sessionChild) rejectOutput(err error) {
 	if err == nil {
 		return
 	}
-	c.undoChild(err)
+	c.undoChild(err, "")
 	if c.outcome.IsAccepted() {
 		// A relative has used the child's writes, so they can be undone only with the parent's.
 		c.err = c.parent.preventCommit(err, err)
@@ -187,18 +187,19 @@ func (c *sessionChild) Cancel() {
 	c.lockOutcome()
 	defer c.unlockOutcome()
 	c.outcome.MarkCanceled()
-	c.undoChild(nesting.ErrCanceled)
+	c.undoChild(nesting.ErrCanceled, protocol.CancelUnread)
 }
 
 // undoChild fails c with cause, unless the coordinator has accepted it. It waits for that answer, so that no
 // later operation overtakes the request.
-func (c *sessionChild) undoChild(cause error) {
+func (c *sessionChild) undoChild(cause error, arguments string) {
 	if !c.outcome.IsRunning() && !c.outcome.IsTentative() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(c.parent.ctx, commitTimeout)
 	defer cancel()
-	response, err := c.parent.sendOperation(auth.WithCaller(ctx, c.caller), protocol.Request{Kind: protocol.RequestCancelChild, ChildID: c.id})
+	request := protocol.Request{Kind: protocol.RequestCancelChild, ChildID: c.id, Arguments: []byte(arguments)}
+	response, err := c.parent.sendOperation(auth.WithCaller(ctx, c.caller), request)
 	if err != nil {
 		cause = c.parent.preventCommit(err, cause)
 	} else if response.Outcome == protocol.OutcomeCommitted {
@@ -256,14 +257,4 @@ func (s *Session) preventCommit(failure, operationErr error) error {
 		return errLateFailure
 	}
 	return operationErr
-}
-
-// takeReceivedIDs returns the Request.ReceivedIDs of the next request. If that is lost, the coordinator accepts
-// those children when a relative needs their locks, or at the commit.
-func (s *Session) takeReceivedIDs() []uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	ids := s.receivedIDs
-	s.receivedIDs = nil
-	return ids
 }

@@ -11,11 +11,11 @@ import (
 	"math"
 	"net"
 	"strconv"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -72,7 +72,7 @@ func Encode(err error) error {
 
 func encodeWithCode(failure *txerror.Error, code connect.Code) error {
 	message := NewDetail(failure)
-	encoded := connect.NewError(code, errors.New(truncateText(message.Message, maxStatusMessageBytes)))
+	encoded := connect.NewError(code, errors.New(protocol.TruncateText(message.Message, maxStatusMessageBytes)))
 	// NewErrorDetail fails only for invalid UTF-8, which NewDetail has replaced.
 	if detail, err := connect.NewErrorDetail(message); err == nil {
 		encoded.AddDetail(detail)
@@ -93,21 +93,11 @@ func NewDetail(failure *txerror.Error) *rpc.Error {
 	retryAfter := (failure.RetryAfter + time.Millisecond - 1).Milliseconds()
 	return &rpc.Error{
 		Code:         failure.Code.String(),
-		Reason:       truncateText(failure.Reason, maxReasonBytes),
+		Reason:       protocol.TruncateText(failure.Reason, maxReasonBytes),
 		RetryClass:   failure.GetRetryClass().String(),
 		RetryAfterMs: uint32(min(max(retryAfter, 0), math.MaxUint32)),
-		Message:      truncateText(failure.Message, maxDetailMessageBytes),
+		Message:      protocol.TruncateText(failure.Message, maxDetailMessageBytes),
 	}
-}
-
-// truncateText returns valid UTF-8 of at most maxBytes.
-func truncateText(text string, maxBytes int) string {
-	const ellipsis = "..."
-	text = strings.ToValidUTF8(text, "\uFFFD")
-	if len(text) <= maxBytes {
-		return text
-	}
-	return strings.ToValidUTF8(text[:maxBytes-len(ellipsis)], "") + ellipsis
 }
 
 // DecodeCall is Decode for a call that used ctx. It also recognizes a cause of ctx that is the undecoded error of

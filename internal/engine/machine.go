@@ -91,6 +91,8 @@ func (m *machine) BecomeLeader(term uint64) {
 	m.isLeading, m.knownLeader = true, leaderTerm{leader: m.engine.self, term: term}
 	if m.shard != nil {
 		m.shard.SetEnvironment(&m.port.executor.env)
+	} else {
+		m.port.executor.findCoordinator(m.group).MinCompleteTerm = m.engine.progress.GetMinTerm(m.group)
 	}
 	m.replica.BecomeLeader(term)
 	m.port.executor.wakeLoop()

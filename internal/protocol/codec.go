@@ -182,6 +182,16 @@ func DecodeOperationResult(result []byte) Value {
 // maxErrorTextBytes bounds the reason and the message of an encoded error.
 const maxErrorTextBytes = 16 << 10
 
+// TruncateText returns valid UTF-8 of at most maxBytes.
+func TruncateText(text string, maxBytes int) string {
+	const ellipsis = "..."
+	text = strings.ToValidUTF8(text, "\uFFFD")
+	if len(text) <= maxBytes {
+		return text
+	}
+	return strings.ToValidUTF8(text[:maxBytes-len(ellipsis)], "") + ellipsis
+}
+
 // PutError encodes err, which may be nil.
 func PutError(w *wire.Writer, err *txerror.Error) {
 	w.PutBool(err != nil)
@@ -189,8 +199,8 @@ func PutError(w *wire.Writer, err *txerror.Error) {
 		return
 	}
 	w.PutByte(byte(err.Code))
-	w.PutString(err.Reason[:min(len(err.Reason), maxErrorTextBytes)])
-	w.PutString(err.Message[:min(len(err.Message), maxErrorTextBytes)])
+	w.PutString(TruncateText(err.Reason, maxErrorTextBytes))
+	w.PutString(TruncateText(err.Message, maxErrorTextBytes))
 	w.PutInt(int64(err.RetryAfter))
 }
 

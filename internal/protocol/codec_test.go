@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -223,6 +224,18 @@ func TestPoliciesReleaseLocksWithinCleanupBound(t *testing.T) {
 		if policy.Deadline <= 0 || policy.Deadline+policy.ReleaseDelay >= settings.Deadline+settings.SkewBound ||
 			policy.ExpiresLocks == (settings.Elimination == EliminationLazy) || policy.UsesWallClock != (settings.Elimination == EliminationEager) {
 			t.Errorf("elimination %d has policy %+v", settings.Elimination, policy)
+		}
+	}
+}
+
+func TestLongErrorIsCutBetweenCharacters(t *testing.T) {
+	for _, prefix := range []string{"", "a"} {
+		text := prefix + strings.Repeat("é", maxErrorTextBytes)
+		var w wire.Writer
+		PutError(&w, &txerror.Error{Code: txerror.Application, Reason: text, Message: text})
+		decoded := GetError(&wire.Reader{Data: w.Data})
+		if !utf8.ValidString(decoded.Reason) || !utf8.ValidString(decoded.Message) || len(decoded.Message) > maxErrorTextBytes {
+			t.Errorf("with the prefix %q, the message has %d bytes and ends with %q", prefix, len(decoded.Message), decoded.Message[len(decoded.Message)-5:])
 		}
 	}
 }

@@ -51,6 +51,9 @@ const (
 	RequestAnnounce
 )
 
+// CancelUnread is the Arguments of a RequestCancelChild for a call whose output the client's code has not seen.
+const CancelUnread = "unread"
+
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and
 // ParseHandle convert it to and from text.
 type Handle struct {
@@ -80,7 +83,8 @@ type Request struct {
 	// IsLongRunning lets a call outlast one deadline.
 	IsLongRunning bool
 	// ChildID, unless 0, is a client's random name for a call or subtransaction that stays tentative after it
-	// has succeeded. ReceivedIDs names those whose results the client's code has received since its last request.
+	// has succeeded. ReceivedIDs names those whose results the client's code has received, in that order. A
+	// RequestCommit also has those of the handle's parent. An ID may be repeated.
 	ChildID     uint64
 	ReceivedIDs []uint64
 	// Principal identifies the client. Only the principal that began a transaction may use its handles.

@@ -168,7 +168,8 @@ func TestContextDeadlineAbortsParent(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
 			s.beginRoot(nodeA).callShard(shardY)
-			s.loseShardY()
+			s.isolateY()
+			s.crashNode(nodeB)
 			s.runFor(deadline)
 			call := activity.Call{Shard: shard, Procedure: scriptProcedure, Arguments: s.registerBody(func(a *activity.Activity) error {
 				_, err := a.StartCalls([]activity.Call{{Shard: shardY, Procedure: scriptProcedure}})[0].Wait(a.GetContext())

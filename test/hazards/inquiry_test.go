@@ -1,11 +1,9 @@
 package hazards
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
 // An intent ends within the cleanup bound while its shard reaches a majority of the coordinator's replicas.
@@ -33,15 +31,4 @@ func TestPromptCountsAsAnswer(t *testing.T) {
 	s.cutLink(nodeX, nodeA)
 	committed.commitTransaction()
 	s.requireReleasedWithin(cleanupBound, x)
-}
-
-// Only Q reaches both A and X, and four other nodes have paths that are as short.
-func TestDetourTriesOnlyNearestNodes(t *testing.T) {
-	s := newScenario(t, withReplicas(shardX, nodeX, nodeA, nodeQ),
-		func(config *harness.Config) { config.Settings.IsPlacementFixed = false })
-	s.partitionNode(nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP)
-	hasDetour := s.runUntil(progressTimeout, func() bool { return slices.Contains(s.getStatus(nodeX).DetouredPeers, nodeA) })
-	if !hasDetour {
-		t.Fatalf("X has no detour to A after %s", progressTimeout)
-	}
 }

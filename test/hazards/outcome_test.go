@@ -120,8 +120,16 @@ func (s *scenario) deliverReplyAfterCancel(delay time.Duration) {
 
 // Only the aborted call knew that Z has a lock.
 func TestExtensionProlongsFailedDescendant(t *testing.T) {
+	t.Run("Z leaves the cohort", func(t *testing.T) { checkFailedDescendant(t) })
+	t.Run("Z stays in the view", func(t *testing.T) { checkFailedDescendant(t, record{shardZ, "z2"}) })
+}
+
+func checkFailedDescendant(t *testing.T, parentReads ...record) {
 	s := newScenario(t)
 	parent := s.beginRoot(nodeA).callLongRunning(shardX)
+	for _, r := range parentReads {
+		parent.readRecord(r)
+	}
 	parent.callWithTimeout(shardY, cohortPeriod).writeRecords(1, z)
 	// Z can then learn of the failure only from the root.
 	s.partitionNode(nodeZ, nodeX, nodeY)

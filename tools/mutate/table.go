@@ -90,7 +90,7 @@ func listRevokeMutants() []mutant {
 					return g.runtime.ReadDirectly(request, done)
 				}
 				`),
-			insertBefore("engine/activity/interactive.go", "func newUnknownHandle(", `
+			insertBefore("engine/activity/interactive.go", "func adaptOutcome(", `
 				func (r *Runtime) ReadDirectly(request *protocol.Request, done func(protocol.Response)) Ticket {
 					t := r.newRoot(r.env.Clock.GetNow(), 0, protocol.CallInteractive)
 					r.snapshotSequence++

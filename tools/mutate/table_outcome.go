@@ -20,10 +20,10 @@ func listOutcomeMutants() []mutant {
 func listSessionMutants() []mutant {
 	const childFile = "../session_child.go"
 	mutants := []mutant{
-		newMutant("session-cancel-is-not-sent", replaceText(childFile, "c.undoChild(nesting.ErrCanceled)", "c.outcome.MarkFailed()")),
+		newMutant("session-cancel-is-not-sent", replaceText(childFile, "c.undoChild(nesting.ErrCanceled, protocol.CancelUnread)", "c.outcome.MarkFailed()")),
 		newMutant("session-ignores-late-cancel", disableCondition(childFile, "response.Outcome == protocol.OutcomeCommitted")),
 		newMutant("session-ignores-failed-child", replaceText(childFile, "c.outcome.GetParentError(c.err)", "c.outcome.GetParentError(nil)")),
-		newMutant("session-keeps-undecodable-output", replaceText(childFile, "c.undoChild(err)", "c.err = err")),
+		newMutant("session-keeps-undecodable-output", replaceText(childFile, `c.undoChild(err, "")`, "c.err = err")),
 		newMutant("session-denies-committed-child", disableCondition(childFile, "s.hasBegunCommit.Load()")),
 		newMutant("session-shares-sibling-error", replaceText(childFile, "s.cancel(errSiblingFailed)", "")),
 		newMutant("session-batch-drops-read-locks", replaceText("engine/activity/interactive.go", "Result(c.payload), true", "Result(c.payload), false")),

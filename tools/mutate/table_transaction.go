@@ -6,7 +6,8 @@ func listTransactionMutants() []mutant {
 		newMutant("own-failures-exceed-limit", replaceText("engine/activity/failure.go", "const maxKnownFailures = ", "const maxKnownFailures = 1 + ")),
 		newMutant("follower-keeps-inquiry", replaceText("engine/dispatch.go", "e.env.Links.Send(leader, &protocol.Inquiry{Pair: inquiry.Pair})", "")),
 		newMutant("prompt-counts-as-answer", disableCondition("engine/shard/outcomes.go", "message.Closed <= o.closed")),
-		newMutant("detour-tries-only-nearest-nodes", replaceText("engine/relay/detour.go", "(attemptIndex-candidateCount)%2 == 1", "true")),
+		newMutant("detour-tries-only-nearest-nodes", replaceText("engine/relay/detour.go", "(attemptIndex-candidateCount)%2 == 1", "true")).
+			withTestDirectory("internal/engine/relay"),
 		newMutant("loser-stays-in-view", replaceText("engine/activity/alternative.go", "p.Flags &^= protocol.ParticipantInView", "")),
 		newMutant("failed-loser-keeps-locks", disableCondition("engine/activity/alternative.go", "len(participants) > 0")),
 		newMutant("alternatives-without-winner-leave-view", disableCondition("engine/activity/alternative.go", "!a.isFenced")),
@@ -20,5 +21,13 @@ func listTransactionMutants() []mutant {
 		newMutant("context-deadline-aborts-parent", disableCondition("engine/activity/fanout.go", "caller.getTimeout(t) > 0")),
 		newMutant("required-error-allows-commit", replaceText("../tx.go", "tx.executor.FailRequirement(ctx)", "")).withTestDirectory("."),
 		newMutant("key-forgets-permanent-abort", replaceText("engine/activity/keyed.go", "k.abortCause != nil ||", "true ||")).withTestDirectory("."),
+		newMutant("deposed-leader-describes-session", replaceText("engine/coordinator/confirmation.go", "(l.isEnded ||", "(true ||")),
+		newMutant("foreign-handle-counts-as-aborted", disableCondition("engine/activity/token.go", "r.env.HasVersion(version.V5)")),
+		newMutant("other-principal-learns-abort", disableCondition("engine/activity/interactive.go", "r.hasOtherPrincipal(handle.Token, principal)")),
+		newMutant("lost-decision-counts-as-aborted", disableCondition("engine/coordinator/retained.go", "uint64(id.Term) < l.replica.MinCompleteTerm")),
+		newMutant("aborted-children-evict-commits", replaceText("engine/coordinator/replica.go", "c.retained.trimNonces()", "")).
+			withTestDirectory("internal/engine/coordinator"),
+		newMutant("abort-causes-keep-every-message", disableCondition("engine/activity/abortcause.go", "s.byteCount > maxAbortCauseBytes")).
+			withTestDirectory("internal/engine/activity"),
 	}
 }

@@ -2,8 +2,6 @@ package activity
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
@@ -11,12 +9,8 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-const (
-	// maxHandles bounds the subtransactions of one interactive transaction.
-	maxHandles = 1 << 16
-	// maxAbortCauses bounds the causes that a node remembers for clients that ask late.
-	maxAbortCauses = 1 << 17
-)
+// maxHandles bounds the subtransactions of one interactive transaction.
+const maxHandles = 1 << 16
 
 // errClientAborted is the cause of an activity that its client aborted.
 var errClientAborted = txerror.New(txerror.Aborted, "the client aborted the transaction")
@@ -35,31 +29,14 @@ type session struct {
 	hasSentResult bool
 }
 
-// abortCause is why a recent interactive transaction aborted.
-type abortCause struct {
-	err *txerror.Error
-	// secret is the result of bindSecret.
-	secret uint64
-}
-
 func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol.Request) protocol.Response {
 	t := r.beginRoot(leader, request, request.Timeout, protocol.CallInteractive)
-	t.session = &session{principal: request.Principal, secret: r.env.Random.Uint64()}
-	t.session.token = r.newToken(t.session.secret)
+	t.session = &session{principal: request.Principal, secret: r.newSecret()}
+	t.session.token = r.newToken(t.session, 0)
 	t.observeStart("", request.TraceParent)
 	t.renewDeadline()
 	return protocol.Response{Handle: protocol.Handle{Transaction: t.id, Token: t.session.token}, Age: t.age,
 		Outcome: protocol.OutcomeOpen, Deadline: r.env.Settings.Deadline}
-}
-
-// bindSecret returns the value that is retained with an outcome, so that only principal can learn the outcome.
-func bindSecret(secret uint64, principal string) uint64 {
-	hash := sha256.Sum256([]byte(principal))
-	return secret ^ binary.LittleEndian.Uint64(hash[:])
-}
-
-func newUnknownHandle(handle protocol.Handle) *txerror.Error {
-	return txerror.New(txerror.NotFound, "the handle of transaction %s is unknown", handle.Transaction)
 }
 
 // resolveHandle returns the activity of handle, if its transaction is undecided. Otherwise it returns the
@@ -69,7 +46,7 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 	if t, exists := leader.FindRoot(id).(*root); exists {
 		s := t.session
 		if s == nil || s.principal != principal || (handle.Token != s.token && s.children[handle.Token] == nil) {
-			return nil, protocol.Response{Err: newUnknownHandle(handle)}
+			return nil, r.refuseHandle(handle)
 		}
 		if t.state != rootCommitting && (t.state == rootAborting || !t.checkFence()) {
 			return nil, protocol.Response{Err: t.top.err, Outcome: protocol.OutcomeAborted, Age: t.age}
@@ -82,16 +59,21 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 	outcome, retained := leader.FindOutcome(id)
 	response := protocol.Response{Outcome: outcome, Timestamp: retained.Timestamp}
 	secret := bindSecret(getSecret(handle.Token), principal)
-	switch cause := r.abortCauses.Get(id); {
+	describesHandle := kind != protocol.RequestGetOutcome && kind != protocol.RequestAwaitRelease
+	switch cause := r.abortCauses.causes.Get(id); {
 	case outcome == protocol.OutcomeCommitted && retained.Secret != secret, cause.err != nil && cause.secret != secret:
-		return nil, protocol.Response{Err: newUnknownHandle(handle)}
-	case outcome == protocol.OutcomeCommitted && kind != protocol.RequestGetOutcome && kind != protocol.RequestAwaitRelease &&
-		retained.IsAborted(getNonce(handle.Token)):
+		return nil, r.refuseHandle(handle)
+	case outcome == protocol.OutcomeCommitted && describesHandle && retained.HasDroppedNonces && !r.isRootToken(handle.Token):
+		return nil, protocol.Response{
+			Err: txerror.New(txerror.OutcomeUnknown, "transaction %s has committed, and the outcomes of its subtransactions are no longer retained", id)}
+	case outcome == protocol.OutcomeCommitted && describesHandle && retained.IsAborted(getNonce(handle.Token)):
 		return nil, protocol.Response{Outcome: protocol.OutcomeAborted,
 			Err: txerror.New(txerror.Aborted, "transaction %s has committed without this subtransaction, which was aborted", id)}
 	case outcome == protocol.OutcomeCommitted:
 	case cause.err != nil:
 		response.Outcome, response.Err = protocol.OutcomeAborted, cause.err
+	case r.isForeignToken(handle.Token) || r.hasOtherPrincipal(handle.Token, principal):
+		return nil, r.refuseHandle(handle)
 	case outcome == protocol.OutcomeAborted:
 		response.Err = txerror.New(txerror.Aborted, "transaction %s has aborted, or its coordinator's leader has changed", id)
 	case outcome == protocol.OutcomeOpen:
@@ -116,9 +98,17 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		if response.Age = t.age; t.state == rootAborting || (t.state == rootEnded && t.top.err != nil) {
 			response.Outcome = protocol.OutcomeAborted
 		}
-		done(response)
+		isAlive := response.Outcome == protocol.OutcomeOpen || response.Outcome == protocol.OutcomeCommitted && t.state != rootEnded
+		if isAlive && response.Err == nil && request.Kind != protocol.RequestBeginChild {
+			leader.SendConfirmed(response, done)
+		} else {
+			done(response)
+		}
 	}
 	t.session.cancelable.acceptReceived(a, request.ReceivedIDs)
+	if a.self != nil && request.Kind == protocol.RequestCommit {
+		t.session.cancelable.acceptReceived(a.self.parent, request.ReceivedIDs)
+	}
 	switch request.Kind {
 	case protocol.RequestBeginChild:
 		respond(a.beginChild(request))
@@ -152,7 +142,7 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	case protocol.RequestEmit:
 		respond(protocol.Response{Err: a.addEvent(request.Arguments)})
 	case protocol.RequestCancelChild:
-		done(t.session.cancelable.cancelChild(a, request.ChildID))
+		done(t.session.cancelable.cancelChild(a, request.ChildID, string(request.Arguments) == protocol.CancelUnread))
 	case protocol.RequestGetOutcome:
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
@@ -218,7 +208,7 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	if env := t.runtime.env; request.Timeout > 0 {
 		env.Timers.Set(&c.ensureExtra().timer, addTimeout(env.Clock.GetNow(), request.Timeout), (*childTimeout)(c))
 	}
-	token := t.runtime.newToken(t.session.secret)
+	token := t.runtime.newToken(t.session, childBit)
 	if t.session.children == nil {
 		t.session.children = map[[16]byte]*Activity{}
 	}

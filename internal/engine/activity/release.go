@@ -102,7 +102,8 @@ func (p *pendingRelease) listAllShards() {
 func (r *Runtime) awaitRelease(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
 	a, response := r.resolveHandle(leader, request.Handle, request)
 	if a != nil {
-		response.Outcome = protocol.OutcomeOpen
+		leader.SendConfirmed(protocol.Response{Outcome: protocol.OutcomeOpen}, done)
+		return nil
 	}
 	if response.Outcome != protocol.OutcomeAborted {
 		done(response)

@@ -54,7 +54,8 @@ func (b *renewalBatch) renewNextHandles() {
 		}
 	}
 	if b.nextIndex == len(handles) {
-		b.sendResponse(protocol.Response{Deadline: env.Settings.Deadline, Ended: b.ended})
+		b.link.Remove()
+		b.leader.SendConfirmed(protocol.Response{Deadline: env.Settings.Deadline, Ended: b.ended}, b.done)
 	}
 }
 

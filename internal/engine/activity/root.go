@@ -138,7 +138,7 @@ func (t *root) beginAbort() {
 	t.leaveCohorts()
 	env.Timers.Set(&t.periodTimer, t.timestamp.Add(stallDelay), (*rootPeriod)(t))
 	if t.session != nil {
-		t.runtime.abortCauses.Put(t.id, abortCause{err: t.top.err, secret: bindSecret(t.session.secret, t.session.principal)}, maxAbortCauses)
+		t.runtime.abortCauses.addCause(t.id, abortCause{err: t.top.err, secret: bindSecret(t.session.secret, t.session.principal)})
 		t.runtime.trackRelease(t.id, t.timestamp)
 	}
 	t.sendResponse(protocol.Response{Err: t.top.err, Outcome: protocol.OutcomeAborted})

@@ -10,7 +10,6 @@
 package activity
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -61,7 +60,7 @@ type Runtime struct {
 	bodyCounts       [][]termCount
 	oneShotCount     int
 	snapshotSequence uint64
-	abortCauses      container.RecentMap[ident.TransactionID, abortCause]
+	abortCauses      abortCauseSet
 	// deadlockCounts has the number of deadlocks among siblings for the age of each transaction whose retries are serial.
 	deadlockCounts container.RecentMap[clock.Timestamp, int]
 	// refusedFanOuts is indexed by age.
@@ -158,17 +157,6 @@ func (r *Runtime) Reset(cause *txerror.Error) {
 	r.failReleaseWaiters(cause)
 	r.failRenewals(cause)
 }
-
-func (r *Runtime) newToken(secret uint64) (token [16]byte) {
-	binary.LittleEndian.PutUint64(token[:], secret)
-	binary.LittleEndian.PutUint64(token[8:], r.env.Random.Uint64())
-	return token
-}
-
-func getSecret(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[:]) }
-
-// getNonce returns the half of a token that tells the handles of one transaction apart.
-func getNonce(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[8:]) }
 
 // toError converts err without making a non-nil interface of a nil pointer.
 func toError(err *txerror.Error) error {

@@ -78,11 +78,12 @@ func (s *cancelableSet) acceptReceived(parent *Activity, ids []uint64) {
 }
 
 // cancelChild executes a RequestCancelChild, which may overtake the request that starts the child.
-func (s *cancelableSet) cancelChild(parent *Activity, id uint64) protocol.Response {
+func (s *cancelableSet) cancelChild(parent *Activity, id uint64, isUnread bool) protocol.Response {
 	if err := parent.checkFence(); err != nil {
 		return protocol.Response{Err: err}
 	}
 	if c := s.byParent[parent][id]; c != nil {
+		c.isDecoding = c.isDecoding && !isUnread
 		c.discardChild(nesting.ErrCanceled)
 		if c.outcome.IsAccepted() {
 			return protocol.Response{Outcome: protocol.OutcomeCommitted}

@@ -87,6 +87,7 @@ type Leader struct {
 	order            container.List[*Entry]
 	interactiveCount int
 	proposals        container.Queue[proposal]
+	responses        container.Queue[unconfirmedResponse]
 	answers          container.Queue[lastCommitAnswer]
 	// promised is the timestamp of the last proposed recordPromise, for which the roots in deferred wait.
 	promised clock.Timestamp
@@ -235,6 +236,7 @@ func (l *Leader) handleApplied() {
 		l.proposals.Pop().entry.root.HandleCommit()
 	}
 	l.sendConfirmedAnswers()
+	l.sendConfirmedResponses()
 	for l.unclosed.GetLength() > 0 {
 		l.unclosed.PopFront().markDirty()
 	}
@@ -247,6 +249,7 @@ func (l *Leader) endTerm() {
 	l.stepDownCause = txerror.New(txerror.Unavailable, "the leader of coordinator %s stepped down in term %d",
 		l.env.Topology.GetGroup(l.replica.group).Name, l.term)
 	l.feed.Close(l.stepDownCause)
+	l.sendConfirmedResponses()
 	(*stepDown)(l).HandleTimer()
 }
 

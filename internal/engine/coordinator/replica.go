@@ -11,6 +11,7 @@ import (
 	"sort"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
@@ -42,6 +43,8 @@ const (
 	recordRetainedWithAborts
 	// recordPromise is a timestamp that every later decision exceeds.
 	recordPromise
+	// recordRetainedRoot is a recordRetained whose list of aborted subtransactions was dropped. Only a checkpoint has one.
+	recordRetainedRoot
 )
 
 // An Outcomes message ends once it has maxMessageCommits commits, or replacements of maxMessageBytes.
@@ -56,6 +59,8 @@ type Replica struct {
 	group ident.GroupID
 	// OnCommit, if not nil, observes each decision that this replica applies.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
+	// MinCompleteTerm is the lowest term of which no forced recovery has lost a decision. It is set before BecomeLeader.
+	MinCompleteTerm uint64
 
 	// closed and term are those of the last applied entry.
 	closed      clock.Timestamp
@@ -106,6 +111,9 @@ func (c *Replica) Apply(term uint64, data []byte) error {
 	}
 	c.closed, c.term = reading, uint32(term)
 	c.env.Revocations.RevokeTerms(c.group, c.term)
+	if c.env.HasVersion(version.V5) {
+		c.retained.trimNonces()
+	}
 	c.retained.trimCommits(min(reading.Add(-retentionPeriod), c.env.Clock.GetAgeCutoff(retentionPeriod)))
 	c.undelivered.queueDeferred(reading.Add(-replication.DeferralPeriod))
 	if c.leader != nil {
@@ -170,7 +178,7 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 			return
 		}
 		c.undelivered.removeAcked(shard, closed)
-	case recordRetained, recordRetainedWithAborts:
+	case recordRetained, recordRetainedWithAborts, recordRetainedRoot:
 		c.retained.addCommit(readRetained(kind, r))
 	case recordPromise:
 		c.promised = protocol.GetTimestamp(r)

@@ -11,7 +11,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// An interactive transaction's commit can be looked up until any limit is reached.
+// An interactive transaction's commit can be looked up until the first or second limit is reached. The third applies
+// to the handles of its subtransactions.
 const (
 	retentionPeriod       = time.Hour
 	maxRetainedCount      = 200_000
@@ -26,6 +27,8 @@ type Retained struct {
 	Secret uint64
 	// AbortedNonces is sorted, and identifies the handles of the subtransactions that did not commit.
 	AbortedNonces []uint64
+	// HasDroppedNonces reports that AbortedNonces was not empty, and is no longer known.
+	HasDroppedNonces bool
 }
 
 // IsAborted reports whether the transaction committed without the subtransaction whose handle has nonce.
@@ -39,6 +42,8 @@ func putRetained(w *wire.Writer, retained Retained) {
 	kind := recordRetained
 	if len(retained.AbortedNonces) > 0 {
 		kind = recordRetainedWithAborts
+	} else if retained.HasDroppedNonces {
+		kind = recordRetainedRoot
 	}
 	w.PutByte(kind)
 	protocol.PutTransactionID(w, retained.ID)
@@ -51,6 +56,7 @@ func putRetained(w *wire.Writer, retained Retained) {
 
 func readRetained(kind byte, r *wire.Reader) Retained {
 	retained := Retained{ID: protocol.GetTransactionID(r), Timestamp: protocol.GetTimestamp(r), Secret: r.GetFixed()}
+	retained.HasDroppedNonces = kind == recordRetainedRoot
 	if kind == recordRetainedWithAborts {
 		retained.AbortedNonces = wire.GetList(r, (*wire.Reader).GetFixed)
 	}
@@ -61,7 +67,9 @@ type retainedCommits struct {
 	byID  map[ident.TransactionID]Retained
 	order container.Queue[ident.TransactionID]
 	// forgotten is the highest ID that has been dropped. Above it, an absent ID did not commit.
-	forgotten  ident.TransactionID
+	forgotten ident.TransactionID
+	// nonceOrder has the elements of order that have nonces, and nonceCount is the number of those.
+	nonceOrder container.Queue[ident.TransactionID]
 	nonceCount int
 }
 
@@ -71,7 +79,24 @@ func (c *retainedCommits) addCommit(retained Retained) {
 	}
 	c.byID[retained.ID] = retained
 	c.order.Push(retained.ID)
-	c.nonceCount += len(retained.AbortedNonces)
+	if len(retained.AbortedNonces) > 0 {
+		c.nonceOrder.Push(retained.ID)
+		c.nonceCount += len(retained.AbortedNonces)
+	}
+}
+
+// trimNonces keeps the subtransactions of one client from evicting the commits of others.
+func (c *retainedCommits) trimNonces() {
+	for c.nonceCount > maxRetainedNonceCount {
+		c.dropOldestNonces()
+	}
+}
+
+func (c *retainedCommits) dropOldestNonces() {
+	retained := c.byID[c.nonceOrder.Pop()]
+	c.nonceCount -= len(retained.AbortedNonces)
+	retained.AbortedNonces, retained.HasDroppedNonces = nil, true
+	c.byID[retained.ID] = retained
 }
 
 // trimCommits drops the commits before cutoff. Replicas may have different cutoffs, because each has its own forgotten.
@@ -79,7 +104,9 @@ func (c *retainedCommits) trimCommits(cutoff clock.Timestamp) {
 	for c.order.GetLength() > maxRetainedCount || c.nonceCount > maxRetainedNonceCount ||
 		(c.order.GetLength() > 0 && c.byID[*c.order.Get(0)].Timestamp < cutoff) {
 		id := c.order.Pop()
-		c.nonceCount -= len(c.byID[id].AbortedNonces)
+		if len(c.byID[id].AbortedNonces) > 0 {
+			c.dropOldestNonces()
+		}
 		delete(c.byID, id)
 		if id.Compare(c.forgotten) > 0 {
 			c.forgotten = id
@@ -97,7 +124,7 @@ func (l *Leader) FindOutcome(id ident.TransactionID) (protocol.Outcome, Retained
 		return protocol.OutcomeCommitted, retained
 	case id.Term > l.term:
 		return protocol.OutcomeOpen, retained
-	case id.Compare(commits.forgotten) <= 0:
+	case id.Compare(commits.forgotten) <= 0 || uint64(id.Term) < l.replica.MinCompleteTerm:
 		return protocol.OutcomeUnknown, retained
 	default:
 		return protocol.OutcomeAborted, retained

@@ -45,6 +45,10 @@ func newNetwork(t *testing.T) *network {
 		site.Relays = site.Nodes[4:]
 		sites = append(sites, site)
 	}
+	return buildNetwork(t, sites)
+}
+
+func buildNetwork(t *testing.T, sites []topology.SiteSpec) *network {
 	layout, err := topology.Build(sites, func(int, int) time.Duration { return 0 })
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,82 @@
+package activity
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// A token is a secret, which all handles of a transaction share, and a nonce. An abort is not logged, so each half
+// also has a checksum, by which a later leader knows who issued the handle and to whom.
+const (
+	// instanceMask selects the bits of a secret that are a checksum of the others and of the cluster's instance.
+	instanceMask = 1<<24 - 1
+	// principalMask selects the bits of a nonce that are a checksum of the others and of the principal.
+	principalMask = 1<<16 - 1
+	// childBit is set in the nonce of a subtransaction.
+	childBit = 1 << 63
+)
+
+// setChecksum replaces the bits of value in mask with a hash of its other bits, of number and of text.
+func setChecksum(value, mask, number uint64, text string) uint64 {
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), value&^mask)
+	hash := sha256.Sum256(append(binary.LittleEndian.AppendUint64(data, number), text...))
+	return value&^mask | binary.LittleEndian.Uint64(hash[:])&mask
+}
+
+func (r *Runtime) newSecret() uint64 {
+	return setChecksum(r.env.Random.Uint64(), instanceMask, r.env.Instance, "")
+}
+
+// newToken returns a token that s does not have yet. kindBit is childBit or 0.
+func (r *Runtime) newToken(s *session, kindBit uint64) (token [16]byte) {
+	binary.LittleEndian.PutUint64(token[:], s.secret)
+	for {
+		nonce := setChecksum(r.env.Random.Uint64()&^childBit|kindBit, principalMask, s.secret, s.principal)
+		binary.LittleEndian.PutUint64(token[8:], nonce)
+		if s.children[token] == nil {
+			return token
+		}
+	}
+}
+
+func getSecret(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[:]) }
+
+// getNonce returns the half of a token that tells the handles of one transaction apart.
+func getNonce(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[8:]) }
+
+// hasChecksums reports whether this instance issued token. A release without cluster version 5 set no checksum.
+func (r *Runtime) hasChecksums(token [16]byte) bool {
+	return getSecret(token) == setChecksum(getSecret(token), instanceMask, r.env.Instance, "")
+}
+
+func (r *Runtime) isRootToken(token [16]byte) bool {
+	return r.hasChecksums(token) && getNonce(token)&childBit == 0
+}
+
+// isForeignToken reports a handle whose transaction may have committed in another cluster, such as the source of a backup.
+func (r *Runtime) isForeignToken(token [16]byte) bool {
+	return !r.hasChecksums(token) && r.env.HasVersion(version.V5)
+}
+
+func (r *Runtime) hasOtherPrincipal(token [16]byte, principal string) bool {
+	return r.hasChecksums(token) && getNonce(token) != setChecksum(getNonce(token), principalMask, getSecret(token), principal)
+}
+
+// refuseHandle answers a request whose token is not that of its transaction and principal.
+func (r *Runtime) refuseHandle(handle protocol.Handle) protocol.Response {
+	if r.isForeignToken(handle.Token) {
+		return protocol.Response{Err: txerror.New(txerror.OutcomeUnknown,
+			"the outcome of transaction %s is unknown: its handle is from another cluster, or from before a restore or an upgrade", handle.Transaction)}
+	}
+	return protocol.Response{Err: txerror.New(txerror.NotFound, "the handle of transaction %s is unknown", handle.Transaction)}
+}
+
+// bindSecret returns the value that is retained with an outcome, so that only principal can learn the outcome.
+func bindSecret(secret uint64, principal string) uint64 {
+	hash := sha256.Sum256([]byte(principal))
+	return secret ^ binary.LittleEndian.Uint64(hash[:])
+}

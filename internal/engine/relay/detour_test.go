@@ -1,0 +1,35 @@
+package relay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+func TestDetourTriesOnlyNearestNodes(t *testing.T) {
+	const lastID ident.NodeID = 12
+	var sites []topology.SiteSpec
+	for index := range lastID {
+		name := fmt.Sprint("site-", index+10)
+		sites = append(sites, topology.SiteSpec{Name: name, Nodes: []string{name}, ShardCount: 1, CoordinatorCount: 1})
+	}
+	n := buildNetwork(t, sites)
+	for _, router := range n.routers {
+		router.config.AllowsDetours = true
+		for peer := range lastID {
+			if peer+1 != router.config.Self {
+				router.HandleLinkUp(peer + 1)
+			}
+		}
+	}
+	n.isDropped = func(p packet) bool {
+		return (p.from == destinationID || p.to == destinationID) && p.from != lastID && p.to != lastID
+	}
+	n.tracePath(destinationID, 5*time.Second)
+	if via := n.routers[sourceID-1].GetDetour(destinationID); via != lastID {
+		t.Errorf("the detour is through node %d, expected %d", via, lastID)
+	}
+}

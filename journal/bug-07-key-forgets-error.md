@@ -1,0 +1,14 @@
+# An idempotency key forgot a final error
+
+**Found by** the model-labelled nesting tester. A keyed procedure returned an `Error` without a code, and its repeat committed. The model-labelled audit of the
+journal listed the same for the `invalid_argument` after a failed required operation.
+
+**Cause.** Recordable codes are a list, which lacked 0. An abort by the engine comes after the body, when the key's record can no longer get it.
+
+**Fix.** An undefined code becomes `application`, and still matches its original value. A keyed transaction that aborts with a recordable error is followed by a
+second one that records it, before the client is answered. That also covers the limits on failed children, outputs and events. A check for the required failure
+alone was the first idea, and would have left those.
+
+**Tests.** `TestKeyForgetsErrorWithoutCode` and `TestKeyForgetsPermanentAbort` fail at 9e281f6.
+
+**Cost.** Such an abort takes one more round. A panic, a cancellation and an unknown procedure stay unrecorded, as the manual promises.

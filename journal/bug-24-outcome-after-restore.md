@@ -1,0 +1,15 @@
+# A committed transaction was reported as aborted after a restore or a recovery
+
+**Found by** the model-labelled clients and recovery testers. `GetOutcome`, `Abort` and `Commit` all said aborted while the record existed.
+
+**Cause.** An abort is not logged, so a leader took every absent ID for aborted. It knew neither which cluster had issued the handle nor that its own log had
+lost decisions.
+
+**Fix.** 24 bits of a handle's secret are a checksum of the cluster's instance, and a handle without it has an unknown outcome. So has an absent transaction of
+a term before the last accepted loss. A field for the instance was rejected, because it changes the client stream and every stored hold ID. An offset in the
+sequence number would lengthen each message.
+
+**Tests.** `TestForeignHandleCountsAsAborted` and `TestLostDecisionCountsAsAborted` fail with their mutants.
+
+**Cost.** A token has 87 random bits in place of 128, of which 40 guard the lookup of an outcome. One foreign handle in 16 million passes the checksum. Handles
+of earlier releases have none, so the check starts with cluster version 5, and an aborted one from before the upgrade is then unknown.

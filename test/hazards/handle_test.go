@@ -1,0 +1,91 @@
+package hazards
+
+import (
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// An answer about a handle needs proof.
+
+func (s *scenario) beginSession(principal string) protocol.Handle {
+	s.t.Helper()
+	return s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin, Principal: principal}).Handle
+}
+
+// requireOutcome repeats request until a leader answers it.
+func (s *scenario) requireOutcome(node ident.NodeID, request protocol.Request, outcome protocol.Outcome, code txerror.Code) {
+	s.t.Helper()
+	var response protocol.Response
+	for end := s.cluster.GetTime() + progressTimeout; s.cluster.GetTime() < end; s.runFor(retryInterval) {
+		if response = s.waitForResponse(s.submitRequest(node, request)); response.Err == nil || response.Err.Code != txerror.Unavailable {
+			break
+		}
+	}
+	if response.Outcome != outcome || (response.Err == nil) != (code == 0) || response.Err != nil && response.Err.Code != code {
+		s.t.Fatalf("request kind %d has the outcome %d and the error %v, expected %d and %s", request.Kind, response.Outcome, response.Err, outcome, code)
+	}
+}
+
+func TestDeposedLeaderDescribesSession(t *testing.T) {
+	s := newScenario(t)
+	root := s.beginSession("")
+	child := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBeginChild, Handle: root}).Handle
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: child})
+	s.setClockRate(nodeA, 0.01)
+	s.partitionNode(nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP, nodeQ)
+	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: root}, protocol.OutcomeAborted, 0)
+	var calls []*harness.Call
+	for _, kind := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestAbort, protocol.RequestGetOutcome, protocol.RequestAwaitRelease, protocol.RequestRenew} {
+		calls = append(calls, s.submitRequest(nodeA, protocol.Request{Kind: kind, Handle: child, Handles: []protocol.Handle{root}}))
+	}
+	s.runFor(deliveryDelay)
+	s.setClockRate(nodeA, 1)
+	for index, call := range calls {
+		if response := s.waitForResponse(call); response.Err == nil && response.Outcome != protocol.OutcomeAborted && len(response.Ended) == 0 {
+			t.Errorf("request %d succeeded with the outcome %d after the abort was reported", index, response.Outcome)
+		}
+	}
+}
+
+func TestForeignHandleCountsAsAborted(t *testing.T) {
+	source := newScenario(t)
+	handles := []protocol.Handle{source.beginSession(""), source.beginSession("")}
+	for _, handle := range handles {
+		source.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+	}
+	t.Run("other cluster", func(t *testing.T) {
+		s := newScenario(t, func(config *harness.Config) { config.Seed++ })
+		s.requireSetup(s.beginSession("").Transaction == handles[0].Transaction, "the clusters have no transaction ID in common")
+		for _, handle := range handles {
+			for _, kind := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestAbort, protocol.RequestGetOutcome} {
+				s.requireOutcome(nodeA, protocol.Request{Kind: kind, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
+			}
+		}
+	})
+}
+
+func TestOtherPrincipalLearnsAbort(t *testing.T) {
+	s := newScenario(t)
+	request := protocol.Request{Kind: protocol.RequestGetOutcome, Handle: s.beginSession("owner"), Principal: "owner"}
+	s.crashNode(nodeA)
+	s.requireOutcome(nodeP, request, protocol.OutcomeAborted, 0)
+	request.Principal = "other"
+	s.requireOutcome(nodeP, request, protocol.OutcomeUnknown, txerror.NotFound)
+}
+
+func TestLostDecisionCountsAsAborted(t *testing.T) {
+	s := newScenario(t, withReplicas(coordinatorA, nodeA, nodeB, nodeZ))
+	s.partitionNode(nodeZ, nodeA, nodeB)
+	handle := s.beginSession("")
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+	s.crashNode(nodeA)
+	s.crashNode(nodeB)
+	s.runFor(deadline)
+	err := s.cluster.GetNode(nodeZ).GetEngine().ForceRecovery(coordinatorA)
+	s.requireSetup(err == nil, "the recovery was refused: %v", err)
+	s.requireOutcome(nodeZ, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
+}
