@@ -59,6 +59,8 @@ type PageRequest struct {
 
 func (p *PageRequest) estimateBytes() int { return min(p.limit*typicalEventBytes, maxPageBytes) }
 
+func (p *PageRequest) getPollBytes() int { return min(p.estimateBytes(), pollBytes) }
+
 // Cancel fails the request, unless it has been answered.
 func (p *PageRequest) Cancel() {
 	if p.reader != nil && p.reader.request == p {

@@ -77,3 +77,15 @@ func TestReadersAreBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingReadersDoNotFillTheLimitOfBytes(t *testing.T) {
+	merger := newTestMerger(t, func(ident.GroupID, *protocol.Request, func(protocol.Response)) {})
+	query, refusedCount := changefeed.Query{Limit: changefeed.MaxLimit, Wait: changefeed.MaxWait}, 0
+	for range maxReaderCount {
+		merger.ReadPage(query.Encode(), func(protocol.Response) { refusedCount++ })
+		merger.Advance()
+	}
+	if refusedCount > 0 {
+		t.Errorf("%d of %d readers without a change are refused", refusedCount, maxReaderCount)
+	}
+}

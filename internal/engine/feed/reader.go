@@ -213,7 +213,7 @@ func (r *reader) updateReservation() {
 	}
 	if r.request != nil {
 		// The first fetches follow only in the next step.
-		byteCount = max(byteCount, r.request.estimateBytes()) + len(r.request.changes)
+		byteCount = max(byteCount, r.request.getPollBytes()) + len(r.request.changes)
 	}
 	r.merger.reservedBytes += byteCount - r.reservedBytes
 	r.reservedBytes = byteCount

@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	// typicalEventBytes sizes a reader's first batches. Each truncated batch doubles that of its coordinator, up to
+	// A reader asks each coordinator for its share of pollBytes, so that maxReaderCount waiting readers fit maxReservedBytes.
+	pollBytes = maxReservedBytes / maxReaderCount / 2
+	// typicalEventBytes sizes the batch after a coordinator's first truncated one. Each further one doubles it, up to
 	// maxBatchBytes or its share of maxRoundBytes.
 	typicalEventBytes = 512
 	maxBatchBytes     = 512 << 10
@@ -97,11 +99,11 @@ func (r *reader) sendFetch(s *source) {
 	if s.isFetching || len(s.changes) > s.batchBytes {
 		return
 	}
-	if s.isTruncated && !r.merger.isFull() {
-		s.batchBytes *= 2
-	}
 	sourceCount := len(r.sources)
-	s.batchBytes = min(max(s.batchBytes, r.request.estimateBytes()/sourceCount, 1), maxBatchBytes, maxRoundBytes/sourceCount)
+	if s.isTruncated && s.batchBytes > 0 && !r.merger.isFull() {
+		s.batchBytes = max(2*s.batchBytes, r.request.estimateBytes()/sourceCount)
+	}
+	s.batchBytes = min(max(s.batchBytes, r.request.getPollBytes()/sourceCount, 1), maxBatchBytes, maxRoundBytes/sourceCount)
 	s.isFetching = true
 	round := r.round
 	fetch := changefeed.Fetch{Filter: r.filter, After: max(s.through, r.position.GetLastTimestamp(s.coordinator)),
@@ -135,6 +137,9 @@ func (r *reader) addBatch(s *source, round uint64, after clock.Timestamp, respon
 	}
 	if batch.After > max(after, r.position.Timestamp) {
 		r.position = changefeed.GetPositionAfter(batch.After)
+	}
+	if len(batch.Changes) == 0 {
+		s.batchBytes = 0
 	}
 	if len(s.changes) > 0 {
 		batch.Changes = slices.Concat(s.changes, batch.Changes)
