@@ -82,7 +82,9 @@ func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 
 func (replicas groupReplicas) needsRecovery() bool {
 	return !slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.Leader != "" }) ||
-		slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.IsConflicting || r.isLeader() && r.Loss != nil })
+		slices.ContainsFunc(replicas, func(r locatedReplica) bool {
+			return r.IsConflicting || r.isLeader() && (r.Loss != nil || len(r.WaitingFor) > 0)
+		})
 }
 
 // planGroup requires a replica.

@@ -190,9 +190,24 @@ func (g *group) endSession(m *member) {
 	g.discardDeferred(m)
 	m.isEligible, m.isRecovered = false, false
 	g.recovery.nextRequestAt = 0
-	if g.state == raft.StateLeader {
-		g.resetProgress(m)
-	} else {
+	switch {
+	case g.state != raft.StateLeader:
 		g.suspectLeader(m)
+	case m.isVoter && g.hasRestartedQuorum():
+		// Those voters may have deposed this leader and forgotten it. The machine checks that only at an election.
+		g.resignLeadership()
+	default:
+		g.resetProgress(m)
 	}
+}
+
+// hasRestartedQuorum reports that the other voters that have not recovered form a quorum.
+func (g *group) hasRestartedQuorum() bool {
+	restartedCount := 0
+	for _, m := range g.members {
+		if m.isVoter && !m.isRecovered {
+			restartedCount++
+		}
+	}
+	return restartedCount > g.getRemoteQuorum()
 }

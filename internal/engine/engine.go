@@ -169,8 +169,9 @@ func New(config Config) (*Engine, error) {
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
 	e.knowsAllPeers = config.KnowsAllPeers
+	hasVersion5 := func() bool { return e.followerEnv.HasVersion(version.V5) }
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
-		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers})
+		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5})
 	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,
 		IsDirect: e.router.IsDirect, HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1})
 	e.health.SetTopology(config.Topology)
@@ -192,7 +193,7 @@ func New(config Config) (*Engine, error) {
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
 		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow,
-		IsMachineLeading: e.isMachineLeading, MayListGenerations: func() bool { return e.followerEnv.HasVersion(version.V5) },
+		IsMachineLeading: e.isMachineLeading, MayListGenerations: hasVersion5,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
 		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,
@@ -399,7 +400,11 @@ func (e *Engine) DeclareCurrent(group ident.GroupID) error {
 		return e.executors[0].newStopped()
 	}
 	defer e.wakeDriver()
-	return e.host.DeclareCurrent(group)
+	if err := e.host.DeclareCurrent(group); err != nil {
+		return err
+	}
+	e.progress.DeclareCurrent(group)
+	return nil
 }
 
 // Drain hands over every leadership, and takes none again.

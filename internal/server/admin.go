@@ -144,7 +144,7 @@ func (a adminService) DeclareCurrent(_ context.Context, request *connect.Request
 	response := &adminv1.DeclareCurrentResponse{}
 	var recoveringGroups []string
 	for _, replica := range a.server.getNodeStatus().Replicas {
-		if replica.IsRecovered || !consensus.Role(replica.Role).IsVoter() {
+		if replica.IsRecovered && len(replica.WaitingFor) == 0 || !consensus.Role(replica.Role).IsVoter() {
 			continue
 		}
 		recoveringGroups = append(recoveringGroups, replica.Group)

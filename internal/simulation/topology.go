@@ -132,6 +132,7 @@ func (c *changer) reachGoal(goal membership.Goal) {
 		if !node.IsRunning() {
 			continue
 		}
+		c.waiveUnstartedNode(node.GetEngine())
 		layout := node.GetEngine().GetTopology()
 		progress, err := membership.Controller{Self: node.GetID(), Topology: layout, Cluster: controlledCluster{c, node.GetEngine(), node}}.Advance(goal)
 		c.cluster.Tracef("topology step at node %d in version %d: %+v", node.GetID(), layout.GetVersion(), progress)
@@ -143,6 +144,17 @@ func (c *changer) reachGoal(goal membership.Goal) {
 		}
 		if err != nil || progress.IsDone {
 			return
+		}
+	}
+}
+
+// waiveUnstartedNode is the operator's declare-current for the leaders that wait only for the node that is being added.
+// They cannot know that it has never run.
+func (c *changer) waiveUnstartedNode(node *engine.Engine) {
+	status := node.GetStatus()
+	for _, group := range status.Groups {
+		if awaited := status.Progress[group.Group].AwaitedWitnesses; !c.faults.isActive && len(awaited) == 1 && int(awaited[0]) > len(c.cluster.GetNodes()) {
+			c.cluster.Tracef("the declaration of group %d has the error %v", group.Group, node.DeclareCurrent(group.Group))
 		}
 	}
 }

@@ -107,8 +107,12 @@ func TestLogNamesAGroupThatTheStoredTopologyLacks(t *testing.T) {
 			}
 		}
 	}
-	// A restarted group that hears only a minority of the nodes waits 3 s for their evidence.
-	s.RunFor(4 * time.Second)
+	// A restarted group that hears only a minority of the nodes needs a declaration, and waits 3 s for their evidence.
+	s.RunFor(time.Second)
+	if err := s.GetNode(4).GetEngine().DeclareCurrent(s.getShard(4)); err != nil {
+		t.Fatal(err)
+	}
+	s.RunFor(3 * time.Second)
 	if status := s.GetNode(4).GetEngine().GetStatus(); status.Topology.GetVersion() != 0 || len(status.Coordinators) == 0 {
 		t.Fatalf("node 4 has version %d and the usage %+v, expected version 0 and a lock holder", status.Topology.GetVersion(), status.Coordinators)
 	}

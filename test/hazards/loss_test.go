@@ -162,11 +162,13 @@ func TestLeaderServesBeforeEvidence(t *testing.T) {
 	s.requireLossReported(shardX)
 }
 
-// The group hears no witness for so long that it serves, and publishes the marks of a later term.
+// After a false declaration, the group serves without a witness, and publishes the marks of a later term.
 func TestEvidenceReplacedUnchecked(t *testing.T) {
 	s := newLossScenario(t)
 	s.commitWithoutZ()()
 	s.isolateLossMembers()
+	s.runFor(stepTimeout)
+	s.declareCurrent(lossMembers...)
 	s.runFor(progressTimeout)
 	s.restoreLinks()
 	s.requireLossReported(shardX)
@@ -182,6 +184,8 @@ func TestRepeatedTermHidesLoss(t *testing.T) {
 		s.restartOnDisk(member, disk)
 	}
 	s.isolateLossMembers()
+	s.runFor(stepTimeout)
+	s.declareCurrent(lossMembers...)
 	s.runFor(2 * progressTimeout)
 	s.restoreLinks()
 	s.requireLossReported(shardX)

@@ -4,12 +4,18 @@ func listLossMutants() []mutant {
 	const guard, history, evidence = "engine/progress/guard.go", "engine/progress/history.go", "engine/progress/evidence.go"
 	const replicaStatus, superseded = "server/replicastatus/replicastatus.go", "consensus/superseded.go"
 	inferConsent := replaceText(guard, "host.IsForcedHere(g.group)", "host.GetDescriptor(g.group).Epoch == host.GetDescriptor(g.group).Generation")
+	waiveWitnesses := disableCondition(guard, "len(g.listAwaitedWitnesses()) > 0")
 	return []mutant{
 		newMutant("lost-entries-served", replaceText(history, "if m == (Mark{}) ||", "if true ||")),
 		newMutant("reply-without-evidence",
 			insertAfter("engine/progress/message.go", "current != (Mark{})", " && t.host.GetDescriptor(g.group).HasMember(to)")),
 		newMutant("evidence-not-stored", replaceText(evidence, "t.host.WriteNodeRecord(w.Data)", "")),
-		newMutant("leader-serves-before-evidence", replaceText("engine/progress/tracker.go", "g.needsEvidence = true", "_ = g")),
+		newMutant("leader-serves-before-evidence", replaceText("engine/progress/tracker.go", "g.needsEvidence = true", "_ = g"), replaceText(guard, " || !g.isContinuous()", "")),
+		newMutant("silent-witness-waived", waiveWitnesses),
+		newMutant("single-restart-awaits-all-witnesses", disableCondition("engine/progress/continuity.go", "g.hasContinuousPeer")),
+		newMutant("declaration-leaves-leader-waiting", replaceText("engine/engine.go", "e.progress.DeclareCurrent(group)", "")),
+		newMutant("deposed-leader-outlives-rollback", disableCondition("consensus/routing.go", "g.hasRestartedQuorum()"),
+			disableCondition("engine/progress/continuity.go", "g.state == stateServing")),
 		newMutant("evidence-replaced-unchecked",
 			replaceText(evidence, "t.sendEvidence(leader, group, current.Nonce, *t.getEvidence(group))", "t.setEvidence(group, current)")),
 		newMutant("repeated-term-hides-loss", replaceText(history, " && m.Nonce == other.Nonce", "")),

@@ -1109,7 +1109,7 @@ type ReplicaStatus struct {
 	CommitIndex  uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	IsRecovered  bool   `protobuf:"varint,8,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
-	// The nodes that a recovering replica has not heard since its restart.
+	// The nodes that a recovering replica has not heard since its restart, or whose evidence a leader needs to serve.
 	WaitingFor          []string `protobuf:"bytes,9,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	CheckpointIndex     uint64   `protobuf:"varint,10,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
 	LastIndex           uint64   `protobuf:"varint,11,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`

@@ -77,6 +77,8 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 	t.host.ConfirmDescriptor(group, leader)
 	if g := t.findGuard(group); g != nil {
 		g.needsEvidence = false
+		g.sendIncarnations(leader)
+		g.recordServingMark(current)
 	}
 }
 

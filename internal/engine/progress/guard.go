@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A leader that waits for evidence serves once all witnesses have answered, or after minorityTimeout if
-	// most have, or after majorityTimeout. Later evidence still stops it.
+	// A leader that waits for evidence serves once all witnesses have answered. With a continuous voter it also serves
+	// after minorityTimeout if most have, or after majorityTimeout. Later evidence still stops it.
 	minorityTimeout = 600 * time.Millisecond
 	majorityTimeout = 3 * time.Second
 	// timeEntryInterval is the precision with which a loss is dated.
@@ -45,6 +45,7 @@ type Guard struct {
 	hasMachineData bool
 	// needsEvidence reports that a node has restarted, and so may have an old disk, since a leader was last known to serve.
 	needsEvidence bool
+	continuity    continuity
 	leadership
 }
 
@@ -57,6 +58,8 @@ type leadership struct {
 	// unanswered has those of witnessCount nodes that have not sent their evidence.
 	unanswered   []ident.NodeID
 	witnessCount int
+	// hasContinuousPeer reports a messageContinuity.
+	hasContinuousPeer bool
 	// proposedEvidence is the latest mark that the leader has proposed as evidence.
 	proposedEvidence Mark
 	// timedMark was the last mark at timedAt, when the leader last proposed its wall clock.
@@ -102,9 +105,8 @@ func (g *Guard) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) {
 func (g *Guard) BecomeLeader(term uint64) {
 	t := g.tracker
 	g.leadership = leadership{state: stateWaiting, term: term, nonce: t.config.Random.Uint32() | 1, electedAt: t.config.Clock.GetElapsed()}
-	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() {
-		g.unanswered = t.listWitnesses(g.group)
-		g.witnessCount = len(g.unanswered)
+	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() || !g.isContinuous() {
+		g.resetWitnesses()
 	}
 	g.checkEvidence(t.config.Self, *t.getEvidence(g.group))
 	g.sendQueries()
@@ -127,6 +129,11 @@ func (g *Guard) CancelHandover() {
 	}
 }
 
+func (g *Guard) resetWitnesses() {
+	g.unanswered = g.tracker.listWitnesses(g.group)
+	g.witnessCount = len(g.unanswered)
+}
+
 func (g *Guard) hasHeardWitnesses() bool {
 	if knowsAllPeers := g.tracker.config.KnowsAllPeers; g.witnessCount > 0 && knowsAllPeers != nil && !knowsAllPeers() {
 		return false
@@ -137,13 +144,14 @@ func (g *Guard) hasHeardWitnesses() bool {
 }
 
 func (g *Guard) startServingIfAllowed() {
-	if g.state != stateWaiting || !g.hasHeardWitnesses() {
+	if g.state != stateWaiting || !g.hasHeardWitnesses() || len(g.listAwaitedWitnesses()) > 0 {
 		return
 	}
 	if g.history.hasLoss() || g.needsAcceptance() || g.lacksAcceptance() || g.term < g.history.minTerm {
 		return
 	}
 	g.state, g.timedAt = stateServing, g.tracker.config.Clock.GetElapsed()
+	g.continuity = continuity{isEstablished: true}
 	// The machine proposes nothing from this call, so the leadership's entry precedes all of its own.
 	g.Machine.BecomeLeader(g.term)
 	w := beginEntry(entryLeadership)
@@ -224,6 +232,7 @@ func (g *Guard) handleEvidence(witness ident.NodeID, nonce uint32, evidence Evid
 
 func (g *Guard) sendQueries() {
 	for _, witness := range g.unanswered {
+		g.sendIncarnations(witness)
 		g.tracker.sendQuery(witness, g.group, g.nonce)
 	}
 }
@@ -264,7 +273,7 @@ func (g *Guard) proposeAcceptance() {
 	if g.hasProposedAcceptance {
 		return
 	}
-	g.hasProposedAcceptance = true
+	g.hasProposedAcceptance, g.continuity = true, continuity{isEstablished: true}
 	w := beginEntry(entryAcceptance)
 	w.PutUint(g.tracker.host.GetDescriptor(g.group).Generation)
 	g.proposeEntry(w)

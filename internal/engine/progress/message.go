@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -18,6 +19,10 @@ const (
 	messageEvidence
 	// messageReplacement is the Mark of a messageEvidence, which the leader's history has, and the leader's Mark.
 	messageReplacement
+	// messageContinuity is the nonce of a messageQuery that a continuous voter answers. It needs cluster version 5.
+	messageContinuity
+	// messageIncarnation is a voter, and its incarnation as a restarted voter knows it. It needs cluster version 5.
+	messageIncarnation
 )
 
 const (
@@ -97,10 +102,12 @@ func (t *Tracker) MergeSection(r *wire.Reader, from ident.NodeID) {
 
 // message has the fields of all kinds.
 type message struct {
-	group    ident.GroupID
-	nonce    uint32
-	evidence Evidence
-	current  Mark
+	group       ident.GroupID
+	nonce       uint32
+	evidence    Evidence
+	current     Mark
+	voter       ident.NodeID
+	incarnation link.Incarnation
 }
 
 func readMessage(r *wire.Reader, kind byte) (m message) {
@@ -108,12 +115,14 @@ func readMessage(r *wire.Reader, kind byte) (m message) {
 	switch kind {
 	case messageMark:
 		m.current = readMark(r)
-	case messageQuery:
+	case messageQuery, messageContinuity:
 		m.nonce = r.GetUint32()
 	case messageEvidence:
 		m.nonce, m.evidence = r.GetUint32(), readEvidence(r)
 	case messageReplacement:
 		m.evidence.Mark, m.current = readMark(r), readMark(r)
+	case messageIncarnation:
+		m.voter, m.incarnation = ident.NodeID(r.GetUint32()), link.Incarnation(r.GetFixed())
 	default:
 		r.Fail()
 	}
@@ -124,7 +133,18 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 	switch kind {
 	case messageMark:
 		t.handleMark(from, m.group, m.current)
+	case messageIncarnation:
+		if g := t.findGuard(m.group); g != nil {
+			g.handleIncarnation(m.voter, m.incarnation)
+		}
+	case messageContinuity:
+		if g := t.findGuard(m.group); g != nil && g.state == stateWaiting && g.nonce == m.nonce {
+			g.hasContinuousPeer = g.hasContinuousPeer || t.host.GetDescriptor(m.group).HasVoter(from)
+		}
 	case messageQuery:
+		if g := t.findGuard(m.group); g != nil {
+			g.sendContinuity(from, m.nonce)
+		}
 		t.sendEvidence(from, m.group, m.nonce, *t.getEvidence(m.group))
 	case messageEvidence:
 		if g := t.findGuard(m.group); g != nil {

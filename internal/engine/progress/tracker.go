@@ -29,6 +29,8 @@ type Config struct {
 	Logger          *slog.Logger
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks, and that no leader can ask.
 	KnowsAllPeers func() bool
+	// MaySendContinuity reports whether every node can read messageContinuity and messageIncarnation.
+	MaySendContinuity func() bool
 }
 
 // Tracker has the guards of a node's replicas, and the node's evidence of all groups. It is not safe for concurrent use.
@@ -42,6 +44,8 @@ type Tracker struct {
 	// peers is indexed by node.
 	peers     []peer
 	tickCount int
+	// createdGroups has the groups whose creation the node has seen, until their first replica starts.
+	createdGroups []ident.GroupID
 	evidenceTable
 }
 
@@ -68,14 +72,31 @@ func (t *Tracker) Attach(host *consensus.Host, links *link.Set) error {
 
 // SetTopology replaces Config.Topology with a later version.
 func (t *Tracker) SetTopology(next *topology.Topology) {
+	// A node that is current in one group has the topology of that group's leader, so a later site is new.
+	if len(next.Groups) > len(t.config.Topology.Groups) && slices.ContainsFunc(t.guards, (*Guard).isContinuous) {
+		for _, group := range next.Groups[len(t.config.Topology.Groups):] {
+			if group.Initial.HasVoter(t.config.Self) {
+				t.createdGroups = append(t.createdGroups, group.ID)
+			}
+		}
+	}
+	previousMembers := t.members
 	t.config.Topology = next
 	t.peers = container.Extend(t.peers, len(next.Nodes)+1)
 	t.members = container.ConvertSlice(next.ListMembers(), func(node topology.Node) ident.NodeID { return node.ID })
+	for _, g := range t.guards {
+		if g.state == stateWaiting && g.witnessCount > 0 && !slices.Equal(t.members, previousMembers) {
+			g.resetWitnesses()
+		}
+	}
 }
 
 // AddGuard returns the machine that the host must run in place of machine.
 func (t *Tracker) AddGuard(group ident.GroupID, machine consensus.Machine) *Guard {
 	g := &Guard{Machine: machine, tracker: t, group: group}
+	if index := slices.Index(t.createdGroups, group); index >= 0 {
+		g.continuity.isEstablished, t.createdGroups = true, slices.Delete(t.createdGroups, index, index+1)
+	}
 	t.guards = append(t.guards, g)
 	return g
 }
@@ -122,6 +143,11 @@ func (t *Tracker) HandleConnect(node ident.NodeID) {
 			g.needsEvidence = true
 		}
 	}
+	if p.incarnation != incarnation {
+		for _, g := range t.guards {
+			g.recordRestart(node)
+		}
+	}
 	p.incarnation = incarnation
 }
 
@@ -162,6 +188,7 @@ func (t *Tracker) updateOwnEvidence(g *Guard, current Mark) {
 	isPresent := g.checkEvidence(t.config.Self, *t.getEvidence(g.group))
 	if isPresent {
 		t.setEvidence(g.group, current)
+		g.recordServingMark(current)
 		t.host.ConfirmDescriptor(g.group, t.config.Self)
 	}
 }
@@ -182,6 +209,8 @@ type Status struct {
 	IsRefusing bool
 	// NeedsEvidence reports that the replica, if it were elected, would wait for other nodes' evidence.
 	NeedsEvidence bool
+	// AwaitedWitnesses has the silent nodes without whose evidence the leader does not serve.
+	AwaitedWitnesses []ident.NodeID
 }
 
 // GetStatus returns the zero Status for a group without a replica on this node.
@@ -191,8 +220,9 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 		return Status{}
 	}
 	isRefusing := g.history.hasLoss() || g.needsAcceptance() || g.state == stateWaiting || g.state == stateRefusing
+	g.advanceContinuity()
 	loggedMark, hasData := g.findLoggedMark()
 	return Status{LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
 		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
-		NeedsEvidence: g.needsEvidence && g.state != stateServing}
+		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses()}
 }

@@ -4,6 +4,7 @@ package replicastatus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -35,7 +36,7 @@ func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1
 		Group: layout.GetGroup(group.Group).Name, GroupId: uint32(group.Group), Role: string(group.Role), Term: group.Term,
 		CheckpointIndex: group.CheckpointIndex, AppliedIndex: group.AppliedIndex, CommitIndex: group.CommitIndex, LastIndex: group.LastIndex,
 		IsRecovered: group.IsRecovered, IsReceivingSnapshot: group.IsReceivingSnapshot,
-		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(group.WaitingFor),
+		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(slices.Concat(group.WaitingFor, history.AwaitedWitnesses)),
 		Damage: group.Damage, IsCheckpointDamaged: group.IsCheckpointDamaged, RepairCount: uint32(group.RepairCount),
 		VerifiedIndex: group.VerifiedIndex, IsDigestDisputed: group.IsDigestDisputed,
 		WaitReason: step.WaitReason, IsHandingOver: step.NeedsHandover,
