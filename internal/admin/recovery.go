@@ -56,6 +56,9 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 		if node.UnknownPeerId != 0 {
 			problems = append(problems, fmt.Sprintf("node %s does not know the running node with ID %d, which may have data; "+
 				"restart %[1]s with the deployment's current cluster.toml", node.Name, node.UnknownPeerId))
+		} else if node.IsTopologyOutdated {
+			problems = append(problems, fmt.Sprintf("node %s has lost its record of added nodes, which may have data; "+
+				"restart %[1]s with the deployment's current cluster.toml", node.Name))
 		}
 		if node.UnfinishedRestore != "" {
 			bySubject[""] = fmt.Sprintf("the restore of backup %s is unfinished, so applications are refused; repeat it unless it is running",

@@ -67,6 +67,8 @@ type Config struct {
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
 	// an instance, or evidence of a loss.
 	KnowsAllPeers func() bool
+	// IsClusterFileOutdated reports that an earlier run of the node knew a node that Topology lacks.
+	IsClusterFileOutdated bool
 	// Send transmits a frame, which it copies. It is called only from Flush.
 	Send func(peer ident.NodeID, frame []byte)
 	// GetQueuedBytes returns the size of the frames for peer that Send has not written yet. It may be nil.
@@ -168,7 +170,7 @@ func New(config Config) (*Engine, error) {
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
-	e.knowsAllPeers = config.KnowsAllPeers
+	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
 	hasVersion5 := func() bool { return e.followerEnv.HasVersion(version.V5) }
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5})

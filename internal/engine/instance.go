@@ -8,21 +8,17 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// listInstancePeers returns the nodes that a node without an instance ID asks for theirs.
+// listInstancePeers returns the nodes that a node without an instance ID asks for theirs. A cluster file has no moves,
+// so any member may have data, and the creator asks all.
 func (e *Engine) listInstancePeers() (peers []ident.NodeID) {
-	isSmall := len(e.topology.Nodes) <= maxEagerPeers
-	if !isSmall {
-		peers = slices.Clone(e.overlayPeers)
-	}
-	for _, group := range e.topology.Groups {
-		if isSmall || slices.Contains(group.Replicas, e.self) {
-			peers = append(peers, group.Replicas...)
+	if len(e.topology.Nodes) <= maxEagerPeers || e.isInstanceCreator() {
+		for _, node := range e.topology.Nodes {
+			peers = append(peers, node.ID)
 		}
-	}
-	// A cluster file has no moves, so it shows no replica on a node that was added.
-	for _, change := range e.topology.Changes {
-		if isSmall && change.AddsNode() {
-			peers = append(peers, e.topology.FindNode(change.Node).ID)
+	} else {
+		peers = slices.Clone(e.overlayPeers)
+		for _, group := range e.topology.ListHostedGroups(e.self) {
+			peers = append(peers, group.Replicas...)
 		}
 	}
 	slices.Sort(peers)
@@ -30,6 +26,8 @@ func (e *Engine) listInstancePeers() (peers []ident.NodeID) {
 		return node == e.self || e.topology.GetNode(node).IsRemoved
 	})
 }
+
+func (e *Engine) isInstanceCreator() bool { return e.self == e.topology.ListMembers()[0].ID }
 
 // handleInstance is link.Config.OnInstance.
 func (e *Engine) handleInstance(peer ident.NodeID, id instance.ID) {
@@ -51,7 +49,7 @@ func (e *Engine) resolveInstance() {
 	id := e.instance.SelectExisting(peers, e.clock.GetElapsed())
 	// A node that was added after the cluster file was written may have the data of an existing instance.
 	knowsAllPeers := e.knowsAllPeers == nil || e.knowsAllPeers()
-	if e.self == e.topology.ListMembers()[0].ID && e.instance.IsClusterNew(peers) && knowsAllPeers {
+	if e.isInstanceCreator() && e.instance.IsClusterNew(peers) && knowsAllPeers {
 		id = instance.NewID(e.clock.GetWall().Milliseconds(), e.random.Uint64())
 	}
 	if !id.IsValid() {

@@ -85,6 +85,8 @@ type Server struct {
 	peerClient  *http.Client
 	peerCallers auth.PeerSet
 
+	// knownNodeCount is the result of readKnownNodeCount at the start.
+	knownNodeCount int
 	// recoveryClaims has the name of each group for which forceRecovery runs.
 	recoveryClaims sync.Map
 
@@ -180,8 +182,10 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.saveInstance,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake, GetClusterVersion: s.GetClusterVersion,
-		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
+		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.knowsAllPeers,
 	}
+	s.knownNodeCount = s.readKnownNodeCount()
+	engineConfig.IsClusterFileOutdated = s.isTopologyOutdated()
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
 	}
@@ -202,6 +206,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	s.startMonitoring()
 	s.startTask(func(ctx context.Context) { s.executors.compensateSpinningTasks(ctx, s.logger) })
 	s.startTask(s.watchCertificates)
+	s.startTask(s.recordKnownNodes)
 	s.startTask(s.followVersion)
 	return nil
 }

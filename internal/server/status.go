@@ -63,6 +63,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	addDataStatus(result, &status, claimedGroups)
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
+	result.IsTopologyOutdated = s.isTopologyOutdated()
 	s.addVersions(result)
 	s.addCertificates(result)
 	return result

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -161,4 +163,24 @@ func TestInstanceCreatedWithoutAddedNode(t *testing.T) {
 	}
 	added.Start()
 	s.waitUntil("the previous instance", func() bool { return s.GetNode(1).GetEngine().GetStatus().Instance == expected })
+}
+
+// The new machines have the same files as at the cluster's first start, and hear the same nodes.
+func TestNewMachinesWithTheFirstClusterFile(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	s.moveShardHome(4, s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"}).GetID())
+	for _, node := range s.GetNodes() {
+		node.Crash(true)
+	}
+	for _, node := range s.GetNodes()[:siteCount] {
+		node.ReplaceDisk(memdisk.New())
+		node.Start()
+	}
+	s.RunFor(3 * time.Second)
+	var violation error
+	if created := s.GetNode(1).GetEngine().GetStatus().Instance; created.IsValid() {
+		violation = fmt.Errorf("node 1 has created instance %s while the added node, which has data, is down", created)
+	}
+	knownbug.ExpectFailure(t, "new-machines-with-outdated-file", violation)
 }

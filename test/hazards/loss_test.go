@@ -415,3 +415,18 @@ func TestFailedLeaderUsesRound(t *testing.T) {
 		t.Errorf("a write at the repaired leader failed: %v", response.Err)
 	}
 }
+
+// Q is in the cluster file, and starts without a replica.
+func TestInstanceCreatedWithoutSpareNode(t *testing.T) {
+	s := newScenario(t, func(config *harness.Config) {
+		for _, group := range config.Topology.Groups {
+			withReplicas(group.ID, group.Replicas[0], nodeP, group.Replicas[0]%nodeZ+1)(config)
+		}
+	})
+	wiped := []ident.NodeID{nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP}
+	s.runFor(time.Second)
+	s.partitionNode(nodeQ, wiped...)
+	s.wipeDisks(wiped...)
+	s.runFor(progressTimeout)
+	s.requireSameInstance(nodeA, nodeQ)
+}

@@ -15,7 +15,7 @@ func listSimulationMutants() []mutant {
 			insertAfter("protocol/clock/clock.go", "c.monitor.recordRewind(previous.Sub(c.now))", "; clear(c.monitor.peers)")).
 			withTestDirectory("internal/protocol/clock"),
 		newMutant("instance-created-without-added-node",
-			disableCondition("engine/instance.go", "change.AddsNode()")).withTestDirectory("internal/simulation"),
+			replaceText("engine/instance.go", "range e.topology.Nodes", "range e.topology.GetInitial().Nodes")).withTestDirectory("internal/simulation"),
 		newMutant("abort-undoes-received-write", disableCondition("engine/activity/activity.go", "child.mayBeKnownToClient()")),
 		newMutant("shortcut-releases-received-write", replaceText("engine/activity/interactive.go", " || t.session.hasSentResult", " || false")),
 		newMutant("divergent-replica-returns", replaceText("consensus/routing.go", "g.detectDivergence(message)", "")),

@@ -660,8 +660,10 @@ type NodeStatus struct {
 	// The ID of the backup whose unfinished restore keeps applications from the node's shards.
 	UnfinishedRestore string `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
 	// A running node of the cluster that the topology of this node lacks, or 0.
-	UnknownPeerId uint32       `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
-	Scrub         *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	UnknownPeerId uint32 `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
+	// An earlier run of the node knew a node that its topology lacks.
+	IsTopologyOutdated bool         `protobuf:"varint,64,opt,name=is_topology_outdated,json=isTopologyOutdated,proto3" json:"is_topology_outdated,omitempty"`
+	Scrub              *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	// Empty unless the node is much slower than its neighbours: "processor", "disk", "network" or "overload".
 	SlowCause string `protobuf:"bytes,140,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// The current delay from slow_cause.
@@ -928,6 +930,13 @@ func (x *NodeStatus) GetUnknownPeerId() uint32 {
 		return x.UnknownPeerId
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetIsTopologyOutdated() bool {
+	if x != nil {
+		return x.IsTopologyOutdated
+	}
+	return false
 }
 
 func (x *NodeStatus) GetScrub() *ScrubStatus {
@@ -3456,7 +3465,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xd2\r\n" +
+	"waitingFor\"\x84\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3500,7 +3509,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +
-	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x123\n" +
+	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x120\n" +
+	"\x14is_topology_outdated\x18@ \x01(\bR\x12isTopologyOutdated\x123\n" +
 	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12\x1e\n" +
 	"\n" +
 	"slow_cause\x18\x8c\x01 \x01(\tR\tslowCause\x129\n" +

@@ -25,6 +25,8 @@ var ErrSuperseded = errors.New("the data directory belongs to an earlier instanc
 type Resolver struct {
 	// Own is the ID on the node's disk.
 	Own ID
+	// IsClusterFileOutdated reports that nodes exist which no node without an ID can ask, so that no cluster is new.
+	IsClusterFileOutdated bool
 	// announced has the last announcement of each peer, unless that was a valid Own.
 	announced map[ident.NodeID]ID
 	// hasCandidate reports that a peer has announced a valid ID, first at the local time candidateAt.
@@ -34,7 +36,7 @@ type Resolver struct {
 
 // GetAnnouncement returns what the node tells its peers.
 func (r *Resolver) GetAnnouncement() ID {
-	if !r.Own.IsValid() && r.hasCandidate {
+	if !r.Own.IsValid() && (r.hasCandidate || r.IsClusterFileOutdated) {
 		return joining
 	}
 	return r.Own
@@ -93,7 +95,7 @@ func (r *Resolver) SelectExisting(peers []ident.NodeID, now time.Duration) ID {
 // IsClusterNew reports whether all of peers have a new data directory, and none has heard of an instance.
 func (r *Resolver) IsClusterNew(peers []ident.NodeID) bool {
 	isJoining := func(peer ident.NodeID) bool { return r.announced[peer] != ID{} }
-	return !r.hasCandidate && len(r.ListSilent(peers)) == 0 && !slices.ContainsFunc(peers, isJoining)
+	return !r.IsClusterFileOutdated && !r.hasCandidate && len(r.ListSilent(peers)) == 0 && !slices.ContainsFunc(peers, isJoining)
 }
 
 // CheckCurrent returns an error that matches ErrSuperseded if a later instance has replaced Own.
@@ -102,6 +104,7 @@ func (r *Resolver) CheckCurrent() error {
 	if count < minSuccessorCount || id.CreatedAt <= r.Own.CreatedAt {
 		return nil
 	}
-	return fmt.Errorf("%w: it has instance %s, and %d peers have instance %s; move the directory away and restart the node, "+
-		"which then copies the current data", ErrSuperseded, r.Own, count, id)
+	return fmt.Errorf("%w: it has instance %s, and %d peers have instance %s. Keep this directory, which may have the only copy of its data. "+
+		"If the cluster was rebuilt on purpose, restart this node with an empty directory; otherwise stop those peers, "+
+		"give them their earlier directories or empty ones, and start this node first", ErrSuperseded, r.Own, count, id)
 }
