@@ -78,7 +78,7 @@ func (g *Guard) isContinuous() bool {
 
 // sendContinuity precedes the answer to a leader's query.
 func (g *Guard) sendContinuity(leader ident.NodeID, nonce uint32) {
-	g.continuity.queryNonce = nonce
+	g.continuity.queryNonce, g.needsEvidence = nonce, g.needsEvidence || !g.isContinuous()
 	g.sendIncarnations(leader)
 	if t := g.tracker; g.isContinuous() && t.config.MaySendContinuity() {
 		t.beginMessage(leader, messageContinuity, g.group).PutUint32(nonce)
