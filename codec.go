@@ -40,11 +40,11 @@ func newCodec[T any]() codec[T] {
 				}
 				return lossless.NewJSONCodec[T]().UnmarshalValue(data, value)
 			},
-			canonicalize: func(data []byte, listsZeroMembers bool) ([]byte, []string) {
+			canonicalize: func(data []byte, describesEarlierForms bool) ([]byte, *lossless.EarlierForms) {
 				if len(data) == 0 {
 					return emptyObject, nil
 				}
-				return lossless.CanonicalizeJSON[T](data, listsZeroMembers)
+				return lossless.CanonicalizeJSON[T](data, describesEarlierForms)
 			},
 		}
 	case *[]byte:
@@ -124,7 +124,7 @@ func (c codec[T]) addEmbeddingCheck() codec[T] {
 }
 
 // reencodeValue implements hosting.Canonicalizer for an encoding whose fields may come in any order.
-func (c codec[T]) reencodeValue(data []byte, _ bool) ([]byte, []string) {
+func (c codec[T]) reencodeValue(data []byte, _ bool) ([]byte, *lossless.EarlierForms) {
 	var value T
 	if c.decode(data, &value) != nil {
 		return data, nil

@@ -7,6 +7,7 @@ import (
 	"context"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/lossless"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
@@ -34,8 +35,8 @@ type Procedure[Tx any] struct {
 }
 
 // Canonicalizer returns the same bytes for all encodings of one input, with or without its fields that are zero.
-// zeroMembers has the text of those fields if the encoding is JSON and listsZeroMembers is set.
-type Canonicalizer func(arguments []byte, listsZeroMembers bool) (canonical []byte, zeroMembers []string)
+// earlier is not nil if the encoding is JSON and describesEarlierForms is set.
+type Canonicalizer func(arguments []byte, describesEarlierForms bool) (canonical []byte, earlier *lossless.EarlierForms)
 
 // Handler is a procedure with encoded input and output.
 type Handler[Tx any] func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error)

@@ -36,21 +36,30 @@ func checkUnicode(data []byte) error {
 }
 
 // CanonicalizeJSON implements hosting.Canonicalizer for the JSON encoding of a T. It sorts members, removes whitespace,
-// and removes the members of structs that are zero. A map's entry and a pointer to a zero stay. It returns malformed
-// data unchanged.
-func CanonicalizeJSON[T any](data []byte, listsZeroMembers bool) (canonical []byte, zeroMembers []string) {
-	if !listsZeroMembers {
-		if canonical := getPlan(reflect.TypeFor[T]()).canonicalizeCompiled(data); canonical != nil {
+// and removes the members of structs that are zero or empty. A map's entry and a pointer to a zero stay. It returns
+// malformed data unchanged.
+func CanonicalizeJSON[T any](data []byte, describesEarlierForms bool) ([]byte, *EarlierForms) {
+	if p := getPlan(reflect.TypeFor[T]()); !describesEarlierForms && !p.hasEmbeddedPointer {
+		if canonical := p.canonicalizeCompiled(data); canonical != nil {
 			return canonical, nil
 		}
 	}
+	return canonicalizeGeneral(data, reflect.TypeFor[T]())
+}
+
+func canonicalizeGeneral(data []byte, valueType reflect.Type) ([]byte, *EarlierForms) {
 	tree, isValid := parseTree(data)
 	if !isValid {
 		return data, nil
 	}
-	removed := memberSet{}
-	removed.removeZeroMembers(tree, reflect.TypeFor[T]())
-	return encodeTree(tree), slices.Sorted(maps.Keys(removed))
+	remover := zeroRemover{removed: map[string]bool{}}
+	remover.removeZeroMembers(tree, valueType)
+	canonical := encodeTree(tree)
+	if getPlan(valueType).hasEmbeddedPointer {
+		// No result of EarlierForms.IterateCanonicals ends so.
+		canonical = append(canonical, 0)
+	}
+	return canonical, &EarlierForms{ZeroMembers: slices.Sorted(maps.Keys(remover.removed)), data: data, canonical: canonical, valueType: valueType}
 }
 
 func parseTree(data []byte) (tree any, isValid bool) {
@@ -64,11 +73,15 @@ func encodeTree(tree any) []byte {
 	return data
 }
 
-// memberSet has the text of each removed member, such as `"count":0`.
-type memberSet map[string]bool
+type zeroRemover struct {
+	// removed, unless nil, receives the text of each removed member.
+	removed map[string]bool
+	// keepsEmpty is nil except in EarlierForms.IterateCanonicals. It decides whether a list or map without elements is present.
+	keepsEmpty func(field *jsonField, isEmpty bool) bool
+}
 
 // removeZeroMembers changes tree, which is the parsed encoding of a valueType.
-func (s memberSet) removeZeroMembers(tree any, valueType reflect.Type) {
+func (s zeroRemover) removeZeroMembers(tree any, valueType reflect.Type) {
 	valueType = dereferenceType(valueType)
 	info := getTypeInfo(valueType)
 	if info.hasUnmarshaler {
@@ -86,18 +99,77 @@ func (s memberSet) removeZeroMembers(tree any, valueType reflect.Type) {
 			s.removeZeroMembers(element, valueType.Elem())
 		}
 	case reflect.Struct:
-		for name, member := range object {
-			var memberType reflect.Type
-			if field := info.findField(name); field != nil {
-				memberType = field.Type
-				s.removeZeroMembers(member, memberType)
-			}
-			if text := getZeroText(member, memberType); text != nil {
-				s[string(encodeTree(name))+":"+string(text)] = true
-				delete(object, name)
+		if object != nil {
+			s.removeZeroFields(object, info)
+		}
+	}
+}
+
+func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
+	var embeddedPointers []string
+	var kept []*jsonField
+	for name, member := range object {
+		var memberType reflect.Type
+		field := info.findField(name)
+		if field != nil {
+			memberType, embeddedPointers = field.Type, append(embeddedPointers, field.embeddedPointer)
+			s.removeZeroMembers(member, memberType)
+		}
+		text := getZeroText(member, memberType)
+		if text == nil || s.keepsEmpty != nil && field != nil && isEmptyTree(member, memberType) && s.keepsEmpty(field, true) {
+			kept = append(kept, field)
+			continue
+		}
+		if s.removed != nil {
+			s.removed[string(encodeTree(name))+":"+string(text)] = true
+		}
+		delete(object, name)
+	}
+	if s.keepsEmpty != nil {
+		s.addEmptyFields(object, info, kept)
+		return
+	}
+	for _, name := range embeddedPointers {
+		for ; name != ""; name = name[:strings.LastIndexByte(name, 0)] {
+			object[name] = true
+		}
+	}
+}
+
+// addEmptyFields adds the lists and maps that s.keepsEmpty selects, unless their fields are in kept.
+func (s zeroRemover) addEmptyFields(object map[string]any, info *typeInfo, kept []*jsonField) {
+	for _, field := range info.fields {
+		if field.omission != "" || slices.Contains(kept, field) {
+			continue
+		}
+		if empty := getEmptyTree(field.Type); empty != nil && s.keepsEmpty(field, false) {
+			object[field.memberName] = empty
+		} else if field.Type.Kind() == reflect.Struct {
+			nested := map[string]any{}
+			s.removeZeroMembers(nested, field.Type)
+			if len(nested) > 0 {
+				object[field.memberName] = nested
 			}
 		}
 	}
+}
+
+// getEmptyTree returns the parsed encoding of a list or map of valueType without elements, or nil for another type.
+func getEmptyTree(valueType reflect.Type) any {
+	switch kind := valueType.Kind(); {
+	case kind != reflect.Map && kind != reflect.Slice || getTypeInfo(valueType).hasUnmarshaler:
+		return nil
+	case kind == reflect.Map:
+		return map[string]any{}
+	case valueType.Elem().Kind() == reflect.Uint8:
+		return ""
+	default:
+		return []any{}
+	}
+}
+
+func isEmptyTree(tree any, valueType reflect.Type) bool {
+	return tree != nil && reflect.DeepEqual(tree, getEmptyTree(valueType))
 }
 
 // getZeroText returns the text that Go encodes for member if it is zero, and otherwise nil. memberType is nil if it is unknown.
@@ -107,6 +179,9 @@ func getZeroText(member any, memberType reflect.Type) []byte {
 			return encodeTree(member)
 		}
 		return nil
+	}
+	if isEmptyTree(member, memberType) {
+		return encodeTree(member)
 	}
 	// Decoding a container at each level of a recursive type would take quadratic time.
 	object, _ := member.(map[string]any)

@@ -2,10 +2,13 @@ package lossless
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
+	"slices"
 )
 
 // escapePattern matches one escape sequence of a JSON string. Its group is a surrogate that is not part of a pair.
@@ -29,7 +32,10 @@ func unmarshalGeneral(data []byte, value any) error {
 		return err
 	}
 	valueType := reflect.TypeOf(value).Elem()
-	if getTypeInfo(valueType).hasUnmarshaler || data[0] == '"' {
+	if getTypeInfo(valueType).hasUnmarshaler {
+		return checkPromotedUnmarshaler(data, valueType)
+	}
+	if data[0] == '"' {
 		return nil
 	}
 	// What a Go caller with the same type has sent needs no slow pass over its tokens.
@@ -37,7 +43,7 @@ func unmarshalGeneral(data []byte, value any) error {
 	if err == nil && bytes.Equal(encoded, data) {
 		return nil
 	}
-	return checkNextValue(newDecoder(data), valueType)
+	return checkNextValue(newDecoder(data), valueType, false)
 }
 
 func newDecoder(data []byte) *json.Decoder {
@@ -47,10 +53,13 @@ func newDecoder(data []byte) *json.Decoder {
 }
 
 // checkNextValue consumes a value that json.Unmarshal has accepted for valueType.
-func checkNextValue(decoder *json.Decoder, valueType reflect.Type) error {
+func checkNextValue(decoder *json.Decoder, valueType reflect.Type, isElement bool) error {
+	isPointer := valueType.Kind() == reflect.Pointer
 	valueType = dereferenceType(valueType)
 	if getTypeInfo(valueType).hasUnmarshaler {
-		return decoder.Decode(new(json.RawMessage))
+		var data json.RawMessage
+		err := decoder.Decode(&data)
+		return cmp.Or(err, checkPromotedUnmarshaler(data, valueType))
 	}
 	token, err := decoder.Token()
 	switch token {
@@ -59,16 +68,51 @@ func checkNextValue(decoder *json.Decoder, valueType reflect.Type) error {
 	case json.Delim('['):
 		err = checkElements(decoder, valueType)
 	default:
-		if number, isNumber := token.(json.Number); isNumber && valueType.Kind() == reflect.Interface {
-			integer, _ := number.Int64() // A fraction gives 0, and an overflow gives the bound of int64.
-			return checkJSONValue(reflect.ValueOf(integer), true)
+		if err != nil || token == nil && isPointer {
+			return err
 		}
-		return err
+		return checkScalar(token, valueType, isElement)
 	}
 	if err == nil {
 		_, err = decoder.Token()
 	}
 	return err
+}
+
+// checkPromotedUnmarshaler fails if the UnmarshalJSON of an embedded field drops a member of data that belongs to valueType.
+func checkPromotedUnmarshaler(data []byte, valueType reflect.Type) error {
+	embeddedIndex, value := findEmbeddedUnmarshaler(valueType), reflect.New(valueType)
+	if embeddedIndex == nil {
+		return nil
+	}
+	tree, _ := parseTree(data)
+	object, _ := tree.(map[string]any)
+	err := json.Unmarshal(data, value.Interface())
+	for _, name := range slices.Sorted(maps.Keys(object)) {
+		field := getTypeInfo(valueType).findField(name)
+		if field == nil || isZeroTree(object[name]) || slices.Equal(field.Index[:min(len(field.Index), len(embeddedIndex))], embeddedIndex) {
+			continue
+		}
+		if decoded, err := value.Elem().FieldByIndexErr(field.Index); err != nil || decoded.IsZero() {
+			return &fieldError{[]string{"." + field.memberName}, fmt.Sprintf(
+				"is dropped by the method UnmarshalJSON of the embedded %s; give that field a name", valueType.FieldByIndex(embeddedIndex).Type)}
+		}
+	}
+	return err
+}
+
+// findEmbeddedUnmarshaler returns the index sequence of the innermost embedded field that has UnmarshalJSON, or nil.
+func findEmbeddedUnmarshaler(valueType reflect.Type, outerTypes ...reflect.Type) []int {
+	if valueType.Kind() != reflect.Struct {
+		return nil
+	}
+	outerTypes = append(outerTypes, valueType)
+	for field := range valueType.Fields() {
+		if embedded := dereferenceType(field.Type); field.Anonymous && getTypeInfo(embedded).hasUnmarshaler && !slices.Contains(outerTypes, embedded) {
+			return slices.Concat(field.Index, findEmbeddedUnmarshaler(embedded, outerTypes...))
+		}
+	}
+	return nil
 }
 
 // getElementType returns the type of the elements of a container that decodes into containerType.
@@ -80,19 +124,23 @@ func getElementType(containerType reflect.Type) reflect.Type {
 }
 
 func checkElements(decoder *json.Decoder, listType reflect.Type) error {
-	for index := 0; decoder.More(); index++ {
+	index := 0
+	for ; decoder.More(); index++ {
 		if listType.Kind() == reflect.Array && index == listType.Len() {
 			return &fieldError{problem: fmt.Sprintf("has more than %d elements", index)}
 		}
-		if err := checkNextValue(decoder, getElementType(listType)); err != nil {
+		if err := checkNextValue(decoder, getElementType(listType), true); err != nil {
 			return prependPath(fmt.Sprintf("[%d]", index), err)
 		}
+	}
+	if listType.Kind() == reflect.Array && index < listType.Len() {
+		return &fieldError{problem: fmt.Sprintf("has %d elements, expected %d", index, listType.Len())}
 	}
 	return nil
 }
 
 func checkMembers(decoder *json.Decoder, objectType reflect.Type) error {
-	info, isPresent := getTypeInfo(objectType), map[string]bool{}
+	info, isPresent := getTypeInfo(objectType), map[any]bool{}
 	for decoder.More() {
 		token, err := decoder.Token()
 		if err != nil {
@@ -101,22 +149,35 @@ func checkMembers(decoder *json.Decoder, objectType reflect.Type) error {
 		name := token.(string)
 		switch field := info.findField(name); {
 		case objectType.Kind() != reflect.Struct:
-			err = checkNextValue(decoder, getElementType(objectType))
+			err = checkNextValue(decoder, getElementType(objectType), true)
 		case field != nil:
 			name = field.memberName
-			err = checkNextValue(decoder, field.Type)
+			err = checkNextValue(decoder, field.Type, false)
 		default:
 			err = checkUnknownMember(decoder)
 		}
-		if isPresent[name] {
+		key := decodeKey(name, objectType)
+		if isPresent[key] {
 			err = &fieldError{problem: "is repeated"}
 		}
 		if err != nil {
 			return prependPath(fmt.Sprintf(".%.64s", name), err)
 		}
-		isPresent[name] = true
+		isPresent[key] = true
 	}
 	return nil
+}
+
+// decodeKey returns the map key that name decodes to, which several spellings may share, or else name.
+func decodeKey(name string, objectType reflect.Type) any {
+	if objectType.Kind() != reflect.Map || objectType.Key() == reflect.TypeFor[string]() {
+		return name
+	}
+	entries := reflect.New(reflect.MapOf(objectType.Key(), reflect.TypeFor[int]()))
+	if json.Unmarshal(encodeTree(map[string]int{name: 0}), entries.Interface()) != nil {
+		return name
+	}
+	return entries.Elem().MapKeys()[0].Interface()
 }
 
 func checkUnknownMember(decoder *json.Decoder) error {

@@ -131,7 +131,7 @@ func checkJSONValue(value reflect.Value, isUntyped bool) error {
 	}
 	info := getTypeInfo(value.Type())
 	if info.hasMarshaler || info.hasPointerMarshaler && value.CanAddr() {
-		return checkPromotion(value, marshalAsText)
+		return checkMarshaler(value, isUntyped)
 	}
 	switch value.Kind() {
 	case reflect.String:
@@ -139,6 +139,9 @@ func checkJSONValue(value reflect.Value, isUntyped bool) error {
 			return &fieldError{problem: fmt.Sprintf("has the string %.64q, which is not valid UTF-8", value.String())}
 		}
 	case reflect.Pointer, reflect.Interface:
+		if target := value.Elem(); value.Kind() == reflect.Pointer && isNilable(target.Kind()) && target.IsNil() {
+			return &fieldError{problem: fmt.Sprintf("points to a nil %s, and would arrive as a nil pointer", target.Type())}
+		}
 		return checkJSONValue(value.Elem(), isUntyped || value.Kind() == reflect.Interface)
 	case reflect.Slice, reflect.Array:
 		return checkJSONList(value, isUntyped)
@@ -167,6 +170,9 @@ func isLargeInteger(value reflect.Value) bool {
 
 func checkJSONList(list reflect.Value, isUntyped bool) error {
 	if list.Type().Elem().Kind() == reflect.Uint8 {
+		if isUntyped && list.Kind() == reflect.Slice && !list.IsNil() {
+			return newUntypedError(list.Type())
+		}
 		return nil
 	}
 	for index := range list.Len() {

@@ -34,6 +34,8 @@ type plan struct {
 	element   *plan
 	// fields is in the order of declaration, and sortedFields in the order of names.
 	fields, sortedFields []planField
+	// hasEmbeddedPointer is set only in a result of getPlan, and covers the types that it contains.
+	hasEmbeddedPointer bool
 }
 
 type planField struct {
@@ -108,6 +110,11 @@ func getPlan(valueType reflect.Type) *plan {
 		return cached.(*plan)
 	}
 	compiled := planSet{}.compileType(valueType)
+	visitTypes(valueType, map[reflect.Type]bool{}, func(visited reflect.Type) {
+		for _, field := range getTypeInfo(visited).fields {
+			compiled.hasEmbeddedPointer = compiled.hasEmbeddedPointer || field.embeddedPointer != ""
+		}
+	})
 	plans.Store(valueType, compiled)
 	return compiled
 }
@@ -130,7 +137,8 @@ func (s planSet) compileType(valueType reflect.Type) *plan {
 		p.kind = reflect.Uint
 	case kind == reflect.Bool, kind == reflect.String:
 		p.kind = kind
-	case kind == reflect.Pointer && valueType.Name() == "", kind == reflect.Slice && valueType.Elem().Kind() != reflect.Uint8:
+	case kind == reflect.Pointer && valueType.Name() == "" && !isNilable(valueType.Elem().Kind()),
+		kind == reflect.Slice && valueType.Elem().Kind() != reflect.Uint8:
 		p.kind = kind
 		p.element = s.compileType(valueType.Elem())
 	case kind == reflect.Struct && len(info.fields) <= maxPlanFields && !slices.ContainsFunc(info.fields, isIrregularField):

@@ -52,8 +52,9 @@ func (c *planCanonicalizer) convertValue(p *plan, depth int) (isZero bool) {
 		c.requireCondition(depth < maxCompiledDepth)
 		isZero = c.readToken("null")
 		if !isZero && !c.isFailed {
+			length := len(c.output)
 			c.convertReference(p, depth+1)
-			return false
+			return p.kind == reflect.Slice && len(c.output) == length+len("[]")
 		}
 	default:
 		return c.convertGeneral(p)
@@ -108,7 +109,7 @@ func (c *planCanonicalizer) convertStruct(p *plan, depth int) (isZero bool) {
 func (c *planCanonicalizer) convertGeneral(p *plan) (isZero bool) {
 	tree, isValid := parseTree(c.readValue())
 	c.requireCondition(isValid)
-	memberSet{}.removeZeroMembers(tree, p.valueType)
+	zeroRemover{}.removeZeroMembers(tree, p.valueType)
 	c.output = append(c.output, encodeTree(tree)...)
 	return getZeroText(tree, p.valueType) != nil
 }

@@ -231,6 +231,8 @@ func (d *planDecoder) readField(p *plan, cursor *memberCursor) *planField {
 
 // decodeGeneral passes the next value to the general codec, which also validates its syntax.
 func (d *planDecoder) decodeGeneral(p *plan, address unsafe.Pointer) {
+	// Whether null is valid for another kind depends on its container.
+	d.requireCondition(isNilable(p.valueType.Kind()) || !strings.HasPrefix(d.text, "null"))
 	err := unmarshalGeneral(d.readValue(), p.getValue(address).Addr().Interface())
 	d.requireCondition(err == nil)
 }

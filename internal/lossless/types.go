@@ -26,6 +26,8 @@ type jsonField struct {
 	isTagged   bool
 	// omission is why encoding/json omits the field, or empty.
 	omission string
+	// embeddedPointer, unless empty, identifies the innermost embedded pointer that decoding the field allocates.
+	embeddedPointer string
 }
 
 // typeInfos maps a reflect.Type to its *typeInfo.
@@ -43,7 +45,7 @@ func getTypeInfo(valueType reflect.Type) *typeInfo {
 		hasUnmarshaler:      pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()),
 	}
 	if valueType.Kind() == reflect.Struct {
-		info.addFields(valueType, nil, nil)
+		info.addFields(valueType, nil, nil, "")
 		info.markHiddenFields()
 	}
 	typeInfos.Store(valueType, info)
@@ -66,8 +68,25 @@ func dereferenceType(valueType reflect.Type) reflect.Type {
 	return valueType
 }
 
+// visitTypes calls visit for valueType and for each type that it contains, unless that is in isVisited.
+func visitTypes(valueType reflect.Type, isVisited map[reflect.Type]bool, visit func(reflect.Type)) {
+	if isVisited[valueType] {
+		return
+	}
+	isVisited[valueType] = true
+	visit(valueType)
+	if kind := valueType.Kind(); kind == reflect.Array || isNilable(kind) && kind != reflect.Interface {
+		visitTypes(valueType.Elem(), isVisited, visit)
+	}
+	for _, field := range getTypeInfo(valueType).fields {
+		if field.omission == "" {
+			visitTypes(field.Type, isVisited, visit)
+		}
+	}
+}
+
 // addFields adds the fields of structType, which outerTypes embed at the index sequence indexPrefix.
-func (t *typeInfo) addFields(structType reflect.Type, indexPrefix []int, outerTypes []reflect.Type) {
+func (t *typeInfo) addFields(structType reflect.Type, indexPrefix []int, outerTypes []reflect.Type, embeddedPointer string) {
 	isMessage := reflect.PointerTo(structType).Implements(reflect.TypeFor[proto.Message]())
 	outerTypes = append(slices.Clip(outerTypes), structType)
 	for field := range structType.Fields() {
@@ -77,15 +96,18 @@ func (t *typeInfo) addFields(structType reflect.Type, indexPrefix []int, outerTy
 		}
 		field.Index = slices.Concat(indexPrefix, field.Index)
 		tagName, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		added := &jsonField{StructField: field, memberName: cmp.Or(tagName, field.Name), isTagged: tagName != ""}
+		added := &jsonField{StructField: field, memberName: cmp.Or(tagName, field.Name), isTagged: tagName != "", embeddedPointer: embeddedPointer}
 		elementType := dereferenceType(field.Type)
 		isEmbeddedStruct := field.Anonymous && elementType.Kind() == reflect.Struct
 		isFlattened := isEmbeddedStruct && !added.isTagged
 		switch {
 		case isFlattened && slices.Contains(outerTypes, elementType):
 			added.omission = "embeds its own type"
+		case isFlattened && field.Type.Kind() == reflect.Pointer:
+			t.addFields(elementType, field.Index, outerTypes, embeddedPointer+"\x00"+field.Name)
+			continue
 		case isFlattened:
-			t.addFields(elementType, field.Index, outerTypes)
+			t.addFields(elementType, field.Index, outerTypes, embeddedPointer)
 			continue
 		case !field.IsExported() && !isEmbeddedStruct:
 			added.omission = "is unexported"

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -46,32 +47,52 @@ func (i *Invocation) MatchesHash(recorded [sha256.Size]byte) bool {
 		i.Canonicalize != nil && i.matchesEarlierEncoding(recorded)
 }
 
-// matchesEarlierEncoding handles a record of release 0.1.0, whose hash is the whole digest of the exact arguments. It
-// tries the compact JSON without each subset of its zero members, the smallest subsets first.
+// matchesEarlierEncoding handles the record of an earlier release. That of 0.1.0 has only the digest of the exact
+// arguments, and a later one may have that of another canonical form.
 func (i *Invocation) matchesEarlierEncoding(recorded [sha256.Size]byte) bool {
 	var compact bytes.Buffer
-	if json.Compact(&compact, i.Arguments) != nil {
+	_, earlier := i.Canonicalize(i.Arguments, true)
+	if earlier == nil || json.Compact(&compact, i.Arguments) != nil {
 		return false
 	}
+	encodings := slices.AppendSeq([][]byte{compact.Bytes()}, earlier.IterateEncodings)
+	for index, encoding := range encodings {
+		if text := i.findRecordedText(encoding, recorded, maxSearchBytes>>min(index, 3)); text != nil {
+			// A removal by text can also have hit the entry of a map.
+			return earlier.IsEqualInput(text)
+		}
+	}
+	for canonical := range earlier.IterateCanonicals {
+		if digest := i.computeDigest(canonical); bytes.Equal(digest[halfHashBytes:], recorded[halfHashBytes:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// findRecordedText returns the exact arguments of recorded, or nil. It tries encoding without each subset of its zero
+// members, the smallest subsets first.
+func (i *Invocation) findRecordedText(encoding []byte, recorded [sha256.Size]byte, maxBytes int) []byte {
 	type candidate struct {
 		text             string
 		removableMembers []string
 	}
-	canonical, zeroMembers := i.Canonicalize(i.Arguments, true)
-	candidates := []candidate{{compact.String(), zeroMembers}}
-	maxCount := min(maxSearchCandidates, maxSearchBytes/compact.Len())
+	_, earlier := i.Canonicalize(encoding, true)
+	if earlier == nil {
+		return nil
+	}
+	candidates := []candidate{{string(encoding), earlier.ZeroMembers}}
+	maxCount := min(maxSearchCandidates, maxBytes/len(encoding))
 	for index := 0; index < len(candidates); index++ {
 		text, members := candidates[index].text, candidates[index].removableMembers
-		if i.computeDigest([]byte(text)) == recorded {
-			// A removal by text can also have hit the entry of a map.
-			earlier, _ := i.Canonicalize([]byte(text), false)
-			return bytes.Equal(earlier, canonical)
+		if digest := i.computeDigest([]byte(text)); bytes.Equal(digest[:halfHashBytes], recorded[:halfHashBytes]) {
+			return []byte(text)
 		}
 		for ; len(members) > 0 && len(candidates) < maxCount; members = members[1:] {
 			candidates = append(candidates, candidate{removeMember(text, members[0]), members[1:]})
 		}
 	}
-	return false
+	return nil
 }
 
 func removeMember(text, member string) string {
