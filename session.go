@@ -31,7 +31,8 @@ type Handle string
 // locks until Commit or Abort. Client.RunTransaction is simpler where one function does all the work.
 //
 // If the result of an operation is lost, the operation fails with CodeUnavailable or CodeCanceled and
-// the Session can only abort, because its content is no longer known.
+// the Session can only abort, because its content is no longer known. After GetHandle or Client.Resume, it fails
+// with CodeOutcomeUnknown unless the coordinator confirms that abort.
 type Session struct {
 	*Tx
 	client   *Client
@@ -51,6 +52,8 @@ type Session struct {
 	hasBegunCommit atomic.Bool
 	// hasRequiredFailure keeps a Session without a parent from committing.
 	hasRequiredFailure atomic.Bool
+	// isShared means that another Session may have the handle. It does not change once hasUnknownContent is set.
+	isShared atomic.Bool
 	// renewalLink belongs to the renewer of client.
 	renewalLink container.Link[*Session]
 	receipts    receiptList
@@ -58,6 +61,8 @@ type Session struct {
 	mutex sync.Mutex
 	// failure is why the Session must not commit.
 	failure error
+	// hasUnknownContent means that an operation has failed only because of that.
+	hasUnknownContent bool
 	// commitErr is the error of a Commit whose outcome is unknown.
 	commitErr error
 	// outcome is OutcomeOpen until a coordinator has reported another.
@@ -121,7 +126,9 @@ func (c *Client) Resume(handle Handle) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.newSession(parsed, nil), nil
+	s := c.newSession(parsed, nil)
+	s.isShared.Store(true)
+	return s, nil
 }
 
 func (c *Client) newSession(handle protocol.Handle, parent *Session) *Session {
@@ -144,8 +151,18 @@ func (s *Session) getPrincipal(ctx context.Context) string {
 	return auth.GetCaller(ctx).Name
 }
 
-// GetHandle returns the handle that Client.Resume and the transaction service accept.
-func (s *Session) GetHandle() Handle { return Handle(protocol.EncodeHandle(s.handle)) }
+// GetHandle returns the handle that Client.Resume and the transaction service accept. If its first call follows
+// a lost result, it aborts s first, and returns an empty Handle unless that succeeds.
+func (s *Session) GetHandle() Handle {
+	s.mutex.Lock()
+	isShared := s.isShared.Load() || !s.hasUnknownContent
+	s.isShared.Store(isShared)
+	s.mutex.Unlock()
+	if !isShared && s.confirmAbort(s.ctx) != nil {
+		return ""
+	}
+	return Handle(protocol.EncodeHandle(s.handle))
+}
 
 // GetDeadline returns how long the transaction stays open without an operation or a renewal. It is 0
 // for a Session from Client.Resume.
@@ -189,9 +206,7 @@ func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 		return timestamp, nil
 	}
 	if failure != nil && (commitErr == nil || outcome == protocol.OutcomeAborted) {
-		// failure is the error to report, and the transaction expires if the abort is lost.
-		_ = s.Abort(ctx)
-		return 0, failure
+		return 0, s.refuseCommit(ctx, failure)
 	}
 	response, err := s.sendUntilDecided(ctx, protocol.RequestCommit, commitTimeout, commitErr)
 	if response.Outcome != protocol.OutcomeOpen {
@@ -295,16 +310,6 @@ func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (
 			return response, addContextError(ctx, response.Err)
 		}
 	}
-}
-
-// failAfterLostResult prevents the commit of s, which turns an unknown result into a definite failure.
-func (s *Session) failAfterLostResult(ctx context.Context, err error) error {
-	code := CodeUnavailable
-	if ctx.Err() != nil {
-		code = CodeCanceled
-	}
-	failure := txerror.New(code, "transaction %s cannot commit, because the result of an operation was lost: %v", s.handle.Transaction, err)
-	return s.preventCommit(failure, addContextError(ctx, failure))
 }
 
 // recordFailure prevents the commit of s and stops its renewal.

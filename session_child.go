@@ -14,10 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-var (
-	errSiblingFailed = txerror.New(CodeAborted, "another child of the parent has failed")
-	errLateFailure   = txerror.New(CodeOutcomeUnknown, "the parent began to commit before it could undo the operation")
-)
+var errSiblingFailed = txerror.New(CodeAborted, "another child of the parent has failed")
 
 // sessionChild is a call or subtransaction of a Session that the coordinator keeps tentative.
 type sessionChild struct {
@@ -178,7 +175,7 @@ func (c *sessionChild) rejectOutput(err error) {
 	c.undoChild(err, "")
 	if c.outcome.IsAccepted() {
 		// A relative has used the child's writes, so they can be undone only with the parent's.
-		c.err = c.parent.preventCommit(err, err)
+		c.err = c.parent.preventCommit(auth.WithCaller(c.parent.ctx, c.caller), err, err)
 	}
 }
 
@@ -201,7 +198,7 @@ func (c *sessionChild) undoChild(cause error, arguments string) {
 	request := protocol.Request{Kind: protocol.RequestCancelChild, ChildID: c.id, Arguments: []byte(arguments)}
 	response, err := c.parent.sendOperation(auth.WithCaller(ctx, c.caller), request)
 	if err != nil {
-		cause = c.parent.preventCommit(err, cause)
+		cause = c.parent.preventCommit(auth.WithCaller(c.parent.ctx, c.caller), err, cause)
 	} else if response.Outcome == protocol.OutcomeCommitted {
 		c.outcome.MarkAccepted()
 		return
@@ -247,14 +244,4 @@ func (s *Session) awaitChildren(ctx context.Context) {
 		}
 	}
 	s.hasBegunCommit.Store(true)
-}
-
-// preventCommit fails s with failure, which is the only way left to undo one of its operations. It returns
-// operationErr for that operation's caller, or an unknown outcome if Commit may not have seen the failure.
-func (s *Session) preventCommit(failure, operationErr error) error {
-	s.recordFailure(failure)
-	if s.hasBegunCommit.Load() {
-		return errLateFailure
-	}
-	return operationErr
 }

@@ -10,5 +10,6 @@ func listClientMutants() []mutant {
 			withTestDirectory("internal/server/limit"),
 		newMutant("polling-keeps-abandoned-locks", replaceText("engine/activity/interactive.go", "if request.Kind != protocol.RequestGetOutcome {", "{")).
 			withTestDirectory("internal/server/service"),
+		newMutant("other-holder-commits-lost-operation", replaceText("../session_failure.go", "if s.isShared.Load() {", "if false {")).withTestDirectory("."),
 	}
 }

@@ -1,0 +1,65 @@
+package fencetx
+
+import (
+	"context"
+	"errors"
+
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+var errLateFailure = txerror.New(CodeOutcomeUnknown, "the parent began to commit before it could undo the operation")
+
+// failAfterLostResult prevents the commit of s, which turns an unknown result into a definite failure.
+func (s *Session) failAfterLostResult(ctx context.Context, err error) error {
+	code := CodeUnavailable
+	if ctx.Err() != nil {
+		code = CodeCanceled
+	}
+	failure := txerror.New(code, "transaction %s cannot commit, because the result of an operation was lost: %v", s.handle.Transaction, err)
+	return s.preventCommit(ctx, failure, addContextError(ctx, failure))
+}
+
+// preventCommit fails s with failure, which is the only way left to undo one of its operations. It returns
+// operationErr for that operation's caller, or an unknown outcome if s may commit nevertheless.
+func (s *Session) preventCommit(ctx context.Context, failure, operationErr error) error {
+	s.recordFailure(failure)
+	s.mutex.Lock()
+	s.hasUnknownContent = true
+	s.mutex.Unlock()
+	if s.hasBegunCommit.Load() {
+		return errLateFailure
+	}
+	if s.isShared.Load() {
+		if err := s.confirmAbort(ctx); err != nil {
+			return newSharedHandleError(err)
+		}
+	}
+	return operationErr
+}
+
+// confirmAbort aborts s, and returns an error unless no holder of its handle can commit its writes.
+func (s *Session) confirmAbort(ctx context.Context) error {
+	err := s.Abort(ctx)
+	if s.parent != nil && !errors.Is(err, ErrAlreadyCommitted) && !errors.Is(err, ErrOutcomeUnknown) {
+		// Abort has succeeded, or has prevented the commit of an ancestor.
+		return nil
+	}
+	return err
+}
+
+// refuseCommit is the Commit of a Session that has failed with failure.
+func (s *Session) refuseCommit(ctx context.Context, failure error) error {
+	switch err := s.confirmAbort(ctx); {
+	case err == nil || !s.isShared.Load():
+		// The transaction expires if the abort is lost.
+		return failure
+	case errors.Is(err, ErrAlreadyCommitted):
+		return err
+	default:
+		return newSharedHandleError(err)
+	}
+}
+
+func newSharedHandleError(abortErr error) error {
+	return txerror.New(CodeOutcomeUnknown, "an operation has failed, but another holder of the handle may commit it, because the abort failed: %v", abortErr)
+}

@@ -1,0 +1,48 @@
+package fencetx_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+)
+
+func TestOtherHolderCommitsLostOperation(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	other := cluster.GetClient(0)
+	dialThroughProxy := func(t *testing.T) (*fencetx.Client, *proxy) {
+		p := startProxy(t, cluster.GetURL(0))
+		return dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: time.Minute}), p
+	}
+	loseWrite := func(p *proxy, session *fencetx.Session, key fencetx.Key) error {
+		p.isMuted.Store(true)
+		ctx, cancel := context.WithCancel(ctx)
+		defer time.AfterFunc(500*time.Millisecond, cancel).Stop()
+		return session.PutCounter(ctx, key, 1)
+	}
+	t.Run("resumed session", func(t *testing.T) {
+		first, second, _ := newKeys(t)
+		client, p := dialThroughProxy(t)
+		resumed := resumeSession(t, client, beginWithWrite(ctx, t, other, first).GetHandle())
+		checkError(t, loseWrite(p, resumed, second), fencetx.ErrOutcomeUnknown)
+		_, err := resumed.Commit(ctx)
+		checkError(t, err, fencetx.ErrOutcomeUnknown)
+	})
+	for name, isSharedFirst := range map[string]bool{"shared before the loss": true, "shared after the loss": false} {
+		t.Run(name, func(t *testing.T) {
+			first, second, _ := newKeys(t)
+			client, p := dialThroughProxy(t)
+			session := beginWithWrite(ctx, t, client, first)
+			if isSharedFirst {
+				session.GetHandle()
+			}
+			err := loseWrite(p, session, second)
+			if err == nil || errors.Is(err, fencetx.ErrOutcomeUnknown) != isSharedFirst || (session.GetHandle() != "") != isSharedFirst {
+				t.Errorf("the lost write returned %v, and the handle is %q", err, session.GetHandle())
+			}
+		})
+	}
+}
