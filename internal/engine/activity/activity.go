@@ -275,6 +275,7 @@ func (a *Activity) finishActivity() {
 	if a.isSelector {
 		a.settleAlternatives()
 	}
+	a.uncountUnreceivedOutputs()
 	a.phase, a.children = phaseFinished, nil
 	a.cancelContext()
 	if a.self == nil {

@@ -150,3 +150,18 @@ func (t *tree) uncountOutput(output []byte) {
 		t.releaseOutputBytes(len(output))
 	}
 }
+
+// dropOutput frees the output of a finished child, which no code will receive from now on.
+func (c *Child) dropOutput() {
+	c.parent.tree.uncountOutput(c.payload)
+	c.payload = nil
+}
+
+// uncountUnreceivedOutputs follows the end of a, whose code has not waited for all its futures.
+func (a *Activity) uncountUnreceivedOutputs() {
+	for index := 0; a.self != nil && a.tree.outputBytes > 0 && index < len(a.children); index++ {
+		if c := a.children[index]; c != nil && !c.outcome.IsKnown() {
+			a.tree.uncountOutput(c.payload)
+		}
+	}
+}

@@ -137,7 +137,6 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 			// The client may decode the output before it accepts or cancels the call.
 			c.isDecoding = true
 			respond(protocol.Response{Result: c.payload})
-			c.payload = nil
 		})
 	case protocol.RequestEmit:
 		respond(protocol.Response{Err: a.addEvent(request.Arguments)})
@@ -183,6 +182,9 @@ func (c *Child) awaitResult(onDone func()) Ticket {
 	c.parent.notifyAfter(c.getRange(), func() {
 		t.session.hasSentResult = true
 		onDone()
+		if !c.isRunning() {
+			c.dropOutput()
+		}
 	})
 	return (*childTicket)(c)
 }

@@ -98,7 +98,8 @@ func (c *Child) acceptChild() {
 func (c *Child) undoChild(cause *txerror.Error, isViewShared bool) {
 	invariant.Check(c.outcome.IsTentative(), "only a tentative child is undone")
 	c.outcome.MarkFailed()
-	c.payload, c.err = nil, cause
+	c.dropOutput()
+	c.err = cause
 	if isViewShared {
 		c.settleChild(c.getDataFailureStatus())
 	} else {

@@ -54,7 +54,7 @@ func (c *Child) applyReply(reply *protocol.Reply) {
 			c.ensureExtra().events = reply.Events
 		}
 		c.completeChild(reply.Result)
-		c.countOutput(reply.Result)
+		c.countOutput(c.payload)
 	case reply.Status == protocol.ReplyFailed:
 		c.hasWrites = reply.HasWrites
 		c.failChild(c.getDataFailureStatus(), reply.Err)

@@ -1,0 +1,24 @@
+package fencetx_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/fencetxtest"
+)
+
+// The reads add up to more than a transaction's limit for outputs that it has not received.
+func TestReceivedOutputsAreNotCharged(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := newKeys(t)
+	session, err := cluster.GetClient(0).Begin(ctx)
+	requireNoError(t, err)
+	requireNoError(t, session.Put(ctx, key, make([]byte, 1<<20)))
+	_, err = session.BeginChild(ctx)
+	requireNoError(t, err)
+	for range 520 {
+		_, err = session.Get(ctx, key)
+		requireNoError(t, err)
+	}
+	requireNoError(t, session.Abort(ctx))
+}
