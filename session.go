@@ -103,7 +103,7 @@ func (c *Client) beginSession(ctx context.Context, settings *runSettings, age *c
 	}
 	principal := auth.GetCaller(ctx)
 	response := c.dispatcher.Dispatch(ctx, protocol.Request{Kind: protocol.RequestBegin, Timeout: settings.timeout, Age: *age,
-		Principal: principal.Name, TraceParent: protocol.GetTraceParent(ctx)})
+		Principal: principal.GetPrincipal(), TraceParent: protocol.GetTraceParent(ctx)})
 	if response.Err != nil {
 		return nil, response.Err
 	}
@@ -146,9 +146,9 @@ func (c *Client) newSession(handle protocol.Handle, parent *Session) *Session {
 // getPrincipal matters only to a node's own Client. A network client's token decides its principal.
 func (s *Session) getPrincipal(ctx context.Context) string {
 	if s.principal != nil {
-		return s.principal.Name
+		return s.principal.GetPrincipal()
 	}
-	return auth.GetCaller(ctx).Name
+	return auth.GetCaller(ctx).GetPrincipal()
 }
 
 // GetHandle returns the handle that Client.Resume and the transaction service accept. If its first call follows

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/rpc"
@@ -50,7 +51,7 @@ func (s *Server) configureAuthentication() error {
 		}
 		return nil, nil
 	}
-	authenticator, err := auth.NewAuthenticator(s.config.ClientsPath)
+	authenticator, err := auth.NewAuthenticator(s.config.ClientsPath, func() bool { return s.GetClusterVersion() >= version.V5 })
 	if err != nil {
 		return err
 	}
@@ -122,6 +123,9 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 		if err != nil {
 			refuseRequest(writer, request, err)
 			return
+		}
+		if caller != auth.Anonymous {
+			limited.Next = revocableHandler{next: limited.Next, caller: caller}
 		}
 		limited.ServeHTTP(guardRetry(writer, request), request.WithContext(auth.WithCaller(request.Context(), caller)))
 	})

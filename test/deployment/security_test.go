@@ -44,6 +44,7 @@ func TestAuthenticatedCluster(t *testing.T) {
 		"HandleBelongsToOneClient":           checkHandleOwnership,
 		"FreightRecordsNeedPublicProcedures": checkRecordProtection,
 		"RevocationEndsOpenStreams":          checkRevocation,
+		"RevocationEndsRequestsAndHandles":   checkRevokedRequests,
 		"CommandsTakeCredentials":            checkCommands,
 	} {
 		t.Run(name, func(t *testing.T) { check(&deployment{t: t, directory: d.directory, nodes: d.nodes}) })

@@ -34,7 +34,8 @@ func DescribeRoot(registered coordinator.Root) inspection.Root {
 	result := inspection.Root{ID: t.id, Procedure: t.procedureName, State: rootStateNames[t.state], Age: now.Sub(t.age), QuiesceIn: t.quiesce.Sub(now),
 		RenewIn: getRemainder(t.renewedUntil), TimeoutIn: getRemainder(t.timeoutAt), ShardCount: len(t.participants), Cause: t.top.err}
 	if t.session != nil {
-		result.IsInteractive, result.Principal = true, t.session.principal
+		result.IsInteractive = true
+		result.Principal, _ = protocol.GetPrincipalName(t.session.principal)
 	}
 	return result
 }

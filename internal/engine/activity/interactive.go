@@ -42,7 +42,11 @@ func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol
 // resolveHandle returns the activity of handle, if its transaction is undecided. Otherwise it returns the
 // transaction's outcome, with an error unless it committed.
 func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Handle, request *protocol.Request) (*Activity, protocol.Response) {
-	id, principal, kind := handle.Transaction, request.Principal, request.Kind
+	id, kind := handle.Transaction, request.Kind
+	principal, err := r.adaptPrincipal(handle.Token, request.Principal)
+	if err != nil {
+		return nil, protocol.Response{Err: err, Outcome: protocol.OutcomeOpen}
+	}
 	if t, exists := leader.FindRoot(id).(*root); exists {
 		s := t.session
 		if s == nil || s.principal != principal || (handle.Token != s.token && s.children[handle.Token] == nil) {

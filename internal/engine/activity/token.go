@@ -18,6 +18,8 @@ const (
 	principalMask = 1<<16 - 1
 	// childBit is set in the nonce of a subtransaction.
 	childBit = 1 << 63
+	// fingerprintBit is set in the nonces of a transaction whose principal has a fingerprint.
+	fingerprintBit = 1 << 62
 )
 
 // setChecksum replaces the bits of value in mask with a hash of its other bits, of number and of text.
@@ -34,8 +36,11 @@ func (r *Runtime) newSecret() uint64 {
 // newToken returns a token that s does not have yet. kindBit is childBit or 0.
 func (r *Runtime) newToken(s *session, kindBit uint64) (token [16]byte) {
 	binary.LittleEndian.PutUint64(token[:], s.secret)
+	if _, hasFingerprint := protocol.GetPrincipalName(s.principal); hasFingerprint {
+		kindBit |= fingerprintBit
+	}
 	for {
-		nonce := setChecksum(r.env.Random.Uint64()&^childBit|kindBit, principalMask, s.secret, s.principal)
+		nonce := setChecksum(r.env.Random.Uint64()&^(childBit|fingerprintBit)|kindBit, principalMask, s.secret, s.principal)
 		binary.LittleEndian.PutUint64(token[8:], nonce)
 		if s.children[token] == nil {
 			return token
@@ -60,6 +65,19 @@ func (r *Runtime) isRootToken(token [16]byte) bool {
 // isForeignToken reports a handle whose transaction may have committed in another cluster, such as the source of a backup.
 func (r *Runtime) isForeignToken(token [16]byte) bool {
 	return !r.hasChecksums(token) && r.env.HasVersion(version.V5)
+}
+
+// adaptPrincipal returns principal in the form that it had when the transaction of token began.
+func (r *Runtime) adaptPrincipal(token [16]byte, principal string) (string, *txerror.Error) {
+	name, hasFingerprint := protocol.GetPrincipalName(principal)
+	switch {
+	case name == "" || getNonce(token)&fingerprintBit == 0 || !r.hasChecksums(token):
+		return name, nil
+	case hasFingerprint:
+		return principal, nil
+	default:
+		return "", txerror.New(txerror.Unavailable, "the node that received the request has yet to learn cluster version %d", version.V5)
+	}
 }
 
 func (r *Runtime) hasOtherPrincipal(token [16]byte, principal string) bool {

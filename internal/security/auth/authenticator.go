@@ -9,19 +9,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // reloadInterval bounds the delay between a change of the clients file and its effect.
 const reloadInterval = 500 * time.Millisecond
 
+// fingerprintLength hexadecimal digits of a token's hash tell it from other tokens that have had its name.
+const fingerprintLength = 12
+
 // Caller is the authenticated sender of a request. It is immutable.
 type Caller struct {
-	// Name is the protocol.Request.Principal of the caller's requests.
 	Name     string
 	rights   []Right
 	validity context.Context
 	revoke   context.CancelFunc
+	// tokenPrincipal replaces Name as the principal once usesFingerprints, which may be nil, returns true.
+	tokenPrincipal   string
+	usesFingerprints func() bool
 }
 
 // Anonymous is every caller of a node that does not authenticate, and the node's own code.
@@ -32,6 +38,17 @@ func newRevocableCaller(name string, rights []Right) *Caller {
 	caller.validity, caller.revoke = context.WithCancel(context.Background())
 	return caller
 }
+
+// GetPrincipal returns the protocol.Request.Principal of the caller's requests.
+func (c *Caller) GetPrincipal() string {
+	if c.usesFingerprints != nil && c.usesFingerprints() {
+		return c.tokenPrincipal
+	}
+	return c.Name
+}
+
+// IsRevoked reports whether the caller's token is revoked, or its rights have changed.
+func (c *Caller) IsRevoked() bool { return c.validity.Err() != nil }
 
 // HasRight reports whether the caller has right, or one that includes it.
 func (c *Caller) HasRight(right Right) bool {
@@ -68,14 +85,16 @@ func GetCaller(ctx context.Context) *Caller {
 
 // Authenticator maps tokens to callers, following the changes of a clients file.
 type Authenticator struct {
-	path string
+	path             string
+	usesFingerprints func() bool
 	// callers is indexed by token hash. A reload replaces the map.
 	callers atomic.Pointer[map[string]*Caller]
 }
 
-// NewAuthenticator reads the clients file at path.
-func NewAuthenticator(path string) (*Authenticator, error) {
-	a := &Authenticator{path: path}
+// NewAuthenticator reads the clients file at path. usesFingerprints reports whether every node accepts a result of
+// protocol.NewPrincipal.
+func NewAuthenticator(path string, usesFingerprints func() bool) (*Authenticator, error) {
+	a := &Authenticator{path: path, usesFingerprints: usesFingerprints}
 	a.callers.Store(&map[string]*Caller{})
 	_, err := a.reloadClients()
 	return a, err
@@ -116,6 +135,7 @@ func (a *Authenticator) reloadClients() (isChanged bool, err error) {
 		caller := previous[client.TokenHash]
 		if caller == nil || caller.Name != client.Name || !slices.Equal(caller.rights, rights) {
 			caller, isChanged = newRevocableCaller(client.Name, rights), true
+			caller.tokenPrincipal, caller.usesFingerprints = protocol.NewPrincipal(client.Name, client.TokenHash[:fingerprintLength]), a.usesFingerprints
 		}
 		next[client.TokenHash] = caller
 	}

@@ -36,7 +36,6 @@ var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
 
 // Client is one credential as the nodes know it.
 type Client struct {
-	// Name owns the handles of the transactions that the client begins.
 	Name      string  `toml:"name" json:"name"`
 	Rights    []Right `toml:"rights" json:"rights"`
 	TokenHash string  `toml:"token-sha256" json:"-"`

@@ -91,7 +91,7 @@ func (s *Service) Close() {
 // admitRequest decides whether caller may make request, and sets its Principal. It is the only path from
 // outside the process to procedures and records, so authorization belongs here. The engine checks the other fields.
 func (s *Service) admitRequest(caller *auth.Caller, request *protocol.Request) error {
-	request.Principal = caller.Name
+	request.Principal = caller.GetPrincipal()
 	switch request.Kind {
 	case protocol.RequestRun, protocol.RequestRunSnapshot, protocol.RequestCall:
 		return s.authorizeProcedure(caller, request)
