@@ -154,8 +154,9 @@ func TestAmendmentKeepsWindowsOfOverlappingRequests(t *testing.T) {
 
 // The names of these bookings' fallback records exceed the input of one call.
 func TestLongIDsWithManyBerthRequestsAreListedAndArchived(t *testing.T) {
-	const bookingCount = 500
-	f := newArchiveFixture(t)
+	const bookingCount = 550
+	// A site has one shard, which gets all those names.
+	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true, Deadline: time.Minute}))
 	voyage := f.createVoyage(siteA, "V", bookingCount)
 	f.loadItems(freight.Item{Kind: freight.KindBerth, Site: siteB, ID: "B"})
 	var bookings errgroup.Group
