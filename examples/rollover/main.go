@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,7 +30,7 @@ func main() {
 
 func newRollOverCommand() *cobra.Command {
 	command := &cobra.Command{Use: "roll-over SITE VOYAGE TARGET_SITE TARGET_VOYAGE", Short: "Move a voyage's bookings", Args: cobra.ExactArgs(4)}
-	remote := cli.AddRemoteFlags(command, time.Minute)
+	remote := cli.AddRemoteFlags(command, 10*time.Minute)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
@@ -58,9 +57,13 @@ func newRollOverCommand() *cobra.Command {
 
 // rollOverInBatches runs one transaction for each batch. After an error, another call moves the remaining bookings.
 func rollOverInBatches(ctx context.Context, client *fencetx.Client, input Rollover) (total Report, _ error) {
-	for bookingIDs := range slices.Chunk(input.BookingIDs, maxBatchSize) {
-		batch := Rollover{Source: input.Source, Target: input.Target, BookingIDs: bookingIDs}
-		report, err := rollOver.Run(ctx, client, batch, fencetx.WithIdempotencyKey("rollover/"+rand.Text()))
+	batches, err := planBatches(ctx, freight.NewClient(client), input.BookingIDs)
+	if err != nil {
+		return total, err
+	}
+	for _, planned := range batches {
+		input.BookingIDs = planned.bookingIDs
+		report, err := rollOver.Run(ctx, client, input, fencetx.WithIdempotencyKey("rollover/"+rand.Text()))
 		if err != nil {
 			return total, err
 		}

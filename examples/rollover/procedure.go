@@ -20,7 +20,7 @@ type Rollover struct {
 	BookingIDs     []string
 }
 
-// Report lists the bookings that a rollover has moved, and those for which its target had too few slots.
+// Report lists the bookings that a rollover has moved, and those for which its target had too few slots or a berth no window.
 type Report struct {
 	MovedIDs    []string `json:"movedIds"`
 	RejectedIDs []string `json:"rejectedIds"`
@@ -53,7 +53,7 @@ func runRollover(ctx context.Context, tx *fencetx.Tx, input Rollover) (Report, e
 		switch _, err := move.Wait(ctx); {
 		case err == nil:
 			report.MovedIDs = append(report.MovedIDs, input.BookingIDs[index])
-		case freight.GetRejection(err).Cause == freight.CauseSoldOut:
+		case errors.Is(err, freight.ErrRejected) || errors.Is(err, freight.ErrWindowClosed):
 			report.RejectedIDs = append(report.RejectedIDs, input.BookingIDs[index])
 		case !errors.Is(err, errNotOnVoyage):
 			return Report{}, err

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/fencetxtest"
@@ -40,5 +41,31 @@ func TestRolloverMovesTheBookingsThatFit(t *testing.T) {
 	}
 	if remaining, err := listBookingIDs(ctx, client, source); err != nil || !slices.Equal(remaining, report.RejectedIDs) {
 		t.Errorf("bookings %v remain with error %v, expected %v", remaining, err, report.RejectedIDs)
+	}
+}
+
+func TestBatchesAreSmallAndShareNoWindow(t *testing.T) {
+	const bookingCount = 3000
+	var batches []*batch
+	bookings := map[string]freight.Booking{}
+	for index := range int64(bookingCount) {
+		booking := freight.Booking{ID: fmt.Sprint(index), Metadata: map[string]string{"manifest": strings.Repeat("x", 4000)},
+			Berths: []freight.BerthRequest{{Choices: []freight.BerthWindow{{Window: index}, {Window: index + 1}}}}}
+		bookings[booking.ID], batches = booking, addToBatches(batches, &freight.StoredBooking{Booking: booking})
+	}
+	for _, planned := range batches {
+		windows := map[freight.BerthWindow]bool{}
+		for _, bookingID := range planned.bookingIDs {
+			for _, window := range bookings[bookingID].Berths[0].Choices {
+				windows[window] = true
+			}
+			delete(bookings, bookingID)
+		}
+		if count := len(planned.bookingIDs); len(windows) != 2*count || 4000*count > maxBatchBytes {
+			t.Errorf("a batch has %d bookings of 4,000 bytes with %d distinct windows", count, len(windows))
+		}
+	}
+	if len(bookings) > 0 || len(batches) > bookingCount/100 {
+		t.Errorf("%d batches omit %d bookings", len(batches), len(bookings))
 	}
 }
