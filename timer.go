@@ -7,6 +7,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/timers"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -21,17 +23,17 @@ const (
 // maxTimerYear keeps a due time within the range of RFC 3339.
 const maxTimerYear = 9999
 
-// ClusterTime is a wall-clock time that tolerates one site with wrong clocks. Earliest and Latest are the median of
-// three sites' clocks, or the lower and the upper median if an even number of sites has answered.
+// ClusterTime is an interval that bounds the true time unless a majority of the sites has wrong clocks. Nothing is known
+// about a deadline inside it.
 type ClusterTime struct {
 	// Earliest is not after the true time at the end of the reading. A deadline up to Earliest has passed.
 	Earliest time.Time
-	// Latest is not before the true time at the start of the reading. Add a timeout to it for a deadline.
+	// Latest is not before the true time at the start of the reading. A deadline after Latest had not passed.
 	Latest time.Time
 }
 
-// GetClusterTime reads the wall clocks of its node and of two nearby sites, which takes one round trip to those.
-// It needs the Tx of a procedure, and fails with CodeUnavailable if no other site answers.
+// GetClusterTime reads the wall clocks of a majority of the sites, which takes one round trip to those. It needs the Tx
+// of a procedure, and fails with CodeUnavailable if fewer answer.
 func (tx *Tx) GetClusterTime(ctx context.Context) (ClusterTime, error) {
 	if err := tx.checkInProcedure("GetClusterTime"); err != nil {
 		return ClusterTime{}, err
@@ -40,8 +42,30 @@ func (tx *Tx) GetClusterTime(ctx context.Context) (ClusterTime, error) {
 	if err != nil {
 		return ClusterTime{}, err
 	}
-	earliest, latest := timers.DecodeClusterTime(result)
-	return ClusterTime{Earliest: earliest, Latest: latest}, nil
+	interval := walltime.DecodeInterval(result)
+	return ClusterTime{Earliest: time.Unix(0, int64(interval.Earliest)).UTC(), Latest: time.Unix(0, int64(interval.Latest)).UTC()}, nil
+}
+
+// SetCommitDeadline lets the work of tx, which must belong to a procedure, commit only before the cluster time deadline.
+// The coordinator reads the time before its decision, and otherwise aborts the whole transaction with CodeExpired.
+// Like a write, the deadline is undone if tx or an ancestor fails.
+func (tx *Tx) SetCommitDeadline(ctx context.Context, deadline time.Time) error {
+	if deadline.Unix() <= 0 || deadline.Year() > maxTimerYear {
+		return txerror.New(CodeInvalidArgument, "commit deadline %s is outside the years 1970 to %d", deadline, maxTimerYear)
+	}
+	if err := tx.checkInProcedure("SetCommitDeadline"); err != nil {
+		return err
+	}
+	var w wire.Writer
+	w.PutInt(deadline.UnixMilli())
+	_, err := tx.executor.RunCall(ctx, hosting.Call{Procedure: timers.CommitDeadlineProcedure, Arguments: w.Data})
+	return err
+}
+
+// IsOneShotRoot reports whether tx belongs to a procedure that commits when it returns, so that no caller can delay that.
+func (tx *Tx) IsOneShotRoot() bool {
+	e, isInProcedure := tx.executor.(hosting.ProcedureExecutor)
+	return isInProcedure && e.IsOneShotRoot()
 }
 
 // Timer identifies a durable timer by both of its fields. Store DueAt in a record in order to cancel the timer later.

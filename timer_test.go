@@ -148,3 +148,17 @@ func TestFailedTimerRunsAgainAndDelaysNoOther(t *testing.T) {
 		}), fencetx.ErrInvalidArgument)
 	}
 }
+
+// The process's own wall clock is two days behind the cluster time.
+func TestKeyAgeFollowsOneClock(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := startCluster(t, fencetxtest.Options{LogLevel: slog.LevelError, StableLeaders: true})
+	for index := range cluster.GetNodeCount() {
+		cluster.StepClock(index, 48*time.Hour, 0)
+	}
+	_, err := echoProcedure.Run(ctx, cluster.GetClient(0), nil, fencetx.WithIdempotencyKey("plain"))
+	requireNoError(t, err)
+	if count, err := cluster.GetClient(0).PruneIdempotencyKeys(ctx, time.Now().Add(24*time.Hour)); err != nil || count != 0 {
+		t.Errorf("%d new keys were freed as a day old, with the error %v", count, err)
+	}
+}

@@ -10,8 +10,11 @@ import (
 // transitionProcedure changes the status of the booking whose ID is its input.
 type transitionProcedure = fencetx.Procedure[rawString, transition]
 
+// transitionRoot is the body of a transitionProcedure.
+type transitionRoot = func(context.Context, *fencetx.Tx, rawString) (transition, error)
+
 // newTransitionRoot returns the body of a procedure that calls atShard at the booking's record.
-func newTransitionRoot(atShard *transitionProcedure) func(context.Context, *fencetx.Tx, rawString) (transition, error) {
+func newTransitionRoot(atShard *transitionProcedure) transitionRoot {
 	return func(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
 		if err := validateName("bookingId", string(bookingID)); err != nil {
 			return transition{}, err

@@ -75,8 +75,8 @@ func (c *composer) registerProcedures(registry *fencetx.Registry) {
 		})
 	})
 	AdjustProcedure.RegisterPublic(registry, c.applyAdjustment)
-	c.registerTransition(registry, ConfirmProcedure, confirmAtShardProcedure)
-	c.registerTransition(registry, CancelProcedure, cancelAtShardProcedure)
+	c.registerTransition(registry, ConfirmProcedure, confirmBooking)
+	c.registerTransition(registry, CancelProcedure, newTransitionRoot(cancelAtShardProcedure))
 	GetBookingProcedure.RegisterPublic(registry, c.getBooking)
 	FindFreeWindowsProcedure.RegisterPublic(registry, c.findFreeWindows)
 }
@@ -110,8 +110,7 @@ func (c *composer) applyAdjustment(ctx context.Context, tx *fencetx.Tx, input Ad
 	return Outcome{Status: StatusCommitted}, exportError(err)
 }
 
-func (c *composer) registerTransition(registry *fencetx.Registry, exported *fencetx.Procedure[string, Outcome], atShard *transitionProcedure) {
-	run := newTransitionRoot(atShard)
+func (c *composer) registerTransition(registry *fencetx.Registry, exported *fencetx.Procedure[string, Outcome], run transitionRoot) {
 	exported.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, bookingID string) (Outcome, error) {
 		bookingID, err := c.newResolver(tx).resolveBookingID(ctx, bookingID)
 		if err != nil {

@@ -20,6 +20,8 @@ var (
 	ErrBookingArchived = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "booking_archived", Message: "booking archived"}
 	// ErrWindowClosed is a berth request whose first free choice is a past window, which archiving has closed.
 	ErrWindowClosed = &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "window_closed", Message: "window closed"}
+	// ErrTimeUncertain is a reservation or a confirmation for which the clocks of the reachable sites disagree too much.
+	ErrTimeUncertain = &fencetx.Error{Code: fencetx.CodeUnavailable, Reason: "time_uncertain", Message: "cluster time is uncertain"}
 	// ErrRejected is how a procedure reports a rejection. GetRejection returns its fields. A Client returns a Result instead.
 	ErrRejected = fencetx.NewError("rejected", "rejected")
 	// ErrAlreadyCommitted is how a procedure reports the repeat of an ID. A Client returns a Result instead.

@@ -50,7 +50,7 @@ func Register(registry *fencetx.Registry) {
 	readProcedure.RegisterPublic(registry, readBookings)
 	listProcedure.RegisterPublic(registry, listBookings)
 	cancelProcedure.RegisterPublic(registry, newTransitionRoot(cancelAtShardProcedure))
-	confirmProcedure.RegisterPublic(registry, newTransitionRoot(confirmAtShardProcedure))
+	confirmProcedure.RegisterPublic(registry, confirmBooking)
 	amendProcedure.RegisterPublic(registry, amendBooking)
 	readStateProcedure.RegisterPublic(registry, readBookingState)
 	quoteProcedure.RegisterPublic(registry, readQuote)

@@ -9,6 +9,9 @@ import (
 	"github.com/galloway-freight/fencetx"
 )
 
+// maxTimeUncertainty bounds how much longer than its timeout a reservation may last because the sites' clocks disagree.
+const maxTimeUncertainty = time.Minute
+
 // Reserve commits a booking that the cluster cancels unless Confirm follows within timeout. It returns StatusReserved
 // with ExpiresAt, or a rejection. Repeats work as for Book, and keep the first deadline.
 func (c *Client) Reserve(ctx context.Context, booking Booking, timeout time.Duration) (Result, error) {
@@ -48,6 +51,9 @@ func startReservation(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking
 	if err != nil {
 		return nil, err
 	}
+	if now.Latest.Sub(now.Earliest) > maxTimeUncertainty {
+		return nil, newTimeUncertainError(now)
+	}
 	stored.Status, stored.ExpiresAt = StatusReserved, now.Latest.Add(timeout+time.Millisecond-1).Truncate(time.Millisecond)
 	bookingID := stored.Booking.ID
 	timer := getExpiryTimer(bookingID, stored.ExpiresAt)
@@ -56,19 +62,49 @@ func startReservation(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking
 	}), nil
 }
 
+func newTimeUncertainError(now fencetx.ClusterTime) error {
+	return newError(ErrTimeUncertain, "cluster time is between %s and %s, which is too uncertain for the reservation's deadline",
+		now.Earliest.Format(time.RFC3339Nano), now.Latest.Format(time.RFC3339Nano))
+}
+
+// confirmBooking is the root of a confirmation. The caller of one inside another transaction decides later whether it
+// commits, so that commit must precede the deadline too.
+func confirmBooking(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
+	confirm := newTransitionRoot(confirmAtShardProcedure)
+	if tx.IsOneShotRoot() {
+		return confirm(ctx, tx, bookingID)
+	}
+	if err := validateName("bookingId", string(bookingID)); err != nil {
+		return transition{}, err
+	}
+	stored, err := lockBooking(ctx, tx, string(bookingID))
+	if err != nil {
+		return transition{}, err
+	}
+	answer, err := confirm(ctx, tx, bookingID)
+	if err == nil && stored.Status == StatusReserved && answer.status == StatusCommitted {
+		err = tx.SetCommitDeadline(ctx, stored.ExpiresAt)
+	}
+	return answer, err
+}
+
 // confirmAtShard runs at the booking's record, whose exclusive lock lets only one of it and the expiry win (rule N11).
+// It reads the time first, so that the wait for that lock does not make it late.
 func confirmAtShard(ctx context.Context, tx *fencetx.Tx, bookingID rawString) (transition, error) {
+	now, timeErr := tx.GetClusterTime(ctx)
 	stored, err := lockBooking(ctx, tx, string(bookingID))
 	if err != nil || stored.Status != StatusReserved {
 		return transition{status: stored.Status, isRepeat: true}, err
 	}
-	now, err := tx.GetClusterTime(ctx)
-	if err != nil {
-		return transition{}, err
+	if timeErr != nil {
+		return transition{}, timeErr
 	}
 	if !now.Earliest.Before(stored.ExpiresAt) {
 		// The timer's transaction may be waiting for the booking, so cancelling the timer would deadlock.
 		return transition{status: StatusExpired}, endBooking(ctx, tx, &stored, StatusExpired)
+	}
+	if !now.Latest.Before(stored.ExpiresAt) {
+		return transition{}, newTimeUncertainError(now)
 	}
 	timer := getExpiryTimer(stored.Booking.ID, stored.ExpiresAt)
 	stored.Status, stored.ExpiresAt = StatusCommitted, time.Time{}

@@ -12,14 +12,15 @@ import (
 )
 
 // messages has one message of each kind that a messageRun lacks, indexed by kind, into which frames are decoded.
-type messages [protocol.MessageSkipAnswer + 1]protocol.Message
+type messages [protocol.MessageWallClock + 1]protocol.Message
 
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
 		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
 		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.CounterWait{}, &protocol.CreditProbe{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
-		&protocol.LastCommitQuery{}, &protocol.LastCommit{}, &protocol.SkipQuery{}, &protocol.SkipAnswer{}} {
+		&protocol.LastCommitQuery{}, &protocol.LastCommit{}, &protocol.SkipQuery{}, &protocol.SkipAnswer{},
+		&protocol.WallClockQuery{}, &protocol.WallClock{}} {
 		all[message.GetKind()] = message
 	}
 	return all
@@ -84,6 +85,8 @@ func (e *Executor) isValid(message protocol.Message) bool {
 		return env.HasRole(m.Coordinator, topology.RoleCoordinator) && (m.Origin == 0 || env.Topology.GetNode(m.Origin) != nil)
 	case *protocol.LastCommit:
 		return env.HasRole(m.Coordinator, topology.RoleCoordinator) && (m.Origin == 0 || env.Topology.GetNode(m.Origin) != nil)
+	case *protocol.WallClockQuery:
+		return int(m.ExecutorIndex) < ident.MaxExecutorCount
 	case interface{ GetPair() protocol.Pair }:
 		return env.HasRole(m.GetPair().Coordinator, topology.RoleCoordinator) && env.HasRole(m.GetPair().Shard, topology.RoleShard)
 	default:
@@ -146,6 +149,10 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		if leader := e.findShardLeader(m.Shard); leader != nil {
 			leader.HandleSkipAnswer(m)
 		}
+	case *protocol.WallClockQuery:
+		e.env.Links.Send(from, &protocol.WallClock{WallClockQuery: *m, Reading: e.env.ReadWallClock()})
+	case *protocol.WallClock:
+		e.runtime.HandleWallClock(from, m)
 	case *protocol.CreditProbe:
 		e.runtime.HandleCreditProbe(from, m)
 	case *protocol.Inquiry:

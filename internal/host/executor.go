@@ -48,6 +48,8 @@ func (e activityExecutor[R]) RecordError(replacement *protocol.Replacement, err 
 	return e.reference.PinActivity().SetFinalAnswer(activity.FinalAnswer{Replacement: replacement, Err: err})
 }
 
+func (e activityExecutor[R]) IsOneShotRoot() bool { return e.reference.PinActivity().IsOneShotRoot() }
+
 func (e activityExecutor[R]) GetSnapshotActivity() hosting.Activity {
 	if !e.reference.PinActivity().IsSnapshot() {
 		return nil

@@ -32,6 +32,7 @@ type Executor[Tx any] interface {
 type ProcedureExecutor interface {
 	// RecordError returns nil if it has made err the final answer of a one-shot transaction. replacement may be nil.
 	RecordError(replacement *protocol.Replacement, err *txerror.Error) error
+	IsOneShotRoot() bool
 	// GetSnapshotActivity returns nil outside a snapshot transaction.
 	GetSnapshotActivity() Activity
 }

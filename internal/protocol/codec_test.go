@@ -74,6 +74,8 @@ func newSampleMessages() []Message {
 		&LastCommit{Coordinator: 2, Round: 3, Timestamp: 4, Origin: 5},
 		&SkipQuery{Owner: ActivityID{Transaction: sampleID, Path: "\x01"}, Shard: 3, ShardTerm: 4, Number: 5},
 		&SkipAnswer{SkipQuery: SkipQuery{Owner: ActivityID{Transaction: sampleID}, Shard: 3, ShardTerm: 4, Number: 5}, IsHeld: true},
+		&WallClockQuery{Round: 3, ExecutorIndex: 4},
+		&WallClock{WallClockQuery: WallClockQuery{Round: 3, ExecutorIndex: 4}, Reading: 5},
 	}
 	for _, request := range newSampleRequests() {
 		messages = append(messages, &Forward{ID: 1, Coordinator: 2, Request: request})

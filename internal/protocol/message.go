@@ -35,6 +35,8 @@ const (
 	MessageLastCommit
 	MessageSkipQuery
 	MessageSkipAnswer
+	MessageWallClockQuery
+	MessageWallClock
 )
 
 // Message is one message between nodes.

@@ -7,6 +7,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/server/timerservice"
 )
 
@@ -15,7 +17,15 @@ func (s *Server) addTimerProcedures(procedures map[string]activity.Procedure) {
 		return timers.FireTimer(activity.Builtin{Activity: a}, s.GetTopology(), recordName)
 	}
 	procedures[timers.ClusterTimeProcedure] = func(a *activity.Activity, _ []byte) ([]byte, error) {
-		return timers.ReadClusterTime(activity.Builtin{Activity: a}, s.GetTopology(), s.readWallClock())
+		interval, err := a.StartTimeReading().WaitForInterval()
+		return interval.EncodeResult(), err
+	}
+	procedures[timers.CommitDeadlineProcedure] = func(a *activity.Activity, deadline []byte) ([]byte, error) {
+		r := wire.Reader{Data: deadline}
+		return nil, a.SetCommitDeadline(r.GetInt())
+	}
+	procedures[walltime.LeaderClocksProcedure] = func(a *activity.Activity, _ []byte) ([]byte, error) {
+		return timers.ReadLeaderClocks(activity.Builtin{Activity: a}, s.GetTopology(), s.readWallClock())
 	}
 	procedures[timers.WallClockProcedure] = func(*activity.Activity, []byte) ([]byte, error) {
 		return s.readWallClock().EncodeResult(), nil

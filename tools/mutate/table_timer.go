@@ -3,7 +3,16 @@ package main
 func listTimerMutants() []mutant {
 	return []mutant{
 		newMutant("cluster-time-follows-one-clock",
-			replaceText("builtin/timers/clustertime.go", "sorted[(len(sorted)-1)/2]", "sorted[len(sorted)/2]")).withTestDirectory("."),
+			replaceText("protocol/walltime/walltime.go", "sorted[len(sorted)-majority]", "sorted[majority-1]")).withTestDirectory("."),
+		newMutant("cluster-time-follows-minority", replaceText("protocol/walltime/walltime.go", "siteCount/2 + 1", "min(siteCount, 2)")),
+		newMutant("cluster-time-from-earlier-round", replaceText("engine/clustertime/reader.go", "r.queued = append(r.queued, done)",
+			"if len(r.running) > 0 { r.running[0].callbacks = append(r.running[0].callbacks, done); return }; r.queued = append(r.queued, done)")),
+		newMutant("commit-after-deadline", replaceText("engine/activity/commitdeadline.go", "err == nil && now", "false && now")),
+		newMutant("confirmation-at-uncertain-time", disableCondition("../freight/reserve.go", "!now.Latest.Before(stored.ExpiresAt)")).withTestDirectory("freight"),
+		newMutant("open-transaction-postpones-confirmation", replaceText("../freight/reserve.go", "tx.IsOneShotRoot()", "true")).withTestDirectory("freight"),
+		newMutant("timely-confirmation-expires-in-lock-wait",
+			insertBefore("../freight/reserve.go", "if timeErr != nil {", "now, timeErr = tx.GetClusterTime(ctx); ")).withTestDirectory("freight"),
+		newMutant("key-age-follows-one-clock", replaceText("builtin/keyedrun/keyedrun.go", "if reading == nil {", "if true {")).withTestDirectory("."),
 		newMutant("timer-bound-omits-checkpoint", replaceText("engine/shard/timers.go", "if exists {", "if exists && false {")).
 			withTestDirectory("internal/engine/shard"),
 		newMutant("queue-forgets-failed-timer", replaceText("server/timerservice/queue.go", "min(q.failed, due)", "due")).

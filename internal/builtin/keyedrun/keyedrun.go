@@ -5,6 +5,7 @@
 package keyedrun
 
 import (
+	"math"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
@@ -13,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -36,6 +38,7 @@ func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments 
 	protocol.PutOperation(&insert, &protocol.Operation{Kind: protocol.OperationInsert, Key: key, Value: protocol.Value{Kind: protocol.ValueBytes}})
 	lookup := root.StartCall(activity.Call{Shard: shard, IsOperation: true, Arguments: insert.Data})
 	body := startBody(root, &invocation)
+	reading := startTimeReading(root, invocation.Key)
 	// The arguments leave the cache during the round trip.
 	record := idempotency.Record{Hash: invocation.ComputeHash()}
 
@@ -47,7 +50,7 @@ func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments 
 		return answerRepeat(root, &invocation, existing.Bytes)
 	}
 	record.Result, err = body.Wait(root.GetContext())
-	record.CreatedAt, record.Err = time.Now(), txerror.Convert(err)
+	record.CreatedAt, record.Err = waitForCreationTime(reading), txerror.Convert(err)
 	if len(record.Result) > maxOutputBytes {
 		record.Err = txerror.New(txerror.InvalidArgument, "output of procedure %q has %d bytes, above the limit %d with an idempotency key",
 			invocation.Procedure, len(record.Result), maxOutputBytes)
@@ -75,6 +78,27 @@ func startBody(root *activity.Activity, invocation *idempotency.Invocation) *act
 	}
 	// The procedure has a goroutine of its own, so that its runtime.Goexit does not end the root.
 	return root.StartCall(activity.Call{Procedure: invocation.Procedure, Arguments: invocation.Arguments})
+}
+
+// startTimeReading returns nil for a key that contains its own age.
+func startTimeReading(root *activity.Activity, key string) *activity.TimeReading {
+	if _, hasEpoch := idfloor.ParseEpoch(key); hasEpoch {
+		return nil
+	}
+	return root.StartTimeReading()
+}
+
+// waitForCreationTime returns the time from which retention counts the age of the key of reading. One node's wall clock
+// could make a new key look old. Without cluster time, the key never becomes old.
+func waitForCreationTime(reading *activity.TimeReading) time.Time {
+	if reading == nil {
+		return time.Now()
+	}
+	now, err := reading.WaitForInterval()
+	if err != nil {
+		return time.Unix(0, math.MaxInt64)
+	}
+	return time.Unix(0, int64(now.Latest))
 }
 
 // answerRepeat discards whatever the procedure has done, and answers from the stored record.

@@ -67,7 +67,8 @@ type root struct {
 	// memory is nil except in a one-shot transaction that has not ended.
 	memory *rootMemory
 	// session is nil in a one-shot transaction.
-	session *session
+	session  *session
+	deadline commitDeadline
 	// final is nil unless the body has called SetFinalAnswer.
 	final *FinalAnswer
 	// writers is nil except in a fresh snapshot.
@@ -156,6 +157,7 @@ func (t *root) finishPreparing() (isFinished bool) {
 	}
 	if t.state == rootRunning {
 		t.state = rootPreparing
+		t.extractCommitDeadline()
 		if t.isDiscardingWrites() {
 			t.demoteWriters()
 		}
@@ -173,6 +175,9 @@ func (t *root) finishPreparing() (isFinished bool) {
 	if cause := t.getStepDownCause(); cause != nil {
 		// A commit would end with an unknown outcome.
 		t.fenceTree(cause)
+		return false
+	}
+	if isMet := t.checkCommitDeadline(); !isMet {
 		return false
 	}
 	isDeferred := t.leader != nil && t.leader.DeferDecision(&t.entry)

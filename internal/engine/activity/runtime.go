@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine/clustertime"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -50,6 +51,8 @@ type Runtime struct {
 	tracer     Tracer
 	// logTimes has, for each error code, the earliest time of the next logged abort. Index 0 is for slow commits.
 	logTimes [len(protocol.Counters{}.AbortsByCode)]time.Duration
+
+	clusterTime *clustertime.Reader
 
 	effectQueue
 	activities activityIndex
@@ -91,6 +94,7 @@ func NewRuntime(config Config) *Runtime {
 	r := &Runtime{env: config.Environment, mutex: taskMutex{executor: config.Mutex, scheduler: config.Scheduler}, wake: config.Wake,
 		scheduler: config.Scheduler, procedures: config.Procedures, tracer: config.Tracer,
 		activities: activityIndex{indexed: map[protocol.ActivityID]*Activity{}}, bodyCounts: make([][]termCount, len(config.Environment.Topology.Groups)+1)}
+	r.clusterTime = clustertime.NewReader(r.env, config.ExecutorIndex)
 	r.snapshotSequence = ident.NewSnapshotSequence(config.ExecutorIndex, r.env.Random.Uint64())
 	return r
 }
@@ -153,6 +157,7 @@ func (r *Runtime) Reset(cause *txerror.Error) {
 		a.tree.fenceTree(cause)
 		a.tree.top.visitCalls(func(c *Child) { c.abandonCall(cause) })
 	}
+	r.clusterTime.FailReads(cause)
 	r.FinishStep()
 	r.failReleaseWaiters(cause)
 	r.failRenewals(cause)

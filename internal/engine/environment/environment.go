@@ -43,6 +43,8 @@ type Environment struct {
 	Instance uint64
 	// GetClusterVersion is called from any goroutine. If it is nil, every format may be written.
 	GetClusterVersion func() version.Number
+	// ReadWallClock returns a new reading of the time since the Unix epoch. Clock has only an earlier one.
+	ReadWallClock func() time.Duration
 	// Propose appends data to the log of a group that this node leads.
 	Propose func(group ident.GroupID, data []byte)
 	// DrainDeadline is the Clock.GetElapsed at which a draining node stops waiting for interactive transactions, or 0.

@@ -66,6 +66,10 @@ func getAddress(message protocol.Message) Address {
 			return Address{target: uint32(m.ExecutorIndex)}
 		}
 		return newGroupAddress(m.Group)
+	case *protocol.WallClockQuery:
+		return Address{}
+	case *protocol.WallClock:
+		return Address{target: uint32(m.ExecutorIndex)}
 	case *protocol.ForwardResult:
 		return Address{Receivers: ReceiverRoots}
 	}

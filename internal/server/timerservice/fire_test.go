@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -102,4 +103,17 @@ func TestBlockedRetriesDelayNewTimer(t *testing.T) {
 			t.Fatalf("a new timer has not started beside %d blocked retries: %v", maxRunningCount, err)
 		}
 	})
+}
+
+func TestUnreadableTimeShowsInStatistics(t *testing.T) {
+	s := newService(t, func(protocol.Request) protocol.Response {
+		return protocol.Response{Err: txerror.New(txerror.Unavailable, "too few sites have answered")}
+	})
+	s.config.TakeBounds = func() map[ident.GroupID]protocol.DueTime {
+		return map[ident.GroupID]protocol.DueTime{1: protocol.DueTime(time.Now().Add(-time.Hour).UnixMilli())}
+	}
+	s.pollShards(t.Context())
+	if actual := s.GetStatistics(); actual.FailureCount != 1 || actual.Lag < time.Minute {
+		t.Errorf("the statistics are %+v, expected one failure and a lag of about an hour", actual)
+	}
 }

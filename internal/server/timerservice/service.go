@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/builtin/timers"
@@ -19,6 +20,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
 )
 
 const (
@@ -65,8 +67,9 @@ type Service struct {
 	// The other fields belong to the goroutine of Run. A queue outlives its leadership, because no bound is given twice.
 	queues map[ident.GroupID]shardQueues
 	// now is the last ClusterTime.Earliest, and readAt the local time of its arrival.
-	now    protocol.DueTime
-	readAt time.Time
+	now          protocol.DueTime
+	readAt       time.Time
+	clockWarning rate.Sometimes
 }
 
 // shardQueues separates the timers of a shard that have yet to be tried from those whose attempt has failed.
@@ -75,7 +78,7 @@ type shardQueues struct{ untried, retries *queue }
 // New returns a Service that has not started.
 func New(config Config) *Service {
 	return &Service{config: config, pacer: newPacer(), retryPacer: newPacer(), conflictSlots: semaphore.NewWeighted(maxConflictCount),
-		queues: map[ident.GroupID]shardQueues{}}
+		queues: map[ident.GroupID]shardQueues{}, clockWarning: rate.Sometimes{Interval: time.Minute}}
 }
 
 // GetStatistics is safe for concurrent use.
@@ -118,7 +121,10 @@ func (s *Service) pollShards(ctx context.Context) {
 		earliest = min(earliest, q.untried.addBound(bound), q.retries.addBound(protocol.NeverDue))
 	}
 	if earliest != protocol.NeverDue {
-		s.updateClock(ctx, earliest)
+		if err := s.updateClock(ctx, earliest); err != nil {
+			s.reportClockFailure(earliest, err)
+			return
+		}
 	}
 	s.lagMilliseconds.Store(int64(max(s.now-earliest, 0)))
 	if earliest > s.now {
@@ -139,17 +145,25 @@ func (s *Service) adjustRates(queueingDelay time.Duration) {
 }
 
 // updateClock uses the local clock only to decide when it asks.
-func (s *Service) updateClock(ctx context.Context, earliest protocol.DueTime) {
+func (s *Service) updateClock(ctx context.Context, earliest protocol.DueTime) error {
 	if age := time.Since(s.readAt); age < maxClockAge && s.now+protocol.DueTime(age.Milliseconds()) < earliest {
-		return
+		return nil
 	}
 	result, _, err := s.runProcedure(ctx, protocol.RequestRun, timers.ClusterTimeProcedure, nil)
-	if err != nil {
-		s.config.Logger.Debug("the cluster time was not read", "error", err)
+	if err == nil {
+		s.now, s.readAt = protocol.DueTime(walltime.DecodeInterval(result).Earliest.Milliseconds()), time.Now()
+	}
+	return err
+}
+
+// reportClockFailure estimates the lag of the timer at earliest from the local wall clock.
+func (s *Service) reportClockFailure(earliest protocol.DueTime, err error) {
+	if s.ctx.Err() != nil {
 		return
 	}
-	now, _ := timers.DecodeClusterTime(result)
-	s.now, s.readAt = protocol.DueTime(now.UnixMilli()), time.Now()
+	s.failureCount.Add(1)
+	s.lagMilliseconds.Store(max(time.Now().UnixMilli()-int64(earliest), 0))
+	s.clockWarning.Do(func() { s.config.Logger.Warn("no timer fires, because the cluster time was not read", "error", err) })
 }
 
 // runProcedure implements scan.Runner with one attempt, because a later pass repeats what has failed.
