@@ -39,6 +39,9 @@ func newSampleRequests() []*Request {
 		{Kind: RequestAccess, Operation: Operation{Kind: OperationPut, Key: sampleKey, Value: Value{Kind: ValueBytes, Bytes: []byte("value")}}}}
 	for _, request := range requests {
 		request.Procedure, request.Arguments, request.Timeout, request.Age, request.Principal = "procedure", []byte("arguments"), 1, 2, "principal"
+		if request.Kind == RequestCall || request.Kind == RequestAccess {
+			request.Age, request.OperationID = 0, math.MaxUint64
+		}
 	}
 	return requests
 }

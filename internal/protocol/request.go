@@ -62,7 +62,7 @@ type Handle struct {
 }
 
 // Request is a client's request to any node, which forwards it to a coordinator's leader if necessary.
-// Every request on a Handle also renews its transaction.
+// Every request on a Handle other than RequestGetOutcome also renews its transaction.
 type Request struct {
 	Kind      RequestKind
 	Procedure string
@@ -87,6 +87,8 @@ type Request struct {
 	// RequestCommit also has those of the handle's parent. An ID may be repeated.
 	ChildID     uint64
 	ReceivedIDs []uint64
+	// OperationID, unless 0, makes the coordinator refuse any further copy of this operation on Handle.
+	OperationID uint64
 	// Principal identifies the client. Only the principal that began a transaction may use its handles.
 	Principal string
 	// TraceParent may be nil. Only a request that starts a transaction has one.

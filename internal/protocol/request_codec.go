@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -13,7 +14,8 @@ func AppendRequest(w *wire.Writer, request *Request) {
 	w.PutString(request.Procedure)
 	w.PutBytes(request.Arguments)
 	w.PutInt(int64(request.Timeout))
-	w.PutInt(int64(request.Age))
+	// A request on a handle has no Age, so a node that does not know OperationID ignores it.
+	w.PutInt(cmp.Or(int64(request.OperationID), int64(request.Age)))
 	switch request.Kind {
 	case RequestRun, RequestBegin:
 		putTraceParent(w, request.TraceParent)
@@ -51,6 +53,7 @@ func ReadRequest(r *wire.Reader) *Request {
 		request.Handles = wire.GetList(r, getHandle)
 	default:
 		request.Handle, request.Shard, request.Operation, request.IsLongRunning = getHandle(r), GetGroup(r), GetOperation(r), r.GetBool()
+		request.OperationID, request.Age = uint64(request.Age), 0
 		request.ChildID, request.ReceivedIDs = r.GetUint(), wire.GetList(r, (*wire.Reader).GetFixed)
 	}
 	return request

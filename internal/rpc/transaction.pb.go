@@ -852,7 +852,9 @@ type BeginChildRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	// Limits the subtransaction. 0 means no limit of its own.
-	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Unless 0, a random number by which the coordinator refuses a second copy of this request.
+	OperationId   uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +899,13 @@ func (x *BeginChildRequest) GetHandle() string {
 func (x *BeginChildRequest) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *BeginChildRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
 	}
 	return 0
 }
@@ -1447,11 +1456,13 @@ func (x *ReadIndexResponse) GetTimestamp() int64 {
 }
 
 type PutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handle        string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
-	Key           *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         *Value                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	NoWait        bool                   `protobuf:"varint,4,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	Key    *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value  *Value                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	NoWait bool                   `protobuf:"varint,4,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// As in BeginChildRequest.
+	OperationId   uint64 `protobuf:"fixed64,5,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1525,13 @@ func (x *PutRequest) GetNoWait() bool {
 	return false
 }
 
+func (x *PutRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
+}
+
 type PutResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1551,10 +1569,12 @@ func (*PutResponse) Descriptor() ([]byte, []int) {
 }
 
 type DeleteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handle        string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
-	Key           *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	NoWait        bool                   `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	Key    *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	NoWait bool                   `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// As in BeginChildRequest.
+	OperationId   uint64 `protobuf:"fixed64,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1630,13 @@ func (x *DeleteRequest) GetNoWait() bool {
 	return false
 }
 
+func (x *DeleteRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
+}
+
 type DeleteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1654,8 +1681,10 @@ type AddRequest struct {
 	// The lowest allowed result. The default is 0.
 	Floor int64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The highest allowed result. The default is the maximum of int64.
-	Ceiling       *int64 `protobuf:"varint,5,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
-	NoWait        bool   `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	Ceiling *int64 `protobuf:"varint,5,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
+	NoWait  bool   `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// As in BeginChildRequest.
+	OperationId   uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1732,6 +1761,13 @@ func (x *AddRequest) GetNoWait() bool {
 	return false
 }
 
+func (x *AddRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
+}
+
 type AddResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1778,7 +1814,9 @@ type CallRequest struct {
 	// Applies only with at. With a timeout, the loss of the called node fails only this call.
 	TimeoutMs uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Lets the call outlast one deadline.
-	LongRunning   bool `protobuf:"varint,6,opt,name=long_running,json=longRunning,proto3" json:"long_running,omitempty"`
+	LongRunning bool `protobuf:"varint,6,opt,name=long_running,json=longRunning,proto3" json:"long_running,omitempty"`
+	// As in BeginChildRequest.
+	OperationId   uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1853,6 +1891,13 @@ func (x *CallRequest) GetLongRunning() bool {
 		return x.LongRunning
 	}
 	return false
+}
+
+func (x *CallRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
 }
 
 type CallResponse struct {
@@ -1980,7 +2025,9 @@ type CallFirstRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	// From 1 to 4,096. If all fail, the error is the first retryable one, or else the first one.
-	Alternatives  []*Alternative `protobuf:"bytes,2,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	Alternatives []*Alternative `protobuf:"bytes,2,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	// As in BeginChildRequest.
+	OperationId   uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2027,6 +2074,13 @@ func (x *CallFirstRequest) GetAlternatives() []*Alternative {
 		return x.Alternatives
 	}
 	return nil
+}
+
+func (x *CallFirstRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
 }
 
 type CallFirstResponse struct {
@@ -2590,9 +2644,11 @@ func (x *Event) GetValue() []byte {
 }
 
 type EmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handle        string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
-	Event         *Event                 `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	Event  *Event                 `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	// As in BeginChildRequest.
+	OperationId   uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2639,6 +2695,13 @@ func (x *EmitRequest) GetEvent() *Event {
 		return x.Event
 	}
 	return nil
+}
+
+func (x *EmitRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
 }
 
 type EmitResponse struct {
@@ -3457,11 +3520,12 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\rR\n" +
 	"deadlineMs\x12\x10\n" +
-	"\x03age\x18\x03 \x01(\x03R\x03age\"J\n" +
+	"\x03age\x18\x03 \x01(\x03R\x03age\"m\n" +
 	"\x11BeginChildRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\",\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12!\n" +
+	"\foperation_id\x18\x03 \x01(\x06R\voperationId\",\n" +
 	"\x12BeginChildResponse\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\"\x7f\n" +
 	"\n" +
@@ -3502,19 +3566,21 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x11ReadIndexResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fencetx.v1.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\x89\x01\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\xac\x01\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12!\n" +
 	"\x03key\x18\x02 \x01(\v2\x0f.fencetx.v1.KeyR\x03key\x12'\n" +
 	"\x05value\x18\x03 \x01(\v2\x11.fencetx.v1.ValueR\x05value\x12\x17\n" +
-	"\ano_wait\x18\x04 \x01(\bR\x06noWait\"\r\n" +
-	"\vPutResponse\"c\n" +
+	"\ano_wait\x18\x04 \x01(\bR\x06noWait\x12!\n" +
+	"\foperation_id\x18\x05 \x01(\x06R\voperationId\"\r\n" +
+	"\vPutResponse\"\x86\x01\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12!\n" +
 	"\x03key\x18\x02 \x01(\v2\x0f.fencetx.v1.KeyR\x03key\x12\x17\n" +
-	"\ano_wait\x18\x03 \x01(\bR\x06noWait\"\x10\n" +
-	"\x0eDeleteResponse\"\xb7\x01\n" +
+	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x12!\n" +
+	"\foperation_id\x18\x04 \x01(\x06R\voperationId\"\x10\n" +
+	"\x0eDeleteResponse\"\xda\x01\n" +
 	"\n" +
 	"AddRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12!\n" +
@@ -3522,10 +3588,11 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x05delta\x18\x03 \x01(\x03R\x05delta\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x03R\x05floor\x12\x1d\n" +
 	"\aceiling\x18\x05 \x01(\x03H\x00R\aceiling\x88\x01\x01\x12\x17\n" +
-	"\ano_wait\x18\x06 \x01(\bR\x06noWaitB\n" +
+	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12!\n" +
+	"\foperation_id\x18\a \x01(\x06R\voperationIdB\n" +
 	"\n" +
 	"\b_ceiling\"\r\n" +
-	"\vAddResponse\"\xc4\x01\n" +
+	"\vAddResponse\"\xe7\x01\n" +
 	"\vCallRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1f\n" +
 	"\x02at\x18\x02 \x01(\v2\x0f.fencetx.v1.KeyR\x02at\x12\x1c\n" +
@@ -3533,7 +3600,8 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\targuments\x18\x04 \x01(\fR\targuments\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12!\n" +
-	"\flong_running\x18\x06 \x01(\bR\vlongRunning\"&\n" +
+	"\flong_running\x18\x06 \x01(\bR\vlongRunning\x12!\n" +
+	"\foperation_id\x18\a \x01(\x06R\voperationId\"&\n" +
 	"\fCallResponse\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\"\xac\x01\n" +
 	"\vAlternative\x12\x1f\n" +
@@ -3542,10 +3610,11 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\targuments\x18\x03 \x01(\fR\targuments\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12!\n" +
-	"\flong_running\x18\x05 \x01(\bR\vlongRunning\"g\n" +
+	"\flong_running\x18\x05 \x01(\bR\vlongRunning\"\x8a\x01\n" +
 	"\x10CallFirstRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12;\n" +
-	"\falternatives\x18\x02 \x03(\v2\x17.fencetx.v1.AlternativeR\falternatives\"P\n" +
+	"\falternatives\x18\x02 \x03(\v2\x17.fencetx.v1.AlternativeR\falternatives\x12!\n" +
+	"\foperation_id\x18\x03 \x01(\x06R\voperationId\"P\n" +
 	"\x11CallFirstResponse\x12\x19\n" +
 	"\x05index\x18\x01 \x01(\rH\x00R\x05index\x88\x01\x01\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06resultB\b\n" +
@@ -3577,10 +3646,11 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x05Event\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"N\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"q\n" +
 	"\vEmitRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12'\n" +
-	"\x05event\x18\x02 \x01(\v2\x11.fencetx.v1.EventR\x05event\"\x0e\n" +
+	"\x05event\x18\x02 \x01(\v2\x11.fencetx.v1.EventR\x05event\x12!\n" +
+	"\foperation_id\x18\x03 \x01(\x06R\voperationId\"\x0e\n" +
 	"\fEmitResponse\"\xe0\x01\n" +
 	"\x0fReadFeedRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +

@@ -11,5 +11,7 @@ func listClientMutants() []mutant {
 		newMutant("polling-keeps-abandoned-locks", replaceText("engine/activity/interactive.go", "if request.Kind != protocol.RequestGetOutcome {", "{")).
 			withTestDirectory("internal/server/service"),
 		newMutant("other-holder-commits-lost-operation", replaceText("../session_failure.go", "if s.isShared.Load() {", "if false {")).withTestDirectory("."),
+		newMutant("unmarked-repeat-runs-twice", replaceText("engine/activity/interactive.go", "case s.operationIDs[id]:", "case false:")).
+			withTestDirectory("internal/server/service"),
 	}
 }

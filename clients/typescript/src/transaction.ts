@@ -3,6 +3,8 @@
 // Once its handle is shared, only an abort that the coordinator has confirmed does.
 // A transaction commits without a failed operation only if the application's code received that error.
 
+import { randomBytes } from "node:crypto";
+
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
 import type { Channel } from "./channel.js";
@@ -354,6 +356,9 @@ export class Transaction {
     this.signal.throwIfAborted();
     checkOptionNames(options, ["noWait", "forUpdate", "floor", "ceiling", "at", "callTimeoutMs", "longRunning"]);
     const request = copyRequest(operation.input, input);
+    if ("operationId" in request) {
+      request.operationId = randomBytes(8).readBigUInt64LE();
+    }
     try {
       return (await runWithRetries(operationPolicy, options, (attempt) => this.#channel.sendRequest(operation, request, attempt))).message;
     } catch (error) {

@@ -340,6 +340,14 @@ test("a lost result of a shared handle is definite only after its abort", async 
   assert.equal(await readCounter(), 0n);
 });
 
+test("an operation that a proxy repeats without a mark takes effect once", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  proxy.repeatedMethods.add("Add");
+  await client.runTransaction((transaction) => transaction.addToCounter(key, 1n));
+  assert.equal(await readCounter(), 1n);
+});
+
 test("a truncated response is a lost response", async (t) => {
   const { key } = await createCounter(t);
   const { client, proxy } = await createProxiedClient(t);

@@ -13,6 +13,8 @@ export class FaultProxy {
   readonly dropCounts = new Map<string, number>();
   /** The lengths to which the bodies of the next responses are cut, by method name. */
   readonly truncatedLengths = new Map<string, number[]>();
+  /** The methods whose next request is forwarded twice. */
+  readonly repeatedMethods = new Set<string>();
   /** How the next streams are refused without being forwarded. */
   readonly refusals: ("reset" | "goaway")[] = [];
   readonly #drainingSessions = new WeakSet<object>();
@@ -50,7 +52,11 @@ export class FaultProxy {
     const body = await buffer(request);
     this.requests.push({ methodName, headers: request.headers, body });
     const headers = Object.entries(request.headers).flatMap(([name, value]): [string, string][] => (/^(content-type|grpc-timeout|fencetx-)/.test(name) ? [[name, String(value)]] : []));
-    const answer = await fetch(this.#targetUrl + request.url, { method: "POST", headers, body });
+    const sendRequest = () => fetch(this.#targetUrl + request.url, { method: "POST", headers, body });
+    if (this.repeatedMethods.delete(methodName)) {
+      await (await sendRequest()).arrayBuffer();
+    }
+    const answer = await sendRequest();
     const answerBody = Buffer.from(await answer.arrayBuffer());
     const dropCount = this.dropCounts.get(methodName) ?? 0;
     if (dropCount > 0) {

@@ -25,6 +25,8 @@ type session struct {
 	// children keeps finished subtransactions too, so that a commit or an abort can be repeated.
 	children   map[[16]byte]*Activity
 	cancelable cancelableSet
+	// operationIDs has each Request.OperationID whose operation may have run.
+	operationIDs map[uint64]bool
 	// hasSentResult reports that the client may know the result of an operation or a call.
 	hasSentResult bool
 }
@@ -98,7 +100,15 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	if request.Kind != protocol.RequestGetOutcome {
 		t.renewDeadline()
 	}
+	if err := t.session.claimOperationID(request.OperationID); err != nil {
+		done(protocol.Response{Err: err})
+		return nil
+	}
 	respond := func(response protocol.Response) {
+		if response.Err != nil && response.Err.Code == txerror.Overloaded {
+			// The client may send the same request again.
+			delete(t.session.operationIDs, request.OperationID)
+		}
 		if response.Age = t.age; t.state == rootAborting || (t.state == rootEnded && t.top.err != nil) {
 			response.Outcome = protocol.OutcomeAborted
 		}
@@ -150,6 +160,20 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
 		a.commitOrAbort(request, respond)
+	}
+	return nil
+}
+
+// claimOperationID refuses an operation that a proxy has repeated.
+func (s *session) claimOperationID(id uint64) *txerror.Error {
+	switch {
+	case id == 0:
+	case s.operationIDs[id]:
+		return txerror.New(txerror.OutcomeUnknown, "another copy of operation %d may already have run; abort its handle", id)
+	case s.operationIDs == nil:
+		s.operationIDs = map[uint64]bool{id: true}
+	default:
+		s.operationIDs[id] = true
 	}
 	return nil
 }

@@ -28,7 +28,11 @@ func executeAccess[Message any](ctx context.Context, s *Service, message recordR
 		return nil, connecterror.Encode(err)
 	}
 	operation.Key, operation.NoWait = key, message.GetNoWait()
-	return executeOnHandle(ctx, s, message.GetHandle(), protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation}, convert)
+	request := protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation}
+	if write, isWrite := message.(interface{ GetOperationId() uint64 }); isWrite {
+		request.OperationID = write.GetOperationId()
+	}
+	return executeOnHandle(ctx, s, message.GetHandle(), request, convert)
 }
 
 func newEmptyResponse[Message any](protocol.Response) *Message { return new(Message) }

@@ -2,6 +2,8 @@ package service_test
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"testing"
 
@@ -53,6 +55,27 @@ func TestLateAttemptOverwritesLaterWrite(t *testing.T) {
 		_, commitErr := client.Commit(ctx, connect.NewRequest(&rpc.CommitRequest{Handle: handle}))
 		if !errors.Is(connecterror.Decode(retryErr, true), fencetx.ErrAborted) || lateErr == nil || commitErr == nil {
 			t.Errorf("%s: the retry returned %v, the first attempt %v and Commit %v; expected an abort", name, retryErr, lateErr, commitErr)
+		}
+	}
+}
+
+func TestUnmarkedRepeatRunsTwice(t *testing.T) {
+	cluster := startCluster(t)
+	_, fields := postJSON(t, cluster.GetURL(0), "Begin", `{}`)
+	for index, step := range []struct{ method, fields string }{
+		{"Put", `"key": {"name": "n"}, "value": {"counter": 0}`},
+		{"Add", `"key": {"name": "n"}, "delta": 1`},
+		{"Delete", `"key": {"name": "n"}`},
+		{"Call", `"procedure": "echo", "arguments": "aGk="`},
+		{"CallFirst", `"alternatives": [{"procedure": "echo", "arguments": "aGk="}]`},
+		{"Emit", `"event": {"topic": "notes"}`},
+		{"BeginChild", `"timeoutMs": 0`},
+	} {
+		body := fmt.Sprintf(`{"handle": %q, "operationId": "%d", %s}`, fields["handle"], math.MaxUint64-uint64(index), step.fields)
+		for node, expected := range []string{"", "outcome_unknown"} {
+			if headers, _ := postJSON(t, cluster.GetURL(node), step.method, body); headers.Get(connecterror.HeaderCode) != expected {
+				t.Errorf("copy %d of %s has the headers %v, expected the code %q", node, step.method, headers, expected)
+			}
 		}
 	}
 }

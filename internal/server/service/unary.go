@@ -130,7 +130,7 @@ func (s *Service) Begin(ctx context.Context, call *connect.Request[rpc.BeginRequ
 
 // BeginChild implements rpc.TransactionServiceHandler.
 func (s *Service) BeginChild(ctx context.Context, call *connect.Request[rpc.BeginChildRequest]) (*connect.Response[rpc.BeginChildResponse], error) {
-	request := protocol.Request{Kind: protocol.RequestBeginChild, Timeout: convertMilliseconds(call.Msg.TimeoutMs)}
+	request := protocol.Request{Kind: protocol.RequestBeginChild, OperationID: call.Msg.OperationId, Timeout: convertMilliseconds(call.Msg.TimeoutMs)}
 	return executeOnHandle(ctx, s, call.Msg.Handle, request, func(response protocol.Response) *rpc.BeginChildResponse {
 		return &rpc.BeginChildResponse{Handle: protocol.EncodeHandle(response.Handle)}
 	})
@@ -144,7 +144,7 @@ func (s *Service) Call(ctx context.Context, call *connect.Request[rpc.CallReques
 		return nil, connecterror.Encode(err)
 	}
 	request := protocol.Request{Kind: protocol.RequestCall, Shard: shard, Procedure: message.Procedure, Arguments: message.Arguments,
-		Timeout: convertMilliseconds(message.TimeoutMs), IsLongRunning: message.LongRunning}
+		Timeout: convertMilliseconds(message.TimeoutMs), IsLongRunning: message.LongRunning, OperationID: message.OperationId}
 	return executeOnHandle(ctx, s, message.Handle, request, func(response protocol.Response) *rpc.CallResponse {
 		return &rpc.CallResponse{Result: response.Result}
 	})
