@@ -23,7 +23,7 @@ const (
 	// maxParallelShards and maxParallelFrees, which is for each shard, hide the wide-area round trips.
 	maxParallelShards, maxParallelFrees = 32, 2
 	// A segment, which is one file of an archive, ends with the page that reaches any of these.
-	maxSegmentRecords, maxSegmentBytes, maxSegmentBatches = 10_000, 4 << 20, 64
+	maxSegmentRecords, maxSegmentBytes, maxSegmentBatches = 10_000, 4 << 20, 256
 )
 
 // ErrArchiveDamaged means that a file of an archive differs from what was written.
@@ -148,19 +148,20 @@ func (r *retentionRun) resumeSegments(ctx context.Context) error {
 
 // listing is the finished records of one segment.
 type listing struct {
-	batches []archivefile.Batch
-	lines   []byte
-	// lastBatchBytes is the size of the records of the last batch.
-	recordCount, lastBatchBytes int
+	batches     []archivefile.Batch
+	lines       []byte
+	recordCount int
 }
 
-func (l *listing) addRecord(record *rpc.FinishedRecord) {
-	if len(l.batches) == 0 || len(l.batches[len(l.batches)-1]) == maxFreedRecords || l.lastBatchBytes >= maxRecordBytes {
-		l.batches, l.lastBatchBytes = append(l.batches, nil), 0
+// addPage makes one batch of a page, whose limits so bound the memory of the transaction that frees it.
+func (l *listing) addPage(records []*rpc.FinishedRecord) {
+	var batch archivefile.Batch
+	for _, record := range records {
+		batch, l.lines = append(batch, record.Token), append(append(l.lines, record.Document...), '\n')
 	}
-	last := &l.batches[len(l.batches)-1]
-	*last, l.lines = append(*last, record.Token), append(append(l.lines, record.Document...), '\n')
-	l.recordCount, l.lastBatchBytes = l.recordCount+1, l.lastBatchBytes+int(record.ByteCount)
+	if len(batch) > 0 {
+		l.batches, l.recordCount = append(l.batches, batch), l.recordCount+len(batch)
+	}
 }
 
 func (l *listing) isFull() bool {
@@ -178,9 +179,7 @@ func (r *retentionRun) followCursor(ctx context.Context, cursor string) error {
 			if err != nil {
 				return cmp.Or(frees.Wait(), err)
 			}
-			for _, record := range page.Records {
-				listed.addRecord(record)
-			}
+			listed.addPage(page.Records)
 			cursor = page.Cursor
 			r.addCounts(len(page.Records), nil)
 		}

@@ -37,7 +37,7 @@ const (
 	maxClusterTimeError = 10 * time.Second
 	// maxFreedRecords keeps one transaction's work at a shard to a few milliseconds.
 	maxFreedRecords = 1000
-	// A page or a batch ends after maxRecordBytes of records, and a page also after maxDocumentBytes. That leaves a rule's
+	// A page ends after maxRecordBytes of records, or after maxDocumentBytes. That leaves a rule's
 	// dependent records most of a transaction's limit at one shard.
 	maxRecordBytes, maxDocumentBytes = 256 << 10, 1 << 20
 )
@@ -243,8 +243,7 @@ func (rules retentionRules) listFinished(ctx context.Context, tx *Tx, request *r
 	finished, err := rule.selectFinished(ctx, tx, request.Criteria, candidates)
 	response, documentBytes := &rpc.ListFinishedResponse{}, 0
 	for _, candidate := range finished {
-		response.Records = append(response.Records, &rpc.FinishedRecord{Document: candidate.Document, Token: candidate.encodeToken(),
-			ByteCount: uint32(len(rule.Prefix) + len(candidate.ID) + len(candidate.Value))})
+		response.Records = append(response.Records, &rpc.FinishedRecord{Document: candidate.Document, Token: candidate.encodeToken()})
 		documentBytes += len(candidate.Document)
 		if documentBytes > maxDocumentBytes {
 			page.HasMore, page.Last = true, rule.getKey(candidate.ID)

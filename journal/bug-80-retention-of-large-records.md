@@ -7,11 +7,13 @@
 
 **Cause.** Both bounded a count and not its bytes: all fallback names of a page went into one call, and a batch held 1,000 values under its locks.
 
-**Fix.** A listing has each record's size, and a page or a batch ends after 256 KiB. Freight reads and deletes fallback records in rounds of 3,000. By calculation, a batch of 512 KiB of
+**Fix.** A batch has one page, which ends after 256 KiB. Freight reads and deletes fallback records in rounds of 3,000. By calculation, a batch of 512 KiB of
 the worst bookings could pass the 16 MiB of locks that a transaction may have at one shard, so pages were halved too.
 
 **Twins.** `ListBookings` and `ReadBookings` failed in the same way, and use the same rounds. The TypeScript client frees one page at a time.
 
-**Cost.** Up to twice the pages, and smaller transactions for records above 260 bytes.
+**Failed attempt.** Listing each record's size, to fill batches across pages, [broke the previous release's client](bug-new-previous-client-cannot-archive.md).
+
+**Cost.** Up to twice the pages, and one transaction for each page that has a finished record.
 
 **Tests.** `TestBatchIgnoresRecordBytes`, `TestLongIDsWithManyBerthRequestsAreListedAndArchived`.

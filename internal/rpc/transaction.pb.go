@@ -3224,10 +3224,8 @@ func (x *ListFinishedRequest) GetCursor() string {
 type FinishedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One line of JSON, or empty if the rule is not archived.
-	Document string `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
-	Token    []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	// The size of the record's name and value.
-	ByteCount     uint32 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Document      string `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	Token         []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3274,13 +3272,6 @@ func (x *FinishedRecord) GetToken() []byte {
 		return x.Token
 	}
 	return nil
-}
-
-func (x *FinishedRecord) GetByteCount() uint32 {
-	if x != nil {
-		return x.ByteCount
-	}
-	return 0
 }
 
 type ListFinishedResponse struct {
@@ -3688,12 +3679,10 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"isArchived\"h\n" +
 	"\x13ListFinishedRequest\x129\n" +
 	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"a\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"B\n" +
 	"\x0eFinishedRecord\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\x12\x1d\n" +
-	"\n" +
-	"byte_count\x18\x03 \x01(\rR\tbyteCount\"d\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"d\n" +
 	"\x14ListFinishedResponse\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.fencetx.v1.FinishedRecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"h\n" +

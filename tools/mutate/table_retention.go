@@ -17,7 +17,7 @@ func listRetentionMutants() []mutant {
 		inRootPackage("overlapping-runs-archive-twice", replaceText("../retention_procedures.go", "case isOnlyAttempt || ", "case ")),
 		inRootPackage("resumed-run-ignores-its-criteria", replaceText("../retention_procedures.go", "&& isSelected &&", "&& (isSelected || true) &&")),
 		inRootPackage("open-transaction-stops-retention", disableCondition("../retention_procedures.go", "errors.Is(err, ErrConflict)")),
-		inRootPackage("batch-ignores-record-bytes", disableCondition("../retention.go", "l.lastBatchBytes >= maxRecordBytes")),
+		inRootPackage("batch-ignores-record-bytes", replaceText("../retention.go", "append(l.batches, batch)", "[]archivefile.Batch{slices.Concat(append(l.batches, batch)...)}")),
 		inRootPackage("free-accepts-future-cutoff", disableCondition("../retention_procedures.go", "before.Sub(now.Latest) > maxClusterTimeError")),
 		newMutant("manifest-skips-verification", disableCondition("archivefile/archivefile.go", "!isIntact")).withTestDirectory("internal/archivefile"),
 		inRootPackage("backup-omits-floor", replaceText("builtin/backup/backup.go", "record.Key.Space == protocol.SpaceMetadata",
