@@ -165,15 +165,11 @@ func (g *group) readState() ([]byte, error) {
 }
 
 func (g *group) deleteGenerationIfPresent(generation uint32) {
-	iterator, err := g.host.config.Store.NewIterator(getGenerationRange(g.id, generation))
-	if err == nil {
-		if _, _, isPresent := iterator.Next(); isPresent {
-			g.deleteGeneration(generation)
-		}
-		err = iterator.Close()
-	}
+	key, err := g.host.readFirstKey(getGenerationRange(g.id, generation))
 	if err != nil {
 		g.handleReadError(fmt.Sprintf("scan generation %d", generation), err)
+	} else if key != nil {
+		g.deleteGeneration(generation)
 	}
 }
 

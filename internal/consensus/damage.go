@@ -125,6 +125,13 @@ func (g *group) markCheckpointDamaged(cause error) {
 	}
 	// The machine's changes since the last checkpoint come from the log alone, and a salvage would need them.
 	g.isCheckpointRequested = true
+	g.abandonLeadership()
+}
+
+// AbandonLeadership ends the term of a hosted group's local leader at once, without a handover by its machine.
+func (h *Host) AbandonLeadership(id ident.GroupID) { h.groupsByID[id].abandonLeadership() }
+
+func (g *group) abandonLeadership() {
 	g.processReady()
 	if g.state == raft.StateLeader {
 		g.sendTimeoutNow()
@@ -285,14 +292,11 @@ func (g *group) rebuildManifest() (manifest, error) {
 	}
 	last := g.log.getLastID()
 	m := manifest{last: entryID{term: max(last.term, 1), index: max(last.index, 1)}, term: max(g.term, 1)}
-	iterator, err := g.host.config.Store.NewIterator(storage.KeyRange{Lower: getGenerationPrefix(g.id, 0), Upper: GetKeyRange(g.id).Upper})
-	if err != nil {
-		return m, err
-	}
-	if key, _, ok := iterator.Next(); ok {
+	key, err := g.host.readFirstKey(storage.KeyRange{Lower: getGenerationPrefix(g.id, 0), Upper: GetKeyRange(g.id).Upper})
+	if key != nil {
 		m.generation = binary.BigEndian.Uint32(bytes.TrimPrefix(key, getManifestKey(g.id)))
 	}
-	return m, iterator.Close()
+	return m, err
 }
 
 // pickUnusedGeneration serves a replica that does not know its generation. Snapshots count from 0.

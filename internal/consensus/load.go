@@ -90,12 +90,8 @@ func (h *Host) hasStoredKeys(id ident.GroupID) bool {
 	if value, _ := h.config.Store.Get(getManifestKey(id)); value != nil {
 		return true
 	}
-	iterator, err := h.config.Store.NewIterator(GetKeyRange(id))
-	if err != nil {
-		return false
-	}
-	_, _, hasKey := iterator.Next()
-	return iterator.Close() == nil && hasKey
+	key, err := h.readFirstKey(GetKeyRange(id))
+	return err == nil && key != nil
 }
 
 func (h *Host) hasStoredTrace(id ident.GroupID) bool {

@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"slices"
 
@@ -43,6 +45,21 @@ func getGenerationRange(id ident.GroupID, generation uint32) storage.KeyRange {
 func getSectionRange(id ident.GroupID, generation uint32, section byte) storage.KeyRange {
 	prefix := getGenerationPrefix(id, generation)
 	return storage.KeyRange{Lower: slices.Concat(prefix, []byte{section}), Upper: slices.Concat(prefix, []byte{section + 1})}
+}
+
+// readFirstKey returns nil if keyRange has no key. It repeats a read that the store has interrupted.
+func (h *Host) readFirstKey(keyRange storage.KeyRange) ([]byte, error) {
+	for {
+		iterator, err := h.config.Store.NewIterator(keyRange)
+		if err != nil {
+			return nil, err
+		}
+		key, _, _ := iterator.Next()
+		key = bytes.Clone(key)
+		if err := iterator.Close(); !errors.Is(err, storage.ErrInterrupted) {
+			return key, err
+		}
+	}
 }
 
 // keyBufferBytes is the size of an allocation that prefixed keys share.

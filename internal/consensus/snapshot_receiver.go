@@ -96,9 +96,6 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 		if number == 0 && id.isAfter(g.lastTransferID) {
 			g.discardInboundSnapshot()
 			g.inbound, g.lastTransferID = &inboundSnapshot{sender: m, id: id, last: last, isRepair: isRepair}, id
-			if isRepair {
-				g.deleteGeneration(g.manifest.generation + 1)
-			}
 		}
 	}
 	s := g.inbound
@@ -131,6 +128,10 @@ func (g *group) writeChunk(chunk, firstKey, lastKey []byte, isFinal bool) {
 	}
 	if isFinal && s.isRepair {
 		batch.DeleteRanges = g.listOtherGenerations(generation)
+	}
+	if isFirstBatch := s.receivedCount == uint64(len(s.chunks)); isFirstBatch {
+		// A key of an earlier transfer would become a record of this snapshot.
+		batch.DeleteRanges = append(batch.DeleteRanges, getGenerationRange(g.id, generation))
 	}
 	if isFinal || len(s.chunks) >= minBatchChunks && countChunkBytes(s.chunks) >= minBatchBytes {
 		ticket := g.host.config.Store.Commit(batch)

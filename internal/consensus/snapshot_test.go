@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +69,28 @@ func TestSnapshotSurvivesACrashAtEveryStep(t *testing.T) {
 			c.requireOneGeneration(3)
 		}
 	}
+}
+
+// storeAbandonedRecord leaves a record of an unfinished transfer on a node, and returns the range of its generation.
+func (c *testCluster) storeAbandonedRecord(id ident.NodeID) storage.KeyRange {
+	generation := c.getGroup(id).manifest.generation + 1
+	c.getNode(id).disk.AlterValue(slices.Concat(getSectionRange(1, generation, sectionRecords).Lower, []byte("deleted")), []byte("value"))
+	return getGenerationRange(1, generation)
+}
+
+func TestSnapshotRevivesDeletedRecord(t *testing.T) {
+	c := newClusterWithLaggingFollower(t)
+	c.storeAbandonedRecord(3)
+	c.waitUntilSettled()
+	requireEqual(t, "Restore calls", c.getMachine(3).restoreCount, 2)
+	c.getMachine(3).verifyRecords()
+}
+
+func TestInterruptedScanFindsNoKey(t *testing.T) {
+	c := newSettledCluster(t, smallLimits)
+	keyRange := c.storeAbandonedRecord(3)
+	c.restartDamaged(3, func(disk *memdisk.Disk) { disk.FailNextIterator(keyRange, storage.ErrInterrupted) })
+	c.requireOneGeneration(3)
 }
 
 func TestWipedFollowerNeedsOneSnapshotUnderLoad(t *testing.T) {

@@ -42,12 +42,13 @@ func (e *Engine) addDataStatus(status *Status) {
 	}
 }
 
-// addRestoreStatus skips a replica that cannot read its marker, which fails at its next call.
+// addRestoreStatus skips a replica that cannot read its marker, which fails at its next call. A failed leader is not ready.
 // It requires the engine's mutex, for the followers.
 func (e *Executor) addRestoreStatus(status *Status) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, replica := range e.shards {
+		status.IsReady = status.IsReady && !replica.HasFailedLeader()
 		marker, err := replica.GetRestoreMarker()
 		if err == nil && marker.IsUnfinished() && slices.Contains(e.env.Topology.GetGroup(replica.GetGroup()).Replicas, e.env.Self) {
 			status.IsReady, status.IsSettled, status.UnfinishedRestore = false, false, marker.BackupID

@@ -367,6 +367,7 @@ func (e *Engine) runMaintenance() {
 		e.resolveInstance()
 	}
 	e.denylistDueNodes()
+	e.resignFailedLeaders()
 	e.progress.RunTimers()
 	e.revocations.RemoveExpired()
 	e.clock.Evaluate()

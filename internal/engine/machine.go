@@ -151,3 +151,19 @@ func (m *machine) postLeader() {
 		m.port.events = append(m.port.events, event{kind: eventLeader, machine: m, peer: current.leader, term: current.term})
 	}
 }
+
+// resignFailedLeaders ends the terms in which a shard cannot serve any more. The host does that itself only if
+// the read error is damage of that shard's current checkpoint. A busy executor is checked in a later call.
+func (e *Engine) resignFailedLeaders() {
+	for _, m := range e.machines {
+		if m.shard == nil || !m.isLeading || !m.port.executor.mutex.TryLock() {
+			continue
+		}
+		hasFailed := m.shard.HasFailedLeader()
+		m.port.executor.mutex.Unlock()
+		if hasFailed {
+			e.logger.Error("the shard's leader cannot read its store, and resigns", "group", e.topology.GetGroup(m.group).Name)
+			e.host.AbandonLeadership(m.group)
+		}
+	}
+}

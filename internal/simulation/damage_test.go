@@ -1,6 +1,8 @@
 package simulation_test
 
 import (
+	"cmp"
+	"context"
 	"testing"
 	"time"
 
@@ -54,6 +56,29 @@ func checkFailedRead(t *testing.T, offset time.Duration) {
 	if response := s.waitForResponse(s.GetNode(1).Submit(&request)); response.Err != nil || values[len(values)-1] != 1 {
 		t.Fatalf("the reads of x are %v and the last error is %v, expected 1 from the repaired leader", values, response.Err)
 	}
+}
+
+// The iterator meets a damaged table that a compaction has replaced, so the checkpoint itself is intact.
+func TestFailedLeaderKeepsItsTerm(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	s.commitTransaction(1, func(a *activity.Activity) error { return s.writeCounter(a, siteX, "x", 1) })
+	s.GetNode(siteX).GetDisk().FailNextIterator(consensus.GetKeyRange(s.getShard(siteX)), storage.ErrDamaged)
+	var readErr error
+	arguments := s.registerBody(func(a *activity.Activity) error {
+		_, err := a.ReadPage(&protocol.Query{Range: protocol.NewPrefixRange(protocol.Key{Name: "x"}), Limit: 10, MaxBytes: 1 << 10})
+		readErr = cmp.Or(readErr, err)
+		return err
+	})
+	s.waitForResponse(s.submitTransaction(1, func(a *activity.Activity) error {
+		_, err := a.StartCall(activity.Call{Shard: s.getShard(siteX), Procedure: procedureName, Arguments: arguments}).Wait(context.Background())
+		return err
+	}))
+	if readErr == nil {
+		t.Fatal("the range read has succeeded, expected the iterator's error")
+	}
+	s.RunFor(5 * time.Second)
+	s.requireCounter(1, siteX, "x", 1)
 }
 
 // Node 1 restarts without its stored topology, and with a descriptor that names the added node.

@@ -21,6 +21,8 @@ func listDamageMutants() []mutant {
 		newMutant("damaged-replica-leads", replaceText("consensus/election.go", "!g.isBarredFromLeading()", "!g.hasDamagedQuorum()")),
 		newMutant("lagging-voter-ignores-learner", replaceText("consensus/logcopy.go", "source != nil && source != m", "false")),
 		newMutant("damaged-replica-has-the-longest-log", replaceText("consensus/logcopy.go", " && !m.report.isBarredFromLeading", "")),
+		newMutant("snapshot-revives-deleted-record", replaceText("consensus/snapshot_receiver.go", "; isFirstBatch {", "; isFirstBatch && s.isRepair {")),
+		newMutant("interrupted-scan-finds-no-key", replaceText("consensus/records.go", "!errors.Is(err, storage.ErrInterrupted)", "errors.Is(err, err)")),
 		newMutant("snapshot-ends-at-damage", replaceText("consensus/snapshot_sender.go", "t.hasFailed = true", "")),
 		newMutant("repair-discards-acknowledged-entries",
 			disableCondition("consensus/snapshot_receiver.go", "last.index < g.log.base.index"),
@@ -39,7 +41,10 @@ func listDamageMutants() []mutant {
 		newMutant("diverged-replica-stays", disableCondition("consensus/digest.go", "g.countVoters(m.digest) > g.getRemoteQuorum()")),
 		newMutant("truncation-before-relocation-is-durable",
 			replaceText("consensus/relocation.go", " && state.position <= h.wal.durablePosition", "")))
+	addMutants("internal/engine/shard",
+		newMutant("interrupted-range-read-omits-records", replaceText("engine/shard/rangeread.go", "nil, r.remaining.Start, nil", "nil, r.remaining.End, nil")))
 	addMutants("internal/simulation",
+		newMutant("failed-leader-keeps-its-term", replaceText("engine/engine.go", "e.resignFailedLeaders()", "")),
 		newMutant("failed-read-is-served", insertAfter("engine/shard/leader.go", "func (l *Leader) reportFailure(err error) {", " return;")))
 	return mutants
 }

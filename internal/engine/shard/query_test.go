@@ -306,3 +306,14 @@ func TestQueriesMatchModelAcrossCommitsCheckpointsAndEvictions(t *testing.T) {
 		}
 	}
 }
+
+func TestInterruptedRangeReadOmitsRecords(t *testing.T) {
+	f := newQueryFixture(t, 0)
+	f.commitPut("a1", "x")
+	f.writeCheckpoint()
+	f.evictRecords()
+	f.disk.FailNextIterator(getPrefixRange(""), storage.ErrInterrupted)
+	if _, records := f.lockPrefix("a"); len(records) != 1 || !f.leader.IsServing() {
+		t.Errorf("the range has %d records and IsServing() = %t, expected 1 and true", len(records), f.leader.IsServing())
+	}
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 
@@ -114,6 +115,10 @@ func (r *RangeRead) Load() {
 		byteCount += len(value)
 	}
 	r.checkpoint, r.loadErr = nil, r.checkpoint.Close()
+	if errors.Is(r.loadErr, storage.ErrInterrupted) {
+		// The checkpoint may be intact, so the next Step opens it again.
+		r.stored, r.storedEnd, r.loadErr = nil, r.remaining.Start, nil
+	}
 }
 
 // AddValue continues the read after key, which has value.

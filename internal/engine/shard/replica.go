@@ -214,6 +214,9 @@ func (s *Replica) EndCheckpoint() {
 // BecomeLeader implements consensus.Machine.
 func (s *Replica) BecomeLeader(term uint64) { s.leader = newLeader(s, term) }
 
+// HasFailedLeader reports whether the replica leads, but cannot serve for the rest of its term.
+func (s *Replica) HasFailedLeader() bool { return s.leader != nil && s.leader.isFailed }
+
 // StepDown implements consensus.Machine.
 func (s *Replica) StepDown() {
 	leader := s.leader

@@ -29,6 +29,11 @@ func (d *Disk) DamageRandomRange(random *rand.Rand, maxCount int) {
 	}
 }
 
+// FailNextIterator ends the next iterator that overlaps keyRange with err, before its first pair. No range becomes damaged.
+func (d *Disk) FailNextIterator(keyRange storage.KeyRange, err error) {
+	d.store.failingRange, d.store.iteratorError = keyRange, err
+}
+
 // Scrub makes GetIntegrity report all damage.
 func (d *Disk) Scrub() { d.store.isDamageKnown = true }
 

@@ -17,6 +17,8 @@ type Store struct {
 	publishedCount int             // length of the visible prefix of pending
 	reads          []*storage.Read // unfinished
 	iteratorCount  int
+	failingRange   storage.KeyRange // with iteratorError, the arguments of a pending FailNextIterator
+	iteratorError  error
 	err            error
 }
 
@@ -42,6 +44,10 @@ func (s *Store) NewIterator(keyRange storage.KeyRange) (storage.Iterator, error)
 	visible := s.getVersion(s.publishedCount).contents
 	lower, upper := visible.findRange(keyRange)
 	s.iteratorCount++
+	if keyRange.HasOverlap(s.failingRange) {
+		s.failingRange = storage.KeyRange{}
+		return &iterator{store: s, err: s.iteratorError}, nil
+	}
 	return &iterator{store: s, all: visible[lower:upper], remaining: visible[lower:upper], value: []byte{}}, nil
 }
 
@@ -135,6 +141,7 @@ type iterator struct {
 	store          *Store
 	all, remaining contents
 	key, value     []byte // reused, so that a caller that keeps a pair too long sees it change
+	err            error
 }
 
 func (i *iterator) Next() (key, value []byte, ok bool) {
@@ -152,9 +159,9 @@ func (i *iterator) Seek(key []byte) {
 	i.remaining = i.all[index:]
 }
 
-func (i *iterator) GetError() error { return nil }
+func (i *iterator) GetError() error { return i.err }
 
 func (i *iterator) Close() error {
 	i.store.iteratorCount--
-	return nil
+	return i.err
 }
