@@ -12,3 +12,5 @@ the scan ignored `ErrInterrupted`. A later snapshot was then installed over the 
 **Cost.** One range deletion in a transfer. A repair has one batch less.
 
 **Tests.** `TestSnapshotRevivesDeletedRecord` and `TestInterruptedScanFindsNoKey` in `internal/consensus`, each with its mutant.
+
+The changed timing exposed [another bug](bug-new-repair-hides-damage.md).

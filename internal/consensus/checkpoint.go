@@ -30,6 +30,8 @@ type checkpointState struct {
 	// manifest is the durable one.
 	manifest        manifest
 	stateChunkCount int
+	// records is nil until the machine has been restored from a checkpoint.
+	records *sectionReader
 	// storedBytes estimates the compressed size of the checkpoint, which is a lower bound for a snapshot.
 	storedBytes int
 	// checkpoint is nil unless one is being written.
@@ -133,7 +135,8 @@ func (g *group) restoreCheckpoint(m manifest) error {
 		state, err = g.readState()
 	}
 	if err == nil {
-		err = g.machine.Restore(state, g.newRecordReader())
+		g.records = g.newRecordReader()
+		err = g.machine.Restore(state, g.records)
 	}
 	if err != nil {
 		g.clearMachine()

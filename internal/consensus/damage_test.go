@@ -379,6 +379,21 @@ func TestDivergedReplicaStays(t *testing.T) {
 	}
 }
 
+func TestRepairHidesDamageFromTheMachine(t *testing.T) {
+	c := newSettledCluster(t, smallLimits)
+	c.runLoad(2 * time.Second)
+	node := c.getNode(3)
+	c.damageRecords(3)
+	node.disk.Scrub()
+	node.isStoreStalled = true
+	c.waitUntil("the final chunk", c.getGroup(3).isInstallingSnapshot)
+	node.disk.CompleteStore()
+	_, getErr := c.getMachine(3).records.Get([]byte("a"))
+	_, iteratorErr := c.getMachine(3).records.NewIterator(storage.KeyRange{})
+	requireEqual(t, "the error of Get", getErr, storage.ErrDamaged)
+	requireEqual(t, "the error of NewIterator", iteratorErr, storage.ErrDamaged)
+}
+
 func TestRandomDamage(t *testing.T) {
 	for seed := range getSeedCount() {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

@@ -2,10 +2,12 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -87,6 +89,8 @@ type sectionReader struct {
 	group     *group
 	section   storage.KeyRange
 	keyBuffer []byte
+	// isDeleted is set before a repair deletes the section, whose keys would then appear absent instead of damaged.
+	isDeleted atomic.Bool
 }
 
 func (g *group) newRecordReader() *sectionReader {
@@ -100,6 +104,9 @@ func (r *sectionReader) getAbsoluteKey(key []byte) []byte {
 
 // BeginGet implements Records.
 func (r *sectionReader) BeginGet(key []byte) *storage.Read {
+	if r.isDeleted.Load() {
+		return nil
+	}
 	return r.group.host.config.Store.BeginGet(r.getAbsoluteKey(key))
 }
 
@@ -111,6 +118,9 @@ func (r *sectionReader) ReportGarbage(byteCount int) {
 // Get implements Records.
 func (r *sectionReader) Get(key []byte) ([]byte, error) {
 	value, err := r.group.host.config.Store.Get(r.getAbsoluteKey(key))
+	if r.isDeleted.Load() {
+		return nil, storage.ErrDamaged
+	}
 	r.group.recordReadError(err)
 	return value, err
 }
@@ -125,6 +135,9 @@ func (r *sectionReader) NewIterator(keyRange storage.KeyRange) (storage.Iterator
 	if err != nil {
 		r.group.recordReadError(err)
 		return nil, err
+	}
+	if r.isDeleted.Load() {
+		return nil, cmp.Or(iterator.Close(), storage.ErrDamaged)
 	}
 	return &relativeIterator{Iterator: iterator, prefix: r.section.Lower}, nil
 }

@@ -128,6 +128,9 @@ func (g *group) writeChunk(chunk, firstKey, lastKey []byte, isFinal bool) {
 	}
 	if isFinal && s.isRepair {
 		batch.DeleteRanges = g.listOtherGenerations(generation)
+		if g.records != nil {
+			g.records.isDeleted.Store(true)
+		}
 	}
 	if isFirstBatch := s.receivedCount == uint64(len(s.chunks)); isFirstBatch {
 		// A key of an earlier transfer would become a record of this snapshot.

@@ -23,6 +23,7 @@ func listDamageMutants() []mutant {
 		newMutant("damaged-replica-has-the-longest-log", replaceText("consensus/logcopy.go", " && !m.report.isBarredFromLeading", "")),
 		newMutant("snapshot-revives-deleted-record", replaceText("consensus/snapshot_receiver.go", "; isFirstBatch {", "; isFirstBatch && s.isRepair {")),
 		newMutant("interrupted-scan-finds-no-key", replaceText("consensus/records.go", "!errors.Is(err, storage.ErrInterrupted)", "errors.Is(err, err)")),
+		newMutant("repair-hides-damage-from-the-machine", replaceText("consensus/snapshot_receiver.go", "g.records.isDeleted.Store(true)", "")),
 		newMutant("snapshot-ends-at-damage", replaceText("consensus/snapshot_sender.go", "t.hasFailed = true", "")),
 		newMutant("repair-discards-acknowledged-entries",
 			disableCondition("consensus/snapshot_receiver.go", "last.index < g.log.base.index"),
