@@ -34,7 +34,7 @@ type reconciliation struct {
 func (e *Engine) reconcileGroups() {
 	now, copyCount := e.clock.GetElapsed(), 0
 	for _, m := range e.machines {
-		if !m.isLeading {
+		if !e.mayChangeMembers(m) {
 			m.reconciliation = reconciliation{}
 		} else if len(e.host.GetDescriptor(m.group).Learners) > 0 &&
 			(now < m.reconciliation.copyingUntil || e.host.GetReplication(m.group).IsCopying) {
@@ -42,10 +42,14 @@ func (e *Engine) reconcileGroups() {
 		}
 	}
 	for _, m := range e.machines {
-		if m.isLeading {
+		if e.mayChangeMembers(m) {
 			copyCount += e.reconcileGroup(m, copyCount)
 		}
 	}
+}
+
+func (e *Engine) mayChangeMembers(m *machine) bool {
+	return m.isLeading || e.progress.AwaitsSecondVoter(m.group)
 }
 
 // reconcileGroup returns the number of learners that it has added.

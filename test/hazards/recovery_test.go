@@ -225,7 +225,7 @@ func TestPlacementPrecedesAcceptance(t *testing.T) {
 	s.runFor(time.Second)
 	earlierTerm := s.getReplica(nodeZ).Term
 	s.forceRecovery(nodeZ, shardX)
-	for range 100 {
+	for range progressTimeout / deliveryDelay {
 		s.cluster.GetNode(nodeZ).GetEngine().RequestPlacement(
 			consensus.PlacementRequest{Group: shardX, Previous: lossMembers, Next: []ident.NodeID{nodeZ, nodeP, nodeY}})
 		s.runFor(deliveryDelay)
@@ -299,5 +299,26 @@ func TestRecoveryReplacesServingMajority(t *testing.T) {
 	s.recoverAlone(nodeZ)
 	s.commitWriter(x)
 	s.requireChoice(nodeX, nodeZ)
+	s.requireCommittedValue(1, x)
+}
+
+// Z loses its disk directly after the first commit of the recovered group. The other nodes' disks are slow.
+func TestRecoveredGroupCommitsOneCopy(t *testing.T) {
+	s := newLossScenario(t)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.runFor(time.Second)
+	for _, witness := range lossWitnesses {
+		s.cluster.GetNode(witness).StallStore(progressTimeout)
+	}
+	s.forceRecovery(nodeZ, shardX)
+	s.requireSetup(s.runUntil(3*progressTimeout, func() bool { return s.isServing(nodeZ) }), "Z does not serve")
+	s.commitWriter(x)
+	s.runFor(time.Second)
+	s.wipeDisks(lossMembers...)
+	s.runFor(progressTimeout)
+	if plan := s.newOperator().PlanRecovery("X", ""); plan != nil {
+		t.Fatalf("the group needs the recovery {%v} after the loss of one disk", plan)
+	}
 	s.requireCommittedValue(1, x)
 }

@@ -33,6 +33,7 @@ func listLossMutants() []mutant {
 		newMutant("placement-precedes-acceptance", inferConsent, replaceText("consensus/reconfiguration.go", "g.isMachineLeading()", "g.isServing")),
 		newMutant("interrupted-recovery-serves", disableCondition(guard, "!g.needsAcceptance()")),
 		newMutant("later-generation-deletes-last-copy", replaceText(superseded, "g == nil ||", "true ||")),
+		newMutant("recovered-group-commits-one-copy", replaceText(guard, " || g.awaitsSecondVoter()", "")),
 		newMutant("old-sole-voter-leads", disableCondition("consensus/forced.go", "len(g.listUnansweredPeers()) > 0")),
 		newMutant("recoveries-on-both-sides", disableCondition(superseded, "!isReplacedBy(generation, next)")),
 		newMutant("repeated-recovery-hides-conflict", disableCondition(superseded, "len(next.Replaced) > 0")),

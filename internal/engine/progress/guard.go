@@ -105,7 +105,7 @@ func (g *Guard) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) {
 func (g *Guard) BecomeLeader(term uint64) {
 	t := g.tracker
 	g.leadership = leadership{state: stateWaiting, term: term, nonce: t.config.Random.Uint32() | 1, electedAt: t.config.Clock.GetElapsed()}
-	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() || !g.isContinuous() {
+	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() || !g.isContinuous() || g.isSoleVoter() {
 		g.resetWitnesses()
 	}
 	g.checkEvidence(t.config.Self, *t.getEvidence(g.group))
@@ -143,11 +143,28 @@ func (g *Guard) hasHeardWitnesses() bool {
 	return len(g.unanswered) == 0 || hasMajority && waitTime >= minorityTimeout || waitTime >= majorityTimeout
 }
 
-func (g *Guard) startServingIfAllowed() {
+// hasVerifiedLog reports that a leader which does not serve yet has every commit that no operator has given up.
+func (g *Guard) hasVerifiedLog() bool {
 	if g.state != stateWaiting || !g.hasHeardWitnesses() || len(g.listAwaitedWitnesses()) > 0 {
-		return
+		return false
 	}
-	if g.history.hasLoss() || g.needsAcceptance() || g.lacksAcceptance() || g.term < g.history.minTerm {
+	isUnresolved := g.history.hasLoss() || g.needsAcceptance() || g.lacksAcceptance() || g.term < g.history.minTerm
+	return !isUnresolved
+}
+
+func (g *Guard) isSoleVoter() bool { return len(g.tracker.host.GetDescriptor(g.group).Voters) == 1 }
+
+// awaitsSecondVoter reports that a commit would have one copy, although a node of another site can take a second.
+func (g *Guard) awaitsSecondVoter() bool {
+	t, layout := g.tracker, g.tracker.config.Topology
+	return g.isSoleVoter() && slices.ContainsFunc(t.listWitnesses(g.group), func(node ident.NodeID) bool {
+		return layout.GetNode(node).Site != layout.GetNode(t.config.Self).Site && !slices.Contains(g.unanswered, node) &&
+			!t.host.ProbeNode(node).IsSuspected
+	})
+}
+
+func (g *Guard) startServingIfAllowed() {
+	if !g.hasVerifiedLog() || g.awaitsSecondVoter() {
 		return
 	}
 	g.state, g.timedAt = stateServing, g.tracker.config.Clock.GetElapsed()

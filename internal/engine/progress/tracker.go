@@ -193,6 +193,12 @@ func (t *Tracker) updateOwnEvidence(g *Guard, current Mark) {
 	}
 }
 
+// AwaitsSecondVoter reports whether the replica of a hosted group leads, and serves as soon as it has added a voter.
+func (t *Tracker) AwaitsSecondVoter(group ident.GroupID) bool {
+	g := t.findGuard(group)
+	return g.hasVerifiedLog() && g.awaitsSecondVoter()
+}
+
 // Status describes the history that one replica has applied.
 type Status struct {
 	// LoggedAt is the last wall clock reading in the log, in Unix seconds, or 0.
