@@ -160,9 +160,10 @@ func TestSingleVoterRemains(t *testing.T) {
 func TestPromotionBeforeRecovery(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
 	c.blockLink(2, 4)
+	c.blockLink(3, 4)
 	c.changeMember(1, 4, learner)
 	c.runFor(3 * time.Second)
-	requireEqual(t, "WaitingFor is node 2", slices.Equal(c.getStatus(4).WaitingFor, []ident.NodeID{2}), true)
+	requireEqual(t, "WaitingFor is nodes 2 and 3", slices.Equal(c.getStatus(4).WaitingFor, []ident.NodeID{2, 3}), true)
 	c.requireRefusal(c.proposeState(1, 4, voter), "learner 4 has not recovered")
 	c.healLinks()
 	c.changeMember(1, 4, voter)

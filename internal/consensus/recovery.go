@@ -73,9 +73,18 @@ func (g *group) sendPositionReport(m *member) {
 // forgotten, but an earlier one may name an entry that its sender has since lost in a crash.
 func (g *group) handlePositionReport(m *member, r *wire.Reader) {
 	report := readPositionReport(r)
-	if r.Err == nil {
-		m.report, m.reportedAt = report, g.host.now
+	if r.Err != nil {
+		return
 	}
+	if !m.hasReported() && g.recovery.hasJoined && !g.recovery.isComplete {
+		// The replica has joined as a learner, and may have voted for m in this term.
+		if g.node == nil {
+			return
+		}
+		g.raiseTerm(report.term)
+		g.resignLeadership()
+	}
+	m.report, m.reportedAt = report, g.host.now
 	if g.recovery.isComplete {
 		g.requestLogCopy()
 	}
@@ -88,8 +97,23 @@ func (g *group) mayVoteFor(last entryID) bool {
 		return true
 	}
 	for _, m := range g.members {
-		if !m.hasReported() || !last.isAtLeast(m.report.last) {
+		if !last.isAtLeast(m.report.last) {
 			return false
+		}
+	}
+	return g.hasRequiredReports()
+}
+
+// hasRequiredReports lets a learner do without one of three or more voters, so that it can replace a silent one. If it
+// has forgotten its promotion, each quorum that it was part of had two other voters, and one of those has reported.
+func (g *group) hasRequiredReports() bool {
+	mayOmitVoter := !g.isVoter() && len(g.descriptor.Voters) > minVoterCount
+	for _, m := range g.members {
+		if !m.hasReported() {
+			if !m.isVoter || !mayOmitVoter {
+				return false
+			}
+			mayOmitVoter = false
 		}
 	}
 	return true
@@ -101,12 +125,9 @@ func (g *group) advanceRecovery() {
 		// After a crash, a new record would make a damaged log look complete.
 		return
 	}
-	hasAllReports := !g.isUnconfirmedSoleVoter()
-	for _, m := range g.members {
-		hasAllReports = hasAllReports && m.hasReported()
-	}
+	hasAllReports := !g.isUnconfirmedSoleVoter() && g.hasRequiredReports()
 	// Reports stay fixed while a leader is known, so that the replica can reach them under load.
-	if g.leader == 0 {
+	if g.leader == 0 || !hasAllReports {
 		g.requestDueReports()
 	}
 	if hasAllReports {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
@@ -52,6 +53,10 @@ func (e *Engine) mayChangeMembers(m *machine) bool {
 	return m.isLeading || e.progress.AwaitsSecondVoter(m.group)
 }
 
+func (e *Engine) lacksVoter(d *topology.Descriptor) bool {
+	return len(d.Voters) < topology.ReplicaCount || slices.ContainsFunc(d.Voters, func(id ident.NodeID) bool { return e.host.ProbeNode(id).IsSuspected })
+}
+
 // reconcileGroup returns the number of learners that it has added.
 func (e *Engine) reconcileGroup(m *machine, copyCount int) int {
 	replication, now := e.host.GetReplication(m.group), e.clock.GetElapsed()
@@ -61,7 +66,7 @@ func (e *Engine) reconcileGroup(m *machine, copyCount int) int {
 	}
 	reconciler := membership.Reconciler{Replication: replication, Topology: e.topology, Group: m.group, Leader: e.self,
 		Probe: e.host.ProbeNode, ReplacementDelay: e.settings.ReplacementDelay,
-		MayAddLearner: copyCount < maxMoveCopies || copyCount < maxRepairCopies && len(current.Voters) < topology.ReplicaCount}
+		MayAddLearner: copyCount < maxMoveCopies || copyCount < maxRepairCopies && e.lacksVoter(current)}
 	step := reconciler.PlanStep()
 	if step.WaitReason != state.step.WaitReason {
 		state.waitingSince, state.hasWarned = now, false

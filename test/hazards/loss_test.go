@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -429,4 +430,20 @@ func TestInstanceCreatedWithoutSpareNode(t *testing.T) {
 	s.wipeDisks(wiped...)
 	s.runFor(progressTimeout)
 	s.requireSameInstance(nodeA, nodeQ)
+}
+
+// Z is silent until the shard starts to replace it. Y then fails, and Z returns.
+func TestReplacementLeavesTwoVoters(t *testing.T) {
+	for epoch := uint64(1); epoch <= 4; epoch++ {
+		t.Run(fmt.Sprint("epoch=", epoch), func(t *testing.T) {
+			s := newScenario(t, withReplicas(shardX, lossMembers...), func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
+			s.cluster.GetNode(nodeZ).Pause()
+			s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.getReplica(nodeX).Epoch == epoch }), "the replacement has not started")
+			s.crashNode(nodeY)
+			s.cluster.GetNode(nodeZ).Resume()
+			if response := s.tryWriter(progressTimeout, 1, x); response.Err != nil {
+				t.Fatalf("a write fails with one node down: %v", response.Err)
+			}
+		})
+	}
 }

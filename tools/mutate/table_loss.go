@@ -34,6 +34,7 @@ func listLossMutants() []mutant {
 		newMutant("interrupted-recovery-serves", disableCondition(guard, "!g.needsAcceptance()")),
 		newMutant("later-generation-deletes-last-copy", replaceText(superseded, "g == nil ||", "true ||")),
 		newMutant("recovered-group-commits-one-copy", replaceText(guard, " || g.awaitsSecondVoter()", "")),
+		newMutant("replacement-leaves-two-voters", replaceText("builtin/membership/reconciler.go", "lost != 0 && len(d.Voters) >", "lost != 0 && len(d.Voters) >=")),
 		newMutant("old-sole-voter-leads", disableCondition("consensus/forced.go", "len(g.listUnansweredPeers()) > 0")),
 		newMutant("recoveries-on-both-sides", disableCondition(superseded, "!isReplacedBy(generation, next)")),
 		newMutant("repeated-recovery-hides-conflict", disableCondition(superseded, "len(next.Replaced) > 0")),

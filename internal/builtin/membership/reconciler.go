@@ -47,7 +47,8 @@ func (r *Reconciler) PlanStep() Step {
 	if surplus := excludeNodes(d.Learners, goal...); len(surplus) > 0 {
 		return r.changeMember(surplus[0], topology.MemberAbsent)
 	}
-	if lost := findNode(excludeNodes(d.Voters, goal...), r.isLost); lost != 0 && len(d.Voters) >= topology.ReplicaCount {
+	// A silent voter stays until its replacement votes, because it may return when another one fails.
+	if lost := findNode(excludeNodes(d.Voters, goal...), r.isSuspected); lost != 0 && len(d.Voters) > topology.ReplicaCount {
 		return r.demoteVoter(lost)
 	}
 	if len(d.Voters) > topology.ReplicaCount {
@@ -76,12 +77,6 @@ func (r *Reconciler) isSuspected(id ident.NodeID) bool { return r.Probe(id).IsSu
 func (r *Reconciler) needsReplacement(id ident.NodeID) bool {
 	liveness := r.Probe(id)
 	return r.isRemoved(id) || liveness.IsSuspected && liveness.Silence >= r.ReplacementDelay
-}
-
-// isLost reports that a voter outside the goal goes before its replacement starts, which would wait for its report.
-func (r *Reconciler) isLost(id ident.NodeID) bool {
-	d := &r.Descriptor
-	return r.isSuspected(id) && (r.needsReplacement(id) || !slices.Contains(d.Placement, id) || len(d.Voters) > topology.ReplicaCount)
 }
 
 // selectGoal returns at most ReplicaCount nodes on distinct sites, in order of preference for the leadership. It

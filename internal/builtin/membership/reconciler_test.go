@@ -21,7 +21,7 @@ func TestMoveWhoseSourceIsLostFinishes(t *testing.T) {
 	c.takeStep(newMoveGoal("a2"))
 	c.reconcileGroup(1)
 	c.silences["a1"] = shortSilence
-	c.requireSteps("a/shard-1", "b1 c1 +a2 +a1", "b1 c1 +a2", "a2 b1 c1", "")
+	c.requireSteps("a/shard-1", "a2 b1 c1 a1", "a2 b1 c1 +a1", "a2 b1 c1", "")
 }
 
 func TestMoveWhoseTargetIsLostIsUndoneUntilItReturns(t *testing.T) {
@@ -54,7 +54,7 @@ func TestDeadVoterIsReplacedAfterTheDelayAndReturns(t *testing.T) {
 	c.silences["b1"] = longSilence - 1
 	c.requireSteps("b/shard-1", "")
 	c.silences["b1"] = longSilence
-	c.requireSteps("b/shard-1", "c1 a1 +b1", "c1 a1", "c1 a1 +d1", "c1 a1 d1", "node b1 does not answer")
+	c.requireSteps("b/shard-1", "b1 c1 a1 +d1", "c1 a1 d1 b1", "c1 a1 d1 +b1", "c1 a1 d1", "node b1 does not answer")
 	clear(c.silences)
 	c.requireSteps("b/shard-1", "c1 a1 d1 +b1", "b1 c1 a1 d1", "b1 c1 a1 +d1", "b1 c1 a1", "")
 }
@@ -64,7 +64,7 @@ func TestSubstituteIsOnTheSameSiteIfOneAnswers(t *testing.T) {
 	c.silences["a1"], c.silences["a2"] = longSilence, time.Second
 	c.requireSteps("a/shard-1", "no node on a third site answers that could replace a1")
 	c.silences["a2"] = shortSilence
-	c.requireSteps("a/shard-1", "b1 c1 +a1", "b1 c1", "b1 c1 +a3", "a3 b1 c1", "node a1 does not answer")
+	c.requireSteps("a/shard-1", "a1 b1 c1 +a3", "a3 b1 c1 a1", "a3 b1 c1 +a1", "a3 b1 c1", "node a1 does not answer")
 }
 
 func TestDeadVoterStaysWithoutAThirdSite(t *testing.T) {
