@@ -230,5 +230,5 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	loggedMark, hasData := g.findLoggedMark()
 	return Status{LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
 		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
-		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses()}
+		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses()}
 }
