@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -33,7 +35,9 @@ func (g *group) detectDivergence(message *raftpb.Message) {
 	}
 	if g.conflictsWithCommitted(id) {
 		g.divergentTerm = message.GetTerm()
-		g.host.divergenceCount++
+		if !slices.Contains(g.host.divergedGroups, g.id) {
+			g.host.divergedGroups = append(g.host.divergedGroups, g.id)
+		}
 		g.logger.Error("the replica has committed entries that the leader lacks", "term", g.divergentTerm, "index", id.index)
 	}
 }
@@ -47,8 +51,8 @@ func (h *Host) GetDivergentTerm(group ident.GroupID) uint64 {
 	return 0
 }
 
-// GetDivergenceCount returns how often a leader has lacked a committed entry of a local replica, since the start.
-func (h *Host) GetDivergenceCount() int { return h.divergenceCount }
+// ListDivergedGroups returns the groups in which a leader has lacked a committed entry of the local replica, since the start.
+func (h *Host) ListDivergedGroups() []ident.GroupID { return slices.Clone(h.divergedGroups) }
 
 // DiscardReplica deletes the replica of a hosted group, and starts an empty one if the node is a member. It does
 // nothing while an operator recovers the group from that replica.

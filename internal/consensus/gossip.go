@@ -103,9 +103,13 @@ func (h *Host) requestDescriptor(peer ident.NodeID, id ident.GroupID) {
 }
 
 func (h *Host) handleDescriptorRequest(from ident.NodeID, r *wire.Reader) {
-	id := ident.GroupID(r.GetUint32())
+	h.SendDescriptor(from, ident.GroupID(r.GetUint32()))
+}
+
+// SendDescriptor sends the descriptor of a group, if it is known, to the node to.
+func (h *Host) SendDescriptor(to ident.NodeID, id ident.GroupID) {
 	if e := h.directory.findEntry(id); e != nil {
-		h.sendDescriptors(from, e)
+		h.sendDescriptors(to, e)
 	}
 }
 

@@ -46,12 +46,12 @@ type Host struct {
 	damageTicket storage.Ticket
 	logDamage    storage.LogDamage
 	// isStoreOld reports that the log of some replica started after its checkpoint.
-	isStoreOld      bool
-	lastTransferID  uint64
-	divergenceCount int
-	encoder         wire.Writer
-	isDraining      bool
-	err             error
+	isStoreOld     bool
+	lastTransferID uint64
+	divergedGroups []ident.GroupID
+	encoder        wire.Writer
+	isDraining     bool
+	err            error
 }
 
 // NewHost restores every machine from its checkpoint and applies the committed entries of the log.

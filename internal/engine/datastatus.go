@@ -17,9 +17,9 @@ type DataStatus struct {
 	// AwaitedPeers has the nodes that a node without a valid Instance has not heard.
 	AwaitedPeers []ident.NodeID
 	Integrity    storage.Integrity
-	// DivergenceCount is the result of consensus.Host.GetDivergenceCount.
-	DivergenceCount int
-	Recoveries      []consensus.RecoveryState
+	// DivergedGroups is the result of consensus.Host.ListDivergedGroups.
+	DivergedGroups []ident.GroupID
+	Recoveries     []consensus.RecoveryState
 	// Progress has an element for each replica.
 	Progress map[ident.GroupID]progress.Status
 	// UnfinishedRestore is the ID of the backup whose restore one of the node's shards waits for, or "".
@@ -27,7 +27,7 @@ type DataStatus struct {
 }
 
 func (e *Engine) addDataStatus(status *Status) {
-	status.Integrity, status.DivergenceCount = e.store.GetIntegrity(), e.host.GetDivergenceCount()
+	status.Integrity, status.DivergedGroups = e.store.GetIntegrity(), e.host.ListDivergedGroups()
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
 	status.Recoveries = e.host.ListRecoveries()
 	if !status.Instance.IsValid() {

@@ -17,7 +17,8 @@ const (
 	// durableName names one counter in each shard, which is 1 before the disks are lost.
 	durableName = "durable"
 	// evidenceDelay lets every fixed witness receive and store its evidence.
-	evidenceDelay = 2 * time.Second
+	evidenceDelay    = 2 * time.Second
+	replicationDelay = 500 * time.Millisecond
 	// operatorDelay is how long the operator watches the cluster before a forced recovery.
 	operatorDelay = 5 * time.Second
 )
@@ -28,15 +29,17 @@ func (s *simulation) checkNoAlarm() {
 		if node.WasSuperseded() {
 			s.cluster.Failf("false alarm: node %d took its disk for that of an earlier instance", node.GetID())
 		}
-		if node.IsStopped() || s.faults.hasLostDisks {
+		for _, group := range node.ListDivergedGroups() {
+			if !s.faults.hasLostQuorum[group] {
+				s.cluster.Failf("a leader of group %d has lacked a committed entry of node %d", group, node.GetID())
+			}
+		}
+		if node.IsStopped() {
 			continue
 		}
 		status := node.GetEngine().GetStatus()
-		if status.DivergenceCount > 0 {
-			s.cluster.Failf("a leader has lacked a committed entry of node %d", node.GetID())
-		}
 		for _, group := range status.Groups {
-			if loss := status.Progress[group.Group].Loss; loss.Witness != 0 {
+			if loss := status.Progress[group.Group].Loss; loss.Witness != 0 && !s.faults.hasLostQuorum[group.Group] {
 				s.cluster.Failf("false alarm: node %d reports the loss %+v in group %d", node.GetID(), loss, group.Group)
 			}
 		}
@@ -62,30 +65,74 @@ func (s *simulation) runDisaster() {
 	s.writeDurableCounters(1)
 	s.cluster.RunFor(evidenceDelay)
 
-	s.faults.hasLostDisks = true
+	hasSurvivor := s.findSurvivingGroups(failedNodes)
 	s.runEvent(func() { s.replaceDisks(failedNodes, disks) })
 	s.runEvent(endOutage)
-	s.readDurableCounters(1, false)
+	s.readDurableCounters(1, false, nil)
+	s.runEvent(func() { s.updateClusterFiles(failedNodes) })
 	isOver := false
 	s.cluster.Spawn(func() {
 		// A slow disk delays the report of a loss, so the operator looks again.
 		var unavailable []ident.GroupID
+		isRecovered := map[ident.GroupID]bool{}
 		for ; !isOver; s.cluster.Sleep(operatorDelay) {
-			unavailable = s.forceRecoveries(unavailable)
+			unavailable = s.forceRecoveries(unavailable, isRecovered)
 		}
 	})
+	s.readDurableCounters(1, true, func(shard ident.GroupID) bool { return !hasSurvivor[shard] })
 	s.writeDurableCounters(2)
 	s.startCluster()
-	s.readDurableCounters(2, true)
+	s.readDurableCounters(2, true, nil)
+	if len(hasSurvivor) == len(s.faults.topology.Groups) {
+		s.faults.counts["recovery_without_loss"]++
+		s.checkFinalState(s.cluster.GetNodes())
+	}
 	s.waitUntilAbsent(func() string { return findLeak(s.cluster.GetNodes()) })
 	isOver = true
+}
+
+// findSurvivingGroups returns the groups of which a node outside failedNodes has every commit so far.
+func (s *simulation) findSurvivingGroups(failedNodes []ident.NodeID) map[ident.GroupID]bool {
+	getCommitIndexes := func(excluded []ident.NodeID) map[ident.GroupID]uint64 {
+		indexes := map[ident.GroupID]uint64{}
+		for _, node := range s.cluster.GetNodes() {
+			if !node.IsStopped() && !slices.Contains(excluded, node.GetID()) {
+				for _, replica := range node.GetEngine().GetStatus().Groups {
+					indexes[replica.Group] = max(indexes[replica.Group], replica.CommitIndex)
+				}
+			}
+		}
+		return indexes
+	}
+	required, hasSurvivor := getCommitIndexes(nil), map[ident.GroupID]bool{}
+	// The entries reach the followers in the first interval, and their disks in the second.
+	s.cluster.RunFor(replicationDelay)
+	for group, index := range getCommitIndexes(failedNodes) {
+		if index >= required[group] {
+			hasSurvivor[group] = true
+		}
+	}
+	s.cluster.RunFor(replicationDelay)
+	return hasSurvivor
+}
+
+// updateClusterFiles is the operator's remedy for a node that does not know a running one.
+func (s *simulation) updateClusterFiles(failedNodes []ident.NodeID) {
+	for _, id := range failedNodes {
+		if node := s.cluster.GetNode(id); node.IsStopped() || len(node.GetEngine().GetTopology().Nodes) < len(s.faults.topology.Nodes) {
+			node.SetClusterFile(s.faults.buildClusterFile())
+			if !node.IsStopped() {
+				node.Crash(false)
+				s.faults.startNode(node)
+			}
+		}
+	}
 }
 
 // replaceDisks sometimes restarts the other nodes too, which then have only their stored evidence.
 func (s *simulation) replaceDisks(failedNodes []ident.NodeID, disks []*memdisk.Disk) {
 	isPowerLoss := s.workload.drawBool(0.3)
-	// The failed nodes' cluster files may list no other node. Only the transport, which is not simulated, could tell them of one.
-	needsClusterFile := len(failedNodes) == topology.ReplicaCount && slices.Max(failedNodes) == topology.ReplicaCount
+	s.faults.recordLostQuorums(failedNodes, isPowerLoss)
 	for _, node := range s.cluster.GetNodes() {
 		index := slices.Index(failedNodes, node.GetID())
 		if index >= 0 || isPowerLoss {
@@ -94,14 +141,10 @@ func (s *simulation) replaceDisks(failedNodes []ident.NodeID, disks []*memdisk.D
 		if index >= 0 && disks[index] != nil {
 			node.ReplaceDisk(disks[index])
 		}
-		if index >= 0 && needsClusterFile {
-			node.SetClusterFile(s.faults.buildClusterFile())
-		}
 		if index < 0 || disks[index] != nil {
 			s.faults.startNode(node)
 		}
 	}
-	s.faults.forgetLostDescriptors()
 }
 
 // runAtShards runs one task for each shard, and waits for all.
@@ -124,9 +167,13 @@ func (s *simulation) writeDurableCounters(value int64) {
 }
 
 // readDurableCounters reads each counter once if isAvailable, and otherwise tries to throughout operatorDelay.
-func (s *simulation) readDurableCounters(expected int64, isAvailable bool) {
+// It omits the shards for which isLost, which may be nil, is true.
+func (s *simulation) readDurableCounters(expected int64, isAvailable bool, isLost func(ident.GroupID) bool) {
 	w, end := s.workload, s.cluster.GetTime()+operatorDelay
 	s.runAtShards("the read of the durable counters", func(shard ident.GroupID) {
+		if isLost != nil && isLost(shard) {
+			return
+		}
 		// Only the last run of a snapshot is fresh.
 		var value int64
 		kind := drawElement(w.generator, protocol.RequestRun, protocol.RequestRunSnapshot)
@@ -153,8 +200,8 @@ func (s *simulation) newOperator() harness.Operator {
 }
 
 // forceRecoveries recovers each group that has a loss, or is in wasUnavailable and still cannot serve. It returns
-// the other groups that cannot serve.
-func (s *simulation) forceRecoveries(wasUnavailable []ident.GroupID) (unavailable []ident.GroupID) {
+// the other groups that cannot serve. One recovery must suffice for each group.
+func (s *simulation) forceRecoveries(wasUnavailable []ident.GroupID, isRecovered map[ident.GroupID]bool) (unavailable []ident.GroupID) {
 	operator := s.newOperator()
 	for _, group := range s.faults.topology.Groups {
 		plan := operator.PlanRecovery(group.Name, "")
@@ -162,9 +209,14 @@ func (s *simulation) forceRecoveries(wasUnavailable []ident.GroupID) (unavailabl
 			continue
 		}
 		if plan.Loss != nil || slices.Contains(wasUnavailable, group.ID) {
+			isRepeat := operator.HasPendingRecovery(group.Name)
 			err := operator.RecoverGroup(plan, len(plan.ConflictingNodes) > 0)
 			s.cluster.Tracef("the recovery of group %d from node %s has the error %v", group.ID, plan.Node, err)
 			if err == nil {
+				if isRecovered[group.ID] && !isRepeat {
+					s.cluster.Failf("group %d needs a second recovery", group.ID)
+				}
+				isRecovered[group.ID] = true
 				s.faults.counts["forced_recovery"]++
 				continue
 			}

@@ -108,8 +108,8 @@ type injector struct {
 	isActive    bool
 	// descriptorCount counts the descriptors that have replaced one in topology.
 	descriptorCount uint64
-	// hasLostDisks reports a loss beyond the promise, after which a group may repeat an epoch.
-	hasLostDisks bool
+	// hasLostQuorum has the groups whose loss of disks exceeds the promise.
+	hasLostQuorum map[ident.GroupID]bool
 	// undoFunctions has one idempotent function for each injected fault.
 	undoFunctions []func()
 	nodes         map[*harness.Node]*nodeFaults

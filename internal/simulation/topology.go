@@ -221,7 +221,7 @@ func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) 
 	}
 	for _, group := range adopted.Groups {
 		d, known := &group.Descriptor, next.FindDescriptor(group.ID)
-		if d.GetVersion() == known.GetVersion() && fmt.Sprint(*d) != fmt.Sprint(*known) && !i.hasLostDisks {
+		if d.GetVersion() == known.GetVersion() && fmt.Sprint(*d) != fmt.Sprint(*known) {
 			i.cluster.Failf("node %d has descriptor %+v of group %d, and another node %+v", node, *d, group.ID, *known)
 		}
 		for _, member := range d.ListMembers() {
@@ -244,12 +244,23 @@ func (i *injector) buildClusterFile() *topology.Topology {
 	return layout
 }
 
-// forgetLostDescriptors follows a loss of disks beyond the promise, after which no node may have a group's last
-// descriptor. A stopped node reports its own when it starts.
-func (i *injector) forgetLostDescriptors() {
-	i.topology = i.buildClusterFile()
+// recordLostQuorums precedes the loss of the disks of failedNodes. No node may then have the last descriptors of a group
+// with two present or former members among them. A node that starts reports its own.
+func (i *injector) recordLostQuorums(failedNodes []ident.NodeID, isPowerLoss bool) {
+	i.hasLostQuorum = map[ident.GroupID]bool{}
+	for _, group := range i.topology.Groups {
+		members := slices.DeleteFunc(slices.Clone(failedNodes), func(id ident.NodeID) bool { return !i.memberships[groupMember{group.ID, id}] })
+		i.hasLostQuorum[group.ID] = len(members) > 1
+	}
+	previous := i.topology
+	i.topology = i.buildClusterFile().MergeDescriptors(func(group ident.GroupID) *topology.Descriptor {
+		if i.hasLostQuorum[group] {
+			return nil
+		}
+		return previous.FindDescriptor(group)
+	})
 	for _, node := range i.cluster.GetNodes() {
-		if !node.IsStopped() {
+		if !node.IsStopped() && !isPowerLoss && !slices.Contains(failedNodes, node.GetID()) {
 			i.mergeTopology(node.GetID(), node.GetEngine().GetTopology())
 		}
 	}

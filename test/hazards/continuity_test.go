@@ -3,6 +3,10 @@ package hazards
 import (
 	"testing"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // Only A has evidence of the lost commit, and only A is silent.
@@ -70,5 +74,24 @@ func TestDeposedLeaderOutlivesRollback(t *testing.T) {
 	s.runFor(progressTimeout)
 	if s.isServing(nodeX) {
 		t.Fatal("X serves without the commit")
+	}
+}
+
+// The members lose a descriptor and no commit. Only the silent witnesses have it.
+func TestLostEpochIsReused(t *testing.T) {
+	s := newLossScenario(t)
+	requestPlacement := func(next ...ident.NodeID) topology.Descriptor {
+		for range progressTimeout / deliveryDelay {
+			s.cluster.GetNode(nodeX).GetEngine().RequestPlacement(consensus.PlacementRequest{Group: shardX, Previous: lossMembers, Next: next})
+			s.runFor(deliveryDelay)
+		}
+		return s.getStatus(nodeX).Topology.GetGroup(shardX).Descriptor
+	}
+	rollBack := s.cloneDisks(lossMembers...)
+	lost := requestPlacement(nodeX, nodeZ, nodeY)
+	s.isolateLossMembers()
+	rollBack()
+	if later := requestPlacement(nodeY, nodeX, nodeZ); later.Epoch > 0 {
+		t.Fatalf("the group has committed %+v after it lost %+v", later, lost)
 	}
 }

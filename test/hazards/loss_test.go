@@ -226,7 +226,7 @@ func TestEarlierGenerationRejoins(t *testing.T) {
 		t.Fatal("X does not lead the recovered shard")
 	}
 	// Two generations may have different entries with one term and index, which no comparison would find.
-	if s.getStatus(nodeX).DivergenceCount > 0 {
+	if len(s.getStatus(nodeX).DivergedGroups) > 0 {
 		t.Fatal("X has joined the new generation with its old log")
 	}
 	s.requireCommittedValue(0, x)

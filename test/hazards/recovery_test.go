@@ -322,3 +322,17 @@ func TestRecoveredGroupCommitsOneCopy(t *testing.T) {
 	}
 	s.requireCommittedValue(1, x)
 }
+
+// The descriptor of the first recovery waits for the disk of Z when a second run names Y.
+func TestSecondRecoveryOvertakesFirst(t *testing.T) {
+	s := newLossScenario(t)
+	s.crashNode(nodeX)
+	s.restartNode(nodeY)
+	s.runFor(stepTimeout)
+	s.cluster.GetNode(nodeZ).StallStore(progressTimeout)
+	s.runRecoverCommand("Z")
+	s.runFor(stepTimeout)
+	if s.newOperator().RecoverGroup(s.planRecovery("Y"), true) == nil {
+		t.Fatal("a second recovery has started beside the first")
+	}
+}

@@ -145,6 +145,10 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 		if g := t.findGuard(m.group); g != nil {
 			g.sendContinuity(from, m.nonce)
 		}
+		if d := t.host.GetDescriptor(m.group); d != nil && d.Epoch > 0 {
+			// A leader that has lost this descriptor would otherwise commit another one of the same epoch.
+			t.host.SendDescriptor(from, m.group)
+		}
 		t.sendEvidence(from, m.group, m.nonce, *t.getEvidence(m.group))
 	case messageEvidence:
 		if g := t.findGuard(m.group); g != nil {

@@ -40,6 +40,10 @@ type Node struct {
 	storeStalledUntil time.Duration
 	process           *process
 	wasSuperseded     bool
+	// knownNodeCount is the size of the process's topology.
+	knownNodeCount int
+	// divergedGroups has the groups in which an earlier process has seen a leader that lacked a committed entry.
+	divergedGroups []ident.GroupID
 
 	processor             Processor
 	processorStalledUntil time.Duration
@@ -111,6 +115,7 @@ func (n *Node) Start() {
 		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 		GetClusterVersion: c.config.GetClusterVersion,
 	}
+	n.knownNodeCount, config.KnowsAllPeers = len(n.topology.Nodes), n.knowsAllPeers
 	for index := range config.Seed {
 		config.Seed[index] = byte(c.random.Uint32())
 	}
@@ -132,6 +137,7 @@ func (n *Node) Crash(isSilent bool) {
 	}
 	c.Tracef("node %d crashes, silent=%t", n.id, isSilent)
 	n.Resume()
+	n.divergedGroups = n.ListDivergedGroups()
 	n.process, p.isCrashed = nil, true
 	n.disk.Crash(c.random)
 	p.closeConnections(isSilent)
@@ -200,7 +206,23 @@ func (n *Node) HasStoredGroup(group ident.GroupID) bool {
 	return iterator.Close() != nil || hasKey
 }
 
+// ListDivergedGroups returns the groups in which any process of the node has seen a leader that lacked a committed entry.
+func (n *Node) ListDivergedGroups() []ident.GroupID {
+	if n.IsStopped() {
+		return n.divergedGroups
+	}
+	return slices.Concat(n.divergedGroups, n.GetEngine().GetStatus().DivergedGroups)
+}
+
+// knowsAllPeers stands for the transport, which notices the dials of a node that the topology lacks.
+func (n *Node) knowsAllPeers() bool {
+	return !slices.ContainsFunc(n.cluster.nodes, func(peer *Node) bool {
+		return int(peer.id) > n.knownNodeCount && peer.IsRunning() && !n.cluster.GetLink(peer.id, n.id).IsBlocked()
+	})
+}
+
 func (n *Node) reportTopology(adopted *topology.Topology) {
+	n.knownNodeCount = len(adopted.Nodes)
 	if onTopology := n.cluster.config.OnTopology; onTopology != nil {
 		onTopology(n.id, adopted)
 	}

@@ -50,3 +50,8 @@ func (o Operator) RecoverGroup(plan *adminv1.GroupRecovery, isSourceNamed bool) 
 	source := o.nodes[index].GetEngine()
 	return source.ForceRecovery(source.GetTopology().FindGroup(plan.Group).ID, admin.ListConflictingGenerations(plan.Group, statuses)...)
 }
+
+// HasPendingRecovery reports whether a recover command would still be waiting for a node's disk.
+func (o Operator) HasPendingRecovery(group string) bool {
+	return slices.ContainsFunc(o.nodes, func(node *Node) bool { return node.describeReplicas().ForcedRecoveries[group].GetIsPending() })
+}
