@@ -84,9 +84,9 @@ func isUndecided(request any, err error) bool {
 	case *freightv1.CancelRequest, *freightv1.ConfirmRequest, *freightv1.AmendRequest, *freightv1.AdjustInventoryRequest:
 		// Their ErrInvalidField may be an overflow, which depends on the record's quantity.
 		return !errors.Is(err, freight.ErrIDReused)
-	case *freightv1.BookRequest, *freightv1.ReserveRequest:
+	case *freightv1.BookRequest, *freightv1.ReserveRequest, *freightv1.HoldRequest:
 		return !errors.Is(err, freight.ErrIDReused) && !errors.Is(err, freight.ErrInvalidField)
-	case *freightv1.CommitHoldRequest:
+	case *freightv1.CommitHoldRequest, *freightv1.AbortHoldRequest:
 		return !errors.Is(err, fencetx.ErrAborted) && !errors.Is(err, fencetx.ErrExpired)
 	}
 	return false

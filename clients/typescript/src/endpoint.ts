@@ -1,6 +1,8 @@
 // One node's HTTP/2 connection. Invariant: a request is sent only after openConnection has succeeded,
 // so a failure of openConnection proves that the request did not run.
 
+import type { ClientHttp2Stream } from "node:http2";
+
 import type { DescMessage, DescMethodUnary, MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, type Transport, type UnaryResponse } from "@connectrpc/connect";
 import { createGrpcWebTransport } from "@connectrpc/connect-node";
@@ -25,11 +27,6 @@ export interface Attempt {
   headers?: ConstructorParameters<typeof Headers>[0];
 }
 
-interface Connection {
-  manager: SessionManager;
-  transport: Transport;
-}
-
 /** Endpoint is the client port of one node. */
 export class Endpoint {
   /** The time, on the clock of performance.now, until which other nodes are preferred. */
@@ -38,7 +35,7 @@ export class Endpoint {
   readonly #credentials: Credentials;
   readonly #pingIntervalMs: number;
   readonly #pingTimeoutMs: number;
-  #connection: Connection | undefined;
+  #connection: SessionManager | undefined;
 
   constructor(url: string, credentials: Credentials, failureTimeoutMs: number) {
     this.url = url;
@@ -48,17 +45,16 @@ export class Endpoint {
   }
 
   /** openConnection connects, or pings a connection that has been idle. */
-  async openConnection(): Promise<Transport> {
+  async openConnection(): Promise<SessionManager> {
     const connection = (this.#connection ??= this.#createConnection());
-    const { manager } = connection;
     let timer: NodeJS.Timeout | undefined;
     const timeout = new Promise<"timeout">((resolve) => (timer = setTimeout(resolve, this.#pingTimeoutMs, "timeout")));
-    const state = await Promise.race([manager.connect(), timeout]);
+    const state = await Promise.race([connection.connect(), timeout]);
     clearTimeout(timer);
     if (state === "open" || state === "idle") {
-      return connection.transport;
+      return connection;
     }
-    const cause = manager.error();
+    const cause = connection.error();
     const message = state === "timeout" ? `no answer in ${this.#pingTimeoutMs} ms` : ConnectError.from(cause).rawMessage;
     if (this.#connection === connection) {
       this.closeConnection();
@@ -69,13 +65,13 @@ export class Endpoint {
   /** closeConnection fails the pending requests. */
   closeConnection(): void {
     // With its default reason, abort can leave a pending connect of the manager in a busy loop.
-    this.#connection?.manager.abort(new Error("the client closed the connection"));
+    this.#connection?.abort(new Error("the client closed the connection"));
     this.#connection = undefined;
   }
 
-  /** sendRequest sends input on transport, which openConnection returned. It repeats only a stream that the server has not processed. */
+  /** sendRequest sends input on connection, which openConnection returned. It repeats only a stream that the server has not processed. */
   async sendRequest<I extends DescMessage, O extends DescMessage>(
-    transport: Transport,
+    connection: SessionManager,
     method: DescMethodUnary<I, O>,
     input: MessageInitShape<I>,
     attempt: Attempt,
@@ -85,46 +81,53 @@ export class Endpoint {
     if (this.#credentials.token !== undefined) {
       headers.set("Authorization", `Bearer ${this.#credentials.token}`);
     }
-    const timeout = new AbortController();
-    const timer = setTimeout(() => timeout.abort(`no response in ${attempt.timeoutMs} ms`), attempt.timeoutMs + responseGraceMs);
+    // Connect rejects with the reason of its signal, so that of the caller's could pass for the node's answer.
+    const controller = new AbortController();
+    const cancelRequest = () => controller.abort("signal is aborted");
+    // A dependent signal keeps many concurrent requests below the listener limit of the caller's.
+    const signal = attempt.signal && AbortSignal.any([attempt.signal]);
+    signal?.addEventListener("abort", cancelRequest);
+    const timer = setTimeout(() => controller.abort(`no response in ${attempt.timeoutMs} ms`), attempt.timeoutMs + responseGraceMs);
+    const description = `${method.name} at ${this.url}`;
     try {
-      const signal = attempt.signal ? AbortSignal.any([attempt.signal, timeout.signal]) : timeout.signal;
-      return await resendWhileRefused(() => transport.unary(method, signal, undefined, headers, input));
-    } catch (error) {
-      throw decodeError(ConnectError.from(error), `${method.name} at ${this.url}`);
+      for (let resendCount = 0; resendCount <= maxResendCount; resendCount++) {
+        const streams: ClientHttp2Stream[] = [];
+        try {
+          return await this.#createTransport(connection, streams).unary(method, controller.signal, undefined, headers, input);
+        } catch (error) {
+          // REFUSED_STREAM alone proves nothing: HAProxy also sends it for a request that it has forwarded.
+          if (!streams.some((stream) => connection.isBeyondGoaway(stream))) {
+            throw decodeError(ConnectError.from(error), description);
+          }
+        }
+      }
+      throw new FencetxError("overloaded", `${description}: ${maxResendCount + 1} connections have refused the stream`);
     } finally {
       clearTimeout(timer);
+      signal?.removeEventListener("abort", cancelRequest);
     }
   }
 
-  #createConnection(): Connection {
-    const pingOptions = { pingIntervalMs: this.#pingIntervalMs, pingTimeoutMs: this.#pingTimeoutMs };
-    const manager = new SessionManager(this.url, pingOptions, { ca: this.#credentials.ca, maxSessionMemory: maxSessionMegabytes });
+  /** #createTransport returns a transport that appends each of its streams to streams. */
+  #createTransport(connection: SessionManager, streams: ClientHttp2Stream[]): Transport {
+    const request: SessionManager["request"] = async (...parameters) => {
+      streams.push(await connection.request(...parameters));
+      return streams.at(-1)!;
+    };
+    const sessionManager = { authority: connection.authority, request, notifyResponseByteRead: connection.notifyResponseByteRead.bind(connection) };
     // A unary response of the Connect protocol has no end marker, so a truncated one can decode as another message.
-    return { manager, transport: createGrpcWebTransport({ httpVersion: "2", baseUrl: this.url, sessionManager: manager }) };
+    return createGrpcWebTransport({ httpVersion: "2", baseUrl: this.url, sessionManager });
+  }
+
+  #createConnection(): SessionManager {
+    const pingOptions = { pingIntervalMs: this.#pingIntervalMs, pingTimeoutMs: this.#pingTimeoutMs };
+    return new SessionManager(this.url, pingOptions, { ca: this.#credentials.ca, maxSessionMemory: maxSessionMegabytes });
   }
 }
 
 /** formatTimeout returns at most eight digits and a unit. */
 function formatTimeout(timeoutMs: number): string {
   return timeoutMs < 1e8 ? `${timeoutMs}m` : `${Math.floor(timeoutMs / 1000)}S`;
-}
-
-/** isRefusedStream recognizes REFUSED_STREAM, which Node.js also reports for a stream beyond the last of a GOAWAY (RFC 9113, 8.7). */
-function isRefusedStream(error: unknown): boolean {
-  return error instanceof ConnectError && !error.metadata.has("Content-Type") && /stream closed with error code (NGHTTP2_)?REFUSED_STREAM/i.test(error.rawMessage);
-}
-
-async function resendWhileRefused<Response>(send: () => Promise<Response>): Promise<Response> {
-  for (let resendCount = 0; ; resendCount++) {
-    try {
-      return await send();
-    } catch (error) {
-      if (!isRefusedStream(error) || resendCount === maxResendCount) {
-        throw error;
-      }
-    }
-  }
 }
 
 function isCertificateError(error: unknown): boolean {
@@ -139,9 +142,6 @@ function decodeError(error: ConnectError, description: string): FencetxError {
   }
   const message = `${description}: ${error.rawMessage}`;
   const options = { metadata: error.metadata, cause: error };
-  if (isRefusedStream(error)) {
-    return new FencetxError("overloaded", message, options);
-  }
   if (error.metadata.has("Content-Type")) {
     switch (error.code) {
       case Code.Unauthenticated:

@@ -76,3 +76,8 @@ export function hasAbortedOutcome(error: FencetxError): boolean {
 export function hasRecordedOutcome(error: FencetxError): boolean {
   return error.metadata.get("Fencetx-Outcome") === "recorded";
 }
+
+/** convertUnknownHandle returns the cause of a transaction's end, in a form that cannot pass for an absent record. */
+export function convertUnknownHandle(cause: FencetxError): FencetxError {
+  return cause.code === "not_found" ? new FencetxError("aborted", cause.message, { reason: "unknown_handle", cause }) : cause;
+}

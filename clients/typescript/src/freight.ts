@@ -22,8 +22,8 @@ const policies: Record<MethodName, RetryPolicy> = {
   reserve: { effect: "idempotent" },
   confirm: { effect: "idempotent" },
   quote: { effect: "none" },
-  // A hold whose response is lost expires, because nobody has its ID.
-  hold: { effect: "none" },
+  // A hold whose response is lost expires, because nobody has its ID. A rejected one commits its booking ID.
+  hold: { effect: "idempotent" },
   keepAlive: { effect: "none" },
   commitHold: { effect: "idempotent", isFinal: ({ code }) => code === "aborted" || code === "expired" },
   abortHold: { effect: "idempotent" },

@@ -1,5 +1,5 @@
 import type { Channel } from "./channel.js";
-import { decodeDetail, FencetxError } from "./errors.js";
+import { convertUnknownHandle, decodeDetail, FencetxError } from "./errors.js";
 import { Outcome, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 import { runWithRetries } from "./retry.js";
 
@@ -55,7 +55,7 @@ export class Renewer {
     );
     for (const { handle, outcome, cause } of message.failures) {
       if (outcome !== Outcome.OPEN) {
-        this.#listeners.get(handle)?.(cause ? decodeDetail(cause) : newAlreadyCommittedError());
+        this.#listeners.get(handle)?.(cause ? convertUnknownHandle(decodeDetail(cause)) : newAlreadyCommittedError());
       }
     }
   }

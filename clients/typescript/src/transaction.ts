@@ -8,7 +8,7 @@ import { randomBytes } from "node:crypto";
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
 import type { Channel } from "./channel.js";
-import { FencetxError, hasAbortedOutcome, isFencetxError } from "./errors.js";
+import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
 import { Observation, ObservedPromise } from "./operation.js";
@@ -85,6 +85,8 @@ export class Transaction {
   readonly #errors = new Map<Observation, unknown>();
   #lastFailure: Observation | undefined;
   #activeCommitCount = 0;
+  /** A commit can overtake the failure of a child, like that of another holder. */
+  #hasSentCommit = false;
   #commitTimestamp: bigint | undefined;
   #isAborted = false;
   /** Set while a commit has been sent and its outcome is not known. */
@@ -265,8 +267,7 @@ export class Transaction {
     if (this.signal.aborted && this.#unknownCommitError === undefined) {
       return this.#resolveEnd();
     }
-    // This request can overtake the failure of a child, like that of another holder.
-    this.#isShared = true;
+    this.#hasSentCommit = true;
     try {
       const { message } = await runWithRetries(decisionPolicy, { ...options, timeoutMs: options.timeoutMs ?? commitTimeoutMs }, (attempt) =>
         this.#channel.sendRequest(method.commit, { handle: this.#handle }, attempt),
@@ -310,6 +311,16 @@ export class Transaction {
     this.#recordAbort(this.signal.reason);
   }
 
+  /** @internal abortAfterFailure returns failure once the writes of transaction can never commit, and otherwise an error that says so. */
+  static async abortAfterFailure(transaction: Transaction, failure: unknown): Promise<unknown> {
+    const abortError = await transaction.#confirmAbort();
+    if (abortError === undefined) {
+      return failure;
+    }
+    const unknown = new FencetxError("outcome_unknown", `the body or its commit has failed, and so has the abort: ${abortError.message}`, { cause: failure });
+    return transaction.#parent ? transaction.#parent.#recordLostResult(unknown, undefined) : unknown;
+  }
+
   /** #resolveEnd is the commit of a transaction that has ended. Another holder of the handle may have committed it. */
   async #resolveEnd(): Promise<never> {
     const cause: unknown = this.signal.reason;
@@ -317,13 +328,13 @@ export class Transaction {
   }
 
   /** #confirmAbort aborts, and returns an error unless the writes of this transaction can never commit. */
-  async #confirmAbort(): Promise<FencetxError | undefined> {
+  async #confirmAbort(isCommitPending = false): Promise<FencetxError | undefined> {
     const error = await this.abort().then(() => undefined, (error: FencetxError) => error);
     if (error === undefined || error.reason === "already_committed") {
       return error;
     }
     // After any other error of a child, abort has prevented the commit of an ancestor.
-    const mayCommit = this.#isShared && (this.#parent === undefined || error.code === "outcome_unknown");
+    const mayCommit = (this.#isShared || isCommitPending) && (this.#parent === undefined || error.code === "outcome_unknown");
     return mayCommit ? newSharedHandleError(error) : undefined;
   }
 
@@ -366,6 +377,9 @@ export class Transaction {
         this.#recordAbort(error);
       } else if (isFencetxError(error, "outcome_unknown")) {
         throw await this.#recordLostResult(error, options.signal);
+      } else if (isFencetxError(error, "not_found", "unknown_handle") && ["add", "call", "callFirst"].includes(operation.localName)) {
+        this.#recordEnd(convertUnknownHandle(error));
+        throw this.signal.reason;
       }
       throw error;
     }
@@ -405,7 +419,7 @@ export class Transaction {
   async #preventCommit(failure: FencetxError): Promise<FencetxError> {
     this.#hasLostResult = true;
     this.#recordEnd(failure);
-    const error = await this.#confirmAbort();
+    const error = await this.#confirmAbort(this.#hasSentCommit);
     return error === undefined ? failure : newSharedHandleError(failure);
   }
 
@@ -433,8 +447,6 @@ export async function runBody<Result>(transaction: Transaction, body: (transacti
     await transaction.commit({ signal });
     return result;
   } catch (error) {
-    // An abort that fails has stopped the renewal, or has prevented the parent's commit.
-    await transaction.abort().catch(() => undefined);
-    throw error;
+    throw await Transaction.abortAfterFailure(transaction, error);
   }
 }

@@ -1,12 +1,14 @@
 // Procedures and interactive transactions, against `dev` of examples/scheduler.
 
 import assert from "node:assert/strict";
+import { constants } from "node:http2";
 import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { fromBinary } from "@bufbuild/protobuf";
+import { Code, ConnectError } from "@connectrpc/connect";
 
-import { BookingSchema, type Booking } from "../src/freight.js";
+import { BookingSchema, createFreightClient, type Booking } from "../src/freight.js";
 import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema, TransactionService } from "../src/gen/fencetx/v1/transaction_pb.js";
 import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, type Key, type Transaction } from "../src/index.js";
 import { SessionManager } from "../src/session.js";
@@ -398,18 +400,56 @@ test("a client has 32 MiB of requests in flight", async (t) => {
   assert.ok(pools.every(({ site }) => site === "site-01"));
 });
 
-test("a refused stream is sent again and runs once", async (t) => {
+test("a stream beyond a GOAWAY is sent again and runs once", async (t) => {
   const { key, readCounter } = await createCounter(t);
   const { client, proxy } = await createProxiedClient(t);
   const transaction = await client.beginTransaction();
-  proxy.refusals.push("reset", "goaway");
+  proxy.refusals.push("goaway");
   await transaction.addToCounter(key, 1n, { maxAttempts: 1 });
   proxy.refusals.push(...Array<"reset">(6).fill("reset"));
+  await client.describeCluster();
   await transaction.addToCounter(key, 1n);
   proxy.refusals.push("goaway");
   await Promise.all(Array.from({ length: 20 }, () => transaction.addToCounter(key, 1n)));
   await transaction.commit();
   assert.equal(await readCounter(), 22n);
+});
+
+test("a refused stream that the proxy has forwarded does not run again", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  proxy.dropCode = constants.NGHTTP2_REFUSED_STREAM;
+  proxy.dropCounts.set("Run", 1);
+  await assert.rejects(client.runProcedure(finishJob, "absent-job"), { code: "outcome_unknown" });
+  assert.equal(proxy.getBodies("Run").length, 1);
+});
+
+test("the reason of an aborted signal is not the node's answer", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  const controller = new AbortController();
+  proxy.onAnswer = () => controller.abort(new ConnectError("another service refuses", Code.PermissionDenied, { "Content-Type": "application/json" }));
+  await assert.rejects(client.runProcedure(finishJob, "absent-job", { signal: controller.signal }), { code: "outcome_unknown" });
+});
+
+test("a lost response of a hold is an unknown outcome", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  const controller = new AbortController();
+  proxy.onAnswer = () => controller.abort();
+  await assert.rejects(createFreightClient(client).hold({}, { signal: controller.signal }), { code: "outcome_unknown" });
+});
+
+test("a body that fails after its handle has committed is neither repeated nor replaced", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const client = createClient(t);
+  const commitAndFail = async (transaction: Transaction) => {
+    await transaction.addToCounter(key, 1n);
+    await client.resumeTransaction(transaction.handle).commit();
+    throw new FencetxError("unavailable", "the other service's response is lost");
+  };
+  const fallBack = (parent: Transaction) => parent.runChild(commitAndFail).catch(() => parent.addToCounter(key, 10n));
+  await assert.rejects(client.runTransaction(fallBack, { maxAttempts: 1 }), { code: "unavailable" });
+  assert.equal(await readCounter(), 0n);
+  await assert.rejects(client.runTransaction(commitAndFail, { maxAttempts: 2 }), { code: "outcome_unknown" });
+  assert.equal(await readCounter(), 1n);
 });
 
 test("a waiting consumer receives only the events that commit", async (t) => {

@@ -145,6 +145,7 @@ test("a handle works only with the token that began its transaction", async (t) 
   await assert.rejects(transaction.putCounter({ site: "site-02", name: "v/V1" }, 1n), { code: "permission_denied" });
   const otherClient = createClient(t, { tokenFile: cluster.getDeploymentPath("tokens/second.token") });
   await assert.rejects(otherClient.resumeTransaction(transaction.handle).putCounter({ name: "example/counter" }, 1n), { code: "not_found" });
+  await assert.rejects(otherClient.resumeTransaction(transaction.handle).addToCounter({ name: "example/counter" }, 1n), { code: "aborted" });
   assert.equal(await transaction.getCounter({ name: "example/counter" }), undefined);
   await transaction.commit();
 });

@@ -11,6 +11,10 @@ export class FaultProxy {
   readonly requests: { methodName: string; headers: Http2ServerRequest["headers"]; body: Buffer }[] = [];
   /** The number of responses that remain to be discarded, by method name. */
   readonly dropCounts = new Map<string, number>();
+  /** The code of the reset that replaces a discarded response. */
+  dropCode = constants.NGHTTP2_INTERNAL_ERROR;
+  /** Runs after the node has answered. */
+  onAnswer = () => {};
   /** The lengths to which the bodies of the next responses are cut, by method name. */
   readonly truncatedLengths = new Map<string, number[]>();
   /** The methods whose next request is forwarded twice. */
@@ -58,10 +62,11 @@ export class FaultProxy {
     }
     const answer = await sendRequest();
     const answerBody = Buffer.from(await answer.arrayBuffer());
+    this.onAnswer();
     const dropCount = this.dropCounts.get(methodName) ?? 0;
     if (dropCount > 0) {
       this.dropCounts.set(methodName, dropCount - 1);
-      response.stream.close(constants.NGHTTP2_INTERNAL_ERROR);
+      response.stream.close(this.dropCode);
       return;
     }
     const length = this.truncatedLengths.get(methodName)?.shift();
