@@ -1,7 +1,9 @@
 """Books slots on a voyage with stock grpcio. docs/python.md has the commands."""
 
 import argparse
+import contextlib
 import itertools
+import os
 import random
 import sys
 import time
@@ -13,6 +15,8 @@ from fencetx.freight.v1 import freight_pb2, freight_pb2_grpc
 ATTEMPT_TIMEOUT_SECONDS = 5
 MAX_BACKOFF_SECONDS = 1
 EXIT_FAILED, EXIT_REJECTED, EXIT_OUTCOME_UNKNOWN = 1, 4, 5
+# The encoding of fencetx.v1.Error.reason, which spares the example the stubs of that message and of google.rpc.Status.
+EXPIRED_REASON_FIELD = b"\x12\x0aid_expired"
 
 
 class OutcomeUnknownError(Exception):
@@ -43,6 +47,8 @@ def call_with_retries(methods, request, timeout_seconds):
             # An error without a retry class comes from the transport, so the node may have run the request.
             retry_class = trailers.get("fencetx-retry-class", "after_outcome_query")
             may_have_committed |= retry_class == "after_outcome_query"
+            # The reason is in the error's detail. An ID whose record was freed may have committed long ago.
+            may_have_committed |= EXPIRED_REASON_FIELD in trailers.get("grpc-status-details-bin", b"")
             delay_seconds = int(trailers.get("fencetx-retry-after-ms", 0)) / 1000 + random.uniform(0, backoff_seconds)
             if retry_class == "never" or time.monotonic() + delay_seconds >= deadline:
                 if may_have_committed:
@@ -50,6 +56,12 @@ def call_with_retries(methods, request, timeout_seconds):
                 raise
         time.sleep(delay_seconds)
         backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+
+def print_line(text, file=sys.stdout):
+    """Prints text if it can. An exception here would replace the booking's exit code with 1."""
+    with contextlib.suppress(OSError, AttributeError):
+        os.write(file.fileno(), f"{text}\n".encode(file.encoding, "backslashreplace"))
 
 
 def parse_arguments():
@@ -77,15 +89,15 @@ def main():
     try:
         response = call_with_retries(methods, request, arguments.timeout)
     except OutcomeUnknownError as error:
-        print(f"outcome unknown; repeat booking {arguments.booking_id} unchanged: {error}", file=sys.stderr)
+        print_line(f"outcome unknown; repeat booking {arguments.booking_id} unchanged: {error}", file=sys.stderr)
         return EXIT_OUTCOME_UNKNOWN
     except grpc.RpcError as error:
-        print(f"not booked: {error.details()}", file=sys.stderr)
+        print_line(f"not booked: {error.details()}", file=sys.stderr)
         return EXIT_FAILED
     status = freight_pb2.BookingStatus.Name(response.status).removeprefix("BOOKING_STATUS_").lower()
-    print(f"booking {arguments.booking_id}: {status}{' (repeat)' if response.is_repeat else ''}")
+    print_line(f"booking {arguments.booking_id}: {status}{' (repeat)' if response.is_repeat else ''}")
     if response.status == freight_pb2.BOOKING_STATUS_REJECTED:
-        print(f"{freight_pb2.RejectionCause.Name(response.rejection.cause)}: {response.reason}")
+        print_line(f"{freight_pb2.RejectionCause.Name(response.rejection.cause)}: {response.reason}")
         return EXIT_REJECTED
     return 0
 

@@ -105,6 +105,7 @@ func TestReadNamesLineAndCause(t *testing.T) {
 		{cleanCSV + "berth,site-01,Terminal 1, North\n", 5, `quantity "North"`},
 		{"\r\ntitle\r\nkind,site,id,quantity,\"a\nb\"\r\nship,site-01,V1,5\r\n", 5, `kind "ship"`},
 		{cleanJSONLines + `{"kind":"voyage","site":"site-01","id":"V1","quantity":5,"Quantity":7}`, 4, "occurs twice"},
+		{cleanJSONLines + `{"kind":"berth","site":"site-01","id":"B\ud83d"}`, 4, "lone surrogate"},
 		{cleanCSV + "voyage,site-01,V1,9223372036854775808\n", 5, "64-bit integer"},
 		{cleanCSV + "voyage,site-01,\"V1,5\nberth,site-01,B2\n", 5, "quote"},
 		{cleanCSV + "voyage,site-01,Göteborg 1,7\n", 5, "quantity 1200 on line 2"},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -61,5 +62,13 @@ func (s *scalar) UnmarshalJSON(data []byte) error {
 		s.text = string(data)
 		return nil
 	}
-	return json.Unmarshal(data, &s.text)
+	if err := json.Unmarshal(data, &s.text); err != nil {
+		return err
+	}
+	// Package json replaces the escape of a lone surrogate with U+FFFD.
+	source := strings.NewReplacer(`\\`, "", `\ufffd`, "\uFFFD").Replace(strings.ToLower(string(data)))
+	if strings.Count(s.text, "\uFFFD") > strings.Count(source, "\uFFFD") {
+		return fmt.Errorf("the string %.64s has a lone surrogate", data)
+	}
+	return nil
 }

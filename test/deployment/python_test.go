@@ -26,7 +26,7 @@ func TestPythonExampleBooksOnceAcrossAFailover(t *testing.T) {
 		command := exec.CommandContext(newWaitContext(t), python, "../../examples/python/book.py", "--ca-file", d.getCAFile(),
 			"--token-file", d.getTokenFile(token), "--address", d.nodes[0].address, "--address", d.nodes[1].address, "--timeout", "50")
 		command.Args = append(command.Args, arguments...)
-		command.Env = append(os.Environ(), "PYTHONPATH="+stubDirectory, "no_grpc_proxy=127.0.0.1")
+		command.Env = append(os.Environ(), "PYTHONPATH="+stubDirectory, "no_grpc_proxy=127.0.0.1", "PYTHONUTF8=1", "PYTHONIOENCODING=ascii")
 		output, err := command.CombinedOutput()
 		if command.ProcessState.ExitCode() != expectedCode {
 			t.Fatalf("book.py %q: %v; expected exit code %d\n%s", arguments, err, expectedCode, output)
@@ -36,6 +36,7 @@ func TestPythonExampleBooksOnceAcrossAFailover(t *testing.T) {
 	// The booking takes every slot, so a second execution would be rejected.
 	checkContains(t, runExample(0, "application", "bk-1", "hamburg", "V1", "1000000"), "booking bk-1: committed")
 	checkContains(t, runExample(1, "operator", "bk-2", "hamburg", "V1", "1"), "not booked")
+	checkContains(t, runExample(0, "application", "Gdańsk", "antwerp", "V1", "1"), "committed")
 	d.stopNode(0)
 	checkContains(t, runExample(0, "application", "bk-1", "hamburg", "V1", "1000000"), "committed (repeat)")
 	checkContains(t, runExample(4, "application", "bk-2", "hamburg", "V1", "1"), "REJECTION_CAUSE_SOLD_OUT")
