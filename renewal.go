@@ -217,9 +217,12 @@ func (r *renewer) renewSessions(ctx context.Context, client *Client, sessions []
 			return
 		}
 		r.removeSession(sessions[index])
-		if cause == nil {
+		switch {
+		case cause == nil:
 			sessions[index].cancel(ErrAlreadyCommitted)
-		} else {
+		case cause.Code == CodeNotFound:
+			_ = sessions[index].failAfterLostHandle(cause) // Its next operation returns the error.
+		default:
 			sessions[index].cancel(cause)
 		}
 	})

@@ -300,6 +300,8 @@ func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (
 		case response.Outcome == protocol.OutcomeAborted:
 			s.recordOutcome(protocol.OutcomeAborted, 0, response.Err)
 			return response, response.Err
+		case s.hasLostHandle(&request, response.Err):
+			return response, s.failAfterLostHandle(response.Err)
 		case class == RetryAfterOutcomeQuery:
 			return response, s.failAfterLostResult(ctx, response.Err)
 		case class == RetryRequest:

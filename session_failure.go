@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -62,4 +63,17 @@ func (s *Session) refuseCommit(ctx context.Context, failure error) error {
 
 func newSharedHandleError(abortErr error) error {
 	return txerror.New(CodeOutcomeUnknown, "an operation has failed, but another holder of the handle may commit it, because the abort failed: %v", abortErr)
+}
+
+// hasLostHandle reports whether err refuses the handle of request, and could be taken for an absent record or should
+// restart the transaction. The write of a resumed Session is neither.
+func (s *Session) hasLostHandle(request *protocol.Request, err *Error) bool {
+	return err.Code == CodeNotFound && err.Reason == protocol.ReasonUnknownHandle && (s.principal != nil || request.Operation.Kind != protocol.OperationPut)
+}
+
+// failAfterLostHandle ends s with an error that does not match ErrNotFound.
+func (s *Session) failAfterLostHandle(cause *Error) error {
+	failure := protocol.NewUnknownHandleError(CodeAborted, "the session cannot continue, for example because the client's token has changed: %v", cause)
+	s.recordFailure(failure)
+	return failure
 }

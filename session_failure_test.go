@@ -46,3 +46,12 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		})
 	}
 }
+
+func TestUnknownHandleReadsAsAbsent(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := newKeys(t)
+	client := cluster.Dial(0)
+	handle := beginWithWrite(ctx, t, client, key).GetHandle()
+	_, err := resumeSession(t, client, handle[:len(handle)-10]+"AAAAAAAA"+handle[len(handle)-2:]).GetCounter(ctx, key)
+	checkError(t, err, fencetx.ErrAborted)
+}

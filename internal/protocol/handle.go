@@ -76,3 +76,13 @@ func RenewHandles[Text ~string](texts []Text, renew func([]Handle) ([]Ended, err
 	slices.SortFunc(failures, func(left, right Ended) int { return left.Index - right.Index })
 	return failures, err
 }
+
+// ReasonUnknownHandle tells a refused handle from an absent record.
+const ReasonUnknownHandle = "unknown_handle"
+
+// NewUnknownHandleError returns an error with code and ReasonUnknownHandle.
+func NewUnknownHandleError(code txerror.Code, format string, arguments ...any) *txerror.Error {
+	err := txerror.New(code, format, arguments...)
+	err.Reason = ReasonUnknownHandle
+	return err
+}

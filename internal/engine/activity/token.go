@@ -90,7 +90,7 @@ func (r *Runtime) refuseHandle(handle protocol.Handle) protocol.Response {
 		return protocol.Response{Err: txerror.New(txerror.OutcomeUnknown,
 			"the outcome of transaction %s is unknown: its handle is from another cluster, or from before a restore or an upgrade", handle.Transaction)}
 	}
-	return protocol.Response{Err: txerror.New(txerror.NotFound, "the handle of transaction %s is unknown", handle.Transaction)}
+	return protocol.Response{Err: protocol.NewUnknownHandleError(txerror.NotFound, "the handle of transaction %s is unknown", handle.Transaction)}
 }
 
 // bindSecret returns the value that is retained with an outcome, so that only principal can learn the outcome.

@@ -177,7 +177,7 @@ func (g *Gateway) findLeader(group ident.GroupID, request *protocol.Request) *co
 
 func (g *Gateway) submitTo(group ident.GroupID, request *protocol.Request, done func(protocol.Response)) activity.Ticket {
 	if !g.env.HasRole(group, topology.RoleCoordinator) {
-		done(protocol.Response{Err: txerror.New(txerror.NotFound, "the handle names coordinator %d, which does not exist", group)})
+		done(protocol.Response{Err: protocol.NewUnknownHandleError(txerror.NotFound, "the handle names coordinator %d, which does not exist", group)})
 		return nil
 	}
 	if leader := g.findLeader(group, request); leader != nil {

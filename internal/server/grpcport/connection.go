@@ -80,6 +80,8 @@ type connection struct {
 	completedWriteCount uint64
 	// capacityChanged is closed when sendWindow grows or output shrinks. It is nil without a waiter.
 	capacityChanged chan struct{}
+	// outputWritten is closed once the present output is in the socket. It is nil without a waiter.
+	outputWritten chan struct{}
 }
 
 func newConnection(server *Server, socket *limit.Connection) *connection {

@@ -55,8 +55,17 @@ func (w *responseWriter) Header() http.Header { return w.header }
 // SetWriteDeadline serves http.ResponseController. It has no effect, because IOTimeout bounds every write.
 func (w *responseWriter) SetWriteDeadline(time.Time) error { return nil }
 
-// Flush implements http.Flusher. Every write leaves with the connection's next batch.
-func (w *responseWriter) Flush() { w.WriteHeader(http.StatusOK) }
+// Flush implements http.Flusher. Every write leaves with the connection's next batch, so it waits only for
+// headers that precede both the message and the status.
+func (w *responseWriter) Flush() {
+	if w.statusCode != 0 {
+		return
+	}
+	w.WriteHeader(http.StatusOK)
+	if !w.hasOnlyTrailers && len(w.header[http.TrailerPrefix+headerStatus]) == 0 {
+		w.call.connection.awaitOutput(w.call.ctx)
+	}
+}
 
 func (w *responseWriter) WriteHeader(statusCode int) {
 	if w.statusCode != 0 {
@@ -142,7 +151,7 @@ func (w *responseWriter) awaitCapacity(dataBytes int, timeout *writeTimeout) (in
 
 // finishResponse sends the trailers, and closes the stream.
 func (w *responseWriter) finishResponse() {
-	w.Flush()
+	w.WriteHeader(http.StatusOK)
 	w.completeTrailers()
 	c, connection := w.call, w.call.connection
 	connection.mutex.Lock()

@@ -1,6 +1,7 @@
 package grpcport
 
 import (
+	"context"
 	"crypto/tls"
 	"time"
 
@@ -43,10 +44,15 @@ func (c *connection) runWriter() {
 		batch, c.output = c.output, batch[:0]
 		c.isWriteScheduled, isLast = false, c.state == stateClosing
 		c.signalCapacity()
+		written := c.outputWritten
+		c.outputWritten = nil
 		c.mutex.Unlock()
 		if err := c.writeBatch(batch); err != nil {
 			c.closeSocket()
 			c.abortCalls(err)
+		}
+		if written != nil {
+			close(written)
 		}
 	}
 	// These fail only if the connection is broken, which ends the reader too.
@@ -55,6 +61,24 @@ func (c *connection) runWriter() {
 	}
 	_ = c.account.CloseWrite()
 	_ = c.account.SetReadDeadline(time.Now().Add(closeTimeout))
+}
+
+// awaitOutput returns once all encoded frames are in the socket, or ctx ends.
+func (c *connection) awaitOutput(ctx context.Context) {
+	c.mutex.Lock()
+	if c.outputWritten == nil {
+		c.outputWritten = make(chan struct{})
+	}
+	written := c.outputWritten
+	if len(c.output) == 0 {
+		// The writer has taken the frames, and its next batch follows their write.
+		sendSignal(c.writePacer.signals)
+	}
+	c.mutex.Unlock()
+	select {
+	case <-written:
+	case <-ctx.Done():
+	}
 }
 
 func (c *connection) writeBatch(batch []byte) error {

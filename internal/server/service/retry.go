@@ -15,11 +15,12 @@ import (
 // later requests. It precedes every check of message, because the node of that attempt may have decided otherwise.
 func (s *Service) interceptRetry(ctx context.Context, message proto.Message, invoke func(context.Context) error) error {
 	if !connecterror.IsTransportRetry(ctx) {
+		announceStart(ctx, message)
 		return invoke(ctx)
 	}
 	switch message := message.(type) {
 	case *rpc.RunRequest:
-		if message.IdempotencyKey == "" && message.Snapshot == nil {
+		if !isRepeatable(message) {
 			return connecterror.Encode(txerror.New(txerror.OutcomeUnknown,
 				"the transport repeated a Run without an idempotency_key; this attempt did not run, but an earlier one may commit"))
 		}
@@ -29,6 +30,8 @@ func (s *Service) interceptRetry(ctx context.Context, message proto.Message, inv
 	}
 	return invoke(ctx)
 }
+
+func isRepeatable(run *rpc.RunRequest) bool { return run.IdempotencyKey != "" || run.Snapshot != nil }
 
 // isUndecided reports whether an earlier attempt may commit although a request of kind has failed with outcome.
 func isUndecided(kind protocol.RequestKind, outcome protocol.Outcome) bool {
