@@ -164,7 +164,7 @@ func listNestingMutants() []mutant {
 			replaceText("engine/lock/holder.go", "if access.Operation.Kind == protocol.OperationPut {", "if access.Operation.Kind == protocol.OperationPut || access.Operation.Kind == protocol.OperationInsert {"),
 			replaceText("engine/lock/holder.go", "Check(e.mode == 0 ||", "Check(true ||")),
 		newMutant("parent-skips-lock-check",
-			replaceText("engine/lock/holder.go", "FindInheritingAncestor(e.owner, requester)\n\treturn !hasInherited", "FindInheritingAncestor(e.owner, requester)\n\treturn !hasInherited && !requester.Contains(e.owner)")),
+			replaceText("engine/lock/entryview.go", "= v.descendants.traits,", "= 0,")),
 	}
 }
 
@@ -206,7 +206,7 @@ func listCommitMutants() []mutant {
 		newMutant("decision-forgotten-early", replaceText("engine/shard/outcomes.go", "Closed: l.replica.closed[o.coordinator]", "Closed: o.closed"),
 			replaceText("engine/shard/outcomes.go", "o.leader.replica.closed[o.coordinator] > o.acked", "o.closed > o.acked")),
 		// The root counts a vote that the shard no longer honors after a later write.
-		newMutant("unprepared-later-write", insertBefore("engine/lock/table.go", "h.appendEntry(granted)",
+		newMutant("unprepared-later-write", insertBefore("engine/lock/table.go", "h.entries.insertEntry(",
 			"h.transaction.isPrepared = h.transaction.isPrepared && !granted.isMutation(); ")),
 		newMutant("late-commit-overwrites", insertBefore("engine/lock/access.go", "var granted entry",
 			"if access.Operation.Kind == protocol.OperationPut && e.others.inDoubt == e.others.holders { e.others = totals{} }; ")),
@@ -231,11 +231,20 @@ func listLockMutants() []mutant {
 		newMutant("escrow-failure-unprotected",
 			insertBefore("engine/lock/escrow.go", "access.Err = newOutOfBounds(operation, isBelowFloor)", "*granted = newEntry(access.Path, 0); ")).withTestDirectory(directory),
 		newMutant("escrow-undo-drops-observation",
-			insertAfter("engine/lock/holder.go", "func (e *entry) undoWrites() {", " e.low, e.high = math.MinInt64, math.MaxInt64")).withTestDirectory(directory),
-		newMutant("escrow-nets-child-deltas", insertBefore("engine/lock/holder.go", "s.floor, s.ceiling = newWide(s.floor)",
-			"s.negative, s.positive = min(s.negative+s.positive, 0), max(s.negative+s.positive, 0); ")).withTestDirectory(directory),
-		newMutant("escrow-counts-sibling-as-accepted", replaceText("engine/lock/sibling.go", "min(other.delta, 0)", "0")).withTestDirectory(directory),
-		newMutant("escrow-ignores-result-of-sibling", disableCondition("engine/lock/escrow.go", "e.siblings.exist")).withTestDirectory(directory),
+			replaceText("engine/lock/entryset.go", "subtree.getTotals().bounds", "unbounded")).withTestDirectory(directory),
+		newMutant("escrow-nets-child-deltas", insertBefore("engine/lock/holder.go", "s.floor, s.ceiling = ",
+			"s.negative, s.positive = interval{totals.sum, totals.sum}.includeZero().clampToInt64(); ")).withTestDirectory(directory),
+		newMutant("escrow-counts-sibling-as-accepted",
+			insertBefore("engine/lock/escrow.go", "total := concurrent", "concurrent.high = concurrent.low; ")).withTestDirectory(directory),
+		newMutant("escrow-ignores-result-of-sibling",
+			insertBefore("engine/lock/escrow.go", "required := success", "siblingBounds = unbounded; ")).withTestDirectory(directory),
+		newMutant("escrow-separates-inherited-deltas", replaceText("engine/lock/entrytree.go", "inner.effect.addOffset(n.exactDelta).includeZero()",
+			"inner.effect.addInterval(interval{n.exactDelta, n.exactDelta}.includeZero())")).withTestDirectory(directory),
+		newMutant("escrow-forgets-settled-sibling", replaceText("engine/lock/entrytree.go", "delta := added.exactDelta", "delta := wide{}")).withTestDirectory(directory),
+		newMutant("escrow-undo-forgets-siblings", replaceText("engine/lock/entryset.go", "n.exactDelta, n.bounds = wide{}", "n.exactDelta, _ = wide{}")).withTestDirectory(directory),
+		newMutant("grant-omits-bound-of-sibling", replaceText("engine/lock/escrow.go", "success = required", "")).withTestDirectory(directory),
+		newMutant("restored-deltas-overflow-range", insertBefore("engine/lock/record.go", "value := newWide(committed)",
+			"if t != nil { return newInterval(committed+t.negative, committed+t.positive) }; ")).withTestDirectory(directory),
 		newMutant("undone-write-drops-its-read",
 			replaceText("engine/lock/holder.go", "e.mode == modeExclusive|modeValue", "e.mode&modeValue != 0")).withTestDirectory(directory),
 		// Transactions of equal age are unordered.

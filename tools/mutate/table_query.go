@@ -4,7 +4,7 @@ func listQueryMutants() []mutant {
 	const lockFile, rangeFile, indexFile = "engine/lock/ranges.go", "engine/shard/rangeread.go", "engine/shard/indexread.go"
 	mutants := []mutant{
 		newMutant("range-lock-admits-insert", replaceText("engine/lock/access.go", "table.grantImpliedLocks(access)", "")),
-		newMutant("range-lock-admits-sibling", disableCondition(lockFile, "h.isSiblingConflict(e, access.Path, false)")),
+		newMutant("range-lock-admits-sibling", disableCondition(lockFile, "h.isConcurrent(e, access.Path)")),
 		newMutant("slot-ignores-range-lock", disableCondition("engine/shard/slot.go", "l.table.IsInLockedRange(access.Operation.Key)")),
 		newMutant("range-lock-becomes-slot", disableCondition("engine/lock/slot.go", "h.record.isRange()")),
 		newMutant("range-read-passes-writer", disableCondition(rangeFile, "record.MayBlockRead()")),

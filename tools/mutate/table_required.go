@@ -5,7 +5,7 @@ func listRequiredMutants() []mutant {
 	return []mutant{
 		newMutant("required-failure-by-deposed-leader", replaceText(file, "a.tree.residency.RequireReadIndex()", "")),
 		newMutant("required-failure-ignores-refund", replaceText("engine/lock/escrow.go", "highest.isBelow(failureFloor);",
-			"highest.isBelow(failureFloor) || operation.IsRequired && newWide(committed).isBelow(failureFloor);")),
+			"highest.isBelow(failureFloor) || operation.IsRequired && newWide(access.Record.Value.Counter).isBelow(failureFloor);")),
 		newMutant("required-failure-counts-holder", replaceText("engine/lock/escrow.go", "highest.isBelow(failureFloor);",
 			"highest.isBelow(failureFloor) || operation.IsRequired && highest.addWide(newWide(e.others.negative)).isBelow(failureFloor);")),
 		newMutant("commit-after-required-failure", disableCondition("engine/activity/root.go", "t.commitsDespiteRequiredFailure()")),

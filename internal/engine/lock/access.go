@@ -74,12 +74,14 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 		return verdictFinished
 	}
 	if table.HasSweeps() {
-		table.reconcileAccess(t, record)
+		table.reconcileAccess(record)
 	}
 	if table.ranges.root != nil && kind != protocol.OperationGet {
 		table.grantImpliedLocks(access)
 	}
-	e := evaluation{access: access, locks: record.locks, own: &emptySummary, older: older, value: record.Value}
+	table.applyPendingFacts(t.findHolder(record))
+	e := evaluation{access: access, locks: record.locks, own: &emptySummary, view: &unlockedView, older: older, value: record.Value,
+		netsInheritedDeltas: table.NetsInheritedDeltas}
 	if e.locks == nil {
 		e.locks = &unlockedRecord
 	}
@@ -90,10 +92,11 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	access.isBlockedBySibling = false
 	if e.holder != nil {
 		// A holder does not queue: the older waiters may be waiting for it.
-		e.own, e.older, e.value = &e.holder.summary, waiterSummary{}, e.holder.getValue()
+		e.own, e.older, e.view = &e.holder.summary, waiterSummary{}, &table.evaluationView
 		e.others.addSummary(e.own, -1)
-		_, hasSibling := e.holder.findSibling(access.Path, kind == protocol.OperationGet)
-		access.isBlockedBySibling = hasSibling && e.includeSiblings() == verdictSibling
+		e.holder.entries.buildView(access.Path, e.view)
+		e.value = e.view.getValue(record.Value)
+		access.isBlockedBySibling = e.mustWaitForSibling()
 	}
 	if access.isBlockedBySibling {
 		return verdictSibling
@@ -144,10 +147,10 @@ type evaluation struct {
 	own    *summary
 	others totals
 	older  waiterSummary
-	// value is the committed value with the transaction's own changes.
-	value protocol.Value
-	// siblings is zero unless the access is an Add beside those of concurrent activities of its transaction.
-	siblings siblingDeltas
+	// view has the transaction's own entries, and value is the committed value with the inherited ones.
+	view                *entryView
+	value               protocol.Value
+	netsInheritedDeltas bool
 }
 
 // repeatsPendingInsert reports whether the access inserts the value that another holder has written. That holder is
@@ -158,7 +161,7 @@ func (e *evaluation) repeatsPendingInsert() bool {
 		return false
 	}
 	for h := range e.locks.iterateHolders() {
-		value := h.getValue()
+		value, _ := h.getValue(nil)
 		if h != e.holder && value.Kind == protocol.ValueBytes && bytes.Equal(value.Bytes, operation.Value.Bytes) {
 			return true
 		}

@@ -32,13 +32,13 @@ func (b *Budget) Spend(units int) { b.spent += units }
 func (b *Budget) CanAfford(units int) bool { return b.Limit == 0 || b.spent+units <= b.Limit }
 
 // GetCommitUnits returns an upper bound of the work of Commit and Release.
-func (t *Transaction) GetCommitUnits() int { return len(t.holders) + t.changedBytes/BytesPerUnit }
+func (t *Transaction) GetCommitUnits() int { return len(t.holders) + int(t.changedBytes)/BytesPerUnit }
 
 // GetLockCount returns the number of pairs of a transaction and a record that it has locked.
 func (table *Table) GetLockCount() int { return table.holderCount }
 
 func (table *Table) countChangedBytes(t *Transaction, byteCount int) {
-	t.changedBytes += byteCount
+	t.changedBytes += int32(byteCount)
 	table.changedBytes += byteCount
 }
 

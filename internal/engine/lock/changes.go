@@ -80,6 +80,7 @@ func putGrant(w *wire.Writer, key protocol.Key, granted *entry) {
 }
 
 func (table *Table) logFact(t *Transaction, fact nesting.Fact) {
+	t.countFact(fact)
 	w := table.getChangeWriter(t)
 	start := len(w.Data)
 	w.PutByte(changeFact)
@@ -168,7 +169,7 @@ func (table *Table) restoreFact(t *Transaction, fact nesting.Fact) {
 }
 
 func (table *Table) restoreLock(t *Transaction, record *Record, c *change) {
-	table.Reconcile(t, record)
+	table.applyPendingFacts(t.findHolder(record))
 	switch h := t.findHolder(record); {
 	case c.header != changeRemoval:
 		if value := c.granted.value; value != nil {
@@ -176,7 +177,7 @@ func (table *Table) restoreLock(t *Transaction, record *Record, c *change) {
 		}
 		table.grantLock(t, h, record, &c.granted)
 	case h != nil:
-		h.entries = nil
+		h.entries = entrySet{}
 		table.updateHolder(h)
 	}
 }

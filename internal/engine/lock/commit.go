@@ -1,8 +1,6 @@
 package lock
 
 import (
-	"slices"
-
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 )
@@ -31,7 +29,7 @@ func (table *Table) Commit(t *Transaction, decision Decision, onWrite WriteHandl
 		h.installWrites(decision, onWrite)
 		table.removeCommittedClaim(h)
 	}
-	table.Budget.Spend(t.changedBytes / BytesPerUnit)
+	table.Budget.Spend(int(t.changedBytes) / BytesPerUnit)
 }
 
 // GetRecordFromEnd returns the record that CommitLastRecord commits after offset others, or nil if t has too few.
@@ -50,25 +48,20 @@ func (table *Table) CommitLastRecord(t *Transaction, decision Decision, onWrite 
 	table.removeCommittedClaim(h)
 	table.Budget.Spend(1 + (2*len(h.record.Key.Name)+len(h.record.Value.Bytes))/BytesPerUnit)
 	table.logRemoval(t, h.record.Key)
-	h.entries = nil
+	h.entries = entrySet{}
 	table.updateHolder(h)
 }
 
 func (h *holder) installWrites(decision Decision, onWrite WriteHandler) {
 	h.record.CheckLoaded()
 	if h.transaction.IsSweeping() {
-		h.applyKnownFailures()
+		h.applyKnownFailures("")
 	}
 	if decision.replacement != nil {
 		h.applyReplacement(decision.replacement)
 	}
-	for index := range h.entries {
-		if decision.failed.HasEnded(h.entries[index].owner) {
-			h.entries[index].undoWrites()
-		}
-	}
-	hasValue := slices.ContainsFunc(h.entries, func(e entry) bool { return e.mode&modeValue != 0 })
-	previous, value := h.record.Value, h.getValue()
+	previous := h.record.Value
+	value, hasValue := h.getValue(decision.failed)
 	if hasValue || value.Counter != previous.Counter {
 		h.record.Value = value
 		onWrite(h.record, previous, !hasValue)
@@ -82,10 +75,8 @@ func (h *holder) applyReplacement(replacement *protocol.Replacement) {
 		// No failure covers the root's path.
 		replaced := newEntry("", modeExclusive|modeValue)
 		replaced.value = &protocol.Value{Kind: protocol.ValueBytes, Bytes: replacement.Value}
-		h.entries = append(h.entries[:0], replaced)
+		h.entries = entrySet{only: replaced, hasOnly: true}
 	case replacement.IsOnlyWrite:
-		for index := range h.entries {
-			h.entries[index].undoWrites()
-		}
+		h.entries = entrySet{}
 	}
 }

@@ -22,17 +22,17 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	if e.older.hasAny(classShared | classExclusive) {
 		return false
 	}
-	// The value before this transaction is in [lowest, highest]. The Add succeeds for [minimum, maximum].
-	committed := access.Record.Value.Counter
-	lowest, highest := newWide(committed+e.others.negative), newWide(committed+e.others.positive)
-	total := newWide(e.own.negative).addWide(newWide(e.own.positive)).addWide(delta)
-	lowestTotal, highestTotal := total.subtractWide(newWide(e.siblings.positive)), total.subtractWide(newWide(e.siblings.negative))
-	minimum, maximum := floor.subtractWide(lowestTotal), ceiling.subtractWide(highestTotal)
-	// It fails outside [failureFloor, failureCeiling], which is wider only if siblings have pending deltas.
-	failureFloor, failureCeiling := floor.subtractWide(highestTotal), ceiling.subtractWide(lowestTotal)
-	if e.siblings.exist {
-		minimum, maximum = e.holder.protectSiblings(operation.Delta, minimum, maximum)
-	}
+	// The value before this transaction is in [lowest, highest].
+	before := e.others.getValueRange(access.Record.Value.Counter)
+	lowest, highest := before.low, before.high
+	_, concurrent := e.view.summarizeConcurrent()
+	total := concurrent.addOffset(e.view.getInheritedDelta().addWide(delta))
+	// The Add fails outside [failureFloor, failureCeiling], and succeeds within success. They differ only if siblings have pending deltas.
+	failureFloor, failureCeiling := floor.subtractWide(total.high), ceiling.subtractWide(total.low)
+	success := interval{floor, ceiling}.subtractInterval(total)
+	effect, siblingBounds := e.view.simulateAdd(delta)
+	// The earlier results of the siblings must also hold if the Add precedes them.
+	required := success.intersectInterval(siblingBounds)
 	*granted = newEntry(access.Path, 0)
 	switch isBelowFloor := highest.isBelow(failureFloor); {
 	case isBelowFloor || failureCeiling.isBelow(lowest):
@@ -52,7 +52,7 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 		}
 		access.Err = newOutOfBounds(operation, isBelowFloor)
 		return true
-	case lowest.isBelow(minimum) || maximum.isBelow(highest):
+	case !required.containsInterval(before):
 		return false
 	case operation.Delta < 0 && e.older.hasThresholdUpTo(e.getReservationLimit()):
 		// The free amount is reserved for an older waiter that the pending increases will serve.
@@ -61,8 +61,12 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 		// A stream of pending increases would keep a waiting decrease uncertain until its deadline.
 		return false
 	default:
-		granted.delta, granted.low, granted.high = operation.Delta, minimum.clampToInt64(), maximum.clampToInt64()
-		return operation.Delta == 0 || (e.others.readers == 0 && e.admitsDelta(lowest, highest))
+		if !e.netsInheritedDeltas {
+			success = required
+		}
+		granted.delta = operation.Delta
+		granted.low, granted.high = success.clampToInt64()
+		return operation.Delta == 0 || (e.others.readers == 0 && e.admitsEffect(before, effect))
 	}
 }
 
@@ -83,31 +87,21 @@ func (e *evaluation) awaitsOneShotHolders() bool {
 	return !e.older.hasAny(^classDecrease) && (awaitsIncreases || threshold > lowest-e.others.idleNegative)
 }
 
-// admitsDelta reports whether the other holders' results still hold with the access's delta pending.
-func (e *evaluation) admitsDelta(lowest, highest wide) bool {
-	access := e.access
-	negative, positive, delta := newWide(e.own.negative), newWide(e.own.positive), newWide(access.Operation.Delta)
-	if e.holder != nil {
-		// The deltas of one activity have one outcome, so they are netted.
-		if last := &e.holder.entries[len(e.holder.entries)-1]; last.owner == access.Path {
-			negative, positive = negative.subtractWide(newWide(min(last.delta, 0))), positive.subtractWide(newWide(max(last.delta, 0)))
-			delta = delta.addWide(newWide(last.delta))
-		}
+// admitsEffect reports whether the other holders' results still hold if the access's holder has effect.
+func (e *evaluation) admitsEffect(before, effect interval) bool {
+	access, checked := e.access, effect
+	if !e.netsInheritedDeltas {
+		checked = e.view.sumIndependently(newWide(access.Operation.Delta))
 	}
-	if delta.high < 0 {
-		negative = negative.addWide(delta)
-	} else {
-		positive = positive.addWide(delta)
-	}
-	lowest, highest = lowest.addWide(negative), highest.addWide(positive)
-	if !negative.isNarrow() || !positive.isNarrow() || !lowest.isNarrow() || !highest.isNarrow() {
+	if !checked.isNarrow() || !before.addInterval(checked).isNarrow() {
 		access.Err = txerror.New(txerror.InvalidArgument, "delta %d makes the pending changes of counter %q overflow 64 bits", access.Operation.Delta, access.Operation.Key.Name)
 		return false
 	}
+	lowest, highest := before.addInterval(effect).clampToInt64()
 	if access.Operation.Delta < 0 {
-		return lowest.clampToInt64() >= e.locks.floors.getMaximum(e.own.floor)
+		return lowest >= e.locks.floors.getMaximum(e.own.floor)
 	}
-	return highest.clampToInt64() <= ^e.locks.ceilings.getMaximum(^e.own.ceiling)
+	return highest <= ^e.locks.ceilings.getMaximum(^e.own.ceiling)
 }
 
 func newOutOfBounds(operation *protocol.Operation, isBelowFloor bool) *txerror.Error {

@@ -231,3 +231,13 @@ func BenchmarkAdvance(b *testing.B) {
 		})
 	}
 }
+
+func TestRefusalReachesDecreaseBehindBlockedDecrease(t *testing.T) {
+	f, hold, blocked := newFixture(t, 3), newTransaction(2), newTransaction(3)
+	hold.IsInteractive, blocked.IsInteractive = true, true
+	f.requireResult(f.submitOperation(newTransaction(1), "", newAdd(0, 3, 3)), succeeded)
+	f.requireWaiting(f.submitOperation(blocked, "", newWithdrawal(1)))
+	oneShot := f.requireWaiting(f.submitOperation(newTransaction(4), "", newWithdrawal(1)))
+	f.requireResult(f.submitOperation(hold, "", newAdd(0, 3, 3)), succeeded)
+	f.requireResult(oneShot, txerror.Conflict)
+}

@@ -41,8 +41,8 @@ func (table *Table) buildSubtreeIndex(t *Transaction) {
 	x.unindexedCount = max(end-indexedHoldersPerFailure, 0)
 	table.Budget.Spend(end - x.unindexedCount)
 	for _, h := range t.holders[x.unindexedCount:end] {
-		for index := range h.entries {
-			x.addGrant(h.entries[index].owner, h.record)
+		for e := range h.entries.iterateEntries("", traitAny) {
+			x.addGrant(e.owner, h.record)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -82,7 +83,7 @@ type fixture struct {
 const waitDeadline = clock.Timestamp(10 * questionDelay)
 
 func newFixture(t testing.TB, counter int64) *fixture {
-	return &fixture{TB: t, record: Record{Key: protocol.Key{Name: "counter"}, Value: newCounter(counter)}}
+	return &fixture{TB: t, table: Table{NetsInheritedDeltas: true}, record: Record{Key: protocol.Key{Name: "counter"}, Value: newCounter(counter)}}
 }
 
 type testRequest struct {
@@ -133,3 +134,12 @@ func (f *fixture) requireCounter(expected int64) {
 }
 
 func (*inquiries) AskToSkip(protocol.ActivityID, uint64) {}
+
+// listEntries describes the entries of h, with their bounds.
+func listEntries(h *holder) (lines []string) {
+	for e := range h.entries.iterateEntries("", traitAny) {
+		lines = append(lines, fmt.Sprintf("%s mode=%d value=%+v delta=%d", e.owner, e.mode, e.value, e.delta))
+	}
+	low, high := h.entries.getTotals().bounds.clampToInt64()
+	return append(lines, fmt.Sprintf("low=%d high=%d", low, high))
+}

@@ -2,7 +2,6 @@ package lock
 
 import (
 	"math"
-	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -90,7 +89,7 @@ func (e *entry) passToAncestor(ancestor ident.Path, knowledge nesting.Knowledge)
 	e.owner = ancestor
 }
 
-// holder is what one transaction has on one record. Its entries are in the order of their operations.
+// holder is what one transaction has on one record.
 type holder struct {
 	previous, next *holder
 	transaction    *Transaction
@@ -100,129 +99,42 @@ type holder struct {
 	// isImplied reports that a range lock of the transaction implies each entry.
 	isImplied bool
 	// index is that of the holder in transaction.holders.
-	index      int32
-	summary    summary
-	entries    []entry
-	firstEntry [1]entry
+	index   int32
+	summary summary
+	entries entrySet
 }
 
-// getValue returns the record as the transaction has changed it.
-func (h *holder) getValue() protocol.Value {
-	value := h.record.Value
-	for index := range h.entries {
-		e := &h.entries[index]
+// getValue returns the record as the activities outside failed have changed it, and whether one has replaced its value.
+func (h *holder) getValue(failed nesting.Knowledge) (value protocol.Value, isReplaced bool) {
+	value = h.record.Value
+	for e := range h.entries.iterateEntries("", traitMutation) {
+		if failed.HasEnded(e.owner) {
+			continue
+		}
 		if e.mode&modeValue != 0 {
-			value = *e.value
+			value, isReplaced = *e.value, true
 		}
 		value.Counter += e.delta
 	}
-	return value
-}
-
-// findSibling returns the owner of an entry that conflicts with requester, and that their common
-// ancestor is not known to have inherited.
-func (h *holder) findSibling(requester ident.Path, isRead bool) (owner ident.Path, exists bool) {
-	for index := range h.entries {
-		if e := &h.entries[index]; h.isSiblingConflict(e, requester, isRead) {
-			return e.owner, true
-		}
-	}
-	return "", false
-}
-
-func (h *holder) isSiblingConflict(e *entry, requester ident.Path, isRead bool) bool {
-	if isRead && !e.isMutation() {
-		return false
-	}
-	_, hasInherited := h.transaction.knowledge.FindInheritingAncestor(e.owner, requester)
-	return !hasInherited
-}
-
-// appendEntry adds granted. It first passes inherited entries to their new owners and merges neighbours with
-// one owner, so that sequential operations on a record keep a bounded number of entries.
-func (h *holder) appendEntry(granted *entry) {
-	// A sweep may not have reached h.
-	h.applyKnownFailures()
-	length := 0
-	for index := range h.entries {
-		e := &h.entries[index]
-		if ancestor, hasInherited := h.transaction.knowledge.FindInheritingAncestor(e.owner, granted.owner); hasInherited {
-			e.passToAncestor(ancestor, h.transaction.knowledge)
-		}
-		if length > 0 && h.entries[length-1].owner == e.owner {
-			h.entries[length-1].mergeEntry(e)
-			continue
-		}
-		if length != index {
-			h.entries[length] = *e
-		}
-		length++
-	}
-	clear(h.entries[length:])
-	if h.entries = h.entries[:length]; length > 0 && h.entries[length-1].owner == granted.owner {
-		h.entries[length-1].mergeEntry(granted)
-	} else {
-		h.entries = append(h.entries, *granted)
-	}
-}
-
-// applyFailure undoes or removes the entries that failure covers, and reports whether there were any.
-func (h *holder) applyFailure(failure nesting.Fact) (isChanged bool) {
-	length := 0
-	for _, e := range h.entries {
-		if failure.Covers(e.owner) {
-			isChanged = true
-			if failure.Status == nesting.Aborted {
-				continue
-			}
-			if e.isBlindWrite() {
-				h.transaction.hasUndoneWrites = true
-				continue
-			}
-			e.undoWrites()
-		}
-		h.entries[length] = e
-		length++
-	}
-	clear(h.entries[length:])
-	h.entries = h.entries[:length]
-	return isChanged
-}
-
-// dropObservations keeps only the writes. The commit timestamp of an in-doubt transaction is in the
-// past, so no later writer can precede it.
-func (h *holder) dropObservations() {
-	h.entries = slices.DeleteFunc(h.entries, func(e entry) bool { return e.mode&modeValue == 0 && e.delta == 0 })
-	for index := range h.entries {
-		e := &h.entries[index]
-		e.low, e.high = math.MinInt64, math.MaxInt64
-		if e.mode&modeValue == 0 {
-			e.mode = 0
-		}
-	}
+	return value, isReplaced
 }
 
 // summarizeEntries sets h.summary. h must have an entry.
 func (h *holder) summarizeEntries() {
-	s := &h.summary
-	*s = emptySummary
-	s.holders = 1
-	for index := range h.entries {
-		e := &h.entries[index]
-		if e.mode&modeShared != 0 {
-			s.readers = 1
-		}
-		if e.mode&modeExclusive != 0 {
-			s.writers = 1
-		}
-		if e.delta != 0 {
-			s.adders = 1
-		}
-		s.negative, s.positive = s.negative+min(e.delta, 0), s.positive+max(e.delta, 0)
-		s.floor, s.ceiling = max(s.floor, e.low), min(s.ceiling, e.high)
+	s, totals := &h.summary, h.entries.getTotals()
+	*s = summary{holders: 1}
+	if totals.traits&traitShared != 0 {
+		s.readers = 1
 	}
-	// low and high bound the counter without this holder's deltas, and the record's range includes them.
-	s.floor, s.ceiling = newWide(s.floor).addWide(newWide(s.negative)).clampToInt64(), newWide(s.ceiling).addWide(newWide(s.positive)).clampToInt64()
+	if totals.traits&traitExclusive != 0 {
+		s.writers = 1
+	}
+	if totals.traits&traitDelta != 0 {
+		s.adders = 1
+	}
+	s.negative, s.positive = totals.effect.clampToInt64()
+	// The bounds are those of the counter without this holder's deltas, and the record's range includes them.
+	s.floor, s.ceiling = totals.bounds.addInterval(totals.effect).clampToInt64()
 	if t := h.transaction; t.isInDoubt {
 		s.inDoubt = 1
 	} else if t.IsInteractive && !t.isPrepared {

@@ -70,7 +70,7 @@ func (r *Record) IterateLocks() iter.Seq2[*Transaction, inspection.Lock] {
 }
 
 func (h *holder) yieldLocks(yield func(*Transaction, inspection.Lock) bool) (shouldContinue bool) {
-	for _, e := range h.entries {
+	for e := range h.entries.iterateEntries("", traitAny) {
 		held := inspection.Lock{Owner: e.owner, Key: h.record.CopyKey(), Mode: "escrow", Delta: e.delta}
 		if e.mode&modeExclusive != 0 {
 			held.Mode = "exclusive"

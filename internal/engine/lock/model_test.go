@@ -67,23 +67,48 @@ func (o *modelOperation) isEscrow() bool {
 
 // listInputs returns the values that o may find in a serial order of its transaction's activities, if the
 // operations that certainly precede it leave record. The Adds of one activity have one outcome.
-func (o *modelOperation) listInputs(record protocol.Value) []protocol.Value {
-	deltas := map[*modelActivity]int64{}
+func (o *modelOperation) listInputs(record protocol.Value) (inputs []protocol.Value) {
+	var owners []*modelActivity
+	ownerBits := map[*modelOperation]int{}
 	for _, other := range o.concurrent {
 		if owner := other.owner; !owner.hasFailed() {
 			for owner.hasEnded && !o.owner.isWithin(owner.parent) {
 				owner = owner.parent
 			}
-			deltas[owner] += other.Delta
+			if !slices.Contains(owners, owner) {
+				owners = append(owners, owner)
+			}
+			ownerBits[other] = 1 << slices.Index(owners, owner)
 		}
 	}
-	inputs := []protocol.Value{record}
-	for _, delta := range deltas {
-		for _, input := range inputs {
-			inputs = append(inputs, newCounter(input.Counter+delta))
+	for subset := range 1 << len(owners) {
+		input, isPossible := record, true
+		for other, bit := range ownerBits {
+			if subset&bit == 0 {
+				continue
+			}
+			input = newCounter(input.Counter + other.Delta)
+			for required, requiredBit := range ownerBits {
+				isPossible = isPossible && (subset&requiredBit != 0 || !other.dependsOn(required, o.owner))
+			}
+		}
+		if isPossible {
+			inputs = append(inputs, input)
 		}
 	}
 	return inputs
+}
+
+// dependsOn reports whether o can precede observer only together with other.
+func (o *modelOperation) dependsOn(other *modelOperation, observer *modelActivity) bool {
+	return slices.Contains(o.visible, other) || o.owner.isWithin(other.owner) && !observer.isWithin(other.owner)
+}
+
+// addSuccessor records that successor has used the lock of o. Its whole branch then follows o in the serial order.
+func (o *modelOperation) addSuccessor(successor *modelActivity) {
+	o.concurrent = slices.DeleteFunc(o.concurrent, func(other *modelOperation) bool {
+		return successor.hasAncestor(func(branch *modelActivity) bool { return other.owner.isWithin(branch) && !o.owner.isWithin(branch) })
+	})
 }
 
 // executeOperation returns the serial result of o on a record, and the record's next value.

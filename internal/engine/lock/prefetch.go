@@ -48,14 +48,14 @@ func (t *Transaction) PrefetchRelease(level int) {
 			prefetch.Value(h)
 		case 1:
 			prefetch.Value(h.record)
-			prefetch.Value(h.firstEntry[0].value)
+			prefetch.Value(h.entries.only.value)
 			if prefetch.Value(h.locks); h.next != h {
 				h.previous.prefetchLinks()
 				h.next.prefetchLinks()
 			}
 		case 2:
 			h.locks.prefetchTables(t.ID.Coordinator)
-			if value := h.firstEntry[0].value; value != nil {
+			if value := h.entries.only.value; value != nil {
 				prefetch.Slice(value.Bytes)
 			}
 		}

@@ -64,6 +64,7 @@ type machine struct {
 func TestTableMatchesSerialExecution(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{T: t, isExtreme: rapid.IntRange(0, 2).Draw(t, "numbers") == 2, table: &Table{}, records: map[string]*Record{}, serial: modelState{}}
+		m.table.NetsInheritedDeltas = rapid.Bool().Draw(t, "nets")
 		for _, name := range recordNames {
 			m.serial[name] = newCounter(m.drawNumber("counter"))
 			m.records[name] = &Record{Key: protocol.Key{Name: name}, Value: m.serial[name]}
@@ -179,6 +180,7 @@ func (m *machine) accessRecord(t *testTransaction) {
 		m.waits = slices.DeleteFunc(m.waits, func(other *testWait) bool { return other == wait })
 		m.recordResult(wait)
 	}
+	m.Logf("transaction %s%s of age %d, interactive=%t: %+v waits", t.locks.ID, wait.Path, t.locks.Age, t.locks.IsInteractive, operation)
 	m.waits = append(m.waits, wait)
 	m.table.Wait(&wait.Request, m.now, m.now+waitDeadline, &inquiries{})
 }
@@ -198,6 +200,9 @@ func (m *machine) recordResult(wait *testWait) {
 		m.Fatalf("%+v of %s passed %+v of its sibling %s", wait.Operation, wait.Path, conflict.Operation, conflict.owner.path)
 	}
 	for _, earlier := range t.history {
+		if earlier.Key == operation.Key && earlier.owner.hasEnded && earlier.owner.isInheritedBy(wait.owner) {
+			earlier.addSuccessor(wait.owner)
+		}
 		if earlier.Key == operation.Key && earlier.code == succeeded && !earlier.owner.hasFailed() && earlier.owner.isInheritedBy(wait.owner) {
 			operation.visible = append(operation.visible, earlier)
 		}
@@ -319,8 +324,9 @@ func (m *machine) injectEvent(t *testTransaction) {
 func (m *machine) failOver() {
 	m.Logf("failover")
 	m.cancelWaits(func(*testWait) bool { return true })
+	m.applyPendingFacts()
 	expected := m.describeTable()
-	m.table = &Table{}
+	m.table = &Table{NetsInheritedDeltas: rapid.Bool().Draw(m.T, "nets")}
 	for name, record := range m.records {
 		m.records[name] = &Record{Key: record.Key, Value: record.Value}
 	}
@@ -338,8 +344,18 @@ func (m *machine) failOver() {
 			m.table.SetInDoubt(t.locks, true)
 		}
 	}
+	m.applyPendingFacts()
 	if actual := m.describeTable(); actual != expected {
 		m.Fatalf("the restored table is\n%s\nexpected\n%s", actual, expected)
+	}
+}
+
+// applyPendingFacts does what the next access to each record would. An access that waits does so without being logged.
+func (m *machine) applyPendingFacts() {
+	for _, t := range m.open {
+		for _, h := range slices.Clone(t.locks.holders) {
+			m.table.applyPendingFacts(h)
+		}
 	}
 }
 
@@ -353,11 +369,7 @@ func (m *machine) describeTable() string {
 	for _, t := range m.open {
 		lines = append(lines, fmt.Sprintf("%s knows %v", t.locks.ID, t.locks.knowledge))
 		for _, h := range t.locks.holders {
-			for _, e := range h.entries {
-				value := e.value
-				e.value = nil
-				lines = append(lines, fmt.Sprintf("%s holds %s: %+v with value %+v", t.locks.ID, h.record.Key.Name, e, value))
-			}
+			lines = append(lines, fmt.Sprintf("%s holds %s: %q", t.locks.ID, h.record.Key.Name, listEntries(h)))
 		}
 	}
 	return strings.Join(lines, "\n")
@@ -405,7 +417,7 @@ func (m *machine) checkWaits() {
 		m.table.settleRecord(pass.locks)
 	}
 	if m.table.Advance(); orphanCount == 0 && len(m.waits) != waitCount {
-		m.Fatalf("%d waiters could proceed and were not woken", waitCount-len(m.waits))
+		m.Fatalf("%d waiters could proceed and were not woken\n%s", waitCount-len(m.waits), m.describeTable())
 	}
 	for _, wait := range m.waits {
 		if !m.hasBlocker(wait) {

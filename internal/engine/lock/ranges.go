@@ -85,13 +85,12 @@ func (h *holder) findBlockingRead(access *Access) *entry {
 	if t.isReleased || t.isInDoubt || t.isInstalling {
 		return nil
 	}
-	for index := range h.entries {
-		e := &h.entries[index]
+	for e := range h.entries.iterateEntries("", traitShared) {
 		failure, hasFailed := t.knowledge.FindFailure(e.owner)
-		if e.mode&modeShared == 0 || hasFailed && failure.Status == nesting.Aborted {
+		if hasFailed && failure.Status == nesting.Aborted {
 			continue
 		}
-		if t != access.Transaction || h.isSiblingConflict(e, access.Path, false) {
+		if t != access.Transaction || h.isConcurrent(e, access.Path) {
 			return e
 		}
 	}
@@ -101,13 +100,21 @@ func (h *holder) findBlockingRead(access *Access) *entry {
 // grantImpliedLocks precedes the evaluation of an access that may write.
 func (table *Table) grantImpliedLocks(access *Access) {
 	blockerCount := 0
+	var ownHolders []*holder
 	table.ranges.root.yieldHolders(access.Record.Key, func(rangeHolder *holder) bool {
+		if rangeHolder.transaction == access.Transaction && rangeHolder.entries.getCount() > 1 {
+			ownHolders = append(ownHolders, rangeHolder)
+		}
 		if read := rangeHolder.findBlockingRead(access); read != nil {
 			table.grantImpliedLock(rangeHolder.transaction, access, newEntry(read.owner, modeShared))
 			blockerCount++
 		}
 		return blockerCount < maxImpliedLocks
 	})
+	// The next write then does not pass each of their settled entries again.
+	for _, h := range ownHolders {
+		table.applyPendingFacts(h)
+	}
 }
 
 func (table *Table) grantImpliedLock(t *Transaction, access *Access, granted entry) {
@@ -132,7 +139,7 @@ func (table *Table) dropImpliedLocks() {
 		if h.locks.waitQueue != nil {
 			return false
 		}
-		h.entries = nil
+		h.entries = entrySet{}
 		table.updateHolder(h)
 		return true
 	})

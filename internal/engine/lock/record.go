@@ -66,6 +66,13 @@ type totals struct {
 	idleNegative, idlePositive int64
 }
 
+// getValueRange returns the lowest and the highest value that the holders can give a counter. Restored holders may lack
+// the facts that exclude an overflow, so the sums are taken as unsigned, and the results are clamped.
+func (t *totals) getValueRange(committed int64) interval {
+	value := newWide(committed)
+	return newInterval(interval{value.subtractWide(wide{low: -uint64(t.negative)}), value.addWide(wide{low: uint64(t.positive)})}.clampToInt64())
+}
+
 // hasOnlyIdleDecreases is false if an open interactive transaction may have a read, a write or an increase.
 func (t *totals) hasOnlyIdleDecreases() bool { return t.readers+t.writers == 0 && t.idlePositive == 0 }
 

@@ -62,9 +62,19 @@ func (p *retryPass) mayDecide(waiters *waiterSummary) bool {
 		return true
 	case waiters.hasThresholdAbove(highest) && (waiters.hasRequired || !p.blocksFailures):
 		return true
+	case p.mayRefuse(waiters, lowest):
+		return true
 	default:
 		return !p.blocksGrants && waiters.hasThresholdUpTo(max(lowest+totals.positive, lowest-totals.idleNegative))
 	}
+}
+
+// mayRefuse reports whether awaitsOneShotHolders may be false for one of waiters. A one-shot one then ends with a
+// conflict, also behind an older decrease that stays queued.
+func (p *retryPass) mayRefuse(waiters *waiterSummary, lowest int64) bool {
+	totals := &p.locks.totals
+	limit := p.locks.getReservationLimit(lowest + totals.positive)
+	return totals.idle > 0 && waiters.hasThresholdUpTo(lowest-totals.idleNegative) && (limit <= lowest || waiters.hasThresholdAbove(limit))
 }
 
 func (p *retryPass) retryWaiter(request *Request) {

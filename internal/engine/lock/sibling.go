@@ -1,48 +1,42 @@
 package lock
 
 import (
-	"math"
+	"iter"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // maxSiblingQueries bounds the queries of one queryOtherSiblings.
 const maxSiblingQueries = 1024
 
-// siblingDeltas sums, by sign, the pending deltas of the activities that run concurrently with an Add of
-// the same transaction. Each may be serialized before the Add, or after it, or be undone.
-type siblingDeltas struct {
-	negative, positive int64
-	exist              bool
+// getConflictingTraits returns the traits of the concurrent entries of its own transaction that the access may wait for.
+func (a *Access) getConflictingTraits() trait {
+	if a.Operation.Kind == protocol.OperationGet {
+		return traitMutation
+	}
+	return traitAny
 }
 
-// includeSiblings handles an access that meets locks of its own transaction which it has not inherited. Adds
-// commute, so it sets e.siblings for an Add that meets only those. It returns verdictSibling if the
-// access must wait for the siblings, and otherwise verdictFinished.
-func (e *evaluation) includeSiblings() verdict {
-	access, h := e.access, e.holder
-	if access.Operation.Kind != protocol.OperationAdd || e.value.Kind != protocol.ValueCounter || e.own.writers > 0 {
-		return verdictSibling
-	}
-	withoutSiblings := *e
-	e.siblings.exist = true
-	for index := range h.entries {
-		other := &h.entries[index]
-		if _, hasInherited := h.transaction.knowledge.FindInheritingAncestor(other.owner, access.Path); hasInherited {
-			continue
-		}
-		if other.mode != 0 {
-			return verdictSibling
-		}
-		e.siblings.negative += min(other.delta, 0)
-		e.siblings.positive += max(other.delta, 0)
+// mustWaitForSibling reports whether the access must wait for locks of its own transaction which it has not inherited.
+// Adds commute, so an Add that meets only those waits only if they leave its result open.
+func (e *evaluation) mustWaitForSibling() bool {
+	traits, _ := e.view.summarizeConcurrent()
+	switch {
+	case traits&e.access.getConflictingTraits() == 0:
+		return false
+	case e.access.Operation.Kind != protocol.OperationAdd || e.value.Kind != protocol.ValueCounter:
+		return true
+	case e.own.writers > 0 || traits&traitShared != 0:
+		return true
+	case e.canDecideAdd():
+		return false
 	}
 	// If the siblings' acceptance would not decide the Add either, it waits for other transactions.
-	if !e.canDecideAdd() && withoutSiblings.canDecideAdd() {
-		return verdictSibling
-	}
-	return verdictFinished
+	accepted := *e
+	accepted.view = &entryView{levels: []viewLevel{{delta: e.holder.entries.getTotals().sum}}}
+	return accepted.canDecideAdd()
 }
 
 // canDecideAdd reports whether decideAdd would give the access a result.
@@ -52,20 +46,21 @@ func (e evaluation) canDecideAdd() bool {
 	return e.decideAdd(&entry{}) || trial.Err != nil
 }
 
-// protectSiblings narrows [minimum, maximum], a range of the value before the transaction, so that the earlier
-// results of h also hold if delta precedes them. The new entry then carries their bounds to later Adds.
-func (h *holder) protectSiblings(delta int64, minimum, maximum wide) (wide, wide) {
-	low, high := int64(math.MinInt64), int64(math.MaxInt64)
-	for index := range h.entries {
-		low, high = max(low, h.entries[index].low), min(high, h.entries[index].high)
+// iterateSiblings yields the owners of the entries that conflict with access, and that their common
+// ancestor is not known to have inherited.
+func (h *holder) iterateSiblings(access *Access) iter.Seq[ident.Path] {
+	return func(yield func(ident.Path) bool) {
+		for e := range h.entries.iterateEntries("", access.getConflictingTraits()) {
+			if h.isConcurrent(e, access.Path) && !yield(e.owner) {
+				return
+			}
+		}
 	}
-	if bound := newWide(low).subtractWide(newWide(min(delta, 0))); minimum.isBelow(bound) {
-		minimum = bound
-	}
-	if bound := newWide(high).subtractWide(newWide(max(delta, 0))); bound.isBelow(maximum) {
-		maximum = bound
-	}
-	return minimum, maximum
+}
+
+func (h *holder) isConcurrent(e *entry, requester ident.Path) bool {
+	_, hasInherited := h.transaction.knowledge.FindInheritingAncestor(e.owner, requester)
+	return !hasInherited
 }
 
 // queryOtherSiblings follows querySibling in a wait that has lasted. A request can depend on many siblings, and
@@ -75,10 +70,13 @@ func (r *Request) queryOtherSiblings(now clock.Timestamp) {
 	if h == nil || !r.isBlockedBySibling || now.Sub(queue.siblingsQueriedAt) < questionDelay {
 		return
 	}
-	for index, queryCount := 0, 0; index < len(h.entries) && queryCount < maxSiblingQueries; index++ {
-		e := &h.entries[index]
-		if e.owner != r.queriedOwner && h.isSiblingConflict(e, r.Path, r.Operation.Kind == protocol.OperationGet) {
-			r.inquirer.AskAncestor(r, e.owner)
+	queryCount := 0
+	for owner := range h.iterateSiblings(&r.Access) {
+		if queryCount == maxSiblingQueries {
+			return
+		}
+		if owner != r.queriedOwner {
+			r.inquirer.AskAncestor(r, owner)
 			queue.siblingsQueriedAt = now
 			queryCount++
 		}

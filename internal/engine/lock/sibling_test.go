@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -76,4 +77,35 @@ func TestUndoneWriteDropsItsRead(t *testing.T) {
 		f.endChild(parent, newPath(0), nesting.Undone)
 		f.requireWaiting(f.submitOperation(newTransaction(2), "", newPut(3)))
 	}
+}
+
+// takeLastTwoUnits lets the children of parent take them, and returns a decrease that must then wait.
+func (f *fixture) takeLastTwoUnits(t *Transaction, parent ident.Path) protocol.Operation {
+	unbounded := newAdd(-1, math.MinInt64, math.MaxInt64)
+	f.requireResult(f.submitOperation(t, parent.AppendChild(0), unbounded), succeeded)
+	f.requireResult(f.submitOperation(t, parent.AppendChild(1), newWithdrawal(1)), succeeded)
+	return unbounded
+}
+
+func TestEscrowForgetsSettledSibling(t *testing.T) {
+	f, root := newFixture(t, 2), newTransaction(1)
+	decrease := f.takeLastTwoUnits(root, "")
+	f.endChild(root, newPath(0), nesting.Settled)
+	f.requireWaiting(f.submitOperation(root, newPath(2), decrease))
+}
+
+func TestEscrowUndoForgetsSiblings(t *testing.T) {
+	f, root := newFixture(t, 2), newTransaction(1)
+	decrease := f.takeLastTwoUnits(root, newPath(0))
+	f.endChild(root, newPath(0), nesting.Undone)
+	f.requireWaiting(f.submitOperation(newTransaction(2), "", decrease))
+}
+
+func TestSettledAlternativeLosesItsLock(t *testing.T) {
+	f, root := newFixture(t, 2), newTransaction(1)
+	f.requireResult(f.submitOperation(root, newPath(0, 0), newGet()), succeeded)
+	f.endChild(root, newPath(0, 0), nesting.Undone)
+	f.endChild(root, newPath(0, 1), nesting.Undone)
+	f.endChild(root, newPath(0, 0), nesting.Aborted)
+	f.requireResult(f.submitOperation(newTransaction(2), "", newPut(1)), succeeded)
 }

@@ -48,10 +48,8 @@ func (a *Access) findSkippableOwner() (owner protocol.ActivityID, exists bool) {
 		if h.transaction == a.Transaction || h.summary.idle == 0 {
 			continue
 		}
-		for index := range h.entries {
-			if e := &h.entries[index]; e.mode&modeExclusive != 0 {
-				return protocol.ActivityID{Transaction: h.transaction.ID, Path: e.owner}, true
-			}
+		if e := h.entries.findEntry("", traitExclusive); e != nil {
+			return protocol.ActivityID{Transaction: h.transaction.ID, Path: e.owner}, true
 		}
 	}
 	return owner, false

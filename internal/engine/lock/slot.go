@@ -86,8 +86,8 @@ func (r *Record) admitsAdd(operation *protocol.Operation, locks *recordLocks) bo
 	if r.Value.Kind != protocol.ValueCounter || delta == 0 || slots.readers+locks.totals.readers > 0 {
 		return false
 	}
-	lowest := r.Value.Counter + slots.negative + locks.totals.negative
-	highest := r.Value.Counter + slots.positive + locks.totals.positive
+	all := totals{negative: slots.negative + locks.totals.negative, positive: slots.positive + locks.totals.positive}
+	lowest, highest := all.getValueRange(r.Value.Counter).clampToInt64()
 	if min(lowest, delta) < -maxSlotMagnitude || max(highest, delta) > maxSlotMagnitude {
 		return false
 	}
@@ -181,8 +181,8 @@ func (table *Table) PreparePromoted(t *Transaction, vote clock.Timestamp) {
 
 // classifySlot returns the slot that has the same effect as h, or SlotNone.
 func (h *holder) classifySlot() SlotKind {
-	switch e := &h.entries[0]; {
-	case len(h.entries) > 1 || h.locks.waitQueue != nil || h.record.isClaimed || h.record.isRange():
+	switch e := &h.entries.only; {
+	case !h.entries.hasOnly || h.locks.waitQueue != nil || h.record.isClaimed || h.record.isRange():
 		return SlotNone
 	case e.mode == 0 && e.delta != 0:
 		return SlotAdd
@@ -213,7 +213,7 @@ func (t *Transaction) HasMutations() bool {
 // DemoteLock is GrantSlot for the lock of t with the given index. CanDemote must precede it, and Release must follow.
 func (t *Transaction) DemoteLock(w *wire.Writer, index int) (record *Record, kind SlotKind, delta int64) {
 	h := t.holders[index]
-	record, kind, delta = h.record, h.classifySlot(), h.entries[0].delta
+	record, kind, delta = h.record, h.classifySlot(), h.entries.only.delta
 	switch kind {
 	case SlotRead:
 		record.slots.readers++
@@ -222,7 +222,7 @@ func (t *Transaction) DemoteLock(w *wire.Writer, index int) (record *Record, kin
 	default:
 		record.slots.addDelta(delta, h.summary.floor, h.summary.ceiling)
 	}
-	putGrant(w, record.Key, &h.entries[0])
+	putGrant(w, record.Key, &h.entries.only)
 	return record, kind, delta
 }
 

@@ -55,47 +55,40 @@ func (table *Table) reconcileHolder(h *holder) (hasFailure bool) {
 	t := h.transaction
 	table.Budget.Spend(1)
 	if t.isReleased {
-		h.entries = nil
+		h.entries = entrySet{}
 	}
-	hasFailure = h.applyKnownFailures()
+	if h.entries.hasOnly {
+		// The entry keeps its owner until a relative needs it, because an alternative that has settled may still lose its locks.
+		hasFailure = h.applyKnownFailures("")
+	} else {
+		hasFailure = h.applyFacts()
+	}
 	if t.isInDoubt {
-		h.dropObservations()
+		h.entries.dropObservations()
 	}
 	table.updateHolder(h)
 	return hasFailure
 }
 
-// applyKnownFailures undoes or removes the entries that a failure covers, and reports whether that changed any.
-func (h *holder) applyKnownFailures() (isChanged bool) {
-	for index := len(h.entries) - 1; index >= 0; index = min(index, len(h.entries)) - 1 {
-		if failure, exists := h.entries[index].findPendingFailure(h.transaction.knowledge); exists {
-			h.applyFailure(failure)
-			isChanged = true
-		}
+// applyPendingFacts precedes an access that depends on the entries of h, which may be nil. It leaves a holder without
+// such facts alone, because an update would make the record's waiters retry, and so call it again.
+func (table *Table) applyPendingFacts(h *holder) {
+	if h != nil && h.hasPendingFacts() {
+		h.applyFacts()
+		table.updateHolder(h)
 	}
-	return isChanged
 }
 
-// Reconcile applies the failures or the release of t to its lock on record, ahead of its sweep. It leaves any
-// other holder alone, because an update would make the record's waiters retry, and so call it again.
+// Reconcile applies the release of t to its lock on record, ahead of its sweep.
 func (table *Table) Reconcile(t *Transaction, record *Record) {
-	if !t.IsSweeping() {
-		return
-	}
-	h := t.findHolder(record)
-	if h == nil {
-		return
-	}
-	hasFailure := h.applyKnownFailures()
-	if hasFailure || t.isReleased {
+	if h := t.findHolder(record); h != nil && t.isReleased {
 		table.reconcileHolder(h)
 	}
 }
 
-// reconcileAccess precedes an access of t to record. It also removes the released ones among the record's first
+// reconcileAccess precedes an access to record. It removes the released ones among the record's first
 // holders, so that the exclusive lock of a transaction that has ended never causes a conflict.
-func (table *Table) reconcileAccess(t *Transaction, record *Record) {
-	table.Reconcile(t, record)
+func (table *Table) reconcileAccess(record *Record) {
 	if record.locks == nil {
 		return
 	}

@@ -24,6 +24,10 @@ func TestSweepsMatchImmediateApplication(t *testing.T) {
 			path := newPath([]uint32{uint32(step/10) + random.Uint32N(3), random.Uint32N(3), random.Uint32N(3)}[:1+random.IntN(3)]...)
 			fact, recordIndex, isFact := nesting.NewFact(nesting.Status(random.IntN(3)), path), random.IntN(len(swept.records)), random.IntN(8) == 0
 			operation := []protocol.Operation{newPut(int64(step)), newGet()}[random.IntN(2)]
+			if _, isSettled := findOutermostSettlement(immediate.transaction.knowledge, path); isSettled {
+				// Every failure within an activity is known before its settlement.
+				fact.Status = nesting.Settled
+			}
 			runStep := func(v *variant) (state []any) {
 				if isFact {
 					v.table.Learn(&v.transaction, []nesting.Fact{fact})
@@ -40,7 +44,8 @@ func TestSweepsMatchImmediateApplication(t *testing.T) {
 				}
 				for index := range v.records {
 					if h := v.transaction.findHolder(&v.records[index]); h != nil && isCompared {
-						state = append(state, index, h.entries, h.locks.totals)
+						v.table.applyPendingFacts(h)
+						state = append(state, index, listEntries(h), h.locks.totals)
 					}
 				}
 				return state

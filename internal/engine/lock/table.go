@@ -23,6 +23,9 @@ type Table struct {
 	IsExpired func(key protocol.Key) bool
 	// EpochPeriod is the interval at which a scarce counter admits increases. With 0, no counter becomes scarce.
 	EpochPeriod time.Duration
+	// NetsInheritedDeltas is false while a release that treats all entries of a holder as independent may restore the
+	// locks. Each grant then also has the bounds of its concurrent siblings, and no sum of deltas of one sign overflows.
+	NetsInheritedDeltas bool
 	// now is the argument of the last SetTime, and epochStart the last multiple of EpochPeriod up to it.
 	now, epochStart clock.Timestamp
 	// sweeps has the transactions for which IsSweeping is true.
@@ -34,6 +37,8 @@ type Table struct {
 	locksPool   container.Pool[recordLocks]
 	groupPool   groupPool
 	changesPool container.Pool[wire.Writer]
+	// These are reused by each evaluation and each new entry.
+	evaluationView, insertionView entryView
 	// contended has the records with waiters, and dirty those of them whose locks have changed.
 	contended, dirty container.List[*recordLocks]
 	finished         container.List[*Request]
@@ -70,15 +75,25 @@ func (table *Table) createHolder(t *Transaction, record *Record) *holder {
 	if h.transaction != nil {
 		h = table.holderPool.Get()
 	}
-	h.transaction, h.record, h.locks, h.summary, h.entries = t, record, table.getLocks(record), emptySummary, h.firstEntry[:0]
+	h.transaction, h.record, h.locks, h.summary, h.entries.factCount = t, record, table.getLocks(record), emptySummary, t.factCount
 	t.addHolder(h)
 	table.holderCount++
 	return h
 }
 
 func (table *Table) addEntry(h *holder, granted *entry) {
-	h.appendEntry(granted)
-	if subtrees := h.transaction.subtrees; subtrees != nil {
+	t := h.transaction
+	// Neither a sweep nor an access may have reached h.
+	h.applyFacts()
+	h.entries.insertEntry(granted, &table.insertionView)
+	if h.entries.getCount() > 1 && t.recent == nil {
+		t.recent = &recentFacts{}
+	}
+	if t.knowledge.HasEnded(granted.owner) {
+		// An implied lock may belong to such an activity.
+		h.entries.factCount = staleFactCount
+	}
+	if subtrees := t.subtrees; subtrees != nil {
 		subtrees.addGrant(granted.owner, h.record)
 	}
 	table.refreshHolder(h)

@@ -43,10 +43,12 @@ type Transaction struct {
 	// CalledAt is at most the time at which the transaction's last call to the shard was sent.
 	CalledAt clock.Timestamp
 	// Counts may be nil. It must not change while the transaction has locks.
-	Counts       *HolderCounts
-	changes      *wire.Writer
-	changedBytes int
-	knowledge    nesting.Knowledge
+	Counts                  *HolderCounts
+	changes                 *wire.Writer
+	changedBytes, factCount int32
+	knowledge               nesting.Knowledge
+	// recent is nil until a holder has several entries.
+	recent       *recentFacts
 	holders      []*holder
 	firstHolders [2]*holder
 	index        map[*Record]*holder
@@ -132,7 +134,7 @@ func (table *Table) Learn(t *Transaction, facts []nesting.Fact) (hasLostLocks bo
 
 // updateHolder follows a change of h.entries. If none remains, the transaction's last holder takes the index of h.
 func (table *Table) updateHolder(h *holder) {
-	if len(h.entries) > 0 {
+	if h.entries.getCount() > 0 {
 		table.refreshHolder(h)
 		return
 	}
@@ -191,7 +193,7 @@ func (table *Table) resetTransaction(t *Transaction) {
 	if t.sweep != nil {
 		t.sweep.link.Remove()
 	}
-	table.changedBytes -= t.changedBytes
+	table.changedBytes -= int(t.changedBytes)
 	table.ClearChanges(t)
 	*t = Transaction{}
 }

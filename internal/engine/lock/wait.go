@@ -196,7 +196,9 @@ func (table *Table) inspectWaiters(locks *recordLocks, now clock.Timestamp) {
 
 func (r *Request) findSibling() (owner ident.Path, exists bool) {
 	if h := r.Transaction.findHolder(r.Record); h != nil && r.isBlockedBySibling {
-		return h.findSibling(r.Path, r.Operation.Kind == protocol.OperationGet)
+		for owner := range h.iterateSiblings(&r.Access) {
+			return owner, true
+		}
 	}
 	return "", false
 }

@@ -89,7 +89,7 @@ func TestSequentialChildrenKeepBoundedEntries(t *testing.T) {
 		f.requireResult(f.submitOperation(parent, newPath(index), newWithdrawal(1)), succeeded)
 		f.endChild(parent, newPath(index), nesting.Settled)
 	}
-	if entryCount := len(parent.holders[0].entries); entryCount > 2 || len(parent.knowledge) > 1 {
+	if entryCount := parent.holders[0].entries.getCount(); entryCount > 2 || len(parent.knowledge) > 1 {
 		t.Errorf("the transaction has %d entries and %d facts, expected at most 2 and 1", entryCount, len(parent.knowledge))
 	}
 	f.commitTransaction(parent)
