@@ -149,6 +149,19 @@ func TestCheckCountsUndoneInsertAsRead(t *testing.T) {
 	}
 }
 
+func TestCheckExplainsRequiredFailureOnlyByEarlierDecisions(t *testing.T) {
+	for earlierDelta, isValid := range map[int64]bool{-3: true, -2: false} {
+		b := &builder{}
+		initial, earlier := b.newCommit(1, b.newCounterPut(4)), b.newLoggedCommit(3, b.newAdd(earlierDelta, AddApplied))
+		failure := b.newAdd(-2, AddOutOfBounds)
+		failure.Operation.IsRequired, failure.Status = true, StatusFailed
+		aborted, later := b.newAbort(failure), b.newCommit(2, b.newAdd(-1, AddApplied))
+		if _, err := Check(transactions{initial, earlier, aborted, later}); (err == nil) != isValid {
+			t.Errorf("after the delta %d, Check returned %v, expected isValid=%t", earlierDelta, err, isValid)
+		}
+	}
+}
+
 func TestCheckCountsInheritedAddOnceAfterCommit(t *testing.T) {
 	for observed, isValid := range map[int64]bool{1: false, 2: true, 3: false} {
 		b := &builder{}

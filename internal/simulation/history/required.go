@@ -1,5 +1,7 @@
 package history
 
+import "slices"
+
 // checkRequiredFailures verifies the required Adds under step that were out of bounds. Each must be so in a state that
 // has every write acknowledged before it, and no commit decided after it. Its transaction must not commit.
 func (c *checker) checkRequiredFailures(transaction *Transaction, step *Step, isCommitted bool) error {
@@ -17,14 +19,41 @@ func (c *checker) checkRequiredFailures(transaction *Transaction, step *Step, is
 		return newViolation(ViolationOutcome, transaction, "the transaction committed after the required %q", operation)
 	}
 	shortest := c.findAcknowledgedPrefix(operation.Key, step.Started)
-	for length := shortest; !isResultEqual(operation, c.findVersion(operation.Key, length).value); length++ {
-		if length == len(c.commits) || c.findVersion(operation.Key, length+1).prefixLength > length &&
-			c.commits[length].transaction.Root.Finished > step.Received {
-			return newViolation(ViolationRealTime, transaction, "no state during a required Add explains its failure: %s",
-				c.describeMismatch(mismatch{step: step, actual: c.findVersion(operation.Key, shortest).value}, shortest))
-		}
+	if !c.isFailureExplained(step, shortest) {
+		return newViolation(ViolationRealTime, transaction, "no state during a required Add explains its failure: %s",
+			c.describeMismatch(mismatch{step: step, actual: c.findVersion(operation.Key, shortest).value}, shortest))
 	}
 	return nil
+}
+
+// isFailureExplained applies the commits after prefixLength until the operation of step has its result. It omits those that
+// were decided after step: their Adds commute, so they may have lower timestamps than commits that step has seen.
+func (c *checker) isFailureExplained(step *Step, prefixLength int) bool {
+	key, omittedDelta := step.Operation.Key, int64(0)
+	for ; ; prefixLength++ {
+		value := c.findVersion(key, prefixLength).value
+		if isResultEqual(step.Operation, Value{value.Kind, value.Number - omittedDelta}) {
+			return true
+		}
+		if prefixLength == len(c.commits) {
+			return false
+		}
+		next := c.commits[prefixLength]
+		isLater := next.transaction.Root.Finished > step.Received
+		if (isLater || omittedDelta != 0) && next.program.replacesValue(key) {
+			return false
+		}
+		if isLater {
+			omittedDelta += c.findVersion(key, prefixLength+1).value.Number - value.Number
+		}
+	}
+}
+
+// replacesValue reports whether p has a write of key that is no Add.
+func (p program) replacesValue(key string) bool {
+	return slices.ContainsFunc(p, func(next instruction) bool {
+		return next.step != nil && next.step.Operation.Key == key && next.step.Operation.Kind != OperationAdd && next.step.Operation.isWrite()
+	})
 }
 
 // hasReceived reports whether the result of operation passed to s.
