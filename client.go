@@ -43,10 +43,11 @@ func (c *Client) GetSites() []string {
 	return names
 }
 
-// Locate returns the shard that owns key. It fails with CodeInvalidArgument for an unknown site.
+// Locate returns the shard that owns key. It fails like Tx.Locate.
 func (c *Client) Locate(key Key) (ShardID, error) {
-	shard, err := keyspace.LocateShard(c.getLayout(), key.Site, key.Affinity, key.Name)
-	return ShardID(shard), err
+	layout := c.getLayout()
+	shard, err := keyspace.LocateShard(layout, key.Site, key.Affinity, key.Name)
+	return ShardID(shard), c.confirmKeyError(context.Background(), layout, key.Site, err)
 }
 
 // DeleteIdempotencyKey replaces the record of key, if there is one, with a tombstone. A later Procedure.Run with the

@@ -161,7 +161,7 @@ func (p *Procedure[In, Out]) encodeCall(tx *Tx, at Key, input *In, settings call
 	}
 	shard, err := keyspace.LocateCall(tx.layout, at.Site, at.Affinity, at.Name)
 	if err != nil {
-		return hosting.Call{}, err
+		return hosting.Call{}, tx.confirmKeyError(at.Site, err)
 	}
 	if shard == 0 && settings.timeout > 0 {
 		return hosting.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s does not apply to a call at the zero Key; use a context", settings.timeout)

@@ -183,7 +183,7 @@ func raiseFloorAtShard(ctx context.Context, tx *Tx, change floorChange) (struct{
 func (tx *Tx) accessLocalKey(ctx context.Context, site string, operation protocol.Operation) (protocol.Value, error) {
 	shard, err := keyspace.LocateShard(tx.layout, site, "", operation.Key.Name)
 	if err != nil {
-		return protocol.Value{}, err
+		return protocol.Value{}, tx.confirmKeyError(site, err)
 	}
 	return tx.executor.AccessRecord(ctx, shard, operation)
 }

@@ -77,7 +77,7 @@ func (rules retentionRules) lockReceipt(ctx context.Context, tx *Tx, segment seg
 	}
 	shard, err := keyspace.LocateShard(tx.layout, first.Site, "", rule.getKey(first.ID).Name)
 	if err != nil {
-		return receipt{}, err
+		return receipt{}, tx.confirmKeyError(first.Site, err)
 	}
 	r := receipt{shard: shard, key: protocol.Key{Space: protocol.SpaceMetadata, Name: fmt.Sprintf("receipt/%s/%d", segment.ID, batchIndex)}}
 	stored, err := tx.executor.AccessRecord(ctx, shard, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: r.key})

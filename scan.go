@@ -40,14 +40,16 @@ func (tx *Tx) Scan(ctx context.Context, prefix Key) iter.Seq2[Record, error] {
 	if !isProcedure || e.GetSnapshotActivity() == nil {
 		return tx.iteratePages(ctx, prefix)
 	}
-	return iterateRecords(ctx, tx.layout, prefix, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
+	return iterateRecords(ctx, tx.layout, prefix, tx.confirmKeyError, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
 		return scan.IterateInActivity(e.GetSnapshotActivity(), keyRange)
 	})
 }
 
 // Scan is Snapshot.Scan on a snapshot of prefix alone, which it opens and closes. It needs operator rights.
 func (c *Client) Scan(ctx context.Context, prefix Key) iter.Seq2[Record, error] {
-	return iterateRecords(ctx, c.getLayout(), prefix, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
+	layout := c.getLayout()
+	confirmError := func(site string, err error) error { return c.confirmKeyError(ctx, layout, site, err) }
+	return iterateRecords(ctx, layout, prefix, confirmError, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
 		snapshot, err := scan.Open(ctx, c.runOperatorProcedure, keyRange)
 		if err != nil {
 			return yieldError(err)
@@ -82,7 +84,9 @@ func (s *Snapshot) GetTimestamp() Timestamp { return Timestamp(s.snapshot.GetTim
 
 // Scan yields what Tx.Scan would at the snapshot's timestamp. Its error may match ErrSnapshotLost.
 func (s *Snapshot) Scan(ctx context.Context, prefix Key) iter.Seq2[Record, error] {
-	return iterateRecords(ctx, s.layout, prefix, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
+	// OpenSnapshot has confirmed the sites.
+	confirmError := func(_ string, err error) error { return err }
+	return iterateRecords(ctx, s.layout, prefix, confirmError, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
 		return s.snapshot.Iterate(ctx, keyRange)
 	})
 }
@@ -116,12 +120,13 @@ func convertScanContext(ctx context.Context) error {
 }
 
 // iterateRecords validates prefix, and converts the records that start returns. It calls start once for each iteration.
-func iterateRecords(ctx context.Context, layout *topology.Topology, prefix Key, start func(scan.Range) iter.Seq2[protocol.Record, error]) iter.Seq2[Record, error] {
+func iterateRecords(ctx context.Context, layout *topology.Topology, prefix Key, confirmError func(site string, err error) error,
+	start func(scan.Range) iter.Seq2[protocol.Record, error]) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		shards, err := keyspace.LocateShards(layout, prefix.Site, prefix.Affinity)
 		switch {
 		case err != nil:
-			yield(Record{}, err)
+			yield(Record{}, confirmError(prefix.Site, err))
 			return
 		case len(prefix.Name) > MaxKeyBytes:
 			yield(Record{}, txerror.New(CodeInvalidArgument, "prefix %.64q has %d bytes, above the limit %d", prefix.Name, len(prefix.Name), MaxKeyBytes))

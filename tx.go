@@ -20,6 +20,8 @@ import (
 type Tx struct {
 	executor hosting.Executor[Tx]
 	layout   *topology.Topology
+	// hasAllSites reports that the committed topology was read, and had no site that layout lacks.
+	hasAllSites bool
 }
 
 // Get returns a copy of the value at key, which Put stored. If there is no record, the error matches
@@ -75,10 +77,11 @@ func (tx *Tx) StartChild(ctx context.Context, body func(ctx context.Context, tx 
 	return &Future[struct{}]{child: tx.executor.StartChild(ctx, tx.layout, body)}
 }
 
-// Locate returns the shard that owns key. It fails with CodeInvalidArgument for an unknown site.
+// Locate returns the shard that owns key. It fails with CodeInvalidArgument for an unknown site, or with a
+// retryable error if the cluster cannot confirm that the site is unknown.
 func (tx *Tx) Locate(key Key) (ShardID, error) {
 	shard, err := keyspace.LocateShard(tx.layout, key.Site, key.Affinity, key.Name)
-	return ShardID(shard), err
+	return ShardID(shard), tx.confirmKeyError(key.Site, err)
 }
 
 func (tx *Tx) getValue(ctx context.Context, key Key, kind protocol.ValueKind, options []LockOption) (protocol.Value, error) {
@@ -141,8 +144,8 @@ func (tx *Tx) completeOperation(key Key, operation *protocol.Operation, options 
 		operation.Kind = protocol.OperationGetForUpdate
 	}
 	shard, operation.Key, err = keyspace.LocateRecord(tx.layout, key.Site, key.Affinity, key.Name)
-	if err == nil {
-		err = toError(operation.Validate())
+	if err != nil {
+		return 0, tx.confirmKeyError(key.Site, err)
 	}
-	return shard, err
+	return shard, toError(operation.Validate())
 }

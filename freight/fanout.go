@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -111,9 +112,10 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 		fanOutPool.Put(f)
 	}()
 	f.id = id
-	unknownSiteIndex := f.queueSteps(tx, operations)
-	if unknownSiteIndex >= 0 {
-		return []outcome{{index: unknownSiteIndex, status: outcomeUnknownSite}}, nil
+	if failedIndex, err := f.queueSteps(tx, operations); isUnknownSite(err) {
+		return []outcome{{index: failedIndex, status: outcomeUnknownSite}}, nil
+	} else if err != nil {
+		return nil, err
 	}
 	hasInsert := id != nil && id.record != nil
 	if hasInsert {
@@ -175,15 +177,17 @@ type step struct {
 	hasFallback bool
 }
 
-// queueSteps adds the steps of operations. unknownSiteIndex is the index of the first operation whose site
-// does not exist, or -1.
-func (f *fanOut) queueSteps(tx *fencetx.Tx, operations []operation) (unknownSiteIndex int) {
+// isUnknownSite reports whether err, a result of Locate, proves that the site does not exist.
+func isUnknownSite(err error) bool { return errors.Is(err, fencetx.ErrInvalidArgument) }
+
+// queueSteps adds the steps of operations, or returns the index and the error of the first one that Tx.Locate refuses.
+func (f *fanOut) queueSteps(tx *fencetx.Tx, operations []operation) (failedIndex int, err error) {
 	// Each entry has the shard in its upper half and the operation's index in its lower half.
 	order := make([]uint64, 0, 64)
 	for index := range operations {
 		shard, err := tx.Locate(operations[index].key)
 		if err != nil {
-			return index
+			return index, err
 		}
 		order = append(order, uint64(shard)<<32|uint64(index))
 	}
@@ -199,7 +203,7 @@ func (f *fanOut) queueSteps(tx *fencetx.Tx, operations []operation) (unknownSite
 		f.queueShard(order[:count], needsProcedure || count >= fencetx.MaxSequenceLength)
 		order = order[count:]
 	}
-	return -1
+	return 0, nil
 }
 
 // queueShard adds the operations of one shard as a sequence, or as a call of executeProcedure. A claim is never

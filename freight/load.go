@@ -77,7 +77,14 @@ func (c *Client) splitIntoBatches(items []Item) ([][]int, error) {
 		}
 		siteIndex, exists := siteIndexes[item.Site]
 		if !exists {
-			return nil, newUnknownRecordError(fmt.Sprintf("items[%d]", index), "id", fencetx.Key{Site: item.Site}, outcomeUnknownSite)
+			key := fencetx.Key{Site: item.Site}
+			if _, err := c.cluster.Locate(key); item.Site == "" || isUnknownSite(err) {
+				return nil, newUnknownRecordError(fmt.Sprintf("items[%d]", index), "id", key, outcomeUnknownSite)
+			} else if err != nil {
+				return nil, err
+			}
+			// The client has learned of the site since GetSites.
+			return c.splitIntoBatches(items)
 		}
 		pending[siteIndex] = append(pending[siteIndex], index)
 	}

@@ -75,6 +75,8 @@ func readSpellings(ctx context.Context, tx *fencetx.Tx, input stringList, counte
 			if _, err := tx.Locate(key); err == nil {
 				reads = append(reads, operation{kind: kind, entryIndex: int32(index), key: key})
 				spellings = append(spellings, spelling)
+			} else if !isUnknownSite(err) {
+				return nil, err
 			}
 		}
 	}

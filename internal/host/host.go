@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/hosting"
@@ -46,9 +47,10 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 		idempotency.DeleteProcedure: func(a *activity.Activity, key []byte) ([]byte, error) {
 			return nil, keyedrun.DeleteKey(a, getLayout(), string(key))
 		},
-		membership.ProcedureName: membership.RunProcedure,
-		scan.ProcedureName:       activity.AdaptBuiltin(scan.NewCheckedProcedure(getLayout)),
-		query.ShardProcedureName: activity.AdaptBuiltin(query.RunAtShard),
+		membership.ProcedureName:          membership.RunProcedure,
+		topologyrecord.SitesProcedureName: activity.AdaptBuiltin(topologyrecord.ListAddedSites),
+		scan.ProcedureName:                activity.AdaptBuiltin(scan.NewCheckedProcedure(getLayout)),
+		query.ShardProcedureName:          activity.AdaptBuiltin(query.RunAtShard),
 		query.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
 			return query.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)
 		},

@@ -89,3 +89,19 @@ func TestLostDecisionCountsAsAborted(t *testing.T) {
 	s.requireSetup(err == nil, "the recovery was refused: %v", err)
 	s.requireOutcome(nodeZ, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
 }
+
+func TestHandleOfUnknownCoordinatorCountsAsEnded(t *testing.T) {
+	s := newScenario(t)
+	handle := s.beginSession("")
+	// This is the first group that a later topology would add.
+	handle.Transaction.Coordinator = shardZ + 1
+	for _, kind := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestAbort, protocol.RequestGetOutcome} {
+		if err := s.waitForResponse(s.submitRequest(nodeB, protocol.Request{Kind: kind, Handle: handle})).Err; err == nil || err.Code != txerror.Unavailable {
+			t.Errorf("request kind %d has the error %v, expected a retryable refusal", kind, err)
+		}
+	}
+	ended := s.executeRequest(nodeB, protocol.Request{Kind: protocol.RequestRenew, Handles: []protocol.Handle{handle}}).Ended
+	if len(ended) != 1 || ended[0].Outcome != protocol.OutcomeOpen {
+		t.Errorf("the renewal reports %+v, expected an open transaction", ended)
+	}
+}

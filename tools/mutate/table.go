@@ -221,6 +221,8 @@ func listRecoveryMutants() []mutant {
 		newMutant("old-disk-votes-twice", replaceText("consensus/entrylog.go", "Vote: new(g.getRaftID())", "Vote: new(uint64(0))")).withTestDirectory(directory),
 		newMutant("restart-with-dead-member", replaceText("consensus/recovery.go", "g.recovery.isComplete = true", "")).withTestDirectory(directory),
 		newMutant("snapshot-that-omits-a-site", disableCondition("builtin/topologyrecord/record.go", "layout.FindSite(change.Site) == nil")).withTestDirectory("internal/simulation"),
+		newMutant("node-that-missed-an-added-site-calls-it-unknown", replaceText("cluster/topology/topology.go", `name != "" && t.FindSite(name) == nil`, "false")).withTestDirectory("test/deployment"),
+		newMutant("handle-of-unknown-coordinator-counts-as-ended", disableCondition("protocol/keyspace/keyspace.go", "layout.MayAddGroup(group)")),
 		newMutant("change-of-an-outdated-version", disableCondition("builtin/membership/record.go", "uint64(storedVersion) > expectedVersion")).withTestDirectory("internal/simulation"),
 	}
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
@@ -96,8 +95,7 @@ func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byt
 
 // advanceMarker writes the marker of every shard. Its lock on the topology excludes the addition of a site.
 func advanceMarker(a hosting.Activity, layout *topology.Topology, next protocol.RestoreMarker) error {
-	changes, err := a.Access(a.GetContext(), topologyrecord.Shard, protocol.Operation{Kind: protocol.OperationGet, Key: topologyrecord.Key})
-	if err := cmp.Or(err, topologyrecord.CheckSites(changes.Bytes, layout)); err != nil {
+	if err := topologyrecord.ConfirmSites(a.GetContext(), a.Access, layout); err != nil {
 		return err
 	}
 	operation := protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: protocol.RestoreKey}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -28,6 +29,11 @@ func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byt
 	request, err := DecodeRequest(arguments)
 	if err != nil {
 		return nil, err
+	}
+	if layout.LacksSite(request.Site) {
+		if err := topologyrecord.ConfirmSites(a.GetContext(), a.Access, layout); err != nil {
+			return nil, err
+		}
 	}
 	q, shards, err := request.resolveQuery(layout)
 	if err != nil {

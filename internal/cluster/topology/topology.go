@@ -230,6 +230,14 @@ func (t *Topology) GetGroup(id ident.GroupID) *Group {
 	return &t.Groups[id-1]
 }
 
+// MayAddGroup reports whether a later version than t may add the group id.
+func (t *Topology) MayAddGroup(id ident.GroupID) bool {
+	return int(id) > len(t.Groups) && id <= MaxGroupCount
+}
+
+// LacksSite reports whether name is neither a site of t nor the empty site of the global records.
+func (t *Topology) LacksSite(name string) bool { return name != "" && t.FindSite(name) == nil }
+
 // FindSite returns the site with the given name, or nil.
 func (t *Topology) FindSite(name string) *Site {
 	entry, exists := t.siteEntries[name]

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -94,7 +95,7 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	t := a.tree
 	env := t.runtime.env
 	if invalid == nil && !env.HasRole(call.Shard, topology.RoleShard) {
-		invalid = txerror.New(txerror.InvalidArgument, "shard %d does not exist", call.Shard)
+		invalid = cmp.Or(keyspace.CheckGroupIsKnown(env.Topology, call.Shard), txerror.New(txerror.InvalidArgument, "shard %d does not exist", call.Shard))
 	}
 	if invalid == nil {
 		invalid = caller.err

@@ -3,6 +3,7 @@ package activity
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -65,6 +66,12 @@ func (r *Runtime) isRootToken(token [16]byte) bool {
 // isForeignToken reports a handle whose transaction may have committed in another cluster, such as the source of a backup.
 func (r *Runtime) isForeignToken(token [16]byte) bool {
 	return !r.hasChecksums(token) && r.env.HasVersion(version.V5)
+}
+
+// MayHaveIssuedHandle reports whether a handle of request may be from this cluster.
+func (r *Runtime) MayHaveIssuedHandle(request *protocol.Request) bool {
+	isOwn := func(handle protocol.Handle) bool { return !r.isForeignToken(handle.Token) }
+	return isOwn(request.Handle) || slices.ContainsFunc(request.Handles, isOwn)
 }
 
 // adaptPrincipal returns principal in the form that it had when the transaction of token began.

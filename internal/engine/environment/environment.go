@@ -72,7 +72,7 @@ func (e *Environment) HasRole(group ident.GroupID, role topology.Role) bool {
 // MayHaveRole is HasRole for a group that a log entry names. A crash can lose the topology that added the
 // group and keep the entry.
 func (e *Environment) MayHaveRole(group ident.GroupID, role topology.Role) bool {
-	return e.HasRole(group, role) || int(group) > len(e.Topology.Groups) && group <= topology.MaxGroupCount
+	return e.HasRole(group, role) || e.Topology.MayAddGroup(group)
 }
 
 // HasVersion reports whether the node may send and log the formats of number.

@@ -21,6 +21,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -176,6 +177,10 @@ func (g *Gateway) findLeader(group ident.GroupID, request *protocol.Request) *co
 }
 
 func (g *Gateway) submitTo(group ident.GroupID, request *protocol.Request, done func(protocol.Response)) activity.Ticket {
+	if err := keyspace.CheckGroupIsKnown(g.env.Topology, group); err != nil && g.runtime.MayHaveIssuedHandle(request) {
+		done(protocol.Response{Err: err})
+		return nil
+	}
 	if !g.env.HasRole(group, topology.RoleCoordinator) {
 		done(protocol.Response{Err: protocol.NewUnknownHandleError(txerror.NotFound, "the handle names coordinator %d, which does not exist", group)})
 		return nil

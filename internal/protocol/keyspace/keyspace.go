@@ -77,8 +77,19 @@ func GetSite(layout *topology.Topology, shard ident.GroupID, key protocol.Key) s
 	return ""
 }
 
+// CheckGroupIsKnown returns a retryable error if group may belong to a site that was added after layout.
+func CheckGroupIsKnown(layout *topology.Topology, group ident.GroupID) *txerror.Error {
+	if layout.MayAddGroup(group) {
+		return txerror.New(txerror.Unavailable, "group %d is not in version %d of the topology, which is the newest that the node has", group, layout.GetVersion())
+	}
+	return nil
+}
+
 // CheckPlacement returns an error unless LocateRecord can return shard and key.
 func CheckPlacement(layout *topology.Topology, shard ident.GroupID, key protocol.Key) error {
+	if err := CheckGroupIsKnown(layout, shard); err != nil {
+		return err
+	}
 	affinity, name := key.SplitName()
 	expectedShard, expectedKey, err := LocateRecord(layout, GetSite(layout, shard, key), affinity, name)
 	if err == nil && (shard != expectedShard || key != expectedKey) {

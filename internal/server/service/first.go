@@ -7,7 +7,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
@@ -16,7 +15,7 @@ import (
 func (s *Service) CallFirst(ctx context.Context, call *connect.Request[rpc.CallFirstRequest]) (*connect.Response[rpc.CallFirstResponse], error) {
 	alternatives := make([]protocol.Alternative, len(call.Msg.Alternatives))
 	for index, message := range call.Msg.Alternatives {
-		shard, err := keyspace.LocateCall(s.node.Live.GetTopology(), message.At.GetSite(), message.At.GetAffinity(), message.At.GetName())
+		shard, err := s.locateCall(ctx, message.At)
 		if err != nil {
 			return nil, connecterror.Encode(err)
 		}

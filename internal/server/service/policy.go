@@ -6,6 +6,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/builtin/query"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
@@ -17,6 +18,12 @@ func (s *Service) authorizeProcedure(caller *auth.Caller, request *protocol.Requ
 	name := request.Procedure
 	if name == query.ProcedureName {
 		return s.authorizeQuery(caller, request)
+	}
+	if name == topologyrecord.SitesProcedureName && request.Kind == protocol.RequestRunSnapshot {
+		if caller.CheckRight(auth.RightOperator) == nil {
+			return nil
+		}
+		return caller.CheckRight(auth.RightApplication)
 	}
 	if strings.HasPrefix(name, protocol.OperatorPrefix) {
 		return caller.CheckRight(auth.RightOperator)

@@ -23,7 +23,11 @@ type recordRequest interface {
 // executeAccess is executeOnHandle for an operation on the record that message names.
 func executeAccess[Message any](ctx context.Context, s *Service, message recordRequest, operation protocol.Operation, convert func(protocol.Response) *Message) (*connect.Response[Message], error) {
 	named := message.GetKey()
-	shard, key, err := keyspace.LocateRecord(s.node.Live.GetTopology(), named.GetSite(), named.GetAffinity(), named.GetName())
+	layout, err := s.getLayoutFor(ctx, named.GetSite())
+	if err != nil {
+		return nil, connecterror.Encode(err)
+	}
+	shard, key, err := keyspace.LocateRecord(layout, named.GetSite(), named.GetAffinity(), named.GetName())
 	if err != nil {
 		return nil, connecterror.Encode(err)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
@@ -162,10 +163,13 @@ func TestStreamRefusesInvalidRequests(t *testing.T) {
 	if response := pool.Dispatch(t.Context(), newPut(shard, protocol.SpaceGlobal)); response.Err != nil {
 		t.Errorf("valid request: %v", response.Err)
 	}
+	if err := pool.Dispatch(t.Context(), newPut(1000, protocol.SpaceSite)).Err; err == nil || err.Code != fencetx.CodeUnavailable {
+		t.Errorf("shard of a later topology: error is %#v, expected a retryable refusal", err)
+	}
 	for name, request := range map[string]protocol.Request{
 		"system space":      newPut(shard, protocol.SpaceSystem),
 		"coordinator":       newPut(shard+1, protocol.SpaceSite),
-		"unknown shard":     newPut(1000, protocol.SpaceGlobal),
+		"impossible shard":  newPut(topology.MaxGroupCount+1, protocol.SpaceGlobal),
 		"unknown kind":      {Kind: 99, Handle: handle},
 		"oversized renewal": {Kind: protocol.RequestRenew, Handles: make([]protocol.Handle, exchange.MaxRenewalHandles+1)},
 	} {

@@ -15,7 +15,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
-	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -139,7 +138,7 @@ func (s *Service) BeginChild(ctx context.Context, call *connect.Request[rpc.Begi
 // Call implements rpc.TransactionServiceHandler.
 func (s *Service) Call(ctx context.Context, call *connect.Request[rpc.CallRequest]) (*connect.Response[rpc.CallResponse], error) {
 	message := call.Msg
-	shard, err := keyspace.LocateCall(s.node.Live.GetTopology(), message.At.GetSite(), message.At.GetAffinity(), message.At.GetName())
+	shard, err := s.locateCall(ctx, message.At)
 	if err != nil {
 		return nil, connecterror.Encode(err)
 	}

@@ -1,0 +1,73 @@
+package deployment_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/freight"
+)
+
+// collectSiteErrors returns the error of each kind of request that names site.
+func collectSiteErrors(ctx context.Context, client *fencetx.Client, site string) map[string]error {
+	key, bookings := fencetx.Key{Site: site, Name: "visits"}, freight.NewClient(client)
+	getError := func(_ any, err error) error { return err }
+	results := map[string]error{}
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for name, sendRequest := range map[string]func() error{
+		"Locate":    func() error { return getError(client.Locate(key)) },
+		"procedure": func() error { return getError(getVisitCount.Run(ctx, client, site, fencetx.WithSnapshot())) },
+		"Quote": func() error {
+			return getError(bookings.Quote(ctx, freight.Query{Voyages: []freight.Record{{Site: site, ID: "V1"}}}))
+		},
+		"Load": func() error {
+			return getError(bookings.Load(ctx, []freight.Item{{Kind: freight.KindVoyage, Site: site, ID: "V1", Quantity: 1}}, nil))
+		},
+	} {
+		requests.Go(func() {
+			err := sendRequest()
+			mutex.Lock()
+			defer mutex.Unlock()
+			results[name] = err
+		})
+	}
+	requests.Wait()
+	return results
+}
+
+func TestNodeThatMissedAnAddedSiteCallsItUnknown(t *testing.T) {
+	t.Parallel()
+	const site, staleIndex = "bremen", 3
+	d := startDeployment(t, "enable-fault-injection = true", 1)
+	client, err := fencetx.Dial(t.Context(), fencetx.ClientConfig{URLs: []string{d.getURL(staleIndex)}, DisableDiscovery: true,
+		CAFile: d.getCAFile(), TokenFile: d.getTokenFile("application")})
+	checkNoError(t, err)
+	defer func() { checkNoError(t, client.Close()) }()
+	waitUntil(t, func() error {
+		for name, err := range collectSiteErrors(newWaitContext(t), client, site) {
+			if !errors.Is(err, fencetx.ErrInvalidArgument) {
+				return errors.Join(errors.New(name+" does not report the unknown site"), err)
+			}
+		}
+		return nil
+	})
+
+	runCommand(t, 0, "fault", "cut", "--url", d.getURL(staleIndex), "--ca-file", d.getCAFile(), "--token-file", d.getTokenFile("operator"))
+	d.addNode("add-site", "--site", site, "--replica-sites", sites[1]+","+sites[2])
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	for name, err := range collectSiteErrors(ctx, client, site) {
+		if err == nil || errors.Is(err, fencetx.ErrInvalidArgument) {
+			t.Errorf("%s: error = %v, expected a refusal", name, err)
+		}
+	}
+	for method, body := range map[string]string{"Get": `{"key":{"site":"bremen","name":"a"}}`, "Call": `{"at":{"site":"bremen"}}`} {
+		checkResponse(t, http.StatusServiceUnavailable, d.newHTTPClient("application"), d.getURL(staleIndex)+"/fencetx.v1.TransactionService/"+method, body)
+	}
+	checkResponse(t, http.StatusServiceUnavailable, d.newHTTPClient("operator"), d.getURL(staleIndex)+"/fencetx.v1.TransactionService/ReadRange", `{"site":"bremen"}`)
+}
