@@ -12,6 +12,6 @@ func listBackupMutants() []mutant {
 			replaceText("../cli/backupdirectory.go", "durablefile.RemoveAbandonedFiles(directory, generatedNamePattern.MatchString)", "")).withTestDirectory("cli"),
 		newMutant("site-joins-during-restore", disableCondition("builtin/membership/record.go", "marker.IsUnfinished()")).withTestDirectory("internal/simulation"),
 		newMutant("restore-marker-omits-added-site",
-			replaceText("builtin/backup/procedure.go", "changes.Bytes, layout", "changes.Bytes[:0], layout")).withTestDirectory("internal/simulation"),
+			replaceText("builtin/backup/procedure.go", "a.Access, layout); err != nil", "a.Access, layout); err != nil && false")).withTestDirectory("internal/simulation"),
 	}
 }
