@@ -17,6 +17,8 @@ func listDamageMutants() []mutant {
 		newMutant("table-with-earlier-content", replaceText(storeFile+"tablefs.go", "if checksums == nil {", "if true {")),
 		newMutant("read-of-quarantined-range", disableCondition(storeFile+"read.go", "len(damage) > 0")),
 		newMutant("manifest-ends-at-damage", disableCondition(storeFile+"manifestfs.go", "mirrorRecordCount > recordCount")))
+	addMutants("internal/storage/datadir",
+		newMutant("pending-identity-deletes-data", disableCondition("storage/datadir/layout.go", "!isUnused")))
 	addMutants("internal/consensus",
 		newMutant("damaged-replica-leads", replaceText("consensus/election.go", "!g.isBarredFromLeading()", "!g.hasDamagedQuorum()")),
 		newMutant("lagging-voter-ignores-learner", replaceText("consensus/logcopy.go", "source != nil && source != m", "false")),

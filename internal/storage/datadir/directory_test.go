@@ -92,6 +92,38 @@ func TestOpenRefusesDamagedOrForeignDirectory(t *testing.T) {
 	}
 }
 
+func TestPendingIdentityDeletesData(t *testing.T) {
+	for name, test := range map[string]struct {
+		emptiedParts       []string
+		otherName, content string
+	}{
+		"log":                 {emptiedParts: []string{storeName}},
+		"store":               {emptiedParts: []string{logName}},
+		"instance":            {[]string{logName, storeName}, pendingIdentityName, `{"instance":{"created_at_ms":5,"nonce":"7"}}`},
+		"incomplete identity": {[]string{logName, storeName}, pendingIdentityName, `{"format`},
+		"foreign file":        {[]string{logName, storeName}, "notes.txt", "notes"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			directory := openDirectory(t, "node", newOptions(fs))
+			startWrites(directory)
+			storagetest.RequireNoError(t, errors.Join(directory.Close(), fs.Rename("node/"+identityName, "node/"+pendingIdentityName)))
+			for _, part := range test.emptiedParts {
+				storagetest.RequireNoError(t, errors.Join(fs.RemoveAll("node/"+part), fs.MkdirAll("node/"+part, 0o700)))
+			}
+			if test.otherName != "" {
+				storagetest.WriteFile(t, fs, "node/"+test.otherName, []byte(test.content))
+			}
+			expected := fs.String()
+			_, err := Open("node", newOptions(fs))
+			storagetest.RequireErrorContains(t, err, "identity.json is missing")
+			if actual := fs.String(); actual != expected {
+				t.Errorf("the files are\n%s\nexpected\n%s", actual, expected)
+			}
+		})
+	}
+}
+
 func TestEmptiedPartsOpenAsDamaged(t *testing.T) {
 	fs := vfs.NewMem()
 	storagetest.RequireNoError(t, openDirectory(t, "node", newOptions(fs)).Close())

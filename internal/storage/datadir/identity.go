@@ -44,6 +44,14 @@ func writeIdentity(fs vfs.FS, path string, value identity) error {
 	return errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close())
 }
 
+// isNewIdentity reports whether the file at path is that of a node which has not joined a cluster.
+func isNewIdentity(fs vfs.FS, path string, mayBeIncomplete bool) (bool, error) {
+	data, err := fsutil.ReadFile(fs, path)
+	var stored identity
+	isComplete := json.Unmarshal(data, &stored) == nil
+	return (isComplete || mayBeIncomplete) && !stored.Instance.IsValid(), err
+}
+
 // verifyIdentity returns the contents of the file at path. It fails unless the file names the cluster
 // and the node of expected, in a version that this program reads.
 func verifyIdentity(fs vfs.FS, path string, expected identity) (identity, error) {

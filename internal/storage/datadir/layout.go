@@ -71,15 +71,42 @@ func (l *layout) checkContents() (isInitialized bool, err error) {
 		return true, nil
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(ignoredNames, name) })
+	if isDisposable, err := l.isInterruptedInitialization(names); isDisposable || err != nil {
+		return false, err
+	}
 	switch {
-	case len(names) == 0 || slices.Contains(names, pendingIdentityName):
+	case len(names) == 0:
 		return false, nil
-	case slices.Contains(names, logName) || slices.Contains(names, storeName):
+	case slices.Contains(names, logName) || slices.Contains(names, storeName) || slices.Equal(names, []string{pendingIdentityName}):
 		return false, fmt.Errorf("%s is missing; "+identityAdvice, identityName, l.identity.NodeName)
 	default:
 		return false, fmt.Errorf("is not empty (it contains %q) and has no %s; use an empty directory",
 			slices.Min(names), identityName)
 	}
+}
+
+// isInterruptedInitialization reports whether createParts can have left the entries names. The pending identity alone is
+// no proof, because saveInstance and an operator use that name too.
+func (l *layout) isInterruptedInitialization(names []string) (bool, error) {
+	if !slices.Contains(names, pendingIdentityName) {
+		return false, nil
+	}
+	for _, name := range names {
+		var isUnused bool
+		var err error
+		switch name {
+		case pendingIdentityName:
+			isUnused, err = isNewIdentity(l.fs, l.getPath(name), len(names) == 1)
+		case logName:
+			isUnused, err = wal.IsUnused(l.fs, l.getPath(name))
+		case storeName:
+			isUnused, err = pebblestore.IsUnused(l.fs, l.getPath(name))
+		}
+		if !isUnused || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // ensureInitialized verifies the identity of an existing directory, or initializes a new one. The

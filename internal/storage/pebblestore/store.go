@@ -16,10 +16,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -89,6 +92,12 @@ func Create(directory string, options Options) error {
 		return fmt.Errorf("create store %s: %w", directory, err)
 	}
 	return nil
+}
+
+// IsUnused reports whether directory has no trace of a table or of damage.
+func IsUnused(fs vfs.FS, directory string) (bool, error) {
+	names, err := fs.List(directory)
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool { return name == damageName || strings.Contains(name, tableSuffix) }), err
 }
 
 func (s *Store) createDatabase() error {

@@ -23,6 +23,18 @@ func Create(fs vfs.FS, directory string) error {
 	return file.Close()
 }
 
+// IsUnused reports whether directory has no more than what Create writes.
+func IsUnused(fs vfs.FS, directory string) (bool, error) {
+	names, err := fs.List(directory)
+	for _, name := range names {
+		info, err := fs.Stat(fs.PathJoin(directory, name))
+		if err != nil || info.Size() > blockSize || name != temporaryName && name != formatSegmentName(1) {
+			return false, err
+		}
+	}
+	return err == nil, err
+}
+
 // recoverSegments verifies every live segment and opens the newest one after its last valid frame. It
 // changes no existing file, so every later Open finds the same damage until that is truncated.
 func (w *writer) recoverSegments() error {
