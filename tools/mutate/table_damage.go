@@ -16,7 +16,8 @@ func listDamageMutants() []mutant {
 	addMutants("internal/storage/pebblestore",
 		newMutant("table-with-earlier-content", replaceText(storeFile+"tablefs.go", "if checksums == nil {", "if true {")),
 		newMutant("read-of-quarantined-range", disableCondition(storeFile+"read.go", "len(damage) > 0")),
-		newMutant("manifest-ends-at-damage", disableCondition(storeFile+"manifestfs.go", "mirrorRecordCount > recordCount")))
+		newMutant("manifest-with-earlier-content", disableCondition(storeFile+"manifest.go", "nextFileNumber <= fileNumber")),
+		newMutant("manifest-ends-at-damage", disableCondition(storeFile+"manifest.go", "mirror.isPreferableTo(manifest)")))
 	addMutants("internal/storage/datadir",
 		newMutant("pending-identity-deletes-data", disableCondition("storage/datadir/layout.go", "!isUnused")))
 	addMutants("internal/consensus",

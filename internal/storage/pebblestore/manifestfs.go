@@ -3,15 +3,10 @@ package pebblestore
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"io"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
-	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 )
 
@@ -139,48 +134,4 @@ func (f *metadataFile) Close() error {
 
 func (s *Store) getMirrorPath(manifestName string) string {
 	return s.getPath(mirrorPrefix + manifestName)
-}
-
-// readManifest returns the content of the file at path and the number of valid records at its start.
-func readManifest(fs vfs.FS, path string) (content []byte, recordCount int, err error) {
-	if content, err = fsutil.ReadFile(fs, path); err != nil && !isFileDamage(err) {
-		return nil, 0, err
-	}
-	for reader := record.NewReader(bytes.NewReader(content), 0); ; recordCount++ {
-		next, err := reader.Next()
-		if err == nil {
-			_, err = io.Copy(io.Discard, next)
-		}
-		if err != nil {
-			return content, recordCount, nil
-		}
-	}
-}
-
-// restoreManifest replaces the current manifest with its mirror if that has more records. The manifest is
-// written and synced first, so a crash alone never causes that.
-func (s *Store) restoreManifest() error {
-	fs := s.options.FS
-	name, err := atomicfs.ReadMarker(fs, s.directory, "manifest")
-	if err != nil {
-		return err
-	}
-	if name == "" {
-		return fmt.Errorf("%w: the file marker.manifest.* is missing", storage.ErrDamaged)
-	}
-	_, recordCount, err := readManifest(fs, s.getPath(name))
-	mirror, mirrorRecordCount, mirrorErr := readManifest(fs, s.getMirrorPath(name))
-	switch {
-	case err != nil || mirrorErr != nil:
-		return errors.Join(err, mirrorErr)
-	case mirrorRecordCount > recordCount:
-		s.damagedFileCount.Add(1)
-		s.options.Logger.Warn("the store's manifest is incomplete, and is restored from its mirror",
-			"path", s.getPath(name), "record_count", recordCount, "mirror_record_count", mirrorRecordCount)
-		return fsutil.ReplaceFile(fs, s.getPath(name), mirror)
-	case recordCount == 0:
-		return fmt.Errorf("%w: neither %s nor its mirror has a valid record", storage.ErrDamaged, name)
-	default:
-		return nil
-	}
 }
