@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -127,11 +128,14 @@ func (s *Store) inspectFiles(reasons map[string]string) error {
 	if err := errors.Join(s.getFailure(), s.restoreManifest()); err != nil {
 		return err
 	}
+	if err := s.restoreFormatMarker(); err != nil {
+		return err
+	}
 	if err := s.removeUnusedFiles(); err != nil {
 		return err
 	}
 	tables, err := s.readTableList()
-	if err != nil {
+	if err := cmp.Or(s.getFailure(), classifyMetadataError(err)); err != nil {
 		return err
 	}
 	tableSizes := make(map[string]int64, len(tables))

@@ -124,7 +124,7 @@ func TestDamageToAnyFileAffectsAtMostOneReplica(t *testing.T) {
 	for _, path := range listPaths(t, original, "") {
 		content := storagetest.ReadFile(t, original, path)
 		variants := map[string][]byte{"missing": nil}
-		if strings.Contains(path, markerPrefix) {
+		if strings.Contains(path, markerPrefix+"manifest") {
 			continue
 		}
 		if len(content) > 0 {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -99,7 +100,7 @@ func (s *Store) restoreManifest() error {
 	fs := s.options.FS
 	name, err := atomicfs.ReadMarker(fs, s.directory, "manifest")
 	if err != nil {
-		return err
+		return classifyMetadataError(err)
 	}
 	fileNumber, err := strconv.ParseUint(strings.TrimPrefix(name, manifestPrefix), 10, 64)
 	if err != nil {
@@ -124,4 +125,27 @@ func (s *Store) restoreManifest() error {
 	s.options.Logger.Warn("the store's manifest is incomplete, and is restored from its mirror",
 		"path", s.getPath(name), "record_count", manifest.recordCount, "mirror_record_count", mirror.recordCount)
 	return fsutil.ReplaceFile(fs, s.getPath(name), mirror.content)
+}
+
+// restoreFormatMarker writes the empty file that names Pebble's format, if it is missing. Every release has used one format.
+func (s *Store) restoreFormatMarker() error {
+	marker, value, err := atomicfs.LocateMarker(s.pebbleOptions.FS, s.directory, "format-version")
+	if err != nil {
+		return classifyMetadataError(err)
+	}
+	if value == "" && s.getFailure() == nil {
+		s.damagedFileCount.Add(1)
+		s.options.Logger.Warn("the store's file marker.format-version.* is missing, and is written again", "directory", s.directory)
+		err = marker.Move(s.pebbleOptions.FormatMajorVersion.String())
+	}
+	return errors.Join(err, marker.Close(), s.getFailure())
+}
+
+// classifyMetadataError makes the error of a read of the markers or the manifest match storage.ErrDamaged, unless the
+// operating system has reported it. Pebble marks only some of its own checks as corruption.
+func classifyMetadataError(err error) error {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); err == nil || isSystemError {
+		return err
+	}
+	return fmt.Errorf("%w: %w", storage.ErrDamaged, err)
 }

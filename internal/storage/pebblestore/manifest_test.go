@@ -53,3 +53,12 @@ func TestManifestWithEarlierContent(t *testing.T) {
 	_, err := Open(testDirectory, Options{FS: original})
 	storagetest.RequireErrorContains(t, err, storage.ErrDamaged.Error())
 }
+
+func TestInvalidMarkerIsDamage(t *testing.T) {
+	for _, name := range []string{"marker.format-version.000099.0x1", "marker.format-version.000099.001", "marker.manifest.x"} {
+		fs := createReplicas(t)
+		storagetest.WriteFile(t, fs, fs.PathJoin(testDirectory, name), nil)
+		_, err := Open(testDirectory, Options{FS: fs})
+		storagetest.RequireErrorContains(t, err, storage.ErrDamaged.Error())
+	}
+}
