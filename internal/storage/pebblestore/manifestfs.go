@@ -14,6 +14,8 @@ const (
 	manifestPrefix = "MANIFEST-"
 	mirrorPrefix   = "MIRROR-"
 	markerPrefix   = "marker."
+	// Pebble creates an empty log, and writes its options to a temporary file.
+	logSuffix, temporarySuffix = ".log", ".dbtmp"
 )
 
 // manifestFS protects Pebble's manifest in three ways.
@@ -27,6 +29,8 @@ const (
 //
 // It hides the write errors of manifests, markers and directories, on which Pebble would end the process. Such
 // an error fails the store instead. From then on those files do not change and no file is removed, as after a crash.
+// The same holds for the last steps of pebble.Open, which write a log and the options and list the directory. After an
+// error there, it would free what a running compaction uses.
 type manifestFS struct {
 	vfs.FS
 	store *Store
@@ -45,7 +49,7 @@ func (fs manifestFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	name, paths := fs.PathBase(path), []string{path}
 	if strings.HasPrefix(name, manifestPrefix) {
 		paths = append(paths, fs.store.getMirrorPath(name))
-	} else if !strings.HasPrefix(name, markerPrefix) {
+	} else if !strings.HasPrefix(name, markerPrefix) && !strings.HasSuffix(name, logSuffix) && !strings.HasSuffix(name, temporarySuffix) {
 		return fs.FS.Create(path, category)
 	}
 	fs.syncBeforeMarker(path)
@@ -81,6 +85,19 @@ func (fs manifestFS) Remove(path string) error {
 		_ = fs.FS.Remove(fs.store.getMirrorPath(name))
 	}
 	return fs.FS.Remove(path)
+}
+
+func (fs manifestFS) Rename(oldPath, newPath string) error {
+	fs.runUnlessFailed(func() error { return fs.FS.Rename(oldPath, newPath) })
+	return nil
+}
+
+func (fs manifestFS) List(path string) ([]string, error) {
+	names, err := fs.FS.List(path)
+	if err != nil {
+		fs.store.recordFailure(err)
+	}
+	return names, nil
 }
 
 func (fs manifestFS) Unwrap() vfs.FS { return fs.FS }

@@ -1,13 +1,18 @@
 package pebblestore
 
 import (
+	"errors"
+	"log/slog"
 	"maps"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
 )
 
@@ -63,4 +68,41 @@ func TestPowerLossAfterKillKeepsWhatOpenHasRead(t *testing.T) {
 		t.Errorf("the store holds %v, expected version %d", actual, compactionBatchCount)
 	}
 	storagetest.RequireNoError(t, store.Close())
+}
+
+// TestMain reports a goroutine of Pebble that outlives a failed Open, unless that has panicked before.
+func TestFailureAtEachStepOfOpenWithDueCompaction(t *testing.T) {
+	original := createFS(t)
+	store := newStore(testDirectory, Options{FS: original})
+	store.pebbleOptions.DisableAutomaticCompactions = true
+	storagetest.RequireNoError(t, store.openFiles())
+	store.goroutines.Go(store.runWriter)
+	for version := uint64(1); version <= compactionBatchCount; version++ {
+		storagetest.RequireNoError(t, commitVersion(t, store, version))
+	}
+	storagetest.RequireNoError(t, store.Close())
+
+	for successCount, isOpened := int64(0), false; !isOpened; successCount++ {
+		memory := original.CrashClone(vfs.CrashCloneCfg{})
+		var operationCount atomic.Int64
+		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isCounted := operation.Kind == errorfs.OpList || operation.Kind.ReadOrWrite() == errorfs.OpIsWrite
+			if isCounted && operationCount.Add(1) > successCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		store, err := Open(testDirectory, Options{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+		if isOpened = err == nil; isOpened {
+			err = store.Close()
+		}
+		if err != nil && (!errors.Is(err, syscall.ENOSPC) || errors.Is(err, storage.ErrDamaged)) {
+			t.Errorf("the error after %d operations is %v, expected ENOSPC without damage", successCount, err)
+		}
+		store = openStore(t, Options{FS: memory})
+		if actual := storagetest.ReadRange(t, store, allKeys); !maps.Equal(actual, getContents(compactionBatchCount)) {
+			t.Errorf("the store holds %v after %d operations, expected version %d", actual, successCount, compactionBatchCount)
+		}
+		storagetest.RequireNoError(t, store.Close())
+	}
 }
