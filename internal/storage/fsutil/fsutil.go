@@ -65,7 +65,7 @@ func ReplaceFile(fs vfs.FS, path string, content []byte) error {
 // IsDataLoss reports whether the error of a read means that the file is missing, too short or unreadable on its medium.
 func IsDataLoss(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		errors.Is(err, syscall.EIO)
+		errors.Is(err, syscall.EIO) || isMediumError(err)
 }
 
 // AllocateAligned returns size zero bytes whose address is a multiple of BlockSize. It is not

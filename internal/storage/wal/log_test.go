@@ -203,3 +203,16 @@ func TestCloseSyncsAppendedRecords(t *testing.T) {
 	}
 	storagetest.RequireNoError(t, log.Close())
 }
+
+func TestMissingSpareDoesNotFailTheLog(t *testing.T) {
+	w := &writer{fs: vfs.Default, directory: t.TempDir(), segmentSize: 2 * blockSize}
+	storagetest.RequireNoError(t, Create(w.fs, w.directory))
+	storagetest.RequireNoError(t, w.recoverSegments())
+	w.spares = []spareSegment{{sequence: 8}, {sequence: 9}}
+	storagetest.RequireNoError(t, w.maintainSegments(newFrameBuffer()))
+	storagetest.RequireNoError(t, w.rotateSegment(newFrameBuffer()))
+	if len(w.spares) != 0 || w.getOpenSequence() != 2 {
+		t.Errorf("the spares are %v and segment %d is open, expected none and 2", w.spares, w.getOpenSequence())
+	}
+	storagetest.RequireNoError(t, w.file.Close())
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -101,7 +102,10 @@ func (w *writer) maintainSegments(emptyBuffer *frameBuffer) error {
 	}
 	path := w.getPath(w.spares[0].sequence)
 	w.spares = slices.Delete(w.spares, 0, 1)
-	return w.fs.Remove(path)
+	if err := w.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (w *writer) rotateSegment(emptyBuffer *frameBuffer) error {

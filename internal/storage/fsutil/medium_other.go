@@ -1,0 +1,5 @@
+//go:build !linux
+
+package fsutil
+
+func isMediumError(error) bool { return false }
