@@ -14,7 +14,8 @@ func listDamageMutants() []mutant {
 		}
 	}
 	addMutants("internal/storage/pebblestore",
-		newMutant("table-with-earlier-content", replaceText(storeFile+"tablefs.go", "if checksums == nil {", "if true {")),
+		newMutant("unverifiable-table-is-adopted", disableCondition(storeFile+"upgrade.go", "!errors.Is(err, fs.ErrNotExist)")),
+		newMutant("table-with-earlier-content", replaceText(storeFile+"tablefs.go", "if !strings.HasSuffix(path, tableSuffix) {", "if true {")),
 		newMutant("read-of-quarantined-range", disableCondition(storeFile+"read.go", "len(damage) > 0")),
 		newMutant("manifest-with-earlier-content", disableCondition(storeFile+"manifest.go", "nextFileNumber <= fileNumber")),
 		newMutant("manifest-ends-at-damage", disableCondition(storeFile+"manifest.go", "mirror.isPreferableTo(manifest)")))

@@ -84,19 +84,37 @@ func (c *pageChecksums) readPages(file io.ReaderAt, buffer []byte, offset int64)
 	return buffer[:length], nil
 }
 
-func getChecksumPath(tablePath string) string { return tablePath + checksumSuffix }
+// getChecksumPaths returns the paths of a table's checksum file and of its mirror.
+func getChecksumPaths(fs vfs.FS, tablePath string) [2]string {
+	return [...]string{tablePath + checksumSuffix, fs.PathJoin(fs.PathDir(tablePath), mirrorPrefix+fs.PathBase(tablePath)+checksumSuffix)}
+}
 
 func writeChecksums(fs vfs.FS, tablePath string, c *pageChecksums) error {
-	path, content := getChecksumPath(tablePath), binary.LittleEndian.AppendUint64(nil, uint64(c.size))
+	paths := getChecksumPaths(fs, tablePath)
+	return errors.Join(writeChecksumFile(fs, paths[0], c), writeChecksumFile(fs, paths[1], c))
+}
+
+func writeChecksumFile(fs vfs.FS, path string, c *pageChecksums) error {
+	content := binary.LittleEndian.AppendUint64(nil, uint64(c.size))
 	for _, checksum := range c.checksums {
 		content = binary.LittleEndian.AppendUint32(content, checksum)
 	}
 	return fsutil.WriteFile(fs, path, appendFileChecksum(fs.PathBase(path), content))
 }
 
-// readChecksums returns nil if the table has no valid checksum file.
+// readChecksums fails with errChecksum if neither copy is valid, because the table's content may then be stale.
 func readChecksums(fs vfs.FS, tablePath string) (*pageChecksums, error) {
-	content, err := readCheckedFile(fs, getChecksumPath(tablePath))
+	for _, path := range getChecksumPaths(fs, tablePath) {
+		if c, err := readChecksumFile(fs, path); c != nil || err != nil {
+			return c, err
+		}
+	}
+	return nil, fmt.Errorf("%w: neither its checksum file nor the mirror of that is valid", errChecksum)
+}
+
+// readChecksumFile returns nil if the file at path is missing or invalid.
+func readChecksumFile(fs vfs.FS, path string) (*pageChecksums, error) {
+	content, err := readCheckedFile(fs, path)
 	if err != nil && !isFileDamage(err) {
 		return nil, err
 	}

@@ -123,7 +123,8 @@ func (s *Store) confineDamage() error {
 	return err
 }
 
-// inspectFiles prepares the files for pebble.Open. It reads no table. reasons has the names of tables that are known to be damaged.
+// inspectFiles prepares the files for pebble.Open. It reads only tables of release 0.1.0.
+// reasons has the names of tables that are known to be damaged.
 func (s *Store) inspectFiles(reasons map[string]string) error {
 	if err := errors.Join(s.getFailure(), s.restoreManifest()); err != nil {
 		return err
@@ -145,6 +146,9 @@ func (s *Store) inspectFiles(reasons map[string]string) error {
 			return err
 		}
 		tableSizes[name] = int64(tables[index].Size)
+	}
+	if err := s.adoptEarlierTables(tables); err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

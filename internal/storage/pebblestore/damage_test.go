@@ -171,6 +171,31 @@ func TestTableWithEarlierContent(t *testing.T) {
 	checkRepair(t, fs, 1)
 }
 
+func TestUnverifiableTableIsAdopted(t *testing.T) {
+	for _, lostCount := range []int{1, 2} {
+		fs := createReplicas(t)
+		tables := listPaths(t, fs, tableSuffix)
+		storagetest.WriteFile(t, fs, tables[replicaCount], storagetest.ReadFile(t, fs, tables[0]))
+		paths := getChecksumPaths(fs, tables[replicaCount])
+		for _, path := range paths[:lostCount] {
+			storagetest.RequireNoError(t, fs.Remove(path))
+		}
+		checkRepair(t, fs, 1)
+	}
+}
+
+func TestScrubRestoresEitherChecksumFile(t *testing.T) {
+	fs := createReplicas(t)
+	for _, path := range getChecksumPaths(fs, listPaths(t, fs, tableSuffix)[replicaCount]) {
+		expected := storagetest.ReadFile(t, fs, path)
+		storagetest.RequireNoError(t, fs.Remove(path))
+		checkRepair(t, fs, 0)
+		if actual := storagetest.ReadFile(t, fs, path); !bytes.Equal(actual, expected) {
+			t.Errorf("%s has the content %x, expected %x", path, actual, expected)
+		}
+	}
+}
+
 func TestReadOfQuarantinedRange(t *testing.T) {
 	fs := createReplicas(t)
 	storagetest.RequireNoError(t, fs.Remove(listPaths(t, fs, tableSuffix)[replicaCount]))
@@ -229,10 +254,9 @@ func TestScrubFindsDamageWhileTheStoreIsUsed(t *testing.T) {
 	storagetest.RequireNoError(t, store.Close())
 }
 
-func TestScrubAddsMissingChecksumFiles(t *testing.T) {
+func TestStoreWithoutChecksumFilesGetsThem(t *testing.T) {
 	fs := createReplicas(t)
-	checksumPaths := listPaths(t, fs, checksumSuffix)
-	for _, path := range checksumPaths {
+	for _, path := range append(listPaths(t, fs, checksumSuffix), fs.PathJoin(testDirectory, checksummedName)) {
 		storagetest.RequireNoError(t, fs.Remove(path))
 	}
 	path := listPaths(t, fs, tableSuffix)[replicaCount]
@@ -240,8 +264,8 @@ func TestScrubAddsMissingChecksumFiles(t *testing.T) {
 	content[3] ^= 1
 	storagetest.WriteFile(t, fs, path, content)
 	checkRepair(t, fs, 1)
-	if tables, checksumPaths := listPaths(t, fs, tableSuffix), listPaths(t, fs, checksumSuffix); len(checksumPaths) != len(tables) {
-		t.Errorf("the tables %v have the checksum files %v, expected one each", tables, checksumPaths)
+	if tables, checksumPaths := listPaths(t, fs, tableSuffix), listPaths(t, fs, checksumSuffix); len(checksumPaths) != 2*len(tables) {
+		t.Errorf("the tables %v have the checksum files %v, expected two each", tables, checksumPaths)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
@@ -91,14 +90,10 @@ func (s *Store) getDatabase() *pebble.DB {
 }
 
 func (s *Store) scrubTable(path string, buffer []byte, rate int) error {
-	checksums, err := readChecksums(s.options.FS, path)
+	// The lock keeps quarantineTable from replacing the files in between.
+	checksums, err := readDatabase(s, func(*pebble.DB) (*pageChecksums, error) { return s.restoreChecksums(path) })
 	if err != nil {
 		return err
-	}
-	if checksums == nil {
-		// The lock keeps quarantineTable from replacing the file in between.
-		byteCount, err := readDatabase(s, func(*pebble.DB) (int, error) { return s.adoptTable(path) })
-		return errors.Join(err, s.paceScrub(byteCount, rate))
 	}
 	file, err := s.options.FS.Open(path)
 	if err != nil {
@@ -115,18 +110,23 @@ func (s *Store) scrubTable(path string, buffer []byte, rate int) error {
 	return errors.Join(err, file.Close())
 }
 
-// adoptTable writes the checksum file of a table that has none and passes Pebble's own checks.
-func (s *Store) adoptTable(path string) (byteCount int, err error) {
-	content, err := fsutil.ReadFile(s.options.FS, path)
+// restoreChecksums is readChecksums, and rewrites a copy that differs from the result.
+func (s *Store) restoreChecksums(tablePath string) (*pageChecksums, error) {
+	fs := s.options.FS
+	checksums, err := readChecksums(fs, tablePath)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	reader, err := sstable.NewMemReader(content, s.pebbleOptions.MakeReaderOptions())
-	if err == nil {
-		err = errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	for _, path := range getChecksumPaths(fs, tablePath) {
+		stored, err := readChecksumFile(fs, path)
+		isIntact := stored != nil && slices.Equal(stored.checksums, checksums.checksums)
+		// A compaction may have removed the table meanwhile.
+		if err == nil && !isIntact && s.getTableSizes()[fs.PathBase(tablePath)] != 0 {
+			err = writeChecksumFile(fs, path, checksums)
+		}
+		if err != nil {
+			s.recordFailure(fmt.Errorf("restore %s: %w", path, err))
+		}
 	}
-	if err != nil {
-		return 0, fmt.Errorf("%w: %w", errChecksum, err)
-	}
-	return len(content), s.protectTable(path, content)
+	return checksums, nil
 }

@@ -70,10 +70,7 @@ func (fs *tableFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	}
 	checksums, err := readChecksums(fs.FS, path)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	if checksums == nil {
-		return file, nil
+		return nil, errors.Join(fs.store.reportReadError(path, err), file.Close())
 	}
 	return &verifiedTable{File: file, store: fs.store, path: path, checksums: checksums}, nil
 }
@@ -83,8 +80,10 @@ func (fs *tableFS) Remove(path string) error {
 		fs.store.mutex.Lock()
 		delete(fs.store.tableSizes, fs.PathBase(path))
 		fs.store.mutex.Unlock()
-		// The file may be absent, and the next Open removes one that remains.
-		_ = fs.FS.Remove(getChecksumPath(path))
+		for _, checksumPath := range getChecksumPaths(fs, path) {
+			// The file may be absent, and the next Open removes one that remains.
+			_ = fs.FS.Remove(checksumPath)
+		}
 	}
 	return fs.FS.Remove(path)
 }
