@@ -62,7 +62,7 @@ type Config struct {
 	// RetainedBytes is the volume of applied entries that a leader keeps in memory for an unreachable
 	// follower, or up to eight times that if the checkpoint is larger. A follower that needs an older entry receives a snapshot.
 	RetainedBytes int
-	// SnapshotChunkBytes is the size of one message of a snapshot transfer.
+	// SnapshotChunkBytes is the size of one message of a snapshot transfer. The default is also its maximum.
 	SnapshotChunkBytes int
 	// Random is the only source of randomness. It must not repeat its sequence after a restart.
 	Random *rand.Rand
@@ -75,7 +75,7 @@ func (c *Config) setDefaults() {
 	c.CheckpointInterval = cmp.Or(c.CheckpointInterval, 20*time.Second)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 32<<20)
 	c.RetainedBytes = cmp.Or(c.RetainedBytes, 16<<20)
-	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
+	c.SnapshotChunkBytes = min(cmp.Or(c.SnapshotChunkBytes, snapshotBytesPerTick), snapshotBytesPerTick)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 }
 

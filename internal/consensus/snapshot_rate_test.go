@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
 func TestSnapshotOfLargeRecordsKeepsItsRate(t *testing.T) {
@@ -55,5 +57,38 @@ func TestSnapshotOfSmallChunksFillsTheMinimumWindow(t *testing.T) {
 	}
 	if batchCount := len(c.getGroup(3).inbound.batches); batchCount < 1 || batchCount > 2 {
 		t.Errorf("the window has %d store batches, expected 1 or 2", batchCount)
+	}
+}
+
+// Each case needs more ticks for reading or pacing one configured chunk than a transfer may be idle.
+func TestSnapshotWithLargeChunksNeedsOneTransfer(t *testing.T) {
+	for name, test := range map[string]struct{ pairCount, valueBytes int }{"small pairs": {400_000, 1}, "large pair": {1, 48 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			config := smallLimits
+			config.SnapshotChunkBytes = 16 << 20
+			c := newSettledCluster(t, config)
+			c.isolateNode(3)
+			c.proposalRate = 1
+			c.runFor(2 * time.Second)
+			c.proposalRate = 0
+			c.runFor(2 * time.Second)
+			// The test machine does not read the keys after its records.
+			prefix, batch := c.getGroup(1).newRecordReader().section.Upper, storage.Batch{}
+			for index := range test.pairCount {
+				batch.Writes = append(batch.Writes, storage.Write{Key: fmt.Appendf(nil, "%s%07d", prefix, index), Value: make([]byte, test.valueBytes)})
+			}
+			c.getNode(1).disk.GetStore().Commit(batch)
+			c.runStep()
+			c.filter = func(p *packet) bool {
+				if limit := snapshotBytesPerTick + test.valueBytes + 128; len(p.payload) > limit {
+					t.Fatalf("a message has %d bytes, expected at most %d", len(p.payload), limit)
+				}
+				return true
+			}
+			previousID := c.getNode(1).host.lastTransferID
+			c.healLinks()
+			c.waitUntilSettled()
+			requireEqual(t, "transfers", c.getNode(1).host.lastTransferID-previousID, 1)
+		})
 	}
 }

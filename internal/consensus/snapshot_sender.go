@@ -64,6 +64,11 @@ func (t *outboundSnapshot) isWindowFull() bool {
 	return len(t.chunks) >= snapshotWindow && countChunkBytes(t.chunks) >= minSnapshotWindowBytes
 }
 
+// awaitsSender reports that the receiver has nothing to acknowledge, because the sender is reading or pacing.
+func (t *outboundSnapshot) awaitsSender() bool {
+	return t.receivedCount == t.getReadCount() && t.iterator != nil && !t.isWindowFull()
+}
+
 func countChunkBytes(chunks [][]byte) (byteCount int) {
 	for _, chunk := range chunks {
 		byteCount += len(chunk)
@@ -90,7 +95,7 @@ func (g *group) advanceTransfer(m *member) {
 		return
 	}
 	unsentBytes := g.getUnsentBytes(m)
-	if unsentBytes > 0 && g.isReachable(m) {
+	if (unsentBytes > 0 || t.awaitsSender()) && g.isReachable(m) {
 		t.heardAt, t.retransmitAt = h.now, h.now+h.config.ElectionTimeout
 	}
 	if unsentBytes > snapshotBytesPerTick {
