@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
 func TestSnapshotOfLargeRecordsKeepsItsRate(t *testing.T) {
@@ -91,4 +92,16 @@ func TestSnapshotWithLargeChunksNeedsOneTransfer(t *testing.T) {
 			requireEqual(t, "transfers", c.getNode(1).host.lastTransferID-previousID, 1)
 		})
 	}
+}
+
+// The log grows at four times the ordinary rate of a transfer.
+func TestSnapshotKeepsUpWithFastLog(t *testing.T) {
+	c := newSettledCluster(t, Config{CheckpointBytes: 4 << 20, RetainedBytes: 2 << 20})
+	c.proposalRate, c.proposalBytes = 1, 4*snapshotBytesPerTick
+	c.runFor(50 * stepDuration)
+	c.restartNode(3, memdisk.New())
+	c.waitUntil("node 3 catches up or needs another snapshot", func() bool {
+		return c.getStatus(3).AppliedIndex+10 > c.getStatus(1).AppliedIndex || c.getNode(1).host.lastTransferID > 1
+	})
+	requireEqual(t, "transfers", c.getNode(1).host.lastTransferID, 1)
 }

@@ -21,6 +21,8 @@ const (
 	snapshotBytesPerTick = 256 << 10
 	// snapshotPairsPerTick bounds the reading in one Advance to about a millisecond.
 	snapshotPairsPerTick = 2048
+	// maxSnapshotRateFactor multiplies both bounds while the log grows faster than the transfer, which would then have to be repeated.
+	maxSnapshotRateFactor = 16
 	// snapshotIdleTimeouts is the number of election timeouts without a message that ends a transfer.
 	snapshotIdleTimeouts = 5
 )
@@ -50,6 +52,8 @@ type outboundSnapshot struct {
 	hasFailed bool
 	// byteBudget is what the current tick may still send. A chunk with a large record makes it negative.
 	byteBudget int
+	// readBytes is the size of all chunks so far.
+	readBytes int
 	// nextChunk has the pairs that were read after the last of chunks.
 	nextChunk wire.Writer
 	// chunks holds the encoded pairs of the chunks from durableCount on.
@@ -101,8 +105,22 @@ func (g *group) advanceTransfer(m *member) {
 	if unsentBytes > snapshotBytesPerTick {
 		return
 	}
+	g.sendChunks(m)
+	for factor := 1; factor < maxSnapshotRateFactor && g.isLogOutgrowingTransfer(m); factor++ {
+		g.sendChunks(m)
+	}
+}
+
+// isLogOutgrowingTransfer reports that the log has used half of what isFirstEntryNeeded retains beyond the bytes sent.
+func (g *group) isLogOutgrowingTransfer(m *member) bool {
+	return g.log.byteCount-m.transfer.readBytes > g.host.config.RetainedBytes*reachableRetentionFactor/2
+}
+
+// sendChunks sends about snapshotBytesPerTick.
+func (g *group) sendChunks(m *member) {
+	t := m.transfer
 	t.byteBudget = min(t.byteBudget, 0) + snapshotBytesPerTick
-	for range max(snapshotBytesPerTick/h.config.SnapshotChunkBytes, 1) {
+	for range snapshotBytesPerTick / g.host.config.SnapshotChunkBytes {
 		if t.byteBudget <= 0 || !g.sendChunk(m) {
 			return
 		}
@@ -199,6 +217,7 @@ func (g *group) readChunk(m *member) (isComplete bool) {
 		w.PutBytes(value)
 	}
 	m.snapshotBytes += len(w.Data)
+	t.readBytes += len(w.Data)
 	t.chunks, w.Data = append(t.chunks, w.Data), nil
 	return true
 }
