@@ -191,7 +191,7 @@ func (g *group) scheduleCheckpoint() {
 }
 
 func (g *group) isCheckpointDue() bool {
-	if g.checkpoint != nil || g.isInstallingSnapshot() || g.isMachineEmpty {
+	if g.checkpoint != nil || g.isInstallingSnapshot() || g.isMachineEmpty || g.isDigestProposed && g.isDigestOmitted {
 		return false
 	}
 	if g.appliedIndex == g.manifest.last.index && g.firstPosition == g.log.getPositionAfter(g.appliedIndex) {

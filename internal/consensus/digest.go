@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -23,6 +25,7 @@ const (
 	// digestBytesPerInterval is the stored size of a checkpoint that adds one DigestInterval between digests.
 	digestBytesPerInterval = 8 << 20
 	maxDigestIntervals     = 360
+	maxDigestBackoffShift  = 9
 	// A node hashes at most this much in one tick, in the background.
 	digestPairsPerTick, digestBytesPerTick = 256, 64 << 10
 	// digestRepeatCount is the number of times for each DigestInterval that a replica sends its digest.
@@ -37,6 +40,13 @@ type digest struct{ index, sum uint64 }
 type digestState struct {
 	// digestEntryAt is when the replica last applied or proposed a digest entry.
 	digestEntryAt time.Duration
+	// digestEntryIndex is that of the last applied digest entry. isDigestOmitted reports that the replica did not scan at it.
+	digestEntryIndex uint64
+	isDigestOmitted  bool
+	// isDigestProposed holds from a leader's proposal of a digest entry to its application.
+	isDigestProposed bool
+	// digestBackoffShift counts the consecutive digest entries that the leader has proposed while a voter owed its digest.
+	digestBackoffShift int
 	// digestScan is nil unless a digest is being computed.
 	digestScan *digestScan
 	digest     digest
@@ -47,7 +57,8 @@ type digestState struct {
 }
 
 type digestScan struct {
-	index uint64
+	index     uint64
+	startedAt time.Duration
 	// iterator is nil until the checkpoint at index is durable.
 	iterator storage.Iterator
 	hash     hash.Hash
@@ -61,8 +72,14 @@ func (h *Host) advanceDigests() {
 	if h.config.DigestInterval == 0 {
 		return
 	}
-	if index := slices.IndexFunc(h.groups, func(g *group) bool { return g.digestScan != nil && g.digestScan.iterator != nil }); index >= 0 {
-		h.groups[index].advanceDigestScan()
+	var oldest *group
+	for _, g := range h.groups {
+		if s := g.digestScan; s != nil && s.iterator != nil && (oldest == nil || s.startedAt < oldest.digestScan.startedAt) {
+			oldest = g
+		}
+	}
+	if oldest != nil {
+		oldest.advanceDigestScan()
 	}
 	for _, g := range h.groups {
 		g.proposeDueDigest()
@@ -70,25 +87,43 @@ func (h *Host) advanceDigests() {
 	}
 }
 
+// proposeDueDigest doubles the interval while a voter is late. The others would have replaced their digests before it has its own.
 func (g *group) proposeDueDigest() {
-	h := g.host
-	interval := h.config.DigestInterval * time.Duration(min(1+g.storedBytes/digestBytesPerInterval, maxDigestIntervals))
+	h, backoffShift := g.host, 0
+	if slices.ContainsFunc(g.members, g.owesDigest) {
+		backoffShift = min(g.digestBackoffShift+1, maxDigestBackoffShift)
+	}
+	interval := h.config.DigestInterval * time.Duration(min((1+g.storedBytes/digestBytesPerInterval)<<backoffShift, maxDigestIntervals))
 	if !g.isServing || g.handover.target != nil || g.digestScan != nil || h.now-g.digestEntryAt < interval {
 		return
 	}
 	// The entry replaces a checkpoint that is due, so that it adds no table to the store.
 	if g.isCheckpointDue() || g.checkpoint == nil && h.now >= g.checkpointAt {
-		g.digestEntryAt = h.now
+		g.digestEntryAt, g.digestBackoffShift, g.isDigestProposed = h.now, backoffShift, true
 		g.scheduleCheckpoint()
 		g.proposeEntry([]byte{digestEntryTag})
 	}
 }
 
+func (g *group) owesDigest(m *member) bool {
+	return m.isVoter && m.isRecovered && m.repairIndex == 0 && g.isReachable(m) && m.digest.index < g.digestEntryIndex
+}
+
+// mustPostponeEntry makes a follower that has omitted a digest wait for its disk at the next digest entry, so that
+// continuous checkpoints cannot exempt it from every comparison.
+func (g *group) mustPostponeEntry(data []byte) bool {
+	return g.isDigestOmitted && isDigestEntry(data) && g.state != raft.StateLeader && g.checkpoint != nil && g.mayStartDigestScan()
+}
+
+func (g *group) mayStartDigestScan() bool {
+	return g.recovery.isComplete && g.digestScan == nil && g.inbound == nil
+}
+
 // applyDigestEntry omits this digest if the replica is busy or is catching up.
 func (g *group) applyDigestEntry() {
-	g.digestEntryAt = g.host.now
-	if g.recovery.isComplete && g.digestScan == nil && g.checkpoint == nil && g.inbound == nil {
-		g.digestScan = &digestScan{index: g.appliedIndex, hash: sha256.New()}
+	g.digestEntryAt, g.digestEntryIndex, g.isDigestProposed = g.host.now, g.appliedIndex, false
+	if g.isDigestOmitted = !g.mayStartDigestScan() || g.checkpoint != nil; !g.isDigestOmitted {
+		g.digestScan = &digestScan{index: g.appliedIndex, startedAt: g.host.now, hash: sha256.New()}
 		g.startCheckpoint()
 	}
 }

@@ -252,6 +252,9 @@ func (g *group) setState(state raft.StateType, leader ident.NodeID) {
 func (g *group) applyCommitted() {
 	for g.appliedIndex < g.commitIndex && g.host.err == nil && !g.isCheckpointDamaged() {
 		entry := g.log.getEntry(g.appliedIndex + 1)
+		if g.mustPostponeEntry(entry.Data) {
+			return
+		}
 		g.appliedIndex++
 		g.bytesSinceCheckpoint += getEntryBytes(entry)
 		if isDescriptorEntry(entry.Data) {
@@ -278,7 +281,7 @@ func (g *group) isMachineLeading() bool {
 
 func (g *group) stopServing() {
 	if g.isServing {
-		g.isServing = false
+		g.isServing, g.isDigestProposed = false, false
 		g.logger.Info("stepped down", "term", g.term)
 		g.machine.StepDown()
 	}

@@ -43,6 +43,9 @@ func listDamageMutants() []mutant {
 		newMutant("lost-store-counts-as-damaged-log", replaceText("consensus/load.go", "h.logDamage.Position != 0", "true")),
 		newMutant("idle-log-keeps-no-record", disableCondition("consensus/sharedlog.go", "g.retainedPosition != 0"),
 			replaceText("consensus/relocation.go", "(g.appliedIndex), g.lastPosition)", "(g.appliedIndex))")),
+		newMutant("busy-follower-omits-every-digest", disableCondition("consensus/group.go", "g.mustPostponeEntry(entry.Data)")),
+		newMutant("busy-leader-omits-every-digest", disableCondition("consensus/checkpoint.go", "g.isDigestProposed")),
+		newMutant("late-digest-is-never-compared", disableCondition("consensus/digest.go", "slices.ContainsFunc(g.members, g.owesDigest)")),
 		newMutant("diverged-replica-stays", disableCondition("consensus/digest.go", "g.countVoters(m.digest) > g.getRemoteQuorum()")),
 		newMutant("truncation-before-relocation-is-durable",
 			replaceText("consensus/relocation.go", " && state.position <= h.wal.durablePosition", "")))
