@@ -133,7 +133,7 @@ func (r *run) injectFaults(ctx context.Context, kinds []string) error {
 	record := func(fault faults.Fault) {
 		description := strings.TrimSpace(fault.Kind + " " + fault.Description)
 		r.history.WriteEntry(history.Entry{Operation: history.OperationFault, Fault: description, IsClockFault: fault.IsClockFault,
-			WallClockErrors: fault.WallClockErrors}, fault.Start, fault.End)
+			WallClockErrors: fault.WallClockErrors, ResidualClockErrors: fault.ResidualClockErrors, RestartedNodes: fault.RestartedNodes}, fault.Start, fault.End)
 		step := event{Time: fault.Start.Sub(r.driver.GetStart()).Round(time.Millisecond).Seconds(),
 			Description: fmt.Sprintf("%s, for %.1f s", description, fault.End.Sub(fault.Start).Seconds())}
 		r.progress.Printf("%5.1f s: %s", step.Time, step.Description)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -94,8 +95,13 @@ func (w *workload) runOneShot(node *harness.Node, root *scope, request protocol.
 		request.Kind = protocol.RequestRunSnapshot
 	}
 	isFresh, requestedAt := t.IsSnapshot && request.MaxStaleness == 0, w.newSequence()
+	var source *engine.Engine
+	if !node.IsStopped() {
+		source = node.GetEngine()
+	}
+	minTimestamp := request.MinTimestamp
 	if isFresh {
-		root.lastRun = root
+		root.lastRun, minTimestamp = root, max(minTimestamp, w.lastAcknowledged[source])
 	}
 	call := node.Submit(&request)
 	if shouldCancel {
@@ -121,8 +127,10 @@ func (w *workload) runOneShot(node *harness.Node, root *scope, request protocol.
 	switch {
 	case !bytes.Equal(response.Result, root.token) || !root.step.IsSuccess:
 		w.cluster.Failf("the root did not return the result %q in %s", response.Result, t)
-	case response.Timestamp < request.MinTimestamp:
-		w.cluster.Failf("snapshot timestamp %d is below the requested timestamp %d in %s", response.Timestamp, request.MinTimestamp, t)
+	case !t.IsSnapshot:
+		w.lastAcknowledged[source] = max(w.lastAcknowledged[source], response.Timestamp)
+	case response.Timestamp < minTimestamp:
+		w.cluster.Failf("snapshot timestamp %d is below the requested or acknowledged timestamp %d in %s", response.Timestamp, minTimestamp, t)
 	}
 	return response
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/simulation/history"
@@ -21,8 +22,14 @@ func (s *scope) drawEvent() []byte {
 	if s.transaction.IsSnapshot || !s.drawBool(eventProbability) {
 		return nil
 	}
+	return encodeEvents(string(s.token))
+}
+
+func encodeEvents(keys ...string) []byte {
 	var w wire.Writer
-	changefeed.PutEvent(&w, "topic", string(s.token), nil)
+	for _, key := range keys {
+		changefeed.PutEvent(&w, "topic", key, nil)
+	}
 	return w.Data
 }
 
@@ -55,6 +62,8 @@ type consumer struct {
 	query changefeed.Query
 	read  *history.FeedRead
 	node  *harness.Node
+	// position is the timestamp of query.Cursor, or 0 for the oldest retained change.
+	position clock.Timestamp
 }
 
 func (w *workload) newConsumer(partitionCount uint32) *consumer {
@@ -65,10 +74,8 @@ func (w *workload) newConsumer(partitionCount uint32) *consumer {
 }
 
 func (c *consumer) restartAtOldest() {
-	defaults := protocol.NewSettings()
-	c.query.Cursor = ""
+	c.query.Cursor, c.position = "", 0
 	c.read = &history.FeedRead{
-		MayOmitPrefix: c.settings.FeedRetention != defaults.FeedRetention || c.settings.FeedRetentionBytes != defaults.FeedRetentionBytes,
 		SelectsEvent: func(key string) bool {
 			return crc32.ChecksumIEEE([]byte(key))%c.query.PartitionCount == c.query.Partition
 		},
@@ -88,6 +95,7 @@ func (w *workload) runConsumer() {
 // readWholeFeed starts at the oldest retained change, so it also reads stored segments.
 func (w *workload) readWholeFeed() {
 	c := w.newConsumer(1)
+	c.read.IsFinal = true
 	for isAtEnd := false; !isAtEnd; w.cluster.Sleep(time.Millisecond) {
 		isAtEnd = c.readPage(drawElement(w.generator, 50, 0), 0)
 	}
@@ -108,7 +116,7 @@ func (c *consumer) readPage(limit int, wait time.Duration) (isAtEnd bool) {
 	switch err := response.Err; {
 	case err == nil:
 		return c.recordPage(response.Result, requestedAt)
-	case err.Reason == changefeed.ReasonCursorExpired && c.read.MayOmitPrefix:
+	case err.Reason == changefeed.ReasonCursorExpired && max(c.position, 1) <= c.findLastExpired():
 		c.statistics.ExpiredCursors++
 		c.restartAtOldest()
 	case err.GetRetryClass() == txerror.RetryNever && err.Code != txerror.Canceled:
@@ -131,7 +139,10 @@ func (c *consumer) recordPage(result []byte, requestedAt history.Sequence) (isAt
 		}
 		c.read.Changes = append(c.read.Changes, change)
 	}
-	c.query.Cursor = page.FormatCursor(&c.query.Filter, page.Next)
+	if c.position == 0 {
+		c.read.ExpiredThrough = int64(c.findLastExpired())
+	}
+	c.query.Cursor, c.position = page.FormatCursor(&c.query.Filter, page.Next), page.Next.Timestamp
 	if !page.HasMore {
 		c.read.Ends = append(c.read.Ends, history.FeedEnd{Requested: requestedAt, ChangeCount: len(c.read.Changes)})
 	}

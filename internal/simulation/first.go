@@ -35,8 +35,10 @@ func (s *scope) drawAlternatives() (children []*scope, arguments []byte) {
 func (s *scope) recordSelection(children []*scope, result []byte, err *txerror.Error) {
 	winnerIndex, output := protocol.DecodeSelection(result)
 	for index, child := range children {
+		isWinner := err == nil && index == int(winnerIndex)
+		child.step.IsCanceled = !isWinner
 		switch {
-		case err == nil && index == int(winnerIndex):
+		case isWinner:
 			s.countChildEvent("first_success")
 			s.recordChildResult(child, output, nil, false)
 		case err == nil:

@@ -39,10 +39,15 @@ func (s *scope) DecodeOutput([]byte) error {
 	return errOutputRejected
 }
 
+func (c runningChild) cancelCall() {
+	c.scope.step.IsCanceled = true
+	c.handle.Cancel()
+}
+
 // cancelChild cancels child, and may wait for it.
 func (s *scope) cancelChild(child runningChild) error {
 	s.tracef("cancels #%d", child.scope.step.Started)
-	child.handle.Cancel()
+	child.cancelCall()
 	if s.drawBool(0.5) {
 		return s.waitForChild(child)
 	}
@@ -87,6 +92,7 @@ func (s *session) cancelTentativeChild(child *scope, id uint64, wait func() prot
 		response = wait()
 	}
 	s.tracef("cancels #%d", child.step.Started)
+	child.step.IsCanceled = true
 	cancellation := s.sendRequest(protocol.Request{Kind: protocol.RequestCancelChild, ChildID: id})
 	if !isAfterResult {
 		response = wait()

@@ -111,7 +111,7 @@ func (p *probe) runReader(s *scope) error {
 		if p.drawBool(0.5) {
 			return errPlanned
 		}
-		child.handle.Cancel()
+		child.cancelCall()
 	}
 	if err := s.waitForChild(child); p.drawBool(0.5) {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
@@ -69,16 +70,25 @@ func TestDeadNodeIsReplacedAfterTheDefaultDelayAndReturns(t *testing.T) {
 	s.waitForDescriptors("the return of node 3", (*topology.Descriptor).IsPlaced)
 }
 
-// Nodes 3, 4 and 5 take themselves for the voters. Only node 5 hears another node.
 func TestOldDisksOfAllFormerMembers(t *testing.T) {
 	t.Parallel()
+	testDisksOfAllFormerMembers(t, (*harness.Node).CloneDisk, 1)
+}
+
+func TestEmptyDisksOfAllFormerMembers(t *testing.T) {
+	t.Parallel()
+	testDisksOfAllFormerMembers(t, func(*harness.Node) *memdisk.Disk { return memdisk.New() }, 0)
+}
+
+// Nodes 3, 4 and 5 get disks with storedTerm, and take themselves for the voters. Only node 5 hears another node.
+func testDisksOfAllFormerMembers(t *testing.T, newDisk func(*harness.Node) *memdisk.Disk, storedTerm uint64) {
 	s := startScenario(t, protocol.NewSettings())
 	added := s.addNode(topology.Change{Kind: topology.ChangeAddNode, Site: "site-4", Node: "added"})
 	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, 4, "x", 1) })
 	group := s.topology.FindGroup("site-4/shard-1")
 	backups := map[ident.NodeID]*memdisk.Disk{}
 	for _, id := range group.Replicas {
-		backups[id] = s.GetNode(id).CloneDisk()
+		backups[id] = newDisk(s.GetNode(id))
 	}
 	s.GetNode(1).GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: []ident.NodeID{added.GetID(), 1, 2}})
 	s.RunFor(time.Second)
@@ -98,7 +108,7 @@ func TestOldDisksOfAllFormerMembers(t *testing.T) {
 	s.waitUntil("the deletion of the old replica", func() bool {
 		groups := s.GetNode(4).GetEngine().GetStatus().Groups
 		index := slices.IndexFunc(groups, func(status consensus.GroupStatus) bool { return status.Group == group.ID })
-		if index >= 0 && groups[index].Term > 1 {
+		if index >= 0 && groups[index].Term > storedTerm {
 			t.Fatalf("the former members have held an election: %+v", groups[index])
 		}
 		return index < 0

@@ -14,6 +14,12 @@ import (
 // Node 1 acknowledges a commit and restarts from an older disk. The only peer that it hears, node 5, has a slow clock.
 func TestSnapshotBeforeRecovery(t *testing.T) {
 	t.Parallel()
+	for name, maxStaleness := range map[string]time.Duration{"fresh": 0, "stale": time.Millisecond} {
+		t.Run(name, func(t *testing.T) { testSnapshotBeforeRecovery(t, maxStaleness) })
+	}
+}
+
+func testSnapshotBeforeRecovery(t *testing.T, maxStaleness time.Duration) {
 	s := startScenario(t, protocol.NewSettings())
 	node := s.GetNode(1)
 	s.RunFor(time.Second)
@@ -30,7 +36,7 @@ func TestSnapshotBeforeRecovery(t *testing.T) {
 	node.Start()
 	s.RunFor(200 * time.Millisecond)
 	var value int64
-	request := protocol.Request{Kind: protocol.RequestRunSnapshot, MaxStaleness: time.Millisecond, Procedure: procedureName, Arguments: s.registerBody(func(a *activity.Activity) (err error) {
+	request := protocol.Request{Kind: protocol.RequestRunSnapshot, MaxStaleness: maxStaleness, Procedure: procedureName, Arguments: s.registerBody(func(a *activity.Activity) (err error) {
 		value, err = s.readCounter(a, siteX, "x")
 		return err
 	})}

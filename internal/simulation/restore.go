@@ -29,7 +29,9 @@ type restorer struct {
 
 func (w *workload) runRestoreProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 	defer w.cluster.CatchPanic()
-	w.cleanup.topologyTransactions[a.GetTransactionID()] = true
+	if w.transactionByID[a.GetTransactionID()] == nil {
+		w.trackCleanup(a) // The root calls this procedure too.
+	}
 	return nil, backup.RunProcedure(activity.Builtin{Activity: a}, w.faults.topology, arguments)
 }
 

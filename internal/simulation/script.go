@@ -17,8 +17,17 @@ type script func(a *activity.Activity) error
 
 func (w *workload) runScriptProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 	defer w.cluster.CatchPanic()
-	w.cleanup.topologyTransactions[a.GetTransactionID()] = true
+	w.trackCleanup(a)
 	return nil, w.scripts[binary.LittleEndian.Uint32(arguments)](a)
+}
+
+// trackCleanup applies the cleanup bound to the transaction of root, which is not part of the history and may use any shard.
+func (w *workload) trackCleanup(root *activity.Activity) {
+	t := &transaction{rootContext: root.GetContext()}
+	for _, site := range w.faults.topology.Sites {
+		t.shards = append(t.shards, site.Shards...)
+	}
+	w.setTransactionID(t, root.GetTransactionID())
 }
 
 func (w *workload) newScriptRequest(kind protocol.RequestKind, body script) protocol.Request {

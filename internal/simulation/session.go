@@ -242,7 +242,10 @@ func (s *session) startRemoteCall() (wait func() error) {
 	pending := s.submitRequest(protocol.Request{Kind: protocol.RequestCall, Shard: call.Shard, Procedure: call.Procedure,
 		Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning, ChildID: id})
 	if s.drawBool(s.config.CancelProbability) {
-		s.cluster.Schedule(s.drawSleepTime(s.transaction), pending.Cancel)
+		s.cluster.Schedule(s.drawSleepTime(s.transaction), func() {
+			child.step.IsCanceled = true
+			pending.Cancel()
+		})
 	}
 	return func() error {
 		return s.finishChild(child, id, func() protocol.Response { return s.waitForResponse(pending) })

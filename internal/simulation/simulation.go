@@ -16,10 +16,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/simulation/history"
@@ -74,7 +76,7 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 		return nil, err
 	}
 	w := &workload{config: &c.Workload, settings: &c.Settings, statistics: statistics,
-		transactionByID: map[ident.TransactionID]*transaction{}}
+		transactionByID: map[ident.TransactionID]*transaction{}, lastAcknowledged: map[*engine.Engine]clock.Timestamp{}}
 	s.cluster = harness.New(harness.Config{
 		Seed: seed, Topology: layout, Settings: c.Settings, Procedures: map[string]activity.Procedure{procedureName: w.runProcedure, scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure),
 			membership.ProcedureName: w.runTopologyProcedure, protocol.RestoreProcedure: w.runRestoreProcedure,
@@ -156,8 +158,6 @@ func (s *simulation) runPhases() error {
 		s.checkFinalState(cluster.GetNodes())
 	}
 	s.runTask("the whole change feed", w.readWholeFeed)
-	// The bound is known only for the transactions of the history.
-	w.cleanup.isEnabled = false
 	if w.drawBool(restoreProbability) {
 		s.runRestore()
 	}

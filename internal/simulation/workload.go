@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -114,8 +115,10 @@ type workload struct {
 	hasExtensionProbe bool
 	// lastCommit is the timestamp of the last commit that any client received.
 	lastCommit clock.Timestamp
-	statistics *Statistics
-	feedReads  []*history.FeedRead
+	// lastAcknowledged has the highest timestamp of the one-shot commits that each process has acknowledged.
+	lastAcknowledged map[*engine.Engine]clock.Timestamp
+	statistics       *Statistics
+	feedReads        []*history.FeedRead
 }
 
 // transaction is one attempt of a top-level transaction.

@@ -25,6 +25,11 @@ func (c *checker) checkArchives() {
 			isArchived[step.BookingID] = true
 			c.report.ArchivedCount++
 		}
+		for _, step := range c.groups[number].steps {
+			if step.Response.IsArchived && !isArchived[step.getBookingID()] {
+				c.addViolation(KindDurability, step.line, "booking %q has a tombstone, and no document in the archive", step.getBookingID())
+			}
+		}
 		for _, step := range c.groups[number].expiredSteps {
 			c.report.ExpiredIDCount++
 			if hasCommitted[step.Booking.ID] && !isArchived[step.Booking.ID] {
@@ -32,4 +37,24 @@ func (c *checker) checkArchives() {
 			}
 		}
 	}
+}
+
+// applyArchiving removes from expected, the model's answer to a late step, what archiving has deleted.
+func (g *lifecycleGroup) applyArchiving(step lifecycleStep, expected *history.Response) {
+	actual := step.Response
+	// A past window is deleted with or without its booking.
+	for index := range min(len(actual.Holders), len(expected.Holders)) {
+		if actual.Holders[index] == "" {
+			expected.Holders[index] = ""
+		}
+	}
+	index := slices.IndexFunc(g.steps, func(document lifecycleStep) bool {
+		return document.Operation == history.OperationArchived && document.BookingID == step.getBookingID()
+	})
+	if index < 0 || step.Start < g.steps[index].End && (actual.Berths != nil || actual.Revision != 0) {
+		return
+	}
+	// A tombstone has only the status.
+	expected.Berths, expected.Revision, expected.Booking = nil, 0, nil
+	expected.IsArchived = step.Operation == history.OperationGetBooking
 }

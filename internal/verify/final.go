@@ -64,6 +64,25 @@ func (c *checker) checkAnswersAgainst(rejection *operation) {
 	}
 }
 
+// checkReuseOfRejectedID requires that a request with other content can have recorded the rejection before reuse ended.
+func (c *checker) checkReuseOfRejectedID(reuse *operation) {
+	hasSource := reuse.booking.initialRejection != ""
+	for _, op := range reuse.booking.operations {
+		if op.content == nil || !op.isRejection() && (op.err == nil || op.err.Code != codeOutcomeUnknown) {
+			continue
+		}
+		if reuse.content == nil || !op.content.isEqual(reuse.content) {
+			hasSource = hasSource || op.start <= reuse.end
+		} else if op.isRejection() {
+			c.addViolation(KindFinality, reuse.line, "the %s failed with id_reused, but has the content that was rejected at line %d", reuse.kind, op.line)
+			return
+		}
+	}
+	if !hasSource {
+		c.addViolation(KindFinality, reuse.line, "the %s failed with id_reused before any request with other content can have been rejected", reuse.kind)
+	}
+}
+
 // findRejectionSource returns the request during which the inventory must justify the rejection op, or nil if
 // another answer or the initial state does. A repeat reports what a request without an answer may have recorded.
 func findRejectionSource(op *operation) *operation {

@@ -14,6 +14,13 @@ func (f *fixture) repeatShortage() *history.Entry {
 	return entry
 }
 
+// reuseRejectedID adds a request for "x" with other content, which fails with id_reused.
+func (f *fixture) reuseRejectedID() *history.Entry {
+	entry := f.copyEntry("shortage")
+	entry.Booking, entry.Response, entry.Error = newBooking("x", 1, 4), nil, &history.Error{Reason: reasonIDReused}
+	return entry
+}
+
 // commitLateRequest lets a request for "x" that preceded its rejection take the last 4 slots, with no answer.
 func (f *fixture) commitLateRequest() {
 	f.addEntry("late", 5, 6, history.Entry{Operation: history.OperationBook, Booking: newBooking("x", 4, 4), Error: &history.Error{Code: codeOutcomeUnknown}})
@@ -46,10 +53,14 @@ func TestPlantedFinalityAnomalies(t *testing.T) {
 		{"rejected twice", func(f *fixture) { f.addEntry("again", 7, 8, *f.named["shortage"]) }, KindFinality, "two requests found"},
 		{"repeat with another reason", func(f *fixture) { f.repeatShortage().Response.Reason += "!" }, KindFinality, "another reason"},
 		{"lost rejection", func(f *fixture) { f.named["final bookings"].Stored[4].Rejection = "" }, KindFinality, "lacks that rejection"},
-		{"other content under a rejected ID", func(f *fixture) {
-			entry := f.copyEntry("shortage")
-			entry.Booking, entry.Response, entry.Error = newBooking("x", 1, 4), nil, &history.Error{Reason: reasonIDReused}
-		}, "", ""},
+		{"other content under a rejected ID", func(f *fixture) { f.reuseRejectedID() }, "", ""},
+		{"id_reused for the rejected content", func(f *fixture) {
+			f.reuseRejectedID().Booking = f.named["shortage"].Booking
+		}, KindFinality, "has the content that was rejected"},
+		{"id_reused before the rejection", func(f *fixture) {
+			entry := f.reuseRejectedID()
+			entry.Start, entry.End = 0, time.Second
+		}, KindFinality, "before any request"},
 		{"repeat of a rejection whose answer was lost", func(f *fixture) {
 			f.repeatShortage()
 			f.named["shortage"].Response, f.named["shortage"].Error = nil, &history.Error{Code: codeOutcomeUnknown}

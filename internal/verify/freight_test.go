@@ -138,7 +138,7 @@ func TestBadFileIsAnError(t *testing.T) {
 		"line 1: op is \"book\", but a history": `{"at_us": 0, "op": "book"}`,
 		"line 18 is not a history entry":        valid[:len(valid)-20],
 		"line 19: a second header":              valid + valid,
-		"the format version is 9":               strings.Replace(valid, `"version":2`, `"version":9`, 1),
+		"the format version is 9":               strings.Replace(valid, `"version":3`, `"version":9`, 1),
 		`line 19: op "refund" is unknown`:       valid + `{"op": "refund", "response": {}}`,
 		"needs either a response or an error":   valid + `{"op": "book"}`,
 		"lacks its booking":                     valid + `{"op": "book", "response": {}}`,

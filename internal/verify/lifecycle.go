@@ -33,6 +33,15 @@ type lifecycleStep struct {
 	line int
 	// isUnanswered marks the earlier attempt that a repeat may have had.
 	isUnanswered bool
+	// isQuoteStart marks the step at which a quote may observe one of the bookings, before the others.
+	isQuoteStart bool
+}
+
+func (s lifecycleStep) getBookingID() string {
+	if s.Booking != nil {
+		return s.Booking.ID
+	}
+	return s.BookingID
 }
 
 func (c *checker) addLifecycleEntry(line int, entry history.Entry) error {
@@ -57,12 +66,16 @@ func (c *checker) addLifecycleEntry(line int, entry history.Entry) error {
 	}
 	c.report.OperationCount++
 	if entry.IsLate && entry.Booking != nil && entry.Response.Status == history.StatusIDExpired {
-		group.expiredSteps = append(group.expiredSteps, lifecycleStep{&entry, line, false})
+		group.expiredSteps = append(group.expiredSteps, lifecycleStep{Entry: &entry, line: line})
 		return nil
 	}
-	group.steps = append(group.steps, lifecycleStep{&entry, line, false})
-	if entry.Response.IsRepeat && !entry.IsLate {
-		group.steps = append(group.steps, lifecycleStep{&entry, line, true})
+	group.steps = append(group.steps, lifecycleStep{Entry: &entry, line: line})
+	if entry.Operation == history.OperationQuote {
+		group.steps = append(group.steps, lifecycleStep{Entry: &entry, line: line, isQuoteStart: true})
+	}
+	isRetried := entry.Response.AttemptCount > 1 || c.header.Version < history.ExactGroupVersion
+	if entry.Response.IsRepeat && !entry.IsLate && isRetried {
+		group.steps = append(group.steps, lifecycleStep{Entry: &entry, line: line, isUnanswered: true})
 	}
 	if len(group.steps) > maxGroupSteps {
 		return fmt.Errorf("group %d has more than %d requests and repeats", entry.Group, maxGroupSteps)
@@ -115,15 +128,24 @@ func (c *checker) checkLifecycles() error {
 // getClockTolerances returns how early and how late the injected clock errors can make a deadline of group seem. Only the
 // second wrong clock can make it early (rule N11). An error counts twice: at the reservation and at the deadline.
 func (c *checker) getClockTolerances(group *lifecycleGroup) (early, late time.Duration) {
-	var end time.Duration
+	start, end := neverTime, time.Duration(0)
 	for _, step := range group.steps {
-		end = max(end, step.End)
+		if !step.IsLate && step.Operation != history.OperationArchived && step.Operation != history.OperationBook {
+			start, end = min(start, step.Start), max(end, step.End)
+		}
 	}
 	byNode := map[string]time.Duration{}
 	for _, fault := range c.wallClockFaults {
 		for node, maxError := range fault.WallClockErrors {
-			if fault.Start <= end {
+			hasReset := func(restart history.Entry) bool {
+				return restart.Start > fault.End && restart.End < start && slices.Contains(restart.RestartedNodes, node)
+			}
+			switch {
+			case fault.Start > end:
+			case fault.End >= start || c.header.Version < history.ExactGroupVersion:
 				byNode[node] += maxError
+			case !slices.ContainsFunc(c.wallClockFaults, hasReset):
+				byNode[node] += fault.ResidualClockErrors[node]
 			}
 		}
 	}
@@ -145,7 +167,7 @@ type lifecycleSearch struct {
 
 func searchGroup(group *lifecycleGroup, earlyTolerance, lateTolerance time.Duration) *lifecycleSearch {
 	s := &lifecycleSearch{lifecycleGroup: group, earlyTolerance: earlyTolerance, lateTolerance: lateTolerance, visited: map[string]bool{}}
-	s.isFound = s.findOrder(0, lifecycleState{map[string]modelBooking{}, map[string]bool{}})
+	s.isFound = s.findOrder(0, lifecycleState{bookings: map[string]modelBooking{}, reasons: map[string]string{}})
 	return s
 }
 
@@ -167,7 +189,11 @@ func (s *lifecycleSearch) findOrder(finished uint64, state lifecycleState) bool 
 			continue
 		}
 		next, isPossible := s.applyStep(step, state, bits.OnesCount64(finished))
-		if isPossible && s.findOrder(finished|1<<index, next) {
+		added := uint64(1) << index
+		if step.Operation == history.OperationQuote && !step.isQuoteStart {
+			added |= added << 1 // Its start is the next element of steps, and cannot follow it.
+		}
+		if isPossible && s.findOrder(finished|added, next) {
 			return true
 		}
 	}
@@ -187,15 +213,25 @@ func (s *lifecycleSearch) findOrder(finished uint64, state lifecycleState) bool 
 
 func (s *lifecycleSearch) applyStep(step lifecycleStep, state lifecycleState, depth int) (_ lifecycleState, isPossible bool) {
 	next, target := state.cloneState(), state.bookings[step.BookingID]
+	if step.isQuoteStart {
+		next.quoteLine, next.quotedBookings = step.line, state.bookings
+		return next, true
+	}
 	if step.Operation == history.OperationConfirm && target.status == history.StatusReserved && step.Start > target.maxDeadline+s.lateTolerance {
 		next.setStatus(step.BookingID, history.StatusExpired)
 	}
 	expected := next.applyRequest(step.Entry, s.items)
-	if step.IsLate && step.Response.Berths == nil && step.Response.Revision == 0 {
-		// A tombstone has neither.
-		expected.Berths, expected.Revision = nil, 0
+	if step.isUnanswered {
+		return next, true
 	}
-	if step.isUnanswered || matchesResponse(*step.Response, expected) {
+	if step.IsLate {
+		s.applyArchiving(step, &expected)
+	}
+	if step.Operation == history.OperationQuote {
+		next.quoteLine, next.quotedBookings = 0, nil
+	}
+	expected.Timestamp = next.applyTimestamp(step)
+	if matchesResponse(*step.Response, expected) || state.quoteLine == step.line && state.matchesEarlierBooking(step.Entry, s.items) {
 		return next, true
 	}
 	if s.mismatch.Entry == nil || depth > s.mismatchDepth {

@@ -1,9 +1,12 @@
 package verify
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/history"
@@ -12,8 +15,11 @@ import (
 // lifecycleState is a sequential model of the bookings of one group. The inventory follows from them.
 type lifecycleState struct {
 	bookings map[string]modelBooking
-	// isRejected has an entry for each booking ID and amendment ID with a recorded answer.
-	isRejected map[string]bool
+	// reasons has an entry for each booking ID and amendment ID with a recorded answer: its rejection, or "".
+	reasons map[string]string
+	// quotedBookings is an earlier value of bookings during the quote at quoteLine, unless that is 0.
+	quoteLine      int
+	quotedBookings map[string]modelBooking
 }
 
 type modelBooking struct {
@@ -21,6 +27,8 @@ type modelBooking struct {
 	content  *history.Booking
 	berths   []history.Window
 	revision int64
+	// timestamp is that of the last change whose client received one.
+	timestamp int64
 	// With correct clocks, a reservation's deadline is in [minDeadline, maxDeadline].
 	minDeadline, maxDeadline time.Duration
 }
@@ -30,7 +38,8 @@ func (b modelBooking) isActive() bool {
 }
 
 func (s lifecycleState) cloneState() lifecycleState {
-	return lifecycleState{maps.Clone(s.bookings), maps.Clone(s.isRejected)}
+	s.bookings, s.reasons = maps.Clone(s.bookings), maps.Clone(s.reasons)
+	return s
 }
 
 // setStatus returns everything that the booking holds, unless status is active.
@@ -69,24 +78,57 @@ func (s lifecycleState) getHolder(window history.Window) string {
 	return ""
 }
 
-// replaceBooking stores next with the first free choices of its content, or changes nothing if that does not fit.
-func (s lifecycleState) replaceBooking(next modelBooking, items []history.Item) (isStored bool) {
+// replaceBooking stores next with the first free choices of its content. If that does not fit, it changes nothing, and
+// returns the start of each valid reason.
+func (s lifecycleState) replaceBooking(next modelBooking, items []history.Item) (reasonPrefixes []string) {
 	id, candidate := next.content.ID, s.cloneState()
+	if !next.isActive() {
+		return []string{fmt.Sprintf("booking %q is %s", id, next.status)}
+	}
 	next.berths = nil
 	candidate.bookings[id] = next
-	for _, berth := range next.content.Berths {
+	for berthIndex, berth := range next.content.Berths {
 		index := slices.IndexFunc(berth.Choices, func(choice history.Window) bool { return candidate.getHolder(choice) == "" })
 		if index < 0 {
-			return false
+			reasonPrefixes = append(reasonPrefixes, fmt.Sprintf("every choice of berths[%d] is taken", berthIndex))
+			continue
 		}
 		next.berths = append(next.berths, berth.Choices[index])
 		candidate.bookings[id] = next
 	}
-	if slices.ContainsFunc(items, func(item history.Item) bool { return candidate.getQuantity(item) < 0 }) {
-		return false
+	for _, item := range items {
+		if candidate.getQuantity(item) < 0 {
+			reasonPrefixes = append(reasonPrefixes, fmt.Sprintf("%s %q at site %q has too", item.Kind, item.ID, item.Site))
+		}
 	}
-	s.bookings[id] = next
-	return true
+	if reasonPrefixes == nil {
+		s.bookings[id] = next
+	}
+	return reasonPrefixes
+}
+
+// selectReason returns actual if it has one of prefixes, and otherwise all of them.
+func selectReason(actual string, prefixes []string) string {
+	if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(actual, prefix) }) {
+		return actual
+	}
+	return strings.Join(prefixes, ", or ")
+}
+
+// applyTimestamp returns the timestamp of step's answer if it follows the last change of its booking, and otherwise the
+// lowest that does.
+func (s lifecycleState) applyTimestamp(step lifecycleStep) int64 {
+	actual := step.Response.Timestamp
+	target, exists := s.bookings[step.getBookingID()]
+	if actual == 0 || !exists {
+		return actual
+	}
+	if step.Response.IsRepeat || step.Operation == history.OperationGetBooking || step.Operation == history.OperationFinal {
+		return max(actual, target.timestamp)
+	}
+	target.timestamp = max(actual, target.timestamp+1)
+	s.bookings[step.getBookingID()] = target
+	return target.timestamp
 }
 
 // applyRequest changes s, and returns the expected answer.
@@ -101,7 +143,7 @@ func (s lifecycleState) applyRequest(entry *history.Entry, items []history.Item)
 	switch {
 	case entry.Operation == history.OperationGetBooking, entry.Operation == history.OperationListBookings, entry.Operation == history.OperationFinal,
 		entry.Operation == history.OperationArchived:
-		return history.Response{Status: before.status, Berths: before.berths, Revision: before.revision, Booking: before.content}
+		return history.Response{Status: cmp.Or(before.status, history.StatusAbsent), Berths: before.berths, Revision: before.revision, Booking: before.content}
 	case entry.Operation == history.OperationCancel && before.isActive():
 		s.setStatus(entry.BookingID, history.StatusCancelled)
 	case entry.Operation == history.OperationConfirm && before.status == history.StatusReserved:
@@ -122,12 +164,12 @@ func (s lifecycleState) applyContent(entry *history.Entry, items []history.Item)
 		next.revision++
 	}
 	next.content = entry.Booking
-	_, isRepeat := s.isRejected[requestID]
+	_, isRepeat := s.reasons[requestID]
 	if !isRepeat {
-		s.isRejected[requestID] = !next.isActive() || !s.replaceBooking(next, items)
+		s.reasons[requestID] = selectReason(entry.Response.Reason, s.replaceBooking(next, items))
 	}
-	if s.isRejected[requestID] {
-		return history.Response{Status: history.StatusRejected, IsRepeat: isRepeat}
+	if reason := s.reasons[requestID]; reason != "" {
+		return history.Response{Status: history.StatusRejected, Reason: reason, IsRepeat: isRepeat}
 	}
 	current := s.bookings[bookingID]
 	return history.Response{Status: current.status, Berths: current.berths, Revision: current.revision, IsRepeat: isRepeat}
@@ -151,9 +193,45 @@ func (s lifecycleState) answerQuote(query *history.Query, items []history.Item) 
 	return response
 }
 
+// matchesEarlierBooking reports whether quote omits only changes of one booking that it overlaps, and that have no conflict
+// with the later changes which it shows (rule N1).
+func (s lifecycleState) matchesEarlierBooking(quote *history.Entry, items []history.Item) bool {
+	for omittedID := range s.bookings {
+		view := s.cloneState()
+		view.bookings[omittedID] = s.quotedBookings[omittedID]
+		expected := view.answerQuote(quote.Query, items)
+		expected.Timestamp = quote.Response.Timestamp
+		isOverdrawn := slices.ContainsFunc(items, func(item history.Item) bool { return view.getQuantity(item) < 0 })
+		if matchesResponse(*quote.Response, expected) && !isOverdrawn && !s.hasWindowConflict(omittedID) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasWindowConflict reports whether, since quotedBookings, the booking omittedID has taken or freed a window that another
+// has then taken or skipped.
+func (s lifecycleState) hasWindowConflict(omittedID string) bool {
+	isChanged := func(window history.Window) bool {
+		return slices.Contains(s.bookings[omittedID].berths, window) != slices.Contains(s.quotedBookings[omittedID].berths, window)
+	}
+	for id, shown := range s.bookings {
+		if id == omittedID || shown.content == s.quotedBookings[id].content {
+			continue
+		}
+		for index, window := range shown.berths {
+			choices := shown.content.Berths[index].Choices
+			if slices.ContainsFunc(choices[:slices.Index(choices, window)+1], isChanged) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // matchesResponse ignores the fields that the model lacks.
 func matchesResponse(actual, expected history.Response) bool {
-	actual.Reason, actual.AttemptCount, actual.Timestamp = "", 0, 0
+	actual.AttemptCount = 0
 	// The model's expiry is a step of its own, also if a confirmation has committed it.
 	actual.IsRepeat = actual.IsRepeat || expected.IsRepeat && actual.Status == history.StatusExpired
 	return reflect.DeepEqual(actual, expected)

@@ -96,7 +96,7 @@ func (c *checker) addEntry(line int, entry *history.Entry) error {
 	case history.OperationHeader:
 		return c.addHeader(entry.Header)
 	case history.OperationFault:
-		if len(entry.WallClockErrors) > 0 {
+		if len(entry.WallClockErrors)+len(entry.RestartedNodes) > 0 {
 			c.wallClockFaults = append(c.wallClockFaults, *entry)
 		}
 		if c.report.FaultCount++; entry.IsClockFault {

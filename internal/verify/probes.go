@@ -21,8 +21,13 @@ type probe struct {
 	transactions map[int]*probeEntry
 	views        []*probeEntry
 	final        *probeEntry
-	// rootEnds has, by Attempt, the Elapsed at which the root failed or was cancelled.
-	rootEnds map[int]time.Duration
+	// rootEnds has the Elapsed at which each root failed or was cancelled.
+	rootEnds map[rootKey]time.Duration
+}
+
+type rootKey struct {
+	attempt int
+	id      uint32
 }
 
 type probeEntry struct {
@@ -45,11 +50,11 @@ func (c *checker) addProbeEntry(line int, entry *history.Entry) error {
 	}
 	added, target := &probeEntry{entry.Probe, interval{entry.Start, entry.End}, line, entry.Error}, c.probes[entry.Probe.Number]
 	if target == nil {
-		target = &probe{transactions: map[int]*probeEntry{}, rootEnds: map[int]time.Duration{}}
+		target = &probe{transactions: map[int]*probeEntry{}, rootEnds: map[rootKey]time.Duration{}}
 		c.probes[added.Number] = target
 	}
 	if added.IsRootEnd {
-		target.rootEnds[added.Attempt] = added.Elapsed
+		target.rootEnds[rootKey{added.Attempt, added.RootID}] = added.Elapsed
 		return nil
 	} else if entry.Operation == history.OperationView {
 		target.views = append(target.views, added)
@@ -217,7 +222,12 @@ func (c *checker) checkActivity(target *probe, view *probeEntry, order []int) {
 		c.report.AbortedViewCount++
 	}
 	runningTime, abortTime := transaction.start+view.Elapsed, transaction.getAbortTime()
-	if rootEnd, isKnown := target.rootEnds[view.Attempt]; isKnown && hasOneRoot {
+	rootEnd, isKnown := target.rootEnds[rootKey{view.Attempt, view.RootID}]
+	// One of several roots may have started at any time of the request, so any clock fault until the bound may concern it.
+	mayConcernRoot := func(fault interval) bool {
+		return fault.start <= abortTime+c.getCleanupBound() && fault.end >= transaction.start
+	}
+	if isKnown && (hasOneRoot || view.RootID != 0 && !slices.ContainsFunc(c.clockFaults, mayConcernRoot)) {
 		// Both durations count from the root's start, so the request's delay does not affect their difference.
 		abortTime = min(abortTime, transaction.start+rootEnd)
 	}

@@ -59,6 +59,14 @@ func TestCorrectProbeIsCounted(t *testing.T) {
 
 func TestPlantedProbeAnomalies(t *testing.T) {
 	const lateElapsed = 6100 * time.Millisecond
+	endSnapshotRun := func(rootID uint32) func(*fixture) {
+		return func(f *fixture) {
+			orphan, reader := f.named["orphan"].Probe, f.named["reader"]
+			orphan.Elapsed, orphan.RootID, reader.Probe.Role, reader.End = lateElapsed, 1, history.RoleSnapshot, 6*time.Second
+			f.addEntry("root end", 30, 30, history.Entry{Operation: history.OperationView,
+				Probe: &history.Probe{Attempt: 2, RootID: rootID, Elapsed: time.Second, IsRootEnd: true}})
+		}
+	}
 	checkAnomalies(t, newProbeHistory, []anomaly{
 		{"orphan reads half of a commit", setOrphanStep(1, newListRead(1, 1, 3)), KindView, "read_list(record 0)=[1], read_list(record 1)=[1 3]"},
 		{"orphan reads an aborted write", setOrphanStep(0, newListRead(0, 1, 4)), KindView, "[1 4]"},
@@ -86,6 +94,8 @@ func TestPlantedProbeAnomalies(t *testing.T) {
 			f.named["orphan"].Probe.Elapsed, f.named["reader"].End = lateElapsed, 6*time.Second
 			f.addEntry("root end", 30, 30, history.Entry{Operation: history.OperationView, Probe: &history.Probe{Attempt: 2, Elapsed: time.Second, IsRootEnd: true}})
 		}, KindCleanup, "not cancelled 5.1s after"},
+		{"late activity of a snapshot's run", endSnapshotRun(1), KindCleanup, "not cancelled 5.1s after"},
+		{"activity after the end of another run", endSnapshotRun(2), "", ""},
 		{"late activity in the lazy variant", func(f *fixture) {
 			f.named["orphan"].Probe.Elapsed, f.named["header"].Header.Elimination = lateElapsed, "lazy"
 		}, "", ""},

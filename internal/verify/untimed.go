@@ -73,7 +73,10 @@ func (c *checker) checkUntimedAnswers() {
 			c.addViolation(KindDurability, op.line, "every record was loaded before the run, but the %s failed with: %s", op.kind, op.err.Message)
 		case op.err.Reason == reasonBookingNotFound && op.booking != nil:
 			c.requireState(op, requireEqual(op.booking.id, 0))
-		case op.err.Reason == reasonIDReused && op.booking != nil && (!c.hasFinalAnswers() || !op.booking.isRejected()):
+		case op.err.Reason != reasonIDReused || op.booking == nil:
+		case c.hasFinalAnswers() && op.booking.isRejected():
+			c.checkReuseOfRejectedID(op)
+		default:
 			c.requireState(op, requireAtLeast(op.booking.id, commitChange))
 		}
 	}

@@ -102,16 +102,24 @@ func (s *sequence) stallDisk(ctx context.Context) error {
 func (s *sequence) injectClockFault(ctx context.Context, fault testbed.ClockFault) error {
 	indexes := s.drawNodes(2)
 	s.addDescription("%+v", fault)
+	initialCounts := s.Testbed.GetRestartCounts()
 	// The error may outlast the fault: nothing undoes the drift so far, and a node that has restarted gets only the inverse step.
 	defer func() {
-		drift := time.Since(s.current.Start) / 1e6 * time.Duration(fault.DriftPPM)
-		s.current.WallClockErrors = map[string]time.Duration{}
-		for _, name := range s.getNames(indexes) {
-			s.current.WallClockErrors[name] = fault.WallStep.Abs() + drift.Abs()
+		drift, counts := time.Since(s.current.Start)/1e6*time.Duration(fault.DriftPPM), s.Testbed.GetRestartCounts()
+		s.current.WallClockErrors, s.current.ResidualClockErrors = map[string]time.Duration{}, map[string]time.Duration{}
+		for _, index := range indexes {
+			name := s.Testbed.Nodes[index].Name
+			s.current.WallClockErrors[name], s.current.ResidualClockErrors[name] = fault.WallStep.Abs()+drift.Abs(), drift.Abs()
+			if counts[index] != initialCounts[index] {
+				s.current.ResidualClockErrors[name] += fault.WallStep.Abs()
+			}
 		}
 	}()
 	return s.injectAndUndo(ctx, indexes,
-		func(ctx context.Context, index int) error { return s.Testbed.InjectClockFault(ctx, index, fault) },
+		func(ctx context.Context, index int) error {
+			initialCounts[index] = s.Testbed.GetRestartCounts()[index]
+			return s.Testbed.InjectClockFault(ctx, index, fault)
+		},
 		func(ctx context.Context, index int) error {
 			return s.Testbed.InjectClockFault(ctx, index, testbed.ClockFault{WallStep: -fault.WallStep, MonotonicStep: -fault.MonotonicStep})
 		})

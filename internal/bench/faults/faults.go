@@ -70,8 +70,9 @@ type Fault struct {
 	Start, End        time.Time
 	// IsClockFault reports that a node's clock was stopped or beyond the skew bound.
 	IsClockFault bool
-	// WallClockErrors is that of history.Entry.
-	WallClockErrors map[string]time.Duration
+	// These three are those of history.Entry.
+	WallClockErrors, ResidualClockErrors map[string]time.Duration
+	RestartedNodes                       []string
 }
 
 // Config is the input of InjectFaults.
@@ -124,7 +125,13 @@ func (s *sequence) injectKinds(ctx context.Context, selected []kind) error {
 		}
 		next := selected[count%len(selected)]
 		s.current = Fault{Kind: next.name, Start: time.Now()}
+		initialCounts := s.Testbed.GetRestartCounts()
 		err := next.inject(s, ctx)
+		for index, count := range s.Testbed.GetRestartCounts() {
+			if count != initialCounts[index] {
+				s.current.RestartedNodes = append(s.current.RestartedNodes, s.Testbed.Nodes[index].Name)
+			}
+		}
 		s.current.End = time.Now()
 		if s.Record(s.current); err != nil {
 			return fmt.Errorf("fault %s %s: %w", next.name, s.current.Description, err)

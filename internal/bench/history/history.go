@@ -23,9 +23,11 @@ import (
 
 const (
 	// FormatVersion is the Version of the first entry. Readers accept every earlier one.
-	FormatVersion = 2
+	FormatVersion = 3
 	// FinalAnswerVersion is the first version in which a rejection is final, and skipLocked skips only holds.
 	FinalAnswerVersion = 2
+	// ExactGroupVersion is the first version with Entry.ResidualClockErrors, and whose groups count every attempt.
+	ExactGroupVersion = 3
 )
 
 // The values of Entry.Operation.
@@ -104,10 +106,14 @@ type Entry struct {
 	Group       int           `json:"group,omitempty"`
 	AmendmentID string        `json:"amendment_id,omitempty"`
 	Timeout     time.Duration `json:"timeout_ns,omitempty"`
-	// IsLate marks a repeat that follows the final state of its group, during or after the archiving.
+	// IsLate marks a request that follows the final state of its group, during or after the archiving.
 	IsLate bool `json:"is_late,omitempty"`
-	// WallClockErrors bounds, by node, the error that a fault adds to a wall clock from Start on.
+	// WallClockErrors bounds, by node, the error that a fault adds to a wall clock from Start to End.
 	WallClockErrors map[string]time.Duration `json:"wall_clock_errors_ns,omitempty"`
+	// ResidualClockErrors bounds the part that remains from End until the node's next restart.
+	ResidualClockErrors map[string]time.Duration `json:"residual_clock_errors_ns,omitempty"`
+	// RestartedNodes have started a new process during a fault.
+	RestartedNodes []string `json:"restarted_nodes,omitempty"`
 
 	Response *Response `json:"response,omitempty"`
 	Error    *Error    `json:"error,omitempty"`
@@ -198,6 +204,8 @@ type Response struct {
 	Reason   string   `json:"reason,omitempty"`
 	HoldID   string   `json:"hold_id,omitempty"`
 	IsRepeat bool     `json:"is_repeat,omitempty"`
+	// IsArchived reports that a read found a tombstone.
+	IsArchived bool `json:"is_archived,omitempty"`
 	// AttemptCount is the number of read-write transactions that the client started, or 0 if unknown.
 	AttemptCount int `json:"attempts,omitempty"`
 	// Timestamp is the commit timestamp, a later one if IsRepeat, or the timestamp of a quote's snapshot.

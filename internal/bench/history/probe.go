@@ -32,6 +32,8 @@ type Probe struct {
 	Attempt int    `json:"attempt"`
 	Role    string `json:"role"`
 	Mode    string `json:"mode,omitempty"`
+	// RootID distinguishes, in views, the roots of an Attempt that runs several times. It is 0 before format version 3.
+	RootID uint32 `json:"root_id,omitempty"`
 	// Timeout is the limit of the transaction at its coordinator.
 	Timeout time.Duration `json:"timeout_ns,omitempty"`
 	// Steps are a serial execution of what the activity received: from its parent, its own

@@ -94,9 +94,36 @@ func (g *group) runAndArchive(ctx context.Context, run step) error {
 	if err := running.Wait(); err != nil {
 		return err
 	}
-	// The model does not free windows.
-	g.query.Berths = nil
-	return errors.Join(g.recordDocuments(directory), runSteps(ctx, append(g.lateRepeats, g.sendQuote)...))
+	return errors.Join(g.recordDocuments(directory), runSteps(ctx, append(g.lateRepeats, g.readOtherBooking, g.sendLateQuote, g.bookWindows)...))
+}
+
+// readOtherBooking shows whether the competing booking has become a tombstone.
+func (g *group) readOtherBooking(ctx context.Context) error {
+	entry := history.Entry{Operation: history.OperationGetBooking, BookingID: g.name + otherSuffix, IsLate: true}
+	return g.recordExchange(ctx, entry, func(ctx context.Context, client *freight.Client) (*history.Response, error) {
+		result, err := client.GetBooking(ctx, entry.BookingID)
+		if errors.Is(err, freight.ErrBookingNotFound) {
+			return &history.Response{Status: history.StatusAbsent}, nil
+		}
+		if result.IsArchived {
+			result.Booking = nil
+		}
+		return request.DescribeResult(result), err
+	})
+}
+
+func (g *group) sendLateQuote(ctx context.Context) error { return g.recordQuote(ctx, true) }
+
+// bookWindows asks for each window, which archiving must not have made available.
+func (g *group) bookWindows(ctx context.Context) error {
+	for _, window := range g.query.Berths {
+		booking := freight.Booking{ID: fmt.Sprint(g.name, "-window-", window.Window), Berths: []freight.BerthRequest{{Choices: []freight.BerthWindow{window}}}}
+		err := g.newBook(booking)(ctx)
+		if err != nil && !errors.Is(err, freight.ErrWindowClosed) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (g *group) archiveBookings(ctx context.Context, directory string) error {

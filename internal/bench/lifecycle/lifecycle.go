@@ -26,6 +26,8 @@ const (
 	// Two bookings often need more than a record's quantity, and one sometimes does.
 	recordQuantity, maxCount = 5, 6
 	windowCount              = 3
+	// otherSuffix follows the group's name in the ID of its competing booking, which is therefore no UUIDv7.
+	otherSuffix = "-other"
 
 	minTimeout, maxTimeout = 500 * time.Millisecond, 3 * time.Second
 	attemptTimeout         = 5 * time.Second
@@ -141,7 +143,7 @@ func runSteps(ctx context.Context, steps ...step) error {
 
 // runExpiry gives every history an amendment and an expiry.
 func (g *group) runExpiry(ctx context.Context) error {
-	otherID := g.name + "-other"
+	otherID := g.name + otherSuffix
 	return runSteps(ctx, g.loadRecords, g.newBook(g.drawBooking(otherID, recordQuantity)), g.newAmend(g.drawBooking(otherID, recordQuantity)),
 		g.newCall(history.OperationCancel, otherID, (*freight.Client).Cancel),
 		g.newReserve(g.drawBooking(g.name, recordQuantity), minTimeout), g.readFinalState)
@@ -160,11 +162,11 @@ func (g *group) runRaces(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	amend, otherID := g.newAmend(g.drawBooking(g.name, maxCount)), g.name+"-other"
+	amend, otherID := g.newAmend(g.drawBooking(g.name, maxCount)), g.name+otherSuffix
 	list := g.newCall(history.OperationListBookings, g.name, g.findInListing)
-	// A quote that overlaps commits of both bookings may show only the later one, so one client has the quotes and the other booking.
 	clients := [][]step{
-		{g.newBook(g.drawBooking(otherID, 2)), g.sendQuote, drawDelay(0.3, 0.6), g.sendQuote, drawDelay(0.3, 0.6), g.sendQuote},
+		{g.newBook(g.drawBooking(otherID, 2))},
+		{g.sendQuote, g.sendQuote, drawDelay(0.3, 0.6), g.sendQuote, drawDelay(0.3, 0.6), g.sendQuote},
 		{drawDelay(0, 0.1), amend, drawDelay(0, 1), g.newAmend(g.drawBooking(g.name, maxCount)), reserve},
 		{drawDelay(0, 0.1), amend, g.newCall(history.OperationGetBooking, g.name, (*freight.Client).GetBooking)},
 		{drawDelay(0, 0.1), amend, list, drawDelay(0, 1), list},

@@ -31,9 +31,14 @@ func (g *group) repeatUntilAnswered(ctx context.Context, attempt func(context.Co
 
 // recordExchange writes entry with the answer of attempt.
 func (g *group) recordExchange(ctx context.Context, entry history.Entry, attempt func(context.Context, *freight.Client) (*history.Response, error)) error {
-	start := time.Now()
+	start, failureCount := time.Now(), 0
 	err := g.repeatUntilAnswered(ctx, func(ctx context.Context, client *freight.Client) (err error) {
 		entry.Response, err = attempt(ctx, client)
+		if err != nil {
+			failureCount++
+		} else if entry.Response != nil {
+			entry.Response.AttemptCount += failureCount
+		}
 		return err
 	})
 	if err == nil {
@@ -61,8 +66,10 @@ func (g *group) loadRecords(ctx context.Context) error {
 	})
 }
 
-func (g *group) sendQuote(ctx context.Context) error {
-	entry := history.Entry{Operation: history.OperationQuote, Query: request.DescribeQuery(g.query)}
+func (g *group) sendQuote(ctx context.Context) error { return g.recordQuote(ctx, false) }
+
+func (g *group) recordQuote(ctx context.Context, isLate bool) error {
+	entry := history.Entry{Operation: history.OperationQuote, Query: request.DescribeQuery(g.query), IsLate: isLate}
 	return g.recordExchange(ctx, entry, func(ctx context.Context, client *freight.Client) (*history.Response, error) {
 		quote, err := client.Quote(ctx, g.query)
 		return request.DescribeQuote(quote), err

@@ -80,6 +80,9 @@ func Register(registry *fencetx.Registry, directory string) {
 		if !isKnown || input.Record < 0 || input.Record >= recordCount || input.Deadline < time.Millisecond {
 			return nil, fmt.Errorf("action %q, record %d or deadline %v is invalid", input.Action, input.Record, input.Deadline)
 		}
+		if input.Elapsed == 0 {
+			input.RootID = 1 + rand.Uint32N(math.MaxUint32)
+		}
 		a := &activity{task: input, views: views, tx: tx, fence: ctx, uncancelled: context.WithoutCancel(ctx),
 			origin: time.Now().Add(-input.Elapsed), random: rand.New(rand.NewPCG(input.Seed, 0)), isRoot: input.Elapsed == 0}
 		a.RefusalCount = 0
@@ -87,7 +90,8 @@ func Register(registry *fencetx.Registry, directory string) {
 		// A root's context may end later than its failure, once its calls are quiesced.
 		recordRootEnd := sync.OnceFunc(func() {
 			if a.isRoot {
-				views.appendView(input.RunID, history.Probe{Number: input.Number, Attempt: input.Attempt, Elapsed: time.Since(a.origin), IsRootEnd: true})
+				views.appendView(input.RunID, history.Probe{Number: input.Number, Attempt: input.Attempt, RootID: input.RootID,
+					Elapsed: time.Since(a.origin), IsRootEnd: true})
 			}
 		})
 		context.AfterFunc(ctx, recordRootEnd)

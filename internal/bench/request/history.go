@@ -41,7 +41,8 @@ func DescribeQuery(query freight.Query) *history.Query {
 func DescribeResult(result freight.Result) *history.Response {
 	response := &history.Response{
 		Status: result.Status.String(), Berths: describeWindows(result.Berths), Reason: result.Reason, HoldID: result.HoldID,
-		IsRepeat: result.IsRepeat, AttemptCount: result.AttemptCount, Timestamp: int64(result.Timestamp), Revision: result.Revision,
+		IsRepeat: result.IsRepeat, IsArchived: result.IsArchived,
+		AttemptCount: result.AttemptCount, Timestamp: int64(result.Timestamp), Revision: result.Revision,
 	}
 	if result.Booking != nil {
 		response.Booking = DescribeBooking(*result.Booking)

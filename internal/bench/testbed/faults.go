@@ -24,6 +24,20 @@ func (t *Testbed) setKilled(index int, isKilled bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isKilled[index] = isKilled
+	if !isKilled {
+		t.restartCounts[index]++
+	}
+}
+
+// GetRestartCounts returns, for each node, the number of calls of RestartNodes that have begun.
+func (t *Testbed) GetRestartCounts() []int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	counts := make([]int, len(t.Nodes))
+	for index := range counts {
+		counts[index] = t.restartCounts[index]
+	}
+	return counts
 }
 
 // KillNodes sends SIGKILL to nodes of a local cluster.

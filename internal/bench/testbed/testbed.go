@@ -59,10 +59,11 @@ type Testbed struct {
 	local       *devcluster.Cluster
 	directory   string
 
-	mutex     sync.Mutex
-	isKilled  map[int]bool
-	exitError error
-	meter     meter
+	mutex         sync.Mutex
+	isKilled      map[int]bool
+	restartCounts map[int]int
+	exitError     error
+	meter         meter
 	// damagedNode and damagedPIDs may end by themselves. See RunDamagedNode.
 	damagedNode string
 	damagedPIDs []int
@@ -133,7 +134,7 @@ func (t *Testbed) discoverNodes(ctx context.Context, url string) error {
 }
 
 func (t *Testbed) setDescription(description Description) (err error) {
-	t.Description, t.isKilled = description, map[int]bool{}
+	t.Description, t.isKilled, t.restartCounts = description, map[int]bool{}, map[int]int{}
 	for index, node := range t.Nodes {
 		t.Nodes[index].admin = admin.NewClientWith(t.httpClient, node.URL)
 	}

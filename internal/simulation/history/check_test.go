@@ -124,13 +124,13 @@ func TestCheckAcceptsValidHistories(t *testing.T) {
 
 func TestCheckVerifiesOrphanThatOutlivesCommit(t *testing.T) {
 	for name, test := range map[string]struct {
-		inheritedKey string
-		isValid      bool
-	}{"independent of the later commit": {"z", true}, "overwritten by the later commit": {"x", false}} {
+		inheritedKey        string
+		isCanceled, isValid bool
+	}{"independent of the later commit": {"z", true, true}, "overwritten by the later commit": {"x", true, false}, "not cancelled": {"z", false, false}} {
 		t.Run(name, func(t *testing.T) {
 			b := &builder{}
 			inherited := b.newGet(test.inheritedKey, 0)
-			orphan := &Step{Started: b.newSequence(), Received: b.newSequence(), Status: StatusFailed}
+			orphan := &Step{Started: b.newSequence(), Received: b.newSequence(), Status: StatusFailed, IsCanceled: test.isCanceled}
 			own, later := b.newCommit(1, inherited, orphan), b.newCommit(2, b.newPut("x", 2), b.newPut("y", 2))
 			orphan.Children, orphan.Finished = []*Step{b.newGet("y", 2)}, b.newSequence()
 			if _, err := Check(transactions{own, later}); (err == nil) != test.isValid {
@@ -166,7 +166,7 @@ func TestCheckCountsInheritedAddOnceAfterCommit(t *testing.T) {
 	for observed, isValid := range map[int64]bool{1: false, 2: true, 3: false} {
 		b := &builder{}
 		initial, inherited := b.newCommit(1, b.newCounterPut(1)), b.newAdd(1, AddApplied)
-		orphan := &Step{Started: b.newSequence(), Received: b.newSequence(), Status: StatusFailed}
+		orphan := &Step{Started: b.newSequence(), Received: b.newSequence(), Status: StatusFailed, IsCanceled: true}
 		own := b.newCommit(2, inherited, orphan)
 		read := b.newOperation(Operation{Key: "c", Value: Value{ValueCounter, observed}})
 		orphan.Children, orphan.Finished = []*Step{read}, b.newSequence()

@@ -17,8 +17,10 @@ type FeedRead struct {
 	Changes []Change
 	// SelectsEvent describes the consumer's partition.
 	SelectsEvent func(event string) bool
-	// MayOmitPrefix reports that the changes before the first one may have expired.
-	MayOmitPrefix bool
+	// ExpiredThrough is the timestamp of the last change that may have been beyond the retention when the read started.
+	ExpiredThrough int64
+	// IsFinal reports that the read must reach every commit of the history.
+	IsFinal bool
 	// Ends has an element for each page that claimed to reach the end of the feed.
 	Ends []FeedEnd
 }
@@ -28,6 +30,9 @@ type FeedEnd struct {
 	Requested   Sequence
 	ChangeCount int
 }
+
+// ListEvents returns the events that commit if t does.
+func (t *Transaction) ListEvents() []string { return t.Root.appendEvents(nil) }
 
 // appendEvents appends the events that commit if s does.
 func (s *Step) appendEvents(events []string) []string {
@@ -53,7 +58,7 @@ func CheckFeed(transactions []*Transaction, read *FeedRead) error {
 		indexes[first] = index
 	}
 	for _, transaction := range transactions {
-		expected := slices.DeleteFunc(transaction.Root.appendEvents(nil), func(event string) bool { return !read.SelectsEvent(event) })
+		expected := slices.DeleteFunc(transaction.ListEvents(), func(event string) bool { return !read.SelectsEvent(event) })
 		if transaction.LoggedTimestamp == 0 && transaction.Outcome != OutcomeCommitted || len(expected) == 0 {
 			continue
 		}
@@ -83,9 +88,9 @@ func (r *FeedRead) isLate(transaction *Transaction, index int) bool {
 	count, timestamp := len(r.Changes), transaction.LoggedTimestamp
 	switch {
 	case index < count:
-	case r.MayOmitPrefix && (count == 0 || timestamp < r.Changes[0].Timestamp):
+	case timestamp <= r.ExpiredThrough && r.ExpiredThrough != 0 && (count == 0 || timestamp < r.Changes[0].Timestamp):
 		return false
-	case count > 0 && timestamp < r.Changes[count-1].Timestamp:
+	case r.IsFinal, count > 0 && timestamp < r.Changes[count-1].Timestamp:
 		return true
 	}
 	return slices.ContainsFunc(r.Ends, func(end FeedEnd) bool {

@@ -147,6 +147,8 @@ type Step struct {
 	// IsSuccess reports that the step finished in a state in which its parent could accept it.
 	IsSuccess bool
 	Status    Status
+	// IsCanceled reports that the application cancelled the step, or that it is an alternative that has not won.
+	IsCanceled bool
 }
 
 // hasData reports whether the step's reads are part of its parent's view.

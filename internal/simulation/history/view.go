@@ -59,8 +59,8 @@ func (c *checker) checkView(transaction *Transaction, chain []*Step, horizon Seq
 		return newViolation(ViolationView, transaction, "the activity that started at %d accepted a step that did not succeed", started)
 	}
 	if !transaction.IsSnapshot {
-		if len(chain) > 1 && horizon > transaction.Root.Finished {
-			// A revoked call may outlive its transaction's commit (rule N12), and read later commits that commute with it.
+		if horizon > transaction.Root.Finished && slices.ContainsFunc(chain, (*Step).isRevocable) {
+			// A cancelled call may outlive its transaction's commit (rule N12), and read later commits that commute with it.
 			longest = c.trimPrefix(len(c.commits), horizon)
 		}
 		for candidate := range programs {
@@ -73,6 +73,9 @@ func (c *checker) checkView(transaction *Transaction, chain []*Step, horizon Seq
 	return newViolation(ViolationView, transaction, "no serial order explains the view of the activity that started at %d; in the closest prefix, %s",
 		started, c.describeMismatch(fewest[0], bestPrefixLength))
 }
+
+// isRevocable reports whether the parent may continue before the step's descendants have stopped.
+func (s *Step) isRevocable() bool { return s.IsCanceled && s.Status != StatusAccepted }
 
 // trimPrefix returns prefixLength without the trailing commits whose roots returned after horizon.
 func (c *checker) trimPrefix(prefixLength int, horizon Sequence) int {
