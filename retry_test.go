@@ -223,3 +223,22 @@ func TestHandlerReturnsRefusalBeforeItsCallerTimesOut(t *testing.T) {
 		}
 	})
 }
+
+func TestSnapshotFollowsRecordedError(t *testing.T) {
+	client, d := newScriptedClient(CodeApplication, 0)
+	d.responses[0].Outcome = protocol.OutcomeRecorded
+	_, recordedErr := emptyProcedure.Run(t.Context(), client, struct{}{})
+	_, err := emptyProcedure.Run(t.Context(), client, struct{}{}, WithSnapshot())
+	if actual := d.requests[1].MinTimestamp; recordedErr == nil || err != nil || actual != d.responses[0].Timestamp {
+		t.Errorf("the errors are %v and %v, and MinTimestamp is %d; expected %d", recordedErr, err, actual, d.responses[0].Timestamp)
+	}
+}
+
+func TestDistantDeadlineGivesPositiveTimeout(t *testing.T) {
+	client, d := newScriptedClient(0)
+	ctx, cancel := context.WithDeadline(t.Context(), time.Now().AddDate(1000, 0, 0))
+	defer cancel()
+	if _, err := emptyProcedure.Run(ctx, client, struct{}{}); err != nil || d.requests[0].Timeout <= 0 {
+		t.Errorf("the error is %v and the request's timeout %s, expected a positive timeout", err, d.requests[0].Timeout)
+	}
+}

@@ -3,6 +3,7 @@ package fencetx
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
@@ -102,13 +103,15 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 	retries := c.newRetrier(settings)
 	for {
 		if deadline, ok := ctx.Deadline(); ok && settings.timeout == 0 {
-			request.Timeout = max(time.Until(deadline), 0) + timeoutMargin
+			request.Timeout = min(max(time.Until(deadline), 0), math.MaxInt64-timeoutMargin) + timeoutMargin
 		}
 		response := c.dispatcher.Dispatch(ctx, request)
 		hasTimestamp := response.Err == nil || response.Outcome == protocol.OutcomeRecorded
 		settings.recordAttempt(retries.failureCount+1, Timestamp(response.Timestamp), hasTimestamp)
-		if response.Err == nil {
+		if hasTimestamp {
 			c.observeTimestamp(Timestamp(response.Timestamp))
+		}
+		if response.Err == nil {
 			return response.Result, nil
 		}
 		if response.Outcome == protocol.OutcomeRecorded {

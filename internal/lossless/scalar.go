@@ -23,7 +23,7 @@ func checkScalar(token json.Token, valueType reflect.Type, isElement bool) error
 	number, isNumber := token.(json.Number)
 	switch {
 	case token == nil && !isNilable(kind) && (isElement || kind != reflect.String && kind != reflect.Struct):
-		return &fieldError{problem: fmt.Sprintf("is null, which is not a value of %s", valueType)}
+		return &fieldError{problem: fmt.Sprintf("is missing: null is not a value of %s", valueType)}
 	case !isNumber || strings.ContainsAny(string(number), ".eE"):
 		return nil
 	case kind == reflect.Interface:
