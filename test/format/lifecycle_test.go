@@ -53,6 +53,20 @@ func (c *cluster) writeReservation(expected *expectation) time.Time {
 	return result.ExpiresAt
 }
 
+// checkNewReservations reads cluster time at a root, at a shard and at a commit, with the fixture's cluster version.
+func (c *cluster) checkNewReservations() {
+	client := freight.NewClient(c.client)
+	_, err := client.Load(c.ctx, []freight.Item{{Kind: freight.KindVoyage, Site: "site-01", ID: "new-voyage", Quantity: 2}}, nil)
+	requireNoError(c.t, err)
+	for id, options := range map[string]fencetx.RunOption{"new-root": fencetx.WithIdempotent(), "new-child": fencetx.WithIdempotencyKey("new-key")} {
+		_, err := client.Reserve(c.ctx, newSlotBooking(id, "new-voyage", 1), time.Hour)
+		requireNoError(c.t, err)
+		outcome, err := freight.ConfirmProcedure.Run(c.ctx, c.client, id, options)
+		requireNoError(c.t, err)
+		checkEqual(c.t, "status of "+id, outcome.Status, freight.StatusCommitted)
+	}
+}
+
 func (c *cluster) readChanges() (changes []freight.Change) {
 	for page := (freight.ChangePage{HasMore: true}); page.HasMore; {
 		var err error

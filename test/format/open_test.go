@@ -62,6 +62,7 @@ func checkFixture(t *testing.T, fixture []byte) {
 			checkEqual(t, "outcome and timestamp", []any{outcome, timestamp}, []any{fencetx.OutcomeCommitted, commit.Timestamp})
 		}
 		c.checkRecords(&expected)
+		c.checkNewReservations()
 	})
 	t.Run("backup", func(t *testing.T) {
 		c := startCluster(t, t.TempDir(), 0)
