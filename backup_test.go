@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 func writeBackup(ctx context.Context, t *testing.T, client *fencetx.Client) []byte {
@@ -213,7 +214,7 @@ func TestBackupAndRestore(t *testing.T) {
 func TestFailoverDuringBackup(t *testing.T) {
 	t.Parallel()
 	// Node 1 must lead the shard of site-02 when the backup pins it.
-	ctx, source := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	ctx, source := startCluster(t, fencetxtest.Options{StableLeaders: !testmode.IsStrict()})
 	putRecords(ctx, t, source.GetClient(0), generateRecords("site-02"))
 	// The header follows the pin and precedes every page.
 	output := &hookedWriter{onFirstWrite: func() { source.StopNode(1) }}

@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // failureTimeout exceeds the delays of a healthy node on a busy machine.
@@ -77,7 +78,7 @@ func dialCluster(ctx context.Context, t *testing.T, config fencetx.ClientConfig)
 }
 
 func TestSilentNode(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 10 * time.Second, StableLeaders: true})
+	ctx, cluster := startCluster(t, testmode.SelectValue(fencetxtest.Options{}, fencetxtest.Options{Deadline: 10 * time.Second, StableLeaders: true}))
 	dialThroughProxy := func(t *testing.T) (*fencetx.Client, *proxy) {
 		p := startProxy(t, cluster.GetURL(0))
 		return dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, FailureTimeout: failureTimeout}), p
@@ -137,7 +138,7 @@ func TestFailover(t *testing.T) {
 		"partition": (*fencetxtest.Cluster).IsolateNode,
 	} {
 		t.Run(name, func(t *testing.T) {
-			ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Second, FixedPlacement: true})
+			ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Second, FixedPlacement: !testmode.IsStrict()})
 			first, second, _ := newKeys(t)
 			client := cluster.Dial(0)
 			const runsPerKey = 20
@@ -165,7 +166,7 @@ func TestFailover(t *testing.T) {
 
 func TestRunTransactionSurvivesCoordinatorCrash(t *testing.T) {
 	t.Parallel()
-	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: !testmode.IsStrict()})
 	_, key, _ := newKeys(t)
 	client := cluster.Dial(0)
 	stopCoordinator := sync.OnceFunc(func() { cluster.StopNode(0) })

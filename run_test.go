@@ -122,11 +122,10 @@ func testTransactionTimeout(ctx context.Context, t *testing.T, cluster *fencetxt
 	_, key, _ := newKeys(t)
 	client := cluster.GetClient(0)
 	body, started, causes := newBlockedBody(key)
-	// The timeout may pass before the body starts.
-	for len(started) == 0 && !t.Failed() {
+	repeatUntilStarted(t, started, func() {
 		err := runRoot(ctx, client, body, fencetx.WithTransactionTimeout(200*time.Millisecond), fencetx.WithMaxAttempts(1))
 		checkError(t, err, fencetx.ErrExpired)
-	}
+	})
 	checkError(t, receiveValue(ctx, t, causes), fencetx.ErrExpired)
 	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: absent})
 }

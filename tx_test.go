@@ -12,6 +12,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // txFixture runs transactions with one kind of Tx.
@@ -304,14 +305,24 @@ func newBlockedBody(key fencetx.Key) (body txFunc, started <-chan struct{}, caus
 	}, startedChannel, causeChannel
 }
 
+// repeatUntilStarted repeats attempt while its timeout passes before its body starts. The strict mode allows one attempt.
+func repeatUntilStarted(t *testing.T, started <-chan struct{}, attempt func()) {
+	t.Helper()
+	for len(started) == 0 && !t.Failed() {
+		attempt()
+		if len(started) == 0 && testmode.IsStrict() {
+			t.Error("the body has not started within its timeout")
+		}
+	}
+}
+
 func testCallTimeout(ctx context.Context, t *testing.T, f txFixture) {
 	first, _, third := newKeys(t)
 	body, started, causes := newBlockedBody(third)
 	requireNoError(t, f.run(func(ctx context.Context, tx *fencetx.Tx) error {
-		// The timeout may pass before the body starts.
-		for len(started) == 0 && !t.Failed() {
+		repeatUntilStarted(t, started, func() {
 			checkError(t, callAt(ctx, tx, third, body, fencetx.WithTimeout(300*time.Millisecond)), fencetx.ErrExpired)
-		}
+		})
 		return tx.PutCounter(ctx, first, 1)
 	}))
 	if cause := receiveValue(ctx, t, causes); fencetx.GetRetryClass(cause) != fencetx.RetryTransaction {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // startCluster returns a cluster whose three sites have 64 CPUs each, and 0, 4 and 8 GPUs.
@@ -30,10 +31,11 @@ func checkPool(t *testing.T, client *fencetx.Client, site string, expected Resou
 }
 
 func TestAbortedChildReturnsItsCPUs(t *testing.T) {
-	cluster, client := startCluster(t, fencetxtest.Options{FixedPlacement: true})
+	cluster, client := startCluster(t, fencetxtest.Options{FixedPlacement: !testmode.IsStrict()})
 	job := Job{"job-1", cluster.GetSites(), Resources{8, 2}}
+	options := testmode.SelectValue(nil, []fencetx.RunOption{fencetx.WithIdempotent()})
 	for range 2 {
-		if allocation, err := submitJob.Run(t.Context(), client, job, fencetx.WithIdempotent()); err != nil || allocation.Site != "site-02" {
+		if allocation, err := submitJob.Run(t.Context(), client, job, options...); err != nil || allocation.Site != "site-02" {
 			t.Fatalf("allocation = %+v, %v; expected site-02", allocation, err)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
 	"github.com/galloway-freight/fencetx/internal/bench/history"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // TestMain makes the test binary serve as the fencetx binary, for the command and for its nodes.
@@ -55,11 +56,12 @@ func runVerified(t *testing.T, arguments ...string) report {
 const adaptivePlacementFlag = " --tuning fixed-placement=false"
 
 // runScenario runs a small scenario on a cluster of the command's own, and requires that it is removed.
-// Placement is fixed unless arguments include adaptivePlacementFlag.
+// Placement is fixed unless arguments include adaptivePlacementFlag, or the mode is strict.
 func runScenario(t *testing.T, arguments string) report {
 	t.Helper()
 	directory := t.TempDir()
 	const defaultFlags = "--sites 3 --rtt 2ms --records-per-site 200 --rate 100 --duration 2s --warm-up 0s --tuning fixed-placement=true "
+	arguments += testmode.SelectValue(adaptivePlacementFlag, "")
 	result := runVerified(t, append(strings.Fields(defaultFlags+arguments), "--data-dir", directory)...)
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Errorf("--data-dir has the entries %v and the error %v, expected none", entries, err)

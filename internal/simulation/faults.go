@@ -115,7 +115,7 @@ type injector struct {
 	nodes         map[*harness.Node]*nodeFaults
 	pausedCount   int
 	lastResume    time.Duration
-	// effectsEndAt is the time of the last restart or delayed frame that an ended fault has scheduled.
+	// effectsEndAt is the time of the last restart that an ended fault has scheduled.
 	effectsEndAt time.Duration
 }
 
@@ -148,7 +148,7 @@ func (i *injector) extendEffects(delay time.Duration) {
 	i.effectsEndAt = max(i.effectsEndAt, i.cluster.GetTime()+delay)
 }
 
-// waitForEffects runs the cluster until the ended faults have no restart or delayed frame outstanding.
+// waitForEffects runs the cluster until the ended faults have no restart outstanding.
 func (i *injector) waitForEffects() { i.cluster.RunFor(max(i.effectsEndAt-i.cluster.GetTime(), 0)) }
 
 // stopFaults ends every fault. Clock offsets remain.

@@ -142,10 +142,7 @@ func (i *injector) setLinkFault(target faultTarget, fault harness.LinkFault) fun
 	i.cluster.Tracef("link fault %+v", fault)
 	return disturbLinks(i.drawLinks(target),
 		func(link *harness.Link) { link.Fault = fault },
-		func(link *harness.Link) {
-			link.Fault = harness.LinkFault{}
-			i.extendEffects(fault.ExtraDelay + fault.ReorderDelay)
-		})
+		func(link *harness.Link) { link.Fault = harness.LinkFault{} })
 }
 
 func (i *injector) drawFrameProbability() float64 { return drawElement(i.generator, 0.02, 0.1, 0.5) }

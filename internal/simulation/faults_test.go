@@ -1,11 +1,6 @@
 package simulation
 
-import (
-	"testing"
-	"time"
-
-	"github.com/galloway-freight/fencetx/internal/simulation/harness"
-)
+import "testing"
 
 func startSimulation(t *testing.T) *simulation {
 	s, err := newSimulation(1, nil, &Statistics{})
@@ -31,17 +26,5 @@ func TestEndedClusterCrashDoesNotRestartAbsentNode(t *testing.T) {
 	s.cluster.RunFor(maxFaultDuration)
 	if !absent.IsStopped() {
 		t.Error("node 1 has restarted, expected it to stay absent")
-	}
-}
-
-func TestEffectsOfLinkFaultIncludeDelayedFrames(t *testing.T) {
-	t.Parallel()
-	const delay = 3 * time.Second
-	s := startSimulation(t)
-	s.runEvent(s.faults.setLinkFault(faultTarget{s.cluster.GetNode(1), 2}, harness.LinkFault{ExtraDelay: delay}))
-	endTime := s.cluster.GetTime()
-	s.faults.waitForEffects()
-	if elapsed := s.cluster.GetTime() - endTime; elapsed != delay {
-		t.Errorf("waitForEffects took %s, expected %s", elapsed, delay)
 	}
 }

@@ -134,7 +134,9 @@ func TestFollowerForwardsQueryAroundCutLink(t *testing.T) {
 
 func TestSnapshotIsRefusedWhileItsWriterIsUnreachable(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, protocol.NewSettings())
+	settings := protocol.NewSettings()
+	settings.IsPlacementFixed = true // A detour would reach the writer.
+	s := startScenario(t, settings)
 	s.cutLinks(4, 7, 1, 2)
 	s.delayDistantLinks(50 * time.Millisecond)
 	s.startIncrements(5, 5*time.Second, 1)

@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 const (
@@ -54,7 +55,7 @@ func startScenario(t *testing.T, settings protocol.Settings) *scenario {
 		t.Fatal(err)
 	}
 	s := &scenario{t: t, topology: layout}
-	settings.IsPlacementFixed = true
+	settings.IsPlacementFixed = settings.IsPlacementFixed || !testmode.IsStrict()
 	s.Cluster = harness.New(harness.Config{Topology: layout, Settings: settings, Procedures: map[string]activity.Procedure{procedureName: s.runBody, membership.ProcedureName: membership.RunProcedure,
 		backup.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
 			// This layout lacks the sites that a test adds.

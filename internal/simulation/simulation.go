@@ -129,7 +129,7 @@ func (s *simulation) runPhases() error {
 	}
 
 	if s.config.HasOutage && s.config.Settings.ReplacementDelay == shortReplacementDelay {
-		// The outage must be the only fault, because a group that has demoted another voter needs the absent node (rule N3).
+		// A restart that a crash of the cluster has scheduled would end the outage.
 		s.faults.waitForEffects()
 	}
 	s.waitUntilSettled()

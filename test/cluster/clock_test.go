@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // With 6 sites, nodes 2, 3 and 4 have the replicas of site-04, and node 0 has none of them.
@@ -41,7 +42,7 @@ func TestFaultyClockAbortsNoHealthyHoldAndRecovers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// An unplanned election would abort the hold too. The partition still outlasts this timeout.
-			tuning := config.Tuning{ElectionTimeout: config.Duration{Duration: time.Second}}
+			tuning := testmode.SelectValue(config.Tuning{}, config.Tuning{ElectionTimeout: config.Duration{Duration: time.Second}})
 			c := startCluster(t, devcluster.Options{SiteCount: clockSiteCount, EnableFaults: true, Tuning: tuning})
 			held := booking{id: "held", voyage: "ample", sites: []string{healthySite}}
 			commitHold := c.keepHoldOpen(held)

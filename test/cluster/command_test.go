@@ -18,6 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // waitForStatusText blocks until `status`, asked through the node at index, prints expected.
@@ -167,6 +168,17 @@ func checkPortClosed(url string) error {
 	return errors.Join(fmt.Errorf("%s accepts connections", url), connection.Close())
 }
 
+// callReadyNode sends the first request after the report of readiness. The strict mode allows one attempt.
+func callReadyNode(t *testing.T, url, method string, request object) response {
+	t.Helper()
+	if !testmode.IsStrict() {
+		return callUntilAnswered(t, url, method, request)
+	}
+	result, err := callMethod(url, method, request)
+	checkNoError(t, err)
+	return result
+}
+
 func TestDevKeepsItsDataAndStopsEveryNode(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -175,7 +187,7 @@ func TestDevKeepsItsDataAndStopsEveryNode(t *testing.T) {
 	checkContains(t, readFile(t, dev.outputPath), "3 sites, 3 nodes", dev.nodes[0].URL, "persists")
 	loadInventory(t, dev.nodes[0].URL, []string{"site-01", "site-02"})
 	item := booking{id: "bk-1", voyage: "ample", sites: []string{"site-01", "site-02"}}
-	if result := callUntilAnswered(t, dev.nodes[2].URL, "Book", item.newRequest()); result.Status != statusCommitted {
+	if result := callReadyNode(t, dev.nodes[2].URL, "Book", item.newRequest()); result.Status != statusCommitted {
 		t.Fatalf("status = %q; expected %s", result.Status, statusCommitted)
 	}
 	_, stderr := runCommand(t, cli.ExitFailure, "dev", "--data-dir", directory, "--base-port", "0")
@@ -188,7 +200,7 @@ func TestDevKeepsItsDataAndStopsEveryNode(t *testing.T) {
 	_, stderr = runCommand(t, cli.ExitUsage, "dev", "--data-dir", directory, "--base-port", "0", "--sites", "4")
 	checkContains(t, stderr, "site count 3, which cannot change to 4")
 	dev = startDev(t, directory, "--empty")
-	if result := callUntilAnswered(t, dev.nodes[1].URL, "GetBooking", object{"bookingId": item.id}); result.Status != statusCommitted {
+	if result := callReadyNode(t, dev.nodes[1].URL, "GetBooking", object{"bookingId": item.id}); result.Status != statusCommitted {
 		t.Errorf("status after the restart = %q; expected %s", result.Status, statusCommitted)
 	}
 	dev.stopWithSignal(t, syscall.SIGINT)

@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 const (
@@ -273,3 +274,6 @@ const slowElectionTuning = "election-timeout = '3s'\nlease = '6s'"
 // stableLeaderTuning is for a test whose holds or single attempts an unplanned election would abort. It keeps the
 // default lease, for which the successor of a planned transfer may wait.
 const stableLeaderTuning = "[tuning]\nelection-timeout = '3s'\n"
+
+// getPlannedChangeTuning is for a test that a planned change aborts nothing. Its strict form has the default timers.
+func getPlannedChangeTuning() string { return testmode.SelectValue("[tuning]\n", stableLeaderTuning) }

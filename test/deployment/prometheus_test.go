@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 const prometheusDirectory = "../../deploy/prometheus/"
@@ -87,7 +88,8 @@ func TestPrometheusAlertsOnAWrongClockAndOnDeadSites(t *testing.T) {
 		waitForSeries(t, address, "count(count by (instance) ("+metric+")) == 3")
 	}
 	// Other programs may be filling the disk or starving the nodes.
-	waitForSeries(t, address, `absent(ALERTS{alertname!~"Fencetx(DiskFilling|NodeSlow|LinkCut)"})`)
+	exemptAlerts := testmode.SelectValue("DiskFilling", "DiskFilling|NodeSlow|LinkCut")
+	waitForSeries(t, address, `absent(ALERTS{alertname!~"Fencetx(`+exemptAlerts+`)"})`)
 	waitForAlert := func(name, matcher string) {
 		t.Helper()
 		waitForSeries(t, address, fmt.Sprintf(`ALERTS{alertstate="firing",alertname="Fencetx%s",%s}`, name, matcher))

@@ -60,7 +60,7 @@ func (d *deployment) waitUntilHealthy(index, expectedNodeCount int) {
 
 func TestReplacementOfEveryNodeLosesNoBookingAndNoHold(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, "round-trips = '10ms'\nemulate-round-trips = true\n"+stableLeaderTuning, 0)
+	d := startDeployment(t, "round-trips = '10ms'\nemulate-round-trips = true\n"+getPlannedChangeTuning(), 0)
 	l, client := startLoad(d), d.dialNode(0, "application")
 	l.waitForVersions("v1/v1")
 	for _, site := range sites {
@@ -139,7 +139,7 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 func TestAddedSiteTakesBookingsFromAConnectedClientAndIsInItsSnapshots(t *testing.T) {
 	t.Parallel()
 	const site = "bremen"
-	d := startDeployment(t, stableLeaderTuning, 0)
+	d := startDeployment(t, getPlannedChangeTuning(), 0)
 	l, client, operator, ctx := startLoad(d), d.dialNode(0, "application"), d.dialNode(0, "operator"), newWaitContext(t)
 	index := d.addNode("add-site", "--site", site, "--shards", "2", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilSettled()

@@ -144,7 +144,7 @@ func (d *deployment) openHold(index int, name, bookingID string) (holdID string)
 
 func TestRollingUpgradeLosesNoBookingAndNoHold(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, "round-trips = '10ms'\nemulate-round-trips = true\n"+stableLeaderTuning+"drain-timeout = '50s'", 0)
+	d := startDeployment(t, "round-trips = '10ms'\nemulate-round-trips = true\n"+getPlannedChangeTuning()+"drain-timeout = '50s'", 0)
 	l, ctx := startLoad(d), t.Context()
 	l.waitForVersions("v1/v1")
 	for index := range d.nodes {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,6 +24,7 @@ import (
 var (
 	serviceDuration = flag.Duration("service.duration", 10*time.Second, "duration of the faults of TestServiceKeepsItsPromises")
 	serviceSeed     = flag.Uint64("service.seed", 1, "seed of the faults of TestServiceKeepsItsPromises")
+	serviceReplaces = flag.Bool("service.replace", true, "in a run of a minute or more, shorten the replacement delay and replace nodes")
 )
 
 const (
@@ -141,7 +143,11 @@ func TestServiceKeepsItsPromises(t *testing.T) {
 	var tuning config.Tuning
 	if *serviceDuration >= time.Minute {
 		kinds = faults.ListKinds(true)
-		tuning.ReplacementDelay.Duration = faults.ReplacementDelay
+		if *serviceReplaces {
+			tuning.ReplacementDelay.Duration = faults.ReplacementDelay
+		} else {
+			kinds = slices.DeleteFunc(kinds, func(kind string) bool { return kind == faults.KindReplace })
+		}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

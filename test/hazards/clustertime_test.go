@@ -42,7 +42,7 @@ func (s *scenario) startTimeReading() (waitForWidth func() (time.Duration, *txer
 
 // Three of seven sites are wrong. P and Q lead no group, and the four correct clocks include theirs.
 func TestClusterTimeFollowsMinority(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, withFixedPlacement)
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
 		s.stepWallClocks(step, nodeA, nodeB, nodeX)
 		if width, err := s.startTimeReading()(); err != nil || width > deliveryDelay {

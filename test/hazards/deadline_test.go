@@ -51,7 +51,7 @@ func TestClientTimestampAdvancesClock(t *testing.T) {
 }
 
 func TestReleaseTimeUnbounded(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, withFixedPlacement)
 	s.beginRoot(nodeA).readRecord(x)
 	s.runFor(3 * cohortPeriod)
 	s.partitionNode(nodeA, nodeX)
@@ -59,7 +59,7 @@ func TestReleaseTimeUnbounded(t *testing.T) {
 }
 
 func TestCheckBeforeLockWait(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, withFixedPlacement)
 	root := s.beginRoot(nodeA)
 	first := root.readRecord(x)
 	s.partitionNode(nodeA, nodeX)

@@ -12,7 +12,7 @@ import (
 // Rule F8: extension. A test that uses readRecord for its last read also requires the extension to succeed.
 
 func TestQuiesceRaisedBeforeReleaseAck(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, withFixedPlacement)
 	root := s.beginRoot(nodeA)
 	first := root.readRecord(x)
 	s.partitionNode(nodeA, nodeX)
@@ -21,7 +21,7 @@ func TestQuiesceRaisedBeforeReleaseAck(t *testing.T) {
 }
 
 func TestExtensionResumesQuiesced(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, withFixedPlacement)
 	root := s.beginRoot(nodeA)
 	first := root.readRecord(x)
 	releaseLinks := s.holdLinks(nodeX, nodeA)
@@ -45,7 +45,7 @@ func TestExtensionSkipsNestedShards(t *testing.T) {
 // A reply to the root shares a link with the acknowledgement, which cannot overtake it. The reply in
 // flight is therefore one to an activity at Y.
 func TestExtensionNamesRunningOnly(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, withFixedPlacement)
 	parent := s.beginRoot(nodeA).callLongRunning(shardY)
 	child := parent.callLongRunning(shardZ)
 	first := child.readRecord(x)
@@ -69,7 +69,7 @@ func TestExtensionCalleesLostInFailover(t *testing.T) {
 }
 
 func TestExtensionOvertakesCall(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, withFixedPlacement)
 	parent := s.beginRoot(nodeA).callLongRunning(shardY)
 	releaseLinks := s.holdLinks(nodeX, nodeY)
 	child := parent.startCall(activity.Call{Shard: shardX, IsLongRunning: true})

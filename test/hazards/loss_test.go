@@ -25,7 +25,7 @@ var (
 const evidenceDelay = 2 * time.Second
 
 func newLossScenario(t *testing.T) *scenario {
-	return newScenario(t, withReplicas(shardX, lossMembers...))
+	return newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...))
 }
 
 // cloneDisks returns a function that restarts nodes with their present disks.
@@ -373,7 +373,7 @@ func (s *scenario) requireSameInstance(node, reference ident.NodeID) {
 
 // Z has committed its own demotion, which X and Y lose. They keep only the descriptor that removes Z, and add Z again.
 func TestDivergentReplicaReturns(t *testing.T) {
-	s := newScenario(t, withReplicas(coordinatorB, nodeB, nodeY, nodeZ),
+	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorB, nodeB, nodeY, nodeZ),
 		func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
 	s.runFor(progressTimeout)
 	rollBack := s.cloneDisks(nodeB, nodeY)

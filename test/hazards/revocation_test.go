@@ -57,7 +57,7 @@ func TestRevocationDeltaLost(t *testing.T) {
 
 func TestRevocationEvictedAtCap(t *testing.T) {
 	const revocationCap, stalledCount = 1024, 1100
-	s := newScenario(t)
+	s := newScenario(t, withFixedPlacement)
 	root, isAborting := s.beginRoot(nodeA), false
 	// The calls to Y start before the partition, because a silent node grants no credit.
 	longCall := activity.Call{Shard: shardY, Procedure: scriptProcedure, Arguments: s.registerBody(func(*activity.Activity) error {

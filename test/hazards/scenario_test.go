@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // Each of the first five nodes is the home of one group. By default P and Q follow every group, and
@@ -70,6 +71,9 @@ func withReplicas(group ident.GroupID, nodes ...ident.NodeID) option {
 	return func(config *harness.Config) { config.Topology.GetGroup(group).SetInitial(nodes, 0) }
 }
 
+// withFixedPlacement is for a test whose interleaving needs a cut or held link that no detour bypasses.
+func withFixedPlacement(config *harness.Config) { config.Settings.IsPlacementFixed = true }
+
 func withLease(lease time.Duration) option {
 	return func(config *harness.Config) { config.Settings.Lease = lease }
 }
@@ -112,7 +116,7 @@ func newScenario(t *testing.T, options ...option) *scenario {
 		GetRoundTrip: getRoundTrip,
 		DiskLatency:  200 * time.Microsecond, TaskLatency: 50 * time.Microsecond,
 	}
-	config.Settings.IsPlacementFixed = true
+	config.Settings.IsPlacementFixed = !testmode.IsStrict()
 	for _, apply := range options {
 		apply(&config)
 	}

@@ -10,7 +10,7 @@ import (
 
 // X's lease outlasts the writer's release time at X, and Z follows the writer's coordinator.
 func TestSuccessorExtendsWithinInheritedLease(t *testing.T) {
-	s := newScenario(t, withLease(2*deadline), withReplicas(coordinatorA, nodeA, nodeZ, nodeY), withReplicas(shardZ, nodeZ, nodeA, nodeY),
+	s := newScenario(t, withFixedPlacement, withLease(2*deadline), withReplicas(coordinatorA, nodeA, nodeZ, nodeY), withReplicas(shardZ, nodeZ, nodeA, nodeY),
 		func(config *harness.Config) { config.Settings.ElectionTimeout = 600 * time.Millisecond })
 	writer := s.beginRoot(nodeA)
 	writer.writeRecords(1, x, y)

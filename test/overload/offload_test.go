@@ -102,10 +102,15 @@ func TestBusySiteOffloadsToSeveralNeighbours(t *testing.T) {
 		total += commitCounts[site]
 	}
 	t.Logf("commits by site: %v", commitCounts)
+	for site, count := range commitCounts[1:] {
+		if count > total/5 {
+			t.Errorf("site %d hosted %d of %d transactions, expected at most a fifth", site+1, count, total)
+		}
+	}
 	// A sixteenth of the requests enters at each of them.
 	for _, site := range []int{1, 2, 6, 7} {
-		if count := commitCounts[site]; count < total/14 || count > total/5 {
-			t.Errorf("site %d hosted %d of %d transactions, expected a fourteenth to a fifth", site, count, total)
+		if count := commitCounts[site]; count < total/14 {
+			t.Errorf("site %d hosted %d of %d transactions, expected at least a fourteenth", site, count, total)
 		}
 	}
 }
@@ -120,8 +125,8 @@ func TestSlightlyDelayedNodeOffloadsItsTransactions(t *testing.T) {
 	f.RunFor(2 * time.Second)
 	initialCommits := f.getStatus(0).Counters.Commits
 	f.requireMixServiceLevel("delayed", 2*time.Second, loads)
-	if count := f.getStatus(0).Counters.Commits - initialCommits; count > 40 {
-		t.Errorf("the delayed node hosted %d of about 200 transactions, expected at most 40", count)
+	if count := f.getStatus(0).Counters.Commits - initialCommits; count > 0 {
+		t.Errorf("the delayed node hosted %d transactions, expected none", count)
 	}
 	f.requireElectionCount(initialTerms, 0)
 }

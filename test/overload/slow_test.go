@@ -235,7 +235,7 @@ func TestFramesBypassCutLink(t *testing.T) {
 			for _, link := range links {
 				link.Cut()
 			}
-			f.measureLoads("onset", 2*time.Second, loads...)
+			f.measureLoads("onset", 1500*time.Millisecond, loads...)
 			// A failed attempt to reconnect must not disturb the detour.
 			links[0].Reset()
 			f.requireMixServiceLevel("cut", 2*time.Second, loads)
