@@ -149,6 +149,7 @@ type Engine struct {
 	err               error
 
 	submissions submissionQueue
+	exit        exitState
 }
 
 // New restores a node from its disk.
@@ -166,12 +167,12 @@ func New(config Config) (*Engine, error) {
 	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
 		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure, Indexes: index.NewSet(config.Indexes, e.logger),
 		GetClusterVersion: config.GetClusterVersion}
+	hasVersion5 := func() bool { return e.followerEnv.HasVersion(version.V5) }
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
-		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})
+		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed, MaySendWithdrawal: hasVersion5})
 	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
 	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
-	hasVersion5 := func() bool { return e.followerEnv.HasVersion(version.V5) }
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5})
 	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,

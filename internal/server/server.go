@@ -317,7 +317,7 @@ func (s *Server) drainEngine(ctx context.Context) {
 	defer cancel()
 	s.engine.Drain()
 	s.isDraining.Store(true)
-	for !isDrained(s.engine.GetStatus()) {
+	for !s.engine.AdvanceDrain() {
 		select {
 		case <-time.After(drainPollInterval):
 		case <-s.stopped:
@@ -327,9 +327,4 @@ func (s *Server) drainEngine(ctx context.Context) {
 			return
 		}
 	}
-}
-
-func isDrained(status engine.Status) bool {
-	return !slices.ContainsFunc(status.Groups, func(group consensus.GroupStatus) bool { return group.Role == consensus.RoleLeader }) &&
-		!slices.ContainsFunc(status.Coordinators, func(usage protocol.Usage) bool { return usage.Roots > 0 }) && status.RemoteActivities == 0
 }

@@ -61,6 +61,8 @@ func (r *Router) Flush(limit time.Duration) time.Duration {
 	now, interval := r.config.GetElapsed(), r.config.BundleInterval
 	r.checkLocalRelay(now)
 	r.checkPaths(now)
+	r.checkRelays(now)
+	r.releaseHeldEnvelopes(now)
 	for n := range r.pending.Iterate() {
 		if delay := n.pacer.GetDelay(now, interval); delay > 0 && len(n.fullBundles) == 0 {
 			limit = min(limit, delay)
@@ -91,6 +93,10 @@ func (r *Router) transmitBundle(n *neighbour, envelopes []byte) (bundle []byte) 
 // Receive handles a frame or a bundle from the connection to peer. It passes parts of data to Config.Deliver.
 func (r *Router) Receive(peer ident.NodeID, data []byte) {
 	end := len(data) - markerBytes
+	if end == 0 && binary.LittleEndian.Uint32(data) == withdrawalMarker {
+		r.handleWithdrawal(peer)
+		return
+	}
 	if end < 0 || binary.LittleEndian.Uint32(data[end:]) < minMarker {
 		r.getNeighbour(peer).detour.recordDirectFrame()
 		r.config.Deliver(peer, data)
@@ -115,7 +121,7 @@ func (r *Router) Receive(peer ident.NodeID, data []byte) {
 		default:
 			e.hopCount++
 			r.config.Counters.RelayedFrames++
-			r.queueEnvelope(r.selectNextHop(e.destination), e)
+			r.routeEnvelope(e)
 		}
 	}
 }

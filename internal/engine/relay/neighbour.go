@@ -35,6 +35,10 @@ type neighbour struct {
 	trustedAt   time.Duration
 	probeTicker timer.Ticker
 	detour      detour
+	// withdrawnUntil is announcementLifetime after the last withdrawalMarker.
+	withdrawnUntil time.Duration
+	// These are the paths of the frames whose destination is id.
+	ownPath, forwardedPath path
 
 	fullBundles [][]byte
 	bundle      wire.Writer
@@ -79,7 +83,7 @@ func (r *Router) HandleLinkUp(peer ident.NodeID) { r.getNeighbour(peer).isConnec
 // HandleLinkDown reports that the connection to peer broke or could not be made.
 func (r *Router) HandleLinkDown(peer ident.NodeID) {
 	n := r.getNeighbour(peer)
-	n.isConnected, n.isDown = false, true
+	n.isConnected, n.isDown, n.withdrawnUntil = false, true, 0
 }
 
 // CountConnections returns the number of open connections.

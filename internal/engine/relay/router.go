@@ -2,7 +2,7 @@
 // socket writes do not grow with the cluster (journal/relaying.md).
 //
 // Invariant: a frame reaches its destination unchanged or not at all. A relay neither reads it nor
-// repeats it. A change of path can lose or reorder frames, which package link detects from end to end.
+// repeats it. A failure of a path can lose or reorder frames, which package link detects from end to end.
 // Frames between two replicas of a group, or between sites without relays, take the direct connection unless it is cut.
 package relay
 
@@ -26,6 +26,8 @@ type Config struct {
 	BundleInterval time.Duration
 	// AllowsDetours lets frames bypass a cut direct link through a third node.
 	AllowsDetours bool
+	// MaySendWithdrawal, unless nil, reports that every node knows withdrawalMarker.
+	MaySendWithdrawal func() bool
 	// GetElapsed returns the local time.
 	GetElapsed func() time.Duration
 	Counters   *protocol.Counters
@@ -51,7 +53,10 @@ type Router struct {
 	// checkedAt is the local time of the last selectLocalRelay.
 	checkedAt time.Duration
 	// bypassAt, unless 0, is when this node stops waiting for the failed relays of its site.
-	bypassAt time.Duration
+	bypassAt    time.Duration
+	heldPaths   []*path
+	relayTicker timer.Ticker
+	isWithdrawn bool
 }
 
 // NewRouter returns a Router that expects every relay to work.
@@ -83,7 +88,7 @@ func (r *Router) Send(destination ident.NodeID, frame []byte) {
 		r.sendDirect(destination, frame)
 		return
 	}
-	r.queueEnvelope(r.selectFirstHop(destination), envelope{source: r.config.Self, destination: destination, frame: frame})
+	r.routeEnvelope(envelope{source: r.config.Self, destination: destination, frame: frame})
 }
 
 // selectFirstHop returns the neighbour through which a destination that is not direct is reached, or 0.
@@ -121,8 +126,13 @@ func (r *Router) selectLocalRelay() ident.NodeID {
 		return next
 	}
 	delay := bypassDelayPerNode * time.Duration(len(r.config.Topology.Sites[r.site].Nodes))
+	withdrawn := r.findWithdrawnRelay(relays)
+	if withdrawn != 0 {
+		// Another relay may have returned since its last probe.
+		delay = 2 * probeInterval
+	}
 	if r.bypassAt = cmp.Or(r.bypassAt, now+delay); now < r.bypassAt {
-		return relays[0]
+		return cmp.Or(withdrawn, relays[0])
 	}
 	r.announceSelf()
 	return 0
@@ -154,6 +164,9 @@ func (r *Router) selectNextHop(destination ident.NodeID) ident.NodeID {
 	if n := r.neighbours[destination]; n != nil && r.config.GetElapsed() < n.heardUntil && r.selectRelay([]ident.NodeID{destination}) != 0 {
 		return destination
 	}
+	if next := r.findWithdrawnRelay(candidates); next != 0 {
+		return next
+	}
 	localRelays := r.getRelays(r.site)
 	if index := slices.Index(localRelays, r.config.Self); index >= 0 {
 		return cmp.Or(r.selectRelay(localRelays[index+1:]), fallback)
@@ -180,7 +193,7 @@ func (r *Router) announceSelf() {
 	}
 }
 
-// selectRelay returns the first of candidates that works, preferably without a recent failure, or 0.
+// selectRelay returns the first of candidates that works and has not withdrawn, preferably without a recent failure, or 0.
 func (r *Router) selectRelay(candidates []ident.NodeID) (selected ident.NodeID) {
 	now := r.config.GetElapsed()
 	for _, id := range candidates {
@@ -191,6 +204,7 @@ func (r *Router) selectRelay(candidates []ident.NodeID) (selected ident.NodeID) 
 		case n.hasFailed(now):
 			n.trustedAt = now + failbackDelay
 			r.scheduleProbe(n, now)
+		case now < n.withdrawnUntil:
 		case now >= n.trustedAt:
 			return id
 		case selected == 0:
