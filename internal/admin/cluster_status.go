@@ -70,6 +70,7 @@ func FetchMemberStatus(ctx context.Context, cluster Cluster, id ident.NodeID) (*
 
 // summarizeNodes derives the summary fields of result from result.Nodes.
 func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
+	omitStoppedPeers(result.Nodes)
 	leaderTerms := findLeaderTerms(result.Nodes)
 	var maxSkew time.Duration
 	result.IsHealthy = len(result.UnreachableNodes) == 0

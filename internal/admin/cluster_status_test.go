@@ -131,3 +131,12 @@ func TestSlowNodeOrCutLinkMakesTheClusterDegraded(t *testing.T) {
 		}
 	}
 }
+
+func TestSilentPeerMakesTheClusterDegraded(t *testing.T) {
+	node, peer := newLeaderStatus(2), newLeaderStatus(3)
+	node.SilentPeers = []string{peer.Name, "stopped"}
+	status := gatherFromFakes(t, newLeaderStatus(1), node, peer)
+	if actual := ListDegradations(status.Nodes[1]); status.IsHealthy || !slices.Equal(actual, []string{"cut off from " + peer.Name}) {
+		t.Errorf("healthy = %t with %q; expected a cut to %s", status.IsHealthy, actual, peer.Name)
+	}
+}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +14,7 @@ const causeOverload = "overload"
 
 // isDegraded reports a fault of the node's machine or links. An overload is no fault.
 func isDegraded(node *adminv1.NodeStatus) bool {
-	return node.SlowCause != "" && node.SlowCause != causeOverload || len(node.DetouredPeers) > 0
+	return node.SlowCause != "" && node.SlowCause != causeOverload || len(node.DetouredPeers)+len(node.SilentPeers) > 0
 }
 
 // ListDegradations describes why work avoids the node or one of its links.
@@ -25,5 +26,19 @@ func ListDegradations(node *adminv1.NodeStatus) (descriptions []string) {
 	if len(node.DetouredPeers) > 0 {
 		descriptions = append(descriptions, "cut link to "+strings.Join(node.DetouredPeers, ", "))
 	}
+	if len(node.SilentPeers) > 0 {
+		descriptions = append(descriptions, "cut off from "+strings.Join(node.SilentPeers, ", "))
+	}
 	return descriptions
+}
+
+// omitStoppedPeers leaves the silent peers that show a fault of the network. A draining node answers no probe.
+func omitStoppedPeers(nodes []*adminv1.NodeStatus) {
+	isServing := make(map[string]bool, len(nodes))
+	for _, node := range nodes {
+		isServing[node.Name] = !node.IsDraining
+	}
+	for _, node := range nodes {
+		node.SilentPeers = slices.DeleteFunc(node.SilentPeers, func(name string) bool { return !isServing[name] })
+	}
 }

@@ -131,6 +131,8 @@ type Engine struct {
 	getBusyTime func(index int) time.Duration
 	isSlow      atomic.Bool
 
+	// probeTimes has, for each peer that ProbePeers covers, the local time of its first call since the last frame.
+	probeTimes map[ident.NodeID]time.Duration
 	// denylistTimes has the local time from which each removed node is denylisted.
 	denylistTimes map[ident.NodeID]time.Duration
 

@@ -19,7 +19,7 @@ import (
 // Status is a node's state at one moment.
 type Status struct {
 	// IsReady reports that every voter on the node is recovered and knows its leader, that no data is known to be missing,
-	// and that the node is not removed.
+	// and that the node is neither removed nor isolated.
 	IsReady bool
 	// IsSettled reports that the node also has only voters, and serves exactly the groups that prefer it. The
 	// groups of a slow node may be served anywhere.
@@ -38,7 +38,9 @@ type Status struct {
 	Health health.Report
 	// DetouredPeers has the nodes that this one reaches only through a third.
 	DetouredPeers []ident.NodeID
-	Groups        []consensus.GroupStatus
+	// SilentPeers has the nodes that answer ProbePeers on no path.
+	SilentPeers []ident.NodeID
+	Groups      []consensus.GroupStatus
 	DataStatus
 	// Coordinators has one element for each coordinator and term that has state on this node.
 	Coordinators []protocol.Usage
@@ -72,6 +74,7 @@ func (e *Engine) GetStatus() Status {
 		}
 	}
 	status.DetouredPeers = e.router.ListDetouredPeers()
+	e.addSilentPeers(&status)
 	e.addDataStatus(&status)
 	for _, p := range e.portsByKind[kindShard] {
 		p.executor.addRestoreStatus(&status)

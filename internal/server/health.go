@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -56,6 +57,17 @@ func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Reques
 	}
 	writeChecks(writer, checks...)
 	_, _ = fmt.Fprintln(writer, describeStorage(s.engine.GetStatus()))
+}
+
+func (s *Server) probePeers(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(engine.PeerProbeInterval):
+			s.engine.ProbePeers()
+		}
+	}
 }
 
 // describeStorage is no check of its own, because a damaged replica counts as unavailable.

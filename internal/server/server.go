@@ -208,6 +208,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	s.startTask(s.watchCertificates)
 	s.startTask(s.recordKnownNodes)
 	s.startTask(s.followVersion)
+	s.startTask(s.probePeers)
 	return nil
 }
 

@@ -60,6 +60,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		result.SlowCause, result.SlowDelay = cause.String(), durationpb.New(status.Health.Delays[cause])
 	}
 	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
+	result.SilentPeers = layout.GetNodeNames(status.SilentPeers)
 	addDataStatus(result, &status, claimedGroups)
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())

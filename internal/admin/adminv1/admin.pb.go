@@ -670,6 +670,10 @@ type NodeStatus struct {
 	SlowDelay *durationpb.Duration `protobuf:"bytes,141,opt,name=slow_delay,json=slowDelay,proto3" json:"slow_delay,omitempty"`
 	// The nodes that this one reaches only through a third.
 	DetouredPeers []string `protobuf:"bytes,142,rep,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
+	// The nodes that answer this one on no path. A ClusterStatus omits those that it lists as unreachable or draining.
+	SilentPeers []string `protobuf:"bytes,143,rep,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
+	// The lowest cluster version that the node's next binary must support. It exceeds cluster_version during a finalization.
+	RequiredVersion uint32 `protobuf:"varint,144,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// By group name, the forced recoveries that the node knows or has begun.
 	ForcedRecoveries map[string]*ForcedRecovery `protobuf:"bytes,180,rep,name=forced_recoveries,json=forcedRecoveries,proto3" json:"forced_recoveries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A description of each injected clock fault, link fault and disk stall that is in effect.
@@ -965,6 +969,20 @@ func (x *NodeStatus) GetDetouredPeers() []string {
 		return x.DetouredPeers
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetSilentPeers() []string {
+	if x != nil {
+		return x.SilentPeers
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetForcedRecoveries() map[string]*ForcedRecovery {
@@ -3465,7 +3483,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\x84\x0e\n" +
+	"waitingFor\"\xd4\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3516,7 +3534,9 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"slow_cause\x18\x8c\x01 \x01(\tR\tslowCause\x129\n" +
 	"\n" +
 	"slow_delay\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tslowDelay\x12&\n" +
-	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\x12`\n" +
+	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\x12\"\n" +
+	"\fsilent_peers\x18\x8f\x01 \x03(\tR\vsilentPeers\x12*\n" +
+	"\x10required_version\x18\x90\x01 \x01(\rR\x0frequiredVersion\x12`\n" +
 	"\x11forced_recoveries\x18\xb4\x01 \x03(\v22.fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntryR\x10forcedRecoveries\x12(\n" +
 	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaults\x1ae\n" +
 	"\x15ForcedRecoveriesEntry\x12\x10\n" +

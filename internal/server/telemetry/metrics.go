@@ -119,6 +119,7 @@ func (s scrape) addHealth(status *engine.Status) {
 	for _, peer := range status.DetouredPeers {
 		s.addGauge("link_cut", "1 if the node reaches the peer only through a third node.", 1, "peer", status.Topology.GetNode(peer).Name)
 	}
+	s.addGauge("link_silent_peers", "Peers that answer the node on no path.", float64(len(status.SilentPeers)))
 	s.addCounter("transaction_offloads_total", "New transactions sent to a neighbour because a node was slow or busy.", status.Counters.OffloadedRequests)
 }
 
