@@ -99,9 +99,7 @@ func (m *Monitor) RecordIteration(shardWait, coordinatorWait time.Duration) (isW
 // EndWindow updates the node's report.
 func (m *Monitor) EndWindow(load Load) {
 	length, report := float64(m.window.length), &m.report
-	for _, n := range m.neighbours {
-		m.peers[n.id].endWindow()
-	}
+	m.updateBaselines()
 	lowestDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.roundTrip })
 	meanDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.meanRoundTrip })
 	measured := Delays{CauseProcessor: time.Duration(m.window.loopWait / length), CauseDisk: load.SyncDuration,

@@ -16,8 +16,6 @@ const (
 	nearestCount = 10
 	// reportLifetime is how long the report of a silent peer counts in comparisons.
 	reportLifetime = time.Second
-	// roundTripSampleCount is the number of windows whose median can lower a base round trip. A clock step distorts fewer.
-	roundTripSampleCount = 9
 )
 
 // peer is the state of one other node. Its times are values of Monitor.now.
@@ -32,10 +30,7 @@ type peer struct {
 	frameCount              int
 	// meanRoundTrip is that of the last window with a frame.
 	meanRoundTrip time.Duration
-	// roundTrips is a ring of the last windows' values, and baseRoundTrip the lowest median that it has had.
-	roundTrips     [roundTripSampleCount]time.Duration
-	roundTripCount int
-	baseRoundTrip  time.Duration
+	baseline
 }
 
 type neighbour struct {
@@ -43,7 +38,8 @@ type neighbour struct {
 	// coordinator is one that prefers the node as its leader, or 0.
 	coordinator ident.GroupID
 	// isRemote reports that the node is at another site.
-	isRemote bool
+	isRemote            bool
+	configuredRoundTrip time.Duration
 }
 
 // SetTopology selects the neighbours.
@@ -71,7 +67,8 @@ func (m *Monitor) SetTopology(layout *topology.Topology) {
 	m.neighbours = nil
 	for _, node := range nodes {
 		if node.ID != self.ID && !node.IsRemoved && (len(m.neighbours) < nearestCount || isRaftPeer[node.ID]) {
-			m.neighbours = append(m.neighbours, neighbour{id: node.ID, coordinator: coordinators[node.ID], isRemote: node.Site != self.Site})
+			m.neighbours = append(m.neighbours, neighbour{id: node.ID, coordinator: coordinators[node.ID], isRemote: node.Site != self.Site,
+				configuredRoundTrip: layout.GetRoundTrip(self.Site, node.Site)})
 		}
 	}
 }
@@ -142,20 +139,6 @@ func (p *peer) recordFrame(roundTrip time.Duration) {
 	}
 	p.roundTripSum += roundTrip
 	p.frameCount++
-}
-
-func (p *peer) endWindow() {
-	if p.frameCount == 0 {
-		return
-	}
-	p.meanRoundTrip, p.roundTripSum, p.frameCount = p.roundTripSum/time.Duration(p.frameCount), 0, 0
-	p.roundTrips[p.roundTripCount%roundTripSampleCount] = p.roundTrip
-	p.roundTripCount++
-	sorted := p.roundTrips
-	median := computeMedian(sorted[:min(p.roundTripCount, roundTripSampleCount)])
-	if p.roundTripCount <= roundTripSampleCount || median < p.baseRoundTrip {
-		p.baseRoundTrip = median
-	}
 }
 
 // computeCommonDelay returns the excess over their bases that most of the neighbours' round trips have. With one
