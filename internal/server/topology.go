@@ -39,7 +39,8 @@ func (s *Server) handleTopology(next *topology.Topology) {
 func (s *Server) describePeer(id ident.NodeID) transport.Peer {
 	cluster := s.config.Live.GetCluster()
 	member := cluster.GetMember(id)
-	return transport.Peer{Name: member.Name, Address: member.PeerAddress, Delay: cluster.GetEmulatedDelay(s.config.ID, id)}
+	return transport.Peer{Name: member.Name, Address: member.PeerAddress, PreviousAddresses: member.PreviousPeerAddresses,
+		Delay: cluster.GetEmulatedDelay(s.config.ID, id)}
 }
 
 func (a adminService) GetTopology(context.Context, *connect.Request[adminv1.GetTopologyRequest]) (*connect.Response[adminv1.GetTopologyResponse], error) {

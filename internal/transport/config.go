@@ -74,6 +74,8 @@ type Peer struct {
 	// Name appears in log messages.
 	Name    string
 	Address string
+	// PreviousAddresses are dialled in turn with Address while the dials fail.
+	PreviousAddresses []string
 	// Delay is the emulated one-way delay of frames from this peer.
 	Delay time.Duration
 }

@@ -67,6 +67,7 @@ func (t *Transport) runDial(ctx context.Context, l *link, attempt *dialAttempt, 
 		l.backoff = min(max(2*l.backoff, minBackoff), maxBackoff)
 		// Jitter spreads the handshakes that a restarted node receives from all its peers.
 		l.nextDialTime = time.Now().Add(l.backoff - rand.N(l.backoff/4))
+		l.addressIndex = (l.addressIndex + 1) % (1 + len(l.peer.PreviousAddresses))
 		l.update.hasFailed = true
 		t.postUpdate(l)
 	}
@@ -76,10 +77,20 @@ func (t *Transport) runDial(ctx context.Context, l *link, attempt *dialAttempt, 
 	}
 }
 
+func (l *link) getAddress() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.addressIndex == 0 {
+		return l.peer.Address
+	}
+	return l.peer.PreviousAddresses[l.addressIndex-1]
+}
+
 // dialPeer calls exchangeHellos with a TLS session in which the peer of l is authenticated.
 func (t *Transport) dialPeer(ctx context.Context, l *link, exchangeHellos func(*connection) error) error {
+	peerAddress := l.getAddress()
 	// Dialer.Timeout would include name resolution, which may take longer than connectTimeout.
-	host, port, err := net.SplitHostPort(l.peer.Address)
+	host, port, err := net.SplitHostPort(peerAddress)
 	if err != nil {
 		return err
 	}
@@ -93,7 +104,7 @@ func (t *Transport) dialPeer(ctx context.Context, l *link, exchangeHellos func(*
 		if netConn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(address, port)); err == nil {
 			return t.runHandshake(ctx, netConn, tls.Client, func(c *connection, peer ident.NodeID) error {
 				if peer != l.id {
-					return fmt.Errorf("%w: certificate at %s names node %d, expected node %d", errRefused, l.peer.Address, peer, l.id)
+					return fmt.Errorf("%w: certificate at %s names node %d, expected node %d", errRefused, peerAddress, peer, l.id)
 				}
 				return exchangeHellos(c)
 			})

@@ -44,6 +44,8 @@ type link struct {
 	cancelledDialID uint64
 	backoff         time.Duration
 	nextDialTime    time.Time
+	// addressIndex is 0 for Peer.Address, and otherwise 1 plus an index of Peer.PreviousAddresses.
+	addressIndex int
 }
 
 // linkUpdate is what other goroutines hand to the loop.

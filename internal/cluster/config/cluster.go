@@ -65,6 +65,8 @@ type Member struct {
 	Name          string `toml:"name"`
 	PeerAddress   string `toml:"peer-address"`
 	ClientAddress string `toml:"client-address"`
+	// PreviousPeerAddresses are those at which the node may listen until its restart.
+	PreviousPeerAddresses []string `toml:"previous-peer-addresses,omitempty"`
 
 	hasTLS bool
 }
@@ -182,6 +184,11 @@ func (c *Cluster) validateAddresses() error {
 	owners := make(map[string]string, 2*len(c.members))
 	for _, node := range c.topology.ListMembers() {
 		member := c.GetMember(node.ID)
+		for _, address := range member.PreviousPeerAddresses {
+			if _, isValid := parseHost(address); !isValid {
+				return fmt.Errorf("previous-peer-addresses of node %s has %.64q, expected host:port", member.Name, address)
+			}
+		}
 		for _, field := range [][2]string{{"peer-address", member.PeerAddress}, {"client-address", member.ClientAddress}} {
 			owner, address := fmt.Sprintf("%s of node %q", field[0], member.Name), field[1]
 			if host, ok := parseHost(address); !ok || host == "" {

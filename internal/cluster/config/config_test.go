@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -188,7 +189,7 @@ func TestLargeClusterSurvivesWriteAndLoad(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if count := len(loaded.GetTopology().Nodes); count != 3000 || loaded.RoundTrips != cluster.RoundTrips || loaded.GetMember(3000) != cluster.Sites[39].Nodes[74] {
+	if count := len(loaded.GetTopology().Nodes); count != 3000 || loaded.RoundTrips != cluster.RoundTrips || !reflect.DeepEqual(loaded.GetMember(3000), cluster.Sites[39].Nodes[74]) {
 		t.Errorf("loaded %d nodes, round trips %v, last member %+v", count, loaded.RoundTrips, loaded.GetMember(3000))
 	}
 }

@@ -202,6 +202,7 @@ func checkDirectory(directory string, cluster *config.Cluster) (isEmpty bool, er
 		return false, fmt.Errorf("directory %s: %w", directory, err)
 	}
 	cluster.Changes = latest.Changes
+	recordPreviousAddresses(cluster, stored)
 	return false, cluster.Validate()
 }
 
