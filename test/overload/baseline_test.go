@@ -10,9 +10,9 @@ import (
 )
 
 func TestDistortedRoundTripsLeaveNoNodeSlow(t *testing.T) {
-	slowDownClock := func(duration time.Duration) func(*fixture, *harness.Node) {
+	slowDownClock := func(rate float64, duration time.Duration) func(*fixture, *harness.Node) {
 		return func(f *fixture, node *harness.Node) {
-			node.GetClock().SetRate(0.3)
+			node.GetClock().SetRate(rate)
 			f.RunFor(duration)
 			node.GetClock().SetRate(1)
 		}
@@ -26,12 +26,12 @@ func TestDistortedRoundTripsLeaveNoNodeSlow(t *testing.T) {
 				f.RunFor(120*time.Millisecond + f.DrawDuration(80*time.Millisecond))
 			}
 		},
-		"briefly slow clock": slowDownClock(3 * time.Second),
-		"slow clock":         slowDownClock(40 * time.Second),
+		"almost stopped clock": slowDownClock(0.05, 4858*time.Millisecond),
+		"slow clock":           slowDownClock(0.3, 40*time.Second),
 		"restart with a slow clock": func(f *fixture, node *harness.Node) {
 			node.Crash(false)
 			node.Start()
-			slowDownClock(4*time.Second)(f, node)
+			slowDownClock(0.3, 4*time.Second)(f, node)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

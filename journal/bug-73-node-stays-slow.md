@@ -1,0 +1,15 @@
+# A node stayed "slow: network" until it restarted
+
+**Found by** the model-labelled stress tester, with pauses of 200 ms, and earlier by simulator seed 1400500566.
+
+**Cause.** A round trip is measured with the local clock, which omits most of a pause. The base was the lowest median of nine windows ever seen, so half a second of
+too low values made the true round trip a delay for ever. The seed had no such pause: at 9e281f6 its node's clock ran at the rate 0.05 for 4.9 s.
+
+**Fix.** Windows within a second of a clock jump do not enter the base, and a doubt about the clock's rate resets it. A lower base expires unless it has been the median of 7.5 s.
+
+**Rejected.** The report suggested that every base expire. A lasting delay would then become normal, and the shards would return to the delayed node.
+
+**Tests.** `TestDistortedRoundTripsLeaveNoNodeSlow` has pauses, the seed's fault and two other slow clocks. `TestLastingDelayKeepsNodeSlow` guards the other direction.
+The seed passes at 9e281f6 with only this change, but takes another course, so that is weak evidence.
+
+**Cost.** A node whose clock rate is in doubt detects no delay of its network.
