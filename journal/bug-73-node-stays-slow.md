@@ -9,7 +9,10 @@ too low values made the true round trip a delay for ever. The seed had no such p
 
 **Rejected.** The report suggested that every base expire. A lasting delay would then become normal, and the shards would return to the delayed node.
 
-**Tests.** `TestDistortedRoundTripsLeaveNoNodeSlow` has pauses, the seed's fault and two other slow clocks. `TestLastingDelayKeepsNodeSlow` guards the other direction.
+**Tests.** `TestDistortedRoundTripsLeaveNoNodeSlow` has pauses, the seed's clock rate (for 8 s, because 4.9 s did not show the bug there) and two other slow clocks. `TestLastingDelayKeepsNodeSlow` guards the other direction.
 The seed passes at 9e281f6 with only this change, but takes another course, so that is weak evidence.
 
 **Cost.** A node whose clock rate is in doubt detects no delay of its network.
+
+**A wrong test.** `TestGoodputRecoversUnderLoad/interfaces/stall` failed after the change, as it did on one of six seeds before. Its wait for the catch-up ended after 3 s
+in place of about 10 whenever the stalled node counted as slow, because such a node is settled without its leaderships. The wait now also requires that the node is not slow.

@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 func TestDistortedRoundTripsLeaveNoNodeSlow(t *testing.T) {
@@ -26,8 +27,13 @@ func TestDistortedRoundTripsLeaveNoNodeSlow(t *testing.T) {
 				f.RunFor(120*time.Millisecond + f.DrawDuration(80*time.Millisecond))
 			}
 		},
-		"almost stopped clock": slowDownClock(0.05, 4858*time.Millisecond),
-		"slow clock":           slowDownClock(0.3, 40*time.Second),
+		"almost stopped clock": func(f *fixture, node *harness.Node) {
+			// Only a peer that answers at once gives such a clock a positive round trip.
+			load := f.startLoad(100, func() *txerror.Error { return f.runHotQuote(0) })
+			slowDownClock(0.05, 8*time.Second)(f, node)
+			load.SetRate(1)
+		},
+		"slow clock": slowDownClock(0.3, 40*time.Second),
 		"restart with a slow clock": func(f *fixture, node *harness.Node) {
 			node.Crash(false)
 			node.Start()

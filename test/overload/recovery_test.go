@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -59,7 +60,11 @@ func (f *fixture) waitForCatchUp(load *harness.Load) {
 	start := f.GetTime()
 	// A stalled node reports its old leaderships until it has heard of the elections.
 	f.RunFor(3 * time.Second)
-	isSettled := f.PollUntil(timeout, 100*time.Millisecond, func() bool { return f.getHomeNode(0).GetEngine().GetStatus().IsSettled })
+	isSettled := f.PollUntil(timeout, 100*time.Millisecond, func() bool {
+		// A slow node is settled without its leaderships.
+		status := f.getStatus(0)
+		return status.IsSettled && status.Health.SlowCause == health.CauseNone
+	})
 	summary := load.Summarize(start, f.GetTime())
 	f.t.Logf("catch-up of %s: %s", f.GetTime()-start, summary)
 	f.requireGoodput(summary, 0.5*steadyRate)
