@@ -12,6 +12,6 @@ so a stopped node is not reported twice. A node without a voter is not ready whi
 
 **Wrong guess.** The first test expected the sender to report a one-way cut. It still hears its peer, and only the receiver reports it.
 
-**Tests.** `TestIdlePartitionIsReported` and `TestSilentPeerMakesTheClusterDegraded`.
+**Tests.** `TestIdlePartitionIsUnreported` and `TestSilentPeerMakesTheClusterDegraded`.
 
 **Cost.** Up to two small exchanges a second between idle peers, with an existing message. `NodeStatus` has the new field `silent_peers`.

@@ -94,6 +94,7 @@ func (c controlledCluster) FetchState(node ident.NodeID) *membership.NodeState {
 	for _, replica := range status.Replicas {
 		state.Replicas[ident.GroupID(replica.GroupId)] = membership.ReplicaState{
 			Role: consensus.Role(replica.Role), Epoch: replica.Epoch, WaitReason: replica.WaitReason, NeedsHandover: replica.IsHandingOver,
+			Term: replica.Term, HasBeenCurrent: replica.HasBeenCurrent,
 		}
 	}
 	return state

@@ -198,7 +198,8 @@ func (c controlledCluster) FetchState(id ident.NodeID) *membership.NodeState {
 	state := &membership.NodeState{Version: status.Topology.GetVersion(), Replicas: map[ident.GroupID]membership.ReplicaState{}}
 	for _, group := range status.Groups {
 		step := status.Steps[group.Group]
-		state.Replicas[group.Group] = membership.ReplicaState{Role: group.Role, Epoch: group.Epoch, WaitReason: step.WaitReason, NeedsHandover: step.NeedsHandover}
+		state.Replicas[group.Group] = membership.ReplicaState{Role: group.Role, Epoch: group.Epoch, WaitReason: step.WaitReason, NeedsHandover: step.NeedsHandover,
+			Term: group.Term, HasBeenCurrent: status.Progress[group.Group].HasBeenCurrent}
 	}
 	return state
 }

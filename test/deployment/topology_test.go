@@ -175,3 +175,23 @@ func TestAddedSiteTakesBookingsFromAConnectedClientAndIsInItsSnapshots(t *testin
 		t.Errorf("the snapshot has no record of site %s", site)
 	}
 }
+
+func TestNodeThatNeverStartedItsSiteIsRemovable(t *testing.T) {
+	t.Parallel()
+	for _, removal := range [][]string{{"remove-node", "node-9"}, {"remove-site", "bremen"}} {
+		t.Run(removal[0], func(t *testing.T) {
+			t.Parallel()
+			ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: len(sites)})
+			checkNoError(t, err)
+			t.Cleanup(func() { checkNoError(t, ports.Close()) })
+			d, member := startDeployment(t, "", 0), ports.Config.Sites[0].Nodes[0]
+			d.runAddCommand(0, 9, &node{address: member.ClientAddress, peerAddress: member.PeerAddress}, "add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
+			if removal[0] == "remove-node" {
+				d.addNode("add-node", "--site", "bremen")
+			}
+			d.runTopology(0, 0, removal...)
+			d.waitUntilHealthy(0, len(d.nodes))
+			d.runAsOperator(0, "backup", filepath.Join(t.TempDir(), "cluster.backup"))
+		})
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-func TestIdlePartitionIsReported(t *testing.T) {
+func TestIdlePartitionIsUnreported(t *testing.T) {
 	// Node Z has no replica, and so gets no heartbeat.
 	s := newScenario(t, withReplicas(shardZ, nodeY, nodeP, nodeQ))
 	requireStatus := func(isReady bool, expected ...ident.NodeID) {

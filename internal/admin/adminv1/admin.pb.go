@@ -1147,6 +1147,8 @@ type ReplicaStatus struct {
 	WaitReason string `protobuf:"bytes,51,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The leader hands over because its replica is to go.
 	IsHandingOver bool `protobuf:"varint,52,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
+	// Since its node's start, the replica has seen its group's creation, or is known to have had its whole state.
+	HasBeenCurrent bool `protobuf:"varint,53,opt,name=has_been_current,json=hasBeenCurrent,proto3" json:"has_been_current,omitempty"`
 	// The term of the last leader in the log that served, or else of the last entry.
 	LastTerm uint64 `protobuf:"varint,60,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The state machine's entries in last_term; 0 if damage hides their number.
@@ -1312,6 +1314,13 @@ func (x *ReplicaStatus) GetWaitReason() string {
 func (x *ReplicaStatus) GetIsHandingOver() bool {
 	if x != nil {
 		return x.IsHandingOver
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetHasBeenCurrent() bool {
+	if x != nil {
+		return x.HasBeenCurrent
 	}
 	return false
 }
@@ -3551,7 +3560,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xfe\b\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xa8\t\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -3571,7 +3580,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vwait_reason\x183 \x01(\tR\n" +
 	"waitReason\x12&\n" +
-	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\x12\x1b\n" +
+	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\x12(\n" +
+	"\x10has_been_current\x185 \x01(\bR\x0ehasBeenCurrent\x12\x1b\n" +
 	"\tlast_term\x18< \x01(\x04R\blastTerm\x12(\n" +
 	"\x10last_entry_count\x18A \x01(\x04R\x0elastEntryCount\x12\x19\n" +
 	"\bis_empty\x18B \x01(\bR\aisEmpty\x12!\n" +

@@ -21,10 +21,12 @@ type NodeState struct {
 
 // ReplicaState describes one replica. A leader has the WaitReason and NeedsHandover of its last Step.
 type ReplicaState struct {
-	Role          consensus.Role
-	Epoch         uint64
-	WaitReason    string
-	NeedsHandover bool
+	Role        consensus.Role
+	Epoch, Term uint64
+	// HasBeenCurrent is that of progress.Status.
+	HasBeenCurrent bool
+	WaitReason     string
+	NeedsHandover  bool
 }
 
 // Cluster is a Controller's access to the nodes. Its methods may block for a bounded time.
@@ -71,6 +73,13 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 	}
 	c.states = map[ident.NodeID]*NodeState{}
 	work, err := planner{self: c.Self, layout: c.Topology, probe: c.Cluster.ProbeNode}.planGoal(goal)
+	if changes := c.replaceUnstartedVoters(work.moves); err == nil && len(changes) > 0 {
+		next, err := c.applyChanges(changes)
+		if err != nil {
+			return c.confirmError(goal, err)
+		}
+		return c.commitTopology(next), nil
+	}
 	if err == nil && len(work.moves)+len(work.awaited) > 0 {
 		return c.advanceMoves(work, goal.SkipsHandover), nil
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 func TestRebalanceRequestsTheFewestMovesAtOnce(t *testing.T) {
@@ -124,6 +125,40 @@ func TestImpossibleGoalsFail(t *testing.T) {
 	} {
 		if _, err := (Controller{Topology: c.layout, Cluster: c}).Advance(goal); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Advance(%+v) error = %v, expected it to contain %q", goal, err, expected)
+		}
+	}
+}
+
+func TestRemovalKeepsTheSubstitutesOfASilentSite(t *testing.T) {
+	c := newFakeCluster(t, "a", "b", "c", "d")
+	c.reachGoal(Goal{})
+	c.silences = map[string]time.Duration{"a1": longSilence, "a2": longSilence, "a3": longSilence}
+	for _, name := range []string{"a1", "a2", "a3"} {
+		c.reachGoal(newRemovalGoal(name))
+	}
+}
+
+// unstartedCluster has replicas that never joined Raft.
+type unstartedCluster struct {
+	*fakeCluster
+	replica ReplicaState
+}
+
+func (c unstartedCluster) FetchState(id ident.NodeID) *NodeState {
+	state := c.fakeCluster.FetchState(id)
+	for group := range state.Replicas {
+		state.Replicas[group] = c.replica
+	}
+	return state
+}
+
+func TestInitialVoterReplacedWithoutProof(t *testing.T) {
+	for replica, expected := range map[ReplicaState]bool{{HasBeenCurrent: true}: true, {}: false, {HasBeenCurrent: true, Term: 1}: false} {
+		c := newFakeCluster(t, "a", "b", "c")
+		c.silences["a1"] = shortSilence
+		progress, err := Controller{Topology: c.layout, Cluster: unstartedCluster{c, replica}}.Advance(newRemovalGoal("a1"))
+		if isReplaced := progress.Change.Kind == topology.ChangeRecordVoters; err != nil || isReplaced != expected {
+			t.Errorf("with the replicas %+v: progress = %+v, %v; expected a replacement: %t", replica, progress, err, expected)
 		}
 	}
 }

@@ -198,7 +198,8 @@ func (p planner) isRecordable(d *topology.Descriptor) bool {
 }
 
 // selectReplacement returns the node for the element of the group's placement with the given index, or 0 if there
-// is none or index is negative. The replica stays on its site unless that has no other node.
+// is none or index is negative. The replica stays on its site unless that has no other node, or only silent ones and
+// the group already has a substitute.
 func (p planner) selectReplacement(loads []*nodeLoad, group *topology.Group, index int, leaving []ident.NodeID) ident.NodeID {
 	if index < 0 {
 		return 0
@@ -206,6 +207,10 @@ func (p planner) selectReplacement(loads []*nodeLoad, group *topology.Group, ind
 	layout, placement := p.layout, group.Descriptor.Placement
 	excluded := append(slices.Clip(leaving), placement[index])
 	targets := excludeNodes(layout.Sites[layout.GetNode(placement[index]).Site].Nodes, excluded...)
+	substitute := p.findSubstitute(&group.Descriptor, index, leaving)
+	if substitute != 0 && len(targets) > 0 && !slices.ContainsFunc(targets, func(id ident.NodeID) bool { return !p.probe(id).IsSuspected }) {
+		return substitute
+	}
 	if len(targets) == 0 {
 		targets = excludeNodes(listTargets(layout, excludeNodes(placement, placement[index])), excluded...)
 	}
@@ -214,4 +219,15 @@ func (p planner) selectReplacement(loads []*nodeLoad, group *topology.Group, ind
 	}
 	sortTargets(layout, loads, group, targets)
 	return cmp.Or(selectTarget(targets, p.probe), targets[0])
+}
+
+// findSubstitute returns a voter that has replaced the element of the placement with the given index, or 0.
+func (p planner) findSubstitute(d *topology.Descriptor, index int, leaving []ident.NodeID) ident.NodeID {
+	if !p.isDisplaced(d, d.Placement[index]) {
+		return 0
+	}
+	staying := excludeNodes(d.Placement, d.Placement[index])
+	return findNode(excludeNodes(d.Voters, leaving...), func(id ident.NodeID) bool {
+		return p.layout.FindSiteIndex(staying, p.layout.GetNode(id).Site) < 0 && p.probe(id).IsAnswering
+	})
 }

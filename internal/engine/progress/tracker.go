@@ -215,6 +215,8 @@ type Status struct {
 	IsRefusing bool
 	// NeedsEvidence reports that the replica, if it were elected, would wait for other nodes' evidence.
 	NeedsEvidence bool
+	// HasBeenCurrent reports that the running replica has seen its group's creation, or is known to have had its whole state.
+	HasBeenCurrent bool
 	// AwaitedWitnesses has the silent nodes without whose evidence the leader does not serve.
 	AwaitedWitnesses []ident.NodeID
 }
@@ -228,7 +230,7 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	isRefusing := g.history.hasLoss() || g.needsAcceptance() || g.state == stateWaiting || g.state == stateRefusing
 	g.advanceContinuity()
 	loggedMark, hasData := g.findLoggedMark()
-	return Status{LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
+	return Status{HasBeenCurrent: g.continuity.isEstablished, LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
 		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
 		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses()}
 }
