@@ -31,6 +31,26 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		_, err := resumed.Commit(ctx)
 		checkError(t, err, fencetx.ErrOutcomeUnknown)
 	})
+	t.Run("resumed child", func(t *testing.T) {
+		first, second, _ := newKeys(t)
+		client, p := dialThroughProxy(t)
+		child, err := beginWithWrite(ctx, t, other, first).BeginChild(ctx)
+		requireNoError(t, err)
+		checkError(t, loseWrite(p, resumeSession(t, client, child.GetHandle()), second), fencetx.ErrOutcomeUnknown)
+	})
+	t.Run("lost commit of a resumed session's child", func(t *testing.T) {
+		first, second, _ := newKeys(t)
+		client, p := dialThroughProxy(t)
+		resumed := resumeSession(t, client, beginWithWrite(ctx, t, other, first).GetHandle())
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		checkError(t, resumed.RunChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+			err := tx.PutCounter(ctx, second, 1)
+			p.isMuted.Store(true)
+			time.AfterFunc(time.Second, cancel)
+			return err
+		}), fencetx.ErrOutcomeUnknown)
+	})
 	for name, isSharedFirst := range map[string]bool{"shared before the loss": true, "shared after the loss": false} {
 		t.Run(name, func(t *testing.T) {
 			first, second, _ := newKeys(t)

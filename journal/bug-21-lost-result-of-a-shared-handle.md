@@ -16,3 +16,6 @@ another holder had committed. A handle that is first read after the loss is now 
 **Cost.** Such an error takes up to a second longer for each shared level. A lost read of a resumed session now aborts that handle for its owner too.
 
 **Test.** `TestOtherHolderCommitsLostOperation`, with its mutant, and "a lost result of a shared handle is definite only after its abort" in `client.test.ts`.
+
+**The original reproduction** ran its three cases on one cluster. With the fix its second case no longer loses a result, probably because the longer first cut makes the nodes relay around that link.
+With a new cluster for each, all three lose their result, confirm the abort and commit nothing.

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 func TestKubernetesManifestAgreesWithItsTopology(t *testing.T) {
@@ -24,4 +27,12 @@ func TestKubernetesManifestAgreesWithItsTopology(t *testing.T) {
 			checkContains(t, settings, match[1]+"-listen-address = '0.0.0.0:"+match[2])
 		}
 	}
+}
+
+func TestKubernetesPodMountsOnlyItsOwnKeys(t *testing.T) {
+	var violation error
+	if count := strings.Count(readFile(t, "../../deploy/kubernetes/fencetx.yaml"), "mountPath: /etc/fencetx/fencetx-"); count > 1 {
+		violation = fmt.Errorf("each pod mounts the secrets of %d nodes", count)
+	}
+	knownbug.ExpectFailure(t, "pods-mount-every-key", violation)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 // runTopology runs a subcommand of `topology` at the node with the given index.
@@ -130,6 +131,11 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 		}
 		return nil
 	})
+	var violation error
+	if status, _ := sendRequest(d.newHTTPClient("application"), d.getURL(0)+"/livez", ""); status != 0 {
+		violation = fmt.Errorf("a client sent its token to the removed node at %s", d.getURL(0))
+	}
+	knownbug.ExpectFailure(t, "removed-server-certificate", violation)
 	// The replacement is one of every quorum.
 	d.signalNode(2, syscall.SIGKILL)
 	checkNoError(t, l.runBooking(newWaitContext(t), client, 2))

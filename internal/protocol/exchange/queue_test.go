@@ -45,7 +45,7 @@ func TestQueueSendsAtOnceWhenIdleAndBatchesWhenBusy(t *testing.T) {
 		q.SetInterval(time.Hour)
 		checkBatches := startSender(t, q)
 		for id := range uint64(3) {
-			q.AddRequest(id, &protocol.Request{Kind: protocol.RequestRun})
+			_, _ = q.AddRequest(id, &protocol.Request{Kind: protocol.RequestRun})
 			synctest.Wait()
 		}
 		q.AddCancellation(2)
@@ -62,7 +62,7 @@ func TestQueueSplitsLargeBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := NewQueue()
 		for id := range uint64(5) {
-			q.AddRequest(id, &protocol.Request{Kind: protocol.RequestRun, Arguments: make([]byte, fullBatchBytes/2)})
+			_, _ = q.AddRequest(id, &protocol.Request{Kind: protocol.RequestRun, Arguments: make([]byte, fullBatchBytes/2)})
 		}
 		checkBatches := startSender(t, q)
 		checkBatches([]uint64{0, 1}, []uint64{2, 3}, []uint64{4})
@@ -72,8 +72,8 @@ func TestQueueSplitsLargeBatches(t *testing.T) {
 // FuzzReadRequests checks that a decoded batch encodes to one that has the same entries.
 func FuzzReadRequests(f *testing.F) {
 	seed := NewQueue()
-	seed.AddRequest(1, &protocol.Request{Kind: protocol.RequestRenew, Handles: make([]protocol.Handle, 2)})
-	seed.AddRequest(2, &protocol.Request{Kind: protocol.RequestAccess, Operation: protocol.Operation{Kind: protocol.OperationAdd}})
+	_, _ = seed.AddRequest(1, &protocol.Request{Kind: protocol.RequestRenew, Handles: make([]protocol.Handle, 2)})
+	_, _ = seed.AddRequest(2, &protocol.Request{Kind: protocol.RequestAccess, Operation: protocol.Operation{Kind: protocol.OperationAdd}})
 	seed.AddCancellation(2)
 	f.Add(seed.current.Data)
 	f.Add(seed.current.Data[:5])
@@ -83,7 +83,7 @@ func FuzzReadRequests(f *testing.F) {
 			if request == nil {
 				q.AddCancellation(id)
 			} else {
-				q.AddRequest(id, request)
+				_, _ = q.AddRequest(id, request)
 			}
 		})
 		return slices.Concat(append(q.full, q.current.Data)...), err

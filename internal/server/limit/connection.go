@@ -3,7 +3,6 @@ package limit
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"maps"
 	"net"
 	"slices"
@@ -85,7 +84,7 @@ type connectionKey struct{}
 
 // WithConnection is http.Server.ConnContext for the connections of a Listener.
 func WithConnection(ctx context.Context, connection net.Conn) context.Context {
-	if session, isTLS := connection.(*tls.Conn); isTLS {
+	if session, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
 		connection = session.NetConn()
 	}
 	return context.WithValue(context.WithValue(ctx, hosting.RemoteCallerKey{}, true), connectionKey{}, connection)
