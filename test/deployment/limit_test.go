@@ -69,7 +69,11 @@ func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 func TestStreamsPastTheLimitAreRefused(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t, "[tuning]\nmax-client-streams = 1", 0)
-	d.startNode(0, "1")
+	// A client keeps no stream to a node that has not joined a cluster.
+	for index := range d.nodes {
+		d.startNode(index, "1")
+	}
+	d.waitForStatus(0, "/readyz", http.StatusOK)
 	first := d.dialNode(0, "application")
 	dial := func() error {
 		client, err := fencetx.Dial(t.Context(), fencetx.ClientConfig{URLs: []string{d.getURL(0)}, Token: d.getToken("application"), CAFile: d.getCAFile()})

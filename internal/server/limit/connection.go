@@ -48,6 +48,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		replaced, isAdded := l.Budget.addConnection(connection, l.MaxConnections)
 		if replaced != nil {
 			_ = replaced.Close() // It has carried no authenticated request.
+			l.OnRefusal()
 		}
 		if isAdded {
 			return connection, nil
