@@ -85,9 +85,7 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	if e.locks == nil {
 		e.locks = &unlockedRecord
 	}
-	if record.isClaimed {
-		table.addClaimant(access, &e.older)
-	}
+	table.addClaimants(access, &e.older)
 	e.others, e.holder = e.locks.totals, t.findHolder(record)
 	access.isBlockedBySibling = false
 	if e.holder != nil {

@@ -1,14 +1,19 @@
 package lock
 
 import (
+	"strings"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
-// claimTimeout is how long a claim outlasts a refusal. It covers a client's backoff and the start of its next attempt.
+// claimTimeout is how long a claim outlasts a refusal, or the claimant's lock. It covers a client's backoff and the start of its next attempt.
 const claimTimeout = time.Second
+
+// maxRangeClaims bounds the claims that an interactive write examines.
+const maxRangeClaims = 256
 
 // claim keeps the position in a record's queue of a transaction that was refused while younger ones held the
 // record. Younger interactive transactions queue behind it as behind a waiter, so a stream of them cannot
@@ -19,13 +24,17 @@ type claim struct {
 	class  waitClass
 	// expiry is 0 until the next Inspect.
 	expiry clock.Timestamp
-	link   container.Link[*claim]
+	// isHeld reports that the claimant has the lock. The claim then neither blocks nor expires.
+	isHeld bool
+	// keyRange is that of a refused range read, if rangeLink is linked.
+	keyRange        protocol.KeyRange
+	link, rangeLink container.Link[*claim]
 }
 
 // claimSet has at most one claim for each record: that of the oldest claimant.
 type claimSet struct {
-	byRecord map[*Record]*claim
-	all      container.List[*claim]
+	byRecord       map[*Record]*claim
+	all, withRange container.List[*claim]
 }
 
 // claimRecord follows the refusal of access. It does nothing unless a younger transaction has overtaken it.
@@ -46,29 +55,57 @@ func (table *Table) claimRecord(access *Access) {
 		record.isClaimed = true
 	}
 	if age <= c.age {
-		c.age, c.class, c.expiry = age, classifyOperation(&access.Operation), 0
+		if age < c.age {
+			table.removeRangeClaim(c)
+		}
+		c.age, c.class, c.expiry, c.isHeld = age, classifyOperation(&access.Operation), 0, false
 		// The previous class may have been all that blocked a waiter.
 		table.settleRecord(record.locks)
 	}
 }
 
-// addClaimant adds the claim on the record of access to older, if it takes precedence.
-func (table *Table) addClaimant(access *Access, older *waiterSummary) {
-	t := access.Transaction
-	if c := table.claims.byRecord[access.Record]; t.IsInteractive && c.age < t.Age && !access.Operation.NoWait {
-		older.classes |= c.class
+// ClaimRange follows the refusal of access, a read within keyRange. If that has left a claim, it extends it to the
+// range, because the next attempt would meet the writers of other names.
+func (table *Table) ClaimRange(access *Access, keyRange protocol.KeyRange) {
+	c := table.claims.byRecord[access.Record]
+	if c != nil && c.age == access.Transaction.Age && !c.rangeLink.IsLinked() && table.claims.withRange.GetLength() < maxRangeClaims {
+		c.keyRange = keyRange
+		c.keyRange.Start.Name, c.keyRange.End.Name = strings.Clone(keyRange.Start.Name), strings.Clone(keyRange.End.Name)
+		table.claims.withRange.PushBack(&c.rangeLink, c)
 	}
 }
 
-// satisfyClaim removes the claim for which access has been granted. That of a write stays until the commit, because the
+// addClaimants adds the claims that take precedence over access to older.
+func (table *Table) addClaimants(access *Access, older *waiterSummary) {
+	t := access.Transaction
+	if !t.IsInteractive || access.Operation.NoWait {
+		return
+	}
+	if c := table.claims.byRecord[access.Record]; c != nil && c.precedesTransaction(t) {
+		older.classes |= c.class
+	}
+	for c := range table.claims.withRange.Iterate() {
+		if c.precedesTransaction(t) && c.keyRange.Contains(access.Record.Key) {
+			older.classes |= classShared
+		}
+	}
+}
+
+func (c *claim) precedesTransaction(t *Transaction) bool { return !c.isHeld && c.age < t.Age }
+
+// satisfyClaim follows a grant on a claimed record. The claim stays until the commit, because the
 // transaction may be refused at another record, and would never have all of them at once.
 func (table *Table) satisfyClaim(access *Access) {
-	switch c := table.claims.byRecord[access.Record]; {
-	case c.age != access.Transaction.Age || c.class != classifyOperation(&access.Operation):
-	case access.HasWritten:
-		c.expiry = 0
-	default:
-		table.removeClaim(c)
+	if c := table.claims.byRecord[access.Record]; c.age == access.Transaction.Age {
+		c.expiry, c.isHeld = 0, c.isHeld || c.class == classifyOperation(&access.Operation)
+		table.retryRangeWaiters(c)
+	}
+}
+
+// resumeClaim precedes the removal of h, a holder of a claimed record.
+func (table *Table) resumeClaim(h *holder) {
+	if c := table.claims.byRecord[h.record]; c.age == h.transaction.Age {
+		c.expiry, c.isHeld = 0, false
 	}
 }
 
@@ -81,7 +118,7 @@ func (table *Table) removeCommittedClaim(h *holder) {
 
 func (table *Table) expireClaims(now clock.Timestamp) {
 	for c := range table.claims.all.Iterate() {
-		if c.expiry == 0 {
+		if c.expiry == 0 || c.isHeld {
 			c.expiry = now.Add(claimTimeout)
 		} else if now >= c.expiry {
 			table.removeClaim(c)
@@ -89,7 +126,25 @@ func (table *Table) expireClaims(now clock.Timestamp) {
 	}
 }
 
+func (table *Table) removeRangeClaim(c *claim) {
+	table.retryRangeWaiters(c)
+	c.rangeLink.Remove()
+}
+
+// retryRangeWaiters schedules the waiters that the range of c may have blocked.
+func (table *Table) retryRangeWaiters(c *claim) {
+	if !c.rangeLink.IsLinked() {
+		return
+	}
+	for locks := range table.contended.Iterate() {
+		if c.keyRange.Contains(locks.record.Key) {
+			table.settleRecord(locks)
+		}
+	}
+}
+
 func (table *Table) removeClaim(c *claim) {
+	table.removeRangeClaim(c)
 	c.link.Remove()
 	delete(table.claims.byRecord, c.record)
 	c.record.isClaimed = false

@@ -3,6 +3,7 @@ package lock
 import (
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -44,4 +45,36 @@ func TestClaimEndsBeforeCommit(t *testing.T) {
 	f.table.Release(retry)
 	f.table.Advance()
 	f.requireWaiting(read)
+}
+
+func newInteractive(age int) *Transaction {
+	t := newTransaction(age)
+	t.IsInteractive = true
+	return t
+}
+
+func TestClaimOutlastsLongAttemptThatFailsElsewhere(t *testing.T) {
+	for _, operation := range []protocol.Operation{newGet(), {Kind: protocol.OperationGetForUpdate}, newPut(5)} {
+		f, first, retry := newFixture(t, 1), newInteractive(2), newTransaction(1)
+		f.requireResult(f.submitOperation(first, "", newPut(2)), succeeded)
+		f.requireResult(f.submitOperation(newTransaction(1), "", operation), txerror.Conflict)
+		f.commitTransaction(first)
+		f.requireResult(f.submitOperation(retry, "", operation), succeeded)
+		f.table.Inspect(1, &f.inquiries)
+		f.table.Inspect(1+clock.Timestamp(claimTimeout), &f.inquiries)
+		f.table.Release(retry)
+		f.requireWaiting(f.submitOperation(newInteractive(3), "", newPut(3)))
+	}
+}
+
+func TestClaimOfRangeReadBlocksOtherNamesUntilItExpires(t *testing.T) {
+	f, other := newFixture(t, 1), &Record{Key: protocol.Key{Name: "cb"}}
+	f.table.Try(&Access{Transaction: newInteractive(2), Record: other, Operation: newPut(2)})
+	read := &Access{Transaction: newTransaction(1), Record: other, Operation: newGet()}
+	f.table.Try(read)
+	f.table.ClaimRange(read, newRangeRecord("c", "d").getRange())
+	write := f.requireWaiting(f.submitOperation(newInteractive(3), "", newPut(3)))
+	f.table.Inspect(1, &f.inquiries)
+	f.table.Inspect(1+clock.Timestamp(claimTimeout), &f.inquiries)
+	f.requireResult(write, succeeded)
 }

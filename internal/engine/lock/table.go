@@ -118,6 +118,9 @@ func (table *Table) removeHolder(h *holder) {
 	locks := h.locks
 	locks.updateTotals(&h.summary, -1)
 	h.unlinkHolder()
+	if h.record.isClaimed {
+		table.resumeClaim(h)
+	}
 	table.holderCount--
 	isInline := h == &h.transaction.inlineHolder
 	if *h = (holder{}); !isInline {

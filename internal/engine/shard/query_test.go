@@ -317,3 +317,25 @@ func TestInterruptedRangeReadOmitsRecords(t *testing.T) {
 		t.Errorf("the range has %d records and IsServing() = %t, expected 1 and true", len(records), f.leader.IsServing())
 	}
 }
+
+func TestRefusedRangeReadClaimsItsRange(t *testing.T) {
+	f := newQueryFixture(t, 1)
+	read := f.admitCall(readerID).BeginRangeRead(newPrefixQuery("a"), firstChild, 0)
+	tryInteractivePut := func(sequence uint64, name string) (isFinished bool) {
+		f.runFor(time.Millisecond)
+		writer := f.admitCall(getTestID(sequence))
+		writer.transaction.IsInteractive = true
+		f.leader.loadRecord(protocol.Key{Name: name})
+		return writer.Try(&lock.Access{Path: firstChild, Operation: newPut(name, "1")}, 0)
+	}
+	if !tryInteractivePut(1, "a1") {
+		t.Fatal("setup: the first write waits")
+	}
+	for isBlocked := false; !isBlocked && !read.IsFinished(); read.Load() {
+		blocked, _ := read.Step()
+		isBlocked = blocked != nil
+	}
+	if tryInteractivePut(2, "a2") || !tryInteractivePut(3, "b") {
+		t.Error("a younger interactive write passed the refused read within its range, or waits outside it")
+	}
+}

@@ -138,6 +138,9 @@ func (r *RangeRead) readPart() (blocked *protocol.Key, err *txerror.Error) {
 		access := lock.Access{Path: r.path, Record: entry.cached,
 			Operation: protocol.Operation{Kind: protocol.OperationGet, Key: entry.key, NoWait: r.query.NoWait}}
 		isFinished := r.readEntry(&entry, &access)
+		if access.Err != nil && access.Transaction != nil {
+			r.residency.leader.table.ClaimRange(&access, r.query.Range)
+		}
 		if !isFinished || access.Err != nil {
 			end = protocol.Key{Space: entry.key.Space, Name: strings.Clone(entry.key.Name)}
 			blocked = &end
