@@ -14,7 +14,8 @@ for each level. A holder counts the facts that it has applied, and a new one vis
 **Wrong guess.** I assumed that no failure follows a settlement, and let every visit pass settled entries to their parents. An assertion in a patched build showed that a
 selector aborts losers that have settled. A single entry therefore keeps its owner until its transaction accesses the record again.
 
-**Cost.** About 240 bytes for each entry of a holder that has several, in place of 56. If several failed alternatives have used one record at a shard that the winner
+**Cost.** In three alternating runs on a busy machine, an `Add` with its commit took 264 to 405 ns in the table, against 249 to 318 ns, and a failed child's share
+of `BenchmarkFailedChildren` 20 to 65% more. About 240 bytes for each entry of a holder that has several, in place of 56. If several failed alternatives have used one record at a shard that the winner
 has not used, their read locks may stay until the transaction ends or the release time passes.
 
-**Test.** `TestManySiblingsOnOneRecord` in `internal/engine/lock` grants, fails, settles and restores 64,000 siblings in about 2 s. It has no time limit of its own.
+**Test.** `TestManySiblingsOnOneRecord` in `internal/engine/lock` grants, fails, settles and restores 64,000 siblings in about 2 s. The previous table had not finished after 60 s. The test has no time limit of its own.

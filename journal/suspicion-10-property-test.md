@@ -1,7 +1,7 @@
 # The lock table's property test once failed with another escrow bound
 
 **Source.** [An earlier check](independent-check.md), whose output was not kept. The differing bound was not reproduced: not in three runs of the previous table, of about 175,000 cases
-together, and not in 360,000 cases of the new one.
+together, and not in over 360,000 cases of the new one.
 
 **Found instead**, by the model-labelled fixer of the lock table. All three runs ended with "waiters could proceed and were not woken", after 400, 36,590 and 138,206 cases. So
 the test failed about once in 600 ordinary runs.

@@ -85,15 +85,19 @@ func (h *holder) applyFact(fact nesting.Fact) (hasFailure bool) {
 	return hasFailure
 }
 
-// applyKnownFailures applies each failure that covers an entry of the activity at path or of a descendant, and reports
-// whether there was any.
+// applyKnownFailures applies each failure of the activity at path or of a descendant, and reports whether
+// one changed an entry. That of an ancestor keeps its position among the facts, so a restored holder is equal.
 func (h *holder) applyKnownFailures(path ident.Path) (hasFailure bool) {
 	var failures []nesting.Fact
+	var parent ident.Path
+	if path != "" {
+		parent, _ = path.GetParent()
+	}
 	for e := range h.entries.iterateEntries(path, traitAny) {
 		if !path.Contains(e.owner) {
 			break
 		}
-		if failure, exists := e.findPendingFailure(h.transaction.knowledge); exists {
+		if failure, exists := e.findPendingFailure(h.transaction.knowledge); exists && !failure.Covers(parent) {
 			failures = append(failures, failure)
 		}
 	}

@@ -84,7 +84,8 @@ func (e *entry) findPendingFailure(knowledge nesting.Knowledge) (failure nesting
 
 // passToAncestor is the only change of an entry's owner. The failures below ancestor do not cover the entry afterwards.
 func (e *entry) passToAncestor(ancestor ident.Path, knowledge nesting.Knowledge) {
-	_, hasFailure := e.findPendingFailure(knowledge)
+	failure, hasFailure := e.findPendingFailure(knowledge)
+	hasFailure = hasFailure && !failure.Covers(ancestor)
 	invariant.Check(!hasFailure, "a known failure is applied to an entry before an ancestor inherits it")
 	e.owner = ancestor
 }
