@@ -46,7 +46,7 @@ func listDeadlineMutants() []mutant {
 
 func listLeaseMutants() []mutant {
 	return []mutant{
-		newMutant("no-lease", replaceText("engine/shard/leader.go", "now < l.replica.lease", "true")),
+		newMutant("no-lease", replaceText("engine/shard/leader.go", "now < l.replica.lease", "now < clock.Never")),
 		newMutant("successor-skips-lease-wait", replaceText("engine/shard/leader.go", "!l.mayPredecessorServe() && now", "now")),
 		newMutant("successor-extends-within-inherited-lease", replaceText("engine/shard/leader.go", "(batch) && !l.mayPredecessorServe()", "(batch)")),
 		newMutant("uncommitted-lease", replaceText("engine/shard/leader.go", "now < l.replica.lease", "now < l.proposedLease")),
