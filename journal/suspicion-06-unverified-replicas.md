@@ -14,7 +14,7 @@
 Content that was already stale before a table had any checksums is found only by digests.
 
 **Tests.** `TestUnverifiableTableIsAdopted` with its mutant, `TestScrubRestoresEitherChecksumFile`, and on real processes `TestTableWithStaleContentIsNeverServed`. An earlier script waited
-for two tables of equal size, and no longer found them. That test rewrites each table without the bookings' keys and pads it.
+for two tables of equal size, and no longer found them. That test rewrites each table without the bookings' keys and pads it. With adoption enabled again, a booking was made twice.
 
 ## A slow disk
 

@@ -70,12 +70,13 @@ func TestFailedLeaderKeepsItsTerm(t *testing.T) {
 		readErr = cmp.Or(readErr, err)
 		return err
 	})
-	s.waitForResponse(s.submitTransaction(1, func(a *activity.Activity) error {
+	s.submitTransaction(1, func(a *activity.Activity) error {
 		_, err := a.StartCall(activity.Call{Shard: s.getShard(siteX), Procedure: procedureName, Arguments: arguments}).Wait(context.Background())
 		return err
-	}))
-	if readErr == nil {
-		t.Fatal("the range read has succeeded, expected the iterator's error")
+	})
+	s.waitUntil("the failure of the range read", func() bool { return readErr != nil })
+	if s.GetNode(siteX).GetEngine().GetStatus().IsReady {
+		t.Error("the node of the failed leader is ready")
 	}
 	s.RunFor(5 * time.Second)
 	s.requireCounter(1, siteX, "x", 1)
