@@ -10,7 +10,11 @@
 
 **Rejected.** Without the mirror, one damaged checksum file would cost a replica its checkpoint, against the manual. Pebble's manifest cannot identify a table: an earlier one often has the same size and bounds.
 
-**Cost.** One more small file and sync for each table. The first start on a store of 0.1.0 reads all tables. The previous release ignores the marker, and removes a mirror whose table is gone.
+**A wrong assumption.** The first version relied on Pebble's sync of the directory before each manifest edit, and `TestCrashAtEachSyncKeepsWholeBatches` failed in 2 of 5 runs with the race
+detector. Pebble omits that sync if it has created no table since the last one, so a compaction's checksum files had never been certain to survive a power failure. Adoption had hidden that.
+The store now syncs the directory itself: `TestCrashLosesChecksumsOfCompaction`.
+
+**Cost.** One more small file and sync for each table, and a sync of the directory for each table of a compaction. The first start on a store of 0.1.0 reads all tables. The previous release ignores the marker, and removes a mirror whose table is gone.
 Content that was already stale before a table had any checksums is found only by digests.
 
 **Tests.** `TestUnverifiableTableIsAdopted` with its mutant, `TestScrubRestoresEitherChecksumFile`, and on real processes `TestTableWithStaleContentIsNeverServed`. An earlier script waited

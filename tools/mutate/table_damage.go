@@ -15,6 +15,7 @@ func listDamageMutants() []mutant {
 	}
 	addMutants("internal/storage/pebblestore",
 		newMutant("unverifiable-table-is-adopted", disableCondition(storeFile+"upgrade.go", "!errors.Is(err, fs.ErrNotExist)")),
+		newMutant("crash-loses-checksums-of-compaction", replaceText(storeFile+"tablefs.go", "fsutil.SyncDirectory(w.store.options.FS, w.store.directory)", "nil")),
 		newMutant("table-with-earlier-content", replaceText(storeFile+"tablefs.go", "if !strings.HasSuffix(path, tableSuffix) {", "if true {")),
 		newMutant("read-of-quarantined-range", disableCondition(storeFile+"read.go", "len(damage) > 0")),
 		newMutant("manifest-with-earlier-content", disableCondition(storeFile+"manifest.go", "nextFileNumber <= fileNumber")),

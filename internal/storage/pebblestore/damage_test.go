@@ -184,6 +184,17 @@ func TestUnverifiableTableIsAdopted(t *testing.T) {
 	}
 }
 
+func TestCrashLosesChecksumsOfCompaction(t *testing.T) {
+	fs := createFS(t)
+	store := newStore(testDirectory, Options{FS: fs})
+	path := store.getPath("000099" + tableSuffix)
+	file, err := store.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
+	storagetest.RequireNoError(t, err)
+	storagetest.RequireNoError(t, errors.Join(file.Sync(), file.Close()))
+	_, err = readChecksums(fs.CrashClone(vfs.CrashCloneCfg{}), path)
+	storagetest.RequireNoError(t, err)
+}
+
 func TestScrubRestoresEitherChecksumFile(t *testing.T) {
 	fs := createReplicas(t)
 	for _, path := range getChecksumPaths(fs, listPaths(t, fs, tableSuffix)[replicaCount]) {

@@ -131,7 +131,11 @@ func (w *checksumWriter) Close() error {
 	if err := w.File.Close(); err != nil || w.tablePath == "" {
 		return err
 	}
-	return w.store.addTable(w.tablePath, &w.checksums)
+	if err := w.store.addTable(w.tablePath, &w.checksums); err != nil {
+		return err
+	}
+	// Pebble omits its own sync of the directory if an ingestion has made one since the table was created.
+	return fsutil.SyncDirectory(w.store.options.FS, w.store.directory)
 }
 
 type verifiedTable struct {
