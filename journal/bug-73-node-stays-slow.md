@@ -9,7 +9,7 @@ too low values made the true round trip a delay for ever. The seed had no such p
 
 **Rejected.** The report suggested that every base expire. A lasting delay would then become normal, and the shards would return to the delayed node.
 
-**Tests.** `TestDistortedRoundTripsLeaveNoNodeSlow` has pauses, the seed's clock rate (for 8 s, because 4.9 s did not show the bug there) and two other slow clocks. `TestLastingDelayKeepsNodeSlow` guards the other direction.
+**Tests.** `TestDistortedRoundTripsLeaveNoNodeSlow` has pauses, the seed's clock rate (repeated, because one such fault showed the bug on only one of seven harness seeds) and two other slow clocks. `TestLastingDelayKeepsNodeSlow` guards the other direction.
 The seed passes at 9e281f6 with only this change, but takes another course, so that is weak evidence.
 
 **Cost.** A node whose clock rate is in doubt detects no delay of its network.

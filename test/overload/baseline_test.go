@@ -30,7 +30,10 @@ func TestDistortedRoundTripsLeaveNoNodeSlow(t *testing.T) {
 		"almost stopped clock": func(f *fixture, node *harness.Node) {
 			// Only a peer that answers at once gives such a clock a positive round trip.
 			load := f.startLoad(100, func() *txerror.Error { return f.runHotQuote(0) })
-			slowDownClock(0.05, 8*time.Second)(f, node)
+			for range 8 {
+				slowDownClock(0.05, 8*time.Second)(f, node)
+				f.RunFor(time.Second)
+			}
 			load.SetRate(1)
 		},
 		"slow clock": slowDownClock(0.3, 40*time.Second),
