@@ -56,6 +56,8 @@ func formatDeployment(deployment *provision.Deployment, executable string) strin
 	text := fmt.Sprintf("Updated cluster %s; its keys and tokens are unchanged.\n", deployment.ClusterID)
 	if deployment.IsNew {
 		text = fmt.Sprintf("Created cluster %s.\n", deployment.ClusterID)
+	} else if len(deployment.TokenFiles) > 0 {
+		text = fmt.Sprintf("Updated cluster %s; its keys are unchanged. It had no tokens, so new ones were issued.\n", deployment.ClusterID)
 	}
 	text += fmt.Sprintf("\n%s\nCopy each directory to its host, and run there: %s node --config DIRECTORY/node.toml\n", formatTable(rows), executable)
 	if len(deployment.TokenFiles) > 0 {

@@ -31,6 +31,21 @@ func initializeClients(directory string, cluster *config.Cluster) (tokenFiles []
 	return tokenFiles, writeClientList(directory, cluster, list)
 }
 
+// checkClientsFile refuses a deployment that has issued tokens and lacks their list, because a new list would lock
+// their clients out. mayBeNew allows one without a trace of a token.
+func checkClientsFile(directory string, cluster *config.Cluster, mayBeNew bool) error {
+	path := filepath.Join(directory, clientsFileName)
+	traces := []string{filepath.Join(directory, tokensDirectoryName)}
+	for _, node := range cluster.GetTopology().ListMembers() {
+		traces = append(traces, filepath.Join(getNodeDirectory(directory, node.Name), clientsFileName))
+	}
+	if !cluster.AuthenticateClients || !isAbsent(path) || mayBeNew && isAbsent(traces...) {
+		return nil
+	}
+	return txerror.New(txerror.InvalidArgument, "%s is absent; copy it back from a node and repeat the command. To replace all tokens instead, delete %s and every %s, and run init",
+		path, traces[0], filepath.Join(directory, nodesDirectoryName, "*", clientsFileName))
+}
+
 func getTokenFile(directory, name string) string {
 	return filepath.Join(directory, tokensDirectoryName, name+".token")
 }

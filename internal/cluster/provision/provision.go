@@ -79,6 +79,9 @@ func Initialize(ctx context.Context, directory string, topology *config.Topology
 	if err != nil {
 		return nil, err
 	}
+	if err := checkClientsFile(directory, &topology.Cluster, true); err != nil {
+		return nil, err
+	}
 	deployment := describeDeployment(directory, &topology.Cluster)
 	deployment.IsNew = isNew
 	if err := config.WriteFile(filepath.Join(directory, clusterFileName), &topology.Cluster); err != nil {
@@ -113,7 +116,7 @@ func CheckDeployment(directory string, topology *config.Topology, identity strin
 		return txerror.New(txerror.InvalidArgument, "the running cluster is %q, but directory %s holds %q and the topology file describes %q",
 			identity, directory, stored.GetStorageIdentity(), topology.GetStorageIdentity())
 	}
-	return nil
+	return checkClientsFile(directory, &topology.Cluster, false)
 }
 
 // AddNode writes the directory of the node that one of topology.Changes adds, and returns its path. It
@@ -125,6 +128,9 @@ func AddNode(ctx context.Context, directory string, topology *config.Topology, n
 	}
 	defer unlock()
 	if _, err := checkDirectory(directory, &topology.Cluster); err != nil {
+		return "", err
+	}
+	if err := checkClientsFile(directory, &topology.Cluster, false); err != nil {
 		return "", err
 	}
 	node, err := topology.GetTopology().FindMember(name)

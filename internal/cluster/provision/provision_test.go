@@ -228,3 +228,23 @@ func TestWaitForALockedDirectoryEndsWithItsContext(t *testing.T) {
 	checkError(t, provision.RecordChanges(ctx, directory, "", nil), "locked by another process")
 	checkError(t, provision.RevokeToken(ctx, directory, "operator"), "locked by another process")
 }
+
+func TestAbsentClientsFileReplacesNoToken(t *testing.T) {
+	for _, movedName := range []string{"tokens", "nodes"} {
+		directory := t.TempDir()
+		_, err := initializeText(t, directory, topologyText)
+		checkNoError(t, err)
+		checkNoError(t, os.Remove(filepath.Join(directory, "clients.toml")))
+		checkNoError(t, os.RemoveAll(filepath.Join(directory, movedName)))
+		expected := readFiles(t, directory, "")
+		_, err = initializeText(t, directory, topologyText)
+		checkError(t, err, "clients.toml is absent")
+		cluster, err := config.LoadCluster(filepath.Join(directory, "cluster.toml"))
+		checkNoError(t, err)
+		_, err = provision.AddNode(t.Context(), directory, &config.Topology{Cluster: *cluster}, "last")
+		checkError(t, err, "clients.toml is absent")
+		if !maps.Equal(readFiles(t, directory, ""), expected) {
+			t.Errorf("without the directory %s, a file has changed", movedName)
+		}
+	}
+}
