@@ -62,7 +62,7 @@ type Config struct {
 	Timers RaftTimers
 	// Credentials must name ClusterID and Self.
 	Credentials Credentials
-	// MaxQueueBytes bounds the memory of the unwritten frames of one peer; exceeding it disconnects
+	// MaxQueueBytes bounds the memory of the unwritten frames of one peer, and that of its delayed ones; exceeding it disconnects
 	// the peer. 0 means DefaultMaxQueueBytes.
 	MaxQueueBytes int
 	// Logger defaults to slog.Default().

@@ -1,12 +1,22 @@
 package transport
 
-import "time"
+import (
+	"fmt"
+	"log/slog"
+	"time"
+)
 
 // holdFrame keeps a copy of a received frame until the emulated delay has passed since its arrival. The receiver
 // emulates the delay, so that a frame waits for one iteration of a loop, as on a real link (journal/emulated-delay.md).
 func (t *Transport) holdFrame(l *link, frame []byte) {
 	dueTime := l.connection.arrivalTime + l.peer.Delay
 	l.heldFrames.pushFrame(frame, dueTime)
+	if l.heldFrames.allocatedBytes > t.maxQueueBytes {
+		err := fmt.Errorf("delayed frames occupy %d bytes, limit is %d", l.heldFrames.allocatedBytes, t.maxQueueBytes)
+		t.logger.logEvent(slog.LevelWarn, "peer receive queue is full", l, err)
+		t.failLink(l, err)
+		return
+	}
 	t.heldLinks.Push(dueTime, l)
 }
 

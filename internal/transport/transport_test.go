@@ -268,3 +268,15 @@ func TestCallsAfterCloseAreSafe(t *testing.T) {
 	requireNoError(t, sender.Close())
 	cluster.runUntil("link down", func() bool { return receiver.downCount == 1 })
 }
+
+func TestDelayedFramesAreBounded(t *testing.T) {
+	cluster := newTestCluster(t, 2)
+	sender, receiver := cluster.startNode(1), cluster.startNode(2, setDelay(time.Hour), func(config *Config) { config.MaxQueueBytes = 1 << 20 })
+	for range 20 {
+		sender.Send(2, make([]byte, 100<<10))
+	}
+	cluster.waitForLog(receiver, "peer receive queue is full")
+	if byteCount := receiver.links[1].heldFrames.allocatedBytes; byteCount != 0 {
+		t.Errorf("the receiver still holds %d bytes", byteCount)
+	}
+}

@@ -61,7 +61,10 @@ func (r *Router) Flush(limit time.Duration) time.Duration {
 	now, interval := r.config.GetElapsed(), r.config.BundleInterval
 	r.checkLocalRelay(now)
 	r.checkPaths(now)
-	r.checkRelays(now)
+	if r.relayTicker.Fire(now, probeInterval) {
+		r.measureQueues()
+		r.checkRelays(now)
+	}
 	r.releaseHeldEnvelopes(now)
 	for n := range r.pending.Iterate() {
 		if delay := n.pacer.GetDelay(now, interval); delay > 0 && len(n.fullBundles) == 0 {

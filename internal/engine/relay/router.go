@@ -57,6 +57,10 @@ type Router struct {
 	heldPaths   []*path
 	relayTicker timer.Ticker
 	isWithdrawn bool
+	// heldBytes is the size of the frames in heldPaths, and queuedBytes the result of the last measureQueues.
+	heldBytes, queuedBytes int
+	// halfConnectedSince, unless 0, is the local time from which isHalfConnected has held.
+	halfConnectedSince time.Duration
 }
 
 // NewRouter returns a Router that expects every relay to work.
@@ -125,7 +129,7 @@ func (r *Router) selectLocalRelay() ident.NodeID {
 		r.bypassAt = 0
 		return next
 	}
-	delay := bypassDelayPerNode * time.Duration(len(r.config.Topology.Sites[r.site].Nodes))
+	delay := r.getBypassDelay()
 	withdrawn := r.findWithdrawnRelay(relays)
 	if withdrawn != 0 {
 		// Another relay may have returned since its last probe.
@@ -136,6 +140,10 @@ func (r *Router) selectLocalRelay() ident.NodeID {
 	}
 	r.announceSelf()
 	return 0
+}
+
+func (r *Router) getBypassDelay() time.Duration {
+	return bypassDelayPerNode * time.Duration(len(r.config.Topology.Sites[r.site].Nodes))
 }
 
 // checkLocalRelay makes a node that sends nothing through its relays notice their failure, and announce itself.
@@ -180,17 +188,23 @@ func (r *Router) announceSelf() {
 	if !r.announcementTicker.Fire(now, announcementInterval) {
 		return
 	}
+	for _, id := range r.listRemoteHops() {
+		r.scheduleBundle(r.getNeighbour(id))
+	}
+}
+
+// listRemoteHops returns the relays of the other sites, and every node of those that have none.
+func (r *Router) listRemoteHops() (hops []ident.NodeID) {
 	for index, site := range r.config.Topology.Sites {
-		senders := site.Relays
-		if len(senders) == 0 {
-			senders = site.Nodes
-		}
-		if index != r.site {
-			for _, id := range senders {
-				r.scheduleBundle(r.getNeighbour(id))
-			}
+		switch {
+		case index == r.site:
+		case len(site.Relays) == 0:
+			hops = append(hops, site.Nodes...)
+		default:
+			hops = append(hops, site.Relays...)
 		}
 	}
+	return hops
 }
 
 // selectRelay returns the first of candidates that works and has not withdrawn, preferably without a recent failure, or 0.

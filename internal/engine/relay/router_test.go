@@ -233,3 +233,37 @@ func TestDenylistedNodeSendsOnlyItsOwnFrames(t *testing.T) {
 		t.Errorf("delivered frames are %v, expected only that of node %d", n.delivered, sourceID)
 	}
 }
+
+func TestHalfConnectedRelaysAreBypassed(t *testing.T) {
+	for _, reachesOwnSite := range []bool{false, true} {
+		n := newNetwork(t)
+		for _, router := range n.routers {
+			router.config.MaySendWithdrawal = func() bool { return true }
+		}
+		isCut := func(relay, peer ident.NodeID) bool {
+			return (relay == 11 || relay == 12) && (peer >= 7 && peer <= 12) != reachesOwnSite
+		}
+		n.isDropped = func(p packet) bool {
+			n.routers[p.to-1].HandleLinkUp(p.from)
+			return isCut(p.from, p.to) || isCut(p.to, p.from)
+		}
+		n.tracePath(destinationID, 15*time.Second)
+		n.delivered = nil
+		n.tracePath(destinationID, 0)
+		if len(n.delivered) != 2 {
+			t.Errorf("reachesOwnSite=%t: %d frames were delivered, expected one in each direction", reachesOwnSite, len(n.delivered))
+		}
+	}
+}
+
+func TestFullRelayDropsOnlyTheFramesOfStalledHops(t *testing.T) {
+	const otherDestinationID = 16
+	n := newNetwork(t)
+	n.routers[5-1].config.GetQueuedBytes = func(peer ident.NodeID) int { return map[ident.NodeID]int{11: maxForwardedBytes + 1}[peer] }
+	if actual := n.tracePath(destinationID, time.Second); !slices.Equal(actual, []ident.NodeID{5}) {
+		t.Errorf("path through the stalled hop = %v, expected its end at node 5", actual)
+	}
+	if actual, expected := n.tracePath(otherDestinationID, 0), []ident.NodeID{5, 17, otherDestinationID}; !slices.Equal(actual, expected) {
+		t.Errorf("path = %v, expected %v", actual, expected)
+	}
+}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -24,10 +25,7 @@ func (r *Router) isRelay(id ident.NodeID) bool {
 // checkRelays repeats the node's withdrawal. It also probes the failed relays, because a standby must know which
 // have returned before its first frame.
 func (r *Router) checkRelays(now time.Duration) {
-	if !r.relayTicker.Fire(now, probeInterval) {
-		return
-	}
-	isWithdrawn := r.isWithdrawn && r.config.MaySendWithdrawal != nil && r.config.MaySendWithdrawal()
+	isWithdrawn := r.config.MaySendWithdrawal != nil && r.config.MaySendWithdrawal() && (r.isWithdrawn || r.trackHalfConnection(now))
 	for _, n := range r.neighbours {
 		if n == nil {
 			continue
@@ -39,6 +37,45 @@ func (r *Router) checkRelays(now time.Duration) {
 			r.scheduleProbe(n, now)
 		}
 	}
+}
+
+// trackHalfConnection reports whether isHalfConnected has held for as long as the site would wait for a failed relay.
+func (r *Router) trackHalfConnection(now time.Duration) bool {
+	if !r.isHalfConnected(now) {
+		r.halfConnectedSince = 0
+		return false
+	}
+	r.halfConnectedSince = cmp.Or(r.halfConnectedSince, now)
+	return now-r.halfConnectedSince >= r.getBypassDelay()
+}
+
+// isHalfConnected reports a relay that reaches no node of its site, or no other site, and no later relay either. The side
+// that it does reach gets its replies, and so would keep using it.
+func (r *Router) isHalfConnected(now time.Duration) bool {
+	relays := r.getRelays(r.site)
+	index := slices.Index(relays, r.config.Self)
+	if index < 0 {
+		return false
+	}
+	if later := r.selectRelay(relays[index+1:]); later != 0 {
+		r.scheduleProbe(r.getNeighbour(later), now)
+		return false
+	}
+	local := slices.DeleteFunc(slices.Clone(r.config.Topology.Sites[r.site].Nodes), r.isRelay)
+	return r.confirmFailures(local, now) || r.confirmFailures(r.listRemoteHops(), now)
+}
+
+// confirmFailures reports whether all of hops have failed. It probes them once one has, because an idle hop never fails.
+func (r *Router) confirmFailures(hops []ident.NodeID, now time.Duration) (haveAllFailed bool) {
+	if !slices.ContainsFunc(hops, func(id ident.NodeID) bool { return r.getNeighbour(id).hasFailed(now) }) {
+		return false
+	}
+	haveAllFailed = true
+	for _, id := range hops {
+		haveAllFailed = haveAllFailed && r.getNeighbour(id).hasFailed(now)
+		r.scheduleProbe(r.getNeighbour(id), now)
+	}
+	return haveAllFailed
 }
 
 func (r *Router) handleWithdrawal(peer ident.NodeID) {
