@@ -52,13 +52,17 @@ func recordRemovals(ctx context.Context, remote *Remote, directory string) error
 // describeVersions returns the rows of `status` for the cluster version and for each binary in use.
 func describeVersions(status *adminv1.ClusterStatus) [][]any {
 	nodeCounts, isUpgradable := map[string]int{}, len(status.UnreachableNodes) == 0
+	var requiredVersion uint32
 	for _, node := range status.Nodes {
+		requiredVersion = max(requiredVersion, node.RequiredVersion)
 		supported := version.Range{Min: version.Number(node.MinVersion), Max: version.Number(node.MaxVersion)}
 		nodeCounts[fmt.Sprintf("%s, supports version %s", node.Release, supported)]++
 		isUpgradable = isUpgradable && node.MaxVersion > status.ClusterVersion
 	}
 	text := fmt.Sprint(status.ClusterVersion)
-	if isUpgradable {
+	if requiredVersion > status.ClusterVersion {
+		text += fmt.Sprintf("; rising to %d, so no node may return to an older binary", requiredVersion)
+	} else if isUpgradable {
 		text += "; finalize-upgrade can raise it"
 	}
 	rows := [][]any{{"Cluster version", text}}

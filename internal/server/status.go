@@ -73,6 +73,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 func (s *Server) addVersions(status *adminv1.NodeStatus) {
 	status.Release, status.ClusterVersion = version.GetRelease(), uint32(s.versions.GetActive())
 	status.MinVersion, status.MaxVersion = uint32(version.Supported.Min), uint32(version.Supported.Max)
+	status.RequiredVersion = uint32(s.versions.GetRequired())
 }
 
 func (s *Server) addCertificates(status *adminv1.NodeStatus) {

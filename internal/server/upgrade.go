@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -66,7 +67,8 @@ func (s *Server) commitVersion(ctx context.Context, minVersion version.Number) e
 	}
 }
 
-// followVersion lets a node learn a version whose announcement it has missed, as after the loss of its disk.
+// followVersion lets a node learn a version whose announcement it has missed, as after the loss of its disk. It also
+// finishes a finalization that has failed after it ended the node's rollback.
 func (s *Server) followVersion(ctx context.Context) {
 	for s.versions.GetActive() < version.Supported.Max {
 		select {
@@ -76,6 +78,13 @@ func (s *Server) followVersion(ctx context.Context) {
 		}
 		if err := s.commitVersion(ctx, 0); err != nil {
 			s.logger.Debug("the cluster version was not read", "error", err)
+			continue
+		}
+		// Each attempt asks every node, so only a few nodes of a large cluster make one.
+		if required := s.versions.GetRequired(); required > s.versions.GetActive() && rand.IntN(len(s.GetTopology().ListMembers())) < maxVersionRequests {
+			if err := s.finalizeUpgrade(ctx, required); err != nil {
+				s.logger.Warn("the finalization of the upgrade is unfinished", "error", err)
+			}
 		}
 	}
 }
@@ -116,11 +125,22 @@ func findCommonVersion(status *adminv1.ClusterStatus) (version.Number, error) {
 	return version.Number(highest), nil
 }
 
-func (s *Server) finalizeUpgrade(ctx context.Context) error {
+func (s *Server) finalizeUpgrade(ctx context.Context, maxVersion version.Number) error {
 	target, err := findCommonVersion(s.GetClusterStatus(ctx))
 	if err != nil {
 		return err
 	}
+	// A cluster that cannot read the version keeps its rollback.
+	if err := s.commitVersion(ctx, 0); err != nil {
+		return err
+	}
+	if err := s.activateVersion(ctx, min(target, maxVersion)); err != nil {
+		return fmt.Errorf("%w; nodes may already refuse their previous binary, in which case they finish the upgrade once all of them answer", err)
+	}
+	return nil
+}
+
+func (s *Server) activateVersion(ctx context.Context, target version.Number) error {
 	// A node could return to an older binary after its status. Once it has stored the requirement, it cannot.
 	if err := s.announceVersions(ctx, 0, target); err != nil {
 		return err
@@ -132,7 +152,7 @@ func (s *Server) finalizeUpgrade(ctx context.Context) error {
 }
 
 func (a adminService) FinalizeUpgrade(ctx context.Context, _ *connect.Request[adminv1.FinalizeUpgradeRequest]) (*connect.Response[adminv1.FinalizeUpgradeResponse], error) {
-	if err := a.server.finalizeUpgrade(ctx); err != nil {
+	if err := a.server.finalizeUpgrade(ctx, math.MaxUint16); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewResponse(&adminv1.FinalizeUpgradeResponse{ClusterVersion: uint32(a.server.versions.GetActive())}), nil

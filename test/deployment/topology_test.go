@@ -1,7 +1,6 @@
 package deployment_test
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net/http"
 	"os"
@@ -110,11 +109,7 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 	checkContains(t, d.runTopology(1, 2, "remove-node", "node-0"), "add its replacement first")
 	checkContains(t, d.runAddCommand(2, 3, d.nodes[2], "add-node", "--site", sites[0]), "are both")
 	index := d.addNode("add-node", "--site", sites[0])
-	keyPair, err := tls.LoadX509KeyPair(filepath.Join(d.nodes[0].directory, "certificate.pem"), filepath.Join(d.nodes[0].directory, "key.pem"))
-	checkNoError(t, err)
-	peerTLS := &tls.Config{ServerName: "node.fencetx.internal", InsecureSkipVerify: true, Certificates: []tls.Certificate{keyPair}}
-	peerClient := &http.Client{Transport: &http.Transport{TLSClientConfig: peerTLS}}
-	defer peerClient.CloseIdleConnections()
+	peerClient := d.newPeerClient(0)
 	checkResponse(t, http.StatusOK, peerClient, d.getURL(1)+"/metrics", "")
 	d.runTopology(1, 0, "remove-node", "node-0")
 	checkResponse(t, http.StatusUnauthorized, peerClient, d.getURL(1)+"/metrics", "")

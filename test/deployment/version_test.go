@@ -1,12 +1,15 @@
 package deployment_test
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
@@ -45,4 +48,41 @@ func TestClusterVersionRisesOnlyAfterEveryNodeIsUpgraded(t *testing.T) {
 	d.restartNode(2, "2")
 	d.waitForLog(2, "cluster version rose", 2)
 	l.checkState(d.dialNode(2, "application"))
+}
+
+func TestFailedFinalizationKeepsTheRollbackOrFinishes(t *testing.T) {
+	t.Parallel()
+	newVersion := uint32(version.Supported.Max + 1)
+	d := startDeployment(t, "enable-fault-injection = true", 0)
+	for index := range d.nodes {
+		d.restartNode(index, "2")
+	}
+	d.runAsOperator(0, "fault", "cut")
+	d.runAsOperator(2, "finalize-upgrade")
+	d.runAsOperator(0, "fault", "heal")
+	d.restartNode(2, "1")
+	d.stopNode(2)
+
+	// This is the state after a command that reached only one node.
+	client := admin.NewClientWith(d.newPeerClient(1), d.getURL(0))
+	checkNoError(t, client.StoreVersion(t.Context(), &adminv1.StoreVersionRequest{Target: &adminv1.Target{ClusterId: "test", Node: "node-0"}, Required: newVersion}))
+	checkContains(t, d.runAsOperator(0, "status"), fmt.Sprint("rising to ", newVersion))
+	d.startNode(2, "2")
+	waitUntil(t, func() error {
+		status, err := client.GetNodeStatus(t.Context())
+		if err == nil && status.ClusterVersion != newVersion {
+			return fmt.Errorf("the cluster version is %d, expected %d", status.ClusterVersion, newVersion)
+		}
+		return err
+	})
+}
+
+// newPeerClient returns a client with the certificate of the node with the given index.
+func (d *deployment) newPeerClient(index int) *http.Client {
+	keyPair, err := tls.LoadX509KeyPair(filepath.Join(d.nodes[index].directory, "certificate.pem"), filepath.Join(d.nodes[index].directory, "key.pem"))
+	checkNoError(d.t, err)
+	peerTLS := &tls.Config{ServerName: "node.fencetx.internal", InsecureSkipVerify: true, Certificates: []tls.Certificate{keyPair}}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: peerTLS}}
+	d.t.Cleanup(client.CloseIdleConnections)
+	return client
 }

@@ -79,6 +79,9 @@ func readFile(path string) (content fileContent, err error) {
 // GetActive returns the cluster version. The node may write and send the formats of this version and of no later one.
 func (s *State) GetActive() version.Number { return s.content.Load().Active }
 
+// GetRequired returns the version that the node's binary must support. It exceeds GetActive during a finalization.
+func (s *State) GetRequired() version.Number { return s.content.Load().Required }
+
 // RaiseVersions durably records that active is committed and that required may be. Lower values change nothing.
 func (s *State) RaiseVersions(active, required version.Number) error {
 	s.mutex.Lock()
