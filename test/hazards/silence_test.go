@@ -10,7 +10,7 @@ import (
 
 func TestIdlePartitionIsUnreported(t *testing.T) {
 	// Node Z has no replica, and so gets no heartbeat.
-	s := newScenario(t, withReplicas(shardZ, nodeY, nodeP, nodeQ))
+	s := newScenario(t, withReplicas(shardZ, nodeY, nodeP, nodeQ), withFixedPlacement)
 	requireStatus := func(isReady bool, expected ...ident.NodeID) {
 		t.Helper()
 		for range 8 {
