@@ -16,3 +16,6 @@ The seed passes at 9e281f6 with only this change, but takes another course, so t
 
 **A wrong test.** `TestGoodputRecoversUnderLoad/interfaces/stall` failed after the change, as it did on one of six seeds before. Its wait for the catch-up ended after 3 s
 in place of about 10 whenever the stalled node counted as slow, because such a node is settled without its leaderships. The wait now also requires that the node is not slow.
+
+**A failed attempt.** The first version sampled one median every 500 ms. That raised the base of a loaded node, and `TestSlightlyDelayedNodeOffloadsItsTransactions`
+failed on seven of eight seeds, against three before. Each period now gives its lowest median.

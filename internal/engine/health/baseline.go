@@ -8,8 +8,8 @@ import (
 const (
 	// roundTripSampleCount is the number of windows whose median can lower a base round trip.
 	roundTripSampleCount = 9
-	// A base lasts only if it is the median of sustainedSampleCount such medians, sustainedInterval apart. Half of that
-	// period outlasts the detection of a wrong clock rate.
+	// A base lasts only if it is the median of sustainedSampleCount periods of sustainedInterval. Half of their
+	// sum outlasts the detection of a wrong clock rate.
 	sustainedSampleCount, sustainedInterval = 15, 500 * time.Millisecond
 	// jumpPeriod is how long after a jump of the local clock a peer may still echo a frame from before it.
 	jumpPeriod = time.Second
@@ -22,7 +22,9 @@ type baseline struct {
 	// roundTrips is a ring of the last windows' values.
 	roundTrips     [roundTripSampleCount]time.Duration
 	roundTripCount int
-	// medians is a ring of medians of roundTrips, and sustainedRoundTrip the lowest median that it has had.
+	// lowestMedian is that of roundTrips in the current sustainedInterval.
+	lowestMedian time.Duration
+	// medians is a ring of its earlier values, and sustainedRoundTrip the lowest median that it has had.
 	medians                          [sustainedSampleCount]time.Duration
 	medianCount                      int
 	sustainedRoundTrip, nextMedianAt time.Duration
@@ -37,9 +39,12 @@ func (b *baseline) addSample(roundTrip, configured, now time.Duration) {
 	if b.roundTripCount <= roundTripSampleCount || median < b.baseRoundTrip {
 		b.baseRoundTrip = median
 	}
+	if b.roundTripCount <= roundTripSampleCount || median < b.lowestMedian {
+		b.lowestMedian = median
+	}
 	if b.roundTripCount >= roundTripSampleCount && now >= b.nextMedianAt {
-		b.nextMedianAt = now + sustainedInterval
-		b.addMedian(median, configured)
+		b.addMedian(b.lowestMedian, configured)
+		b.nextMedianAt, b.lowestMedian = now+sustainedInterval, median
 	}
 }
 
