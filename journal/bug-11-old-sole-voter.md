@@ -26,4 +26,4 @@ The last machine of a cluster serves after a restart only once an operator decla
 
 ## Tests
 
-`TestOldSoleVoterLeads` in test/hazards, with a mutant. `TestDamagedDirectoryKeepsTheReplicaOfAForcedRecovery` now starts the other two nodes empty, because its sole voter waits for them.
+`TestOldSoleVoterLeads` in test/hazards, with a mutant, and `TestRestartedSoleVoterServesAfterADeclaration` in test/cluster. `TestDamagedDirectoryKeepsTheReplicaOfAForcedRecovery` now starts the other two nodes empty, because its sole voter waits for them.

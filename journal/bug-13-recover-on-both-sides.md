@@ -27,4 +27,4 @@ A descriptor grows by a few bytes for each recovery, from cluster version 5. The
 
 ## Tests
 
-`TestRecoveriesOnBothSides` (both versions, both choices), `TestRepeatedRecoveryHidesConflict` and `TestRecoveryReplacesServingMajority` in test/hazards, each with a mutant.
+`TestRecoveriesOnBothSides` (both versions, both choices), `TestRepeatedRecoveryHidesConflict` and `TestRecoveryReplacesServingMajority` in test/hazards, each with a mutant; `TestOperatorChoosesBetweenTwoRecoveries` in test/cluster.

@@ -25,9 +25,9 @@ The test of the paused leader failed twice with the fix. The first guess was tha
 ## Cost
 
 Availability. After two or three replicas of a group restart together, as in a power failure, the group serves nothing while any node of the cluster is silent, until an operator acts. Before, it served after at most 3 s.
-The voters' statements are two new messages of cluster version 5. At version 4, a leader that has itself restarted waits for all nodes. Above 128 nodes only the five fixed witnesses are asked, as before.
+The voters' statements are two new messages of cluster version 5. At version 4, a leader that has itself restarted hands over instead. Above 128 nodes only the five fixed witnesses are asked, as before.
 
 ## Tests
 
 `TestSilentWitnessWaived`, `TestDeposedLeaderOutlivesRollback`, `TestSingleRestartAwaitsAllWitnesses` and `TestDeclarationLeavesLeaderWaiting` in test/hazards, each with a mutant. `TestEvidenceReplacedUnchecked` and `TestRepeatedTermHidesLoss` need a group that serves without witnesses, and now get it by a false declaration. So do `TestLogNamesAGroupThatTheStoredTopologyLacks` and `TestUnannouncedCoordinatorCommitsEvent`, with a true one.
-Simulator seed 26 stopped: a quorum restarted between `add-site` and the first start of the new node. The simulated operator now declares such leaders current.
+Seeds 42 and 60 hung, because a waiting leader or its follower refused `recover`; see `TestWaitingLeaderRefusesRecovery`. Seed 26 stopped: a quorum restarted between `add-site` and the first start of the new node. The simulated operator now declares such leaders current.

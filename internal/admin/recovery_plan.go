@@ -71,7 +71,7 @@ func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 		if r.hasData() {
 			nodes = append(nodes, r.node)
 			// A binary without cluster version 5 reports no term.
-			hasConflict = hasConflict || (r.IsConflicting || r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0) && compareReplicas(r, best) < 0
+			hasConflict = hasConflict || r.IsConflicting || (r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0) && compareReplicas(r, best) < 0
 		}
 	}
 	if !hasConflict {

@@ -68,10 +68,11 @@ func TestCheckRecoveryRefusesAWorseSource(t *testing.T) {
 		expected         string
 		isAllowedIfNamed bool
 	}{
-		"leader serves":     {other: &replica{Leader: "b", LastTerm: 2, LastIndex: 5}, expected: "leader that serves"},
-		"better replica":    {other: &replica{LastTerm: 3, LastIndex: 4}, expected: "better replica", isAllowedIfNamed: true},
-		"different commits": {other: &replica{LastTerm: 1, LastIndex: 9, IsDivergent: true}, expected: "--from", isAllowedIfNamed: true},
-		"unreported term":   {other: &replica{LastIndex: 9}, expected: "--from", isAllowedIfNamed: true},
+		"leader serves":      {other: &replica{Leader: "b", LastTerm: 2, LastIndex: 5}, expected: "leader that serves"},
+		"better replica":     {other: &replica{LastTerm: 3, LastIndex: 4}, expected: "better replica", isAllowedIfNamed: true},
+		"different commits":  {other: &replica{LastTerm: 1, LastIndex: 9, IsDivergent: true}, expected: "--from", isAllowedIfNamed: true},
+		"other side is down": {other: &replica{LastTerm: 2, LastIndex: 5, IsConflicting: true}, expected: "--from", isAllowedIfNamed: true},
+		"unreported term":    {other: &replica{LastIndex: 9}, expected: "--from", isAllowedIfNamed: true},
 	} {
 		test.other.Group = "g"
 		source := &adminv1.NodeStatus{Name: "a", Replicas: []*replica{{Group: "g", LastTerm: 2, LastIndex: 5}}}

@@ -68,7 +68,7 @@ func (e *Engine) ForceRecovery(group ident.GroupID, replacedGenerations ...uint6
 	switch {
 	case e.isClosed || e.err != nil || !e.instance.Own.IsValid():
 		return fmt.Errorf("node %s has stopped or has not joined the cluster", e.topology.GetNode(e.self).Name)
-	case leader != 0 && replica.Loss.Witness == 0 && !replica.NeedsEvidence && len(replica.AwaitedWitnesses) == 0:
+	case leader != 0 && replica.Loss.Witness == 0 && !replica.NeedsEvidence:
 		return fmt.Errorf("group %s has a leader that serves", name)
 	}
 	e.logger.Warn("an operator forced the recovery of a group from this node", "group", name)

@@ -194,3 +194,15 @@ func TestNewMachinesWithTheFirstClusterFile(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "new-machines-with-outdated-file", violation)
 }
+
+func TestAddedSiteServesWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	s.commitChange(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "added", ShardCount: 1, CoordinatorCount: 1,
+		ReplicaSites: [...]string{"site-1", "site-2"}})
+	s.GetNode(5).Crash(true)
+	s.AddNode(s.topology).Start()
+	s.RunFor(3 * time.Second)
+	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, siteCount+1, "x", 1) })
+	s.requireCounter(1, siteCount+1, "x", 1)
+}

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
 // Only A has evidence of the lost commit, and only A is silent.
@@ -94,4 +96,29 @@ func TestLostEpochIsReused(t *testing.T) {
 	if later := requestPlacement(nodeY, nodeX, nodeZ); later.Epoch > 0 {
 		t.Fatalf("the group has committed %+v after it lost %+v", later, lost)
 	}
+}
+
+func TestRestartedLeaderBlocksEarlierVersion(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, lossMembers...),
+		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return version.V4 } })
+	s.crashNode(nodeQ)
+	s.cluster.GetNode(nodeY).GetEngine().YieldLeadership(shardX)
+	s.cluster.GetNode(nodeZ).GetEngine().YieldLeadership(shardX)
+	s.restartNode(nodeX)
+	s.requireSetup(s.runUntil(stepTimeout, func() bool { return s.getReplica(nodeX).Leader == nodeX }), "X is not elected")
+	if response := s.tryWriter(progressTimeout, 1, x); response.Err != nil {
+		t.Fatalf("a write fails after one restart: %v", response.Err)
+	}
+}
+
+// X has served, is elected again after both followers have restarted, and waits for Q.
+func TestWaitingLeaderRefusesRecovery(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWriter(x)
+	s.crashNode(nodeQ)
+	s.restartNode(nodeY)
+	s.restartNode(nodeZ)
+	s.runFor(progressTimeout)
+	s.runRecoverCommand("X")
+	s.requireCommittedValue(1, x)
 }

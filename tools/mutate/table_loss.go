@@ -37,6 +37,8 @@ func listLossMutants() []mutant {
 		newMutant("replacement-leaves-two-voters", replaceText("builtin/membership/reconciler.go", "lost != 0 && len(d.Voters) >", "lost != 0 && len(d.Voters) >=")),
 		newMutant("lost-epoch-is-reused", waiveWitnesses),
 		newMutant("second-recovery-overtakes-first", disableCondition("admin/recovery_plan.go", "recovery.GetIsPending()")),
+		newMutant("restarted-leader-blocks-earlier-version", replaceText(guard, "g.yieldToContinuousPeer()", "")),
+		newMutant("waiting-leader-refuses-recovery", replaceText("engine/progress/tracker.go", "isEstablished || g.state == stateWaiting", "isEstablished")),
 		newMutant("old-sole-voter-leads", disableCondition("consensus/forced.go", "len(g.listUnansweredPeers()) > 0")),
 		newMutant("recoveries-on-both-sides", disableCondition(superseded, "!isReplacedBy(generation, next)")),
 		newMutant("repeated-recovery-hides-conflict", disableCondition(superseded, "len(next.Replaced) > 0")),

@@ -121,6 +121,16 @@ func (g *Guard) listAwaitedWitnesses() []ident.NodeID {
 	return slices.Clone(g.unanswered)
 }
 
+// yieldToContinuousPeer hands over once if no voter can send messageContinuity, because another may be continuous.
+func (g *Guard) yieldToContinuousPeer() {
+	t := g.tracker
+	if g.hasYielded || t.config.MaySendContinuity() || !g.hasHeardWitnesses() || len(g.listAwaitedWitnesses()) == 0 {
+		return
+	}
+	g.hasYielded = true
+	t.host.YieldLeadership(g.group)
+}
+
 // DeclareCurrent is an operator's statement that the replica of a hosted group has lost nothing.
 func (t *Tracker) DeclareCurrent(group ident.GroupID) {
 	t.findGuard(group).continuity = continuity{isEstablished: true}

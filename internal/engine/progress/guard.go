@@ -46,6 +46,7 @@ type Guard struct {
 	// needsEvidence reports that a node has restarted, and so may have an old disk, since a leader was last known to serve.
 	needsEvidence bool
 	continuity    continuity
+	hasYielded    bool
 	leadership
 }
 
@@ -267,6 +268,7 @@ func (g *Guard) runTimers() {
 	case g.state == stateServing:
 		g.proposeDueTime()
 	default:
+		g.yieldToContinuousPeer()
 		g.sendQueries()
 		g.startServingIfAllowed()
 	}
