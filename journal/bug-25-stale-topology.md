@@ -8,8 +8,9 @@
 the committed topology: in a procedure's own transaction, and by the snapshot procedure `fencetx.sites` for sessions, clients and the transaction service.
 Freight took every error of `Locate` for an unknown site, and now passes a refusal on.
 
-**Twins examined.** Ranges, indexes, scans, calls, retention and `freight.Client.Load` had the same mistake. `OpenSnapshot` and the topology commands already confirmed.
-The `load` command's file check, the check before a restore, and the operator's `locks` and transaction commands still use the topology at hand.
+**Twins examined.** Ranges, indexes, scans, calls, retention, `freight.Client.Load`, and the commands `load`, `locks` and those on a transaction had the same mistake.
+`OpenSnapshot` and the topology commands already confirmed.
+The check before a restore, `HomeSite` and the dashboard's site faults still use the topology at hand.
 
 **Rejected.** A mark on the transaction, checked at its root, needs a new field in replies, and lets the procedure act on the wrong answer first.
 

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/inventory"
@@ -62,6 +63,11 @@ A file with an error loads nothing. An existing record keeps its quantity, so a 
 		bar := cli.NewProgressBar(command, -1, "reading", progressbar.OptionShowBytes(true))
 		items, err := inventory.Read(io.TeeReader(input, bar), cluster.GetSites())
 		_ = bar.Finish()
+		if unknown, isUnknown := errors.AsType[*inventory.UnknownSiteError](err); isUnknown {
+			if _, refusal := cluster.Locate(fencetx.Key{Site: unknown.Site}); errors.Is(refusal, fencetx.ErrUnavailable) {
+				return refusal
+			}
+		}
 		if err != nil {
 			return newUsageError("%s: %w; nothing was loaded", arguments[0], err)
 		}

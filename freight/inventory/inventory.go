@@ -139,6 +139,13 @@ func (c *collector) parseItem(fields row) (item freight.Item, err error) {
 	}
 }
 
+// UnknownSiteError reports an item whose site is not among those passed to Read.
+type UnknownSiteError struct{ Site string }
+
+func (e *UnknownSiteError) Error() string {
+	return fmt.Sprintf("site %.64q is not a site of this cluster", e.Site)
+}
+
 // findSite returns the site that equals name, or the only one that differs from it in letter case.
 func findSite(sites []string, name string) (string, error) {
 	if index := slices.Index(sites, name); index >= 0 {
@@ -148,7 +155,7 @@ func findSite(sites []string, name string) (string, error) {
 	if index := slices.IndexFunc(sites, isMatch); index >= 0 && !slices.ContainsFunc(sites[index+1:], isMatch) {
 		return sites[index], nil
 	}
-	return "", fmt.Errorf("site %.64q is not a site of this cluster", name)
+	return "", &UnknownSiteError{Site: name}
 }
 
 // zeroFraction matches what a spreadsheet appends to an integer. Three zeros could be a digit group.

@@ -46,6 +46,11 @@ func (s *Server) parseTransactionID(target *adminv1.Target, text string) (ident.
 	if id.Coordinator == 0 {
 		return id, newArgumentError("transaction %s is a snapshot, which holds no lock and is not tracked", id)
 	}
+	if layout := s.GetTopology(); layout.MayAddGroup(id.Coordinator) {
+		if err := s.confirmSites(context.Background(), layout); err != nil {
+			return id, err
+		}
+	}
 	if group := s.GetTopology().GetGroup(id.Coordinator); group == nil || group.Role != topology.RoleCoordinator {
 		return id, newArgumentError("transaction ID %s starts with %d, which is not the ID of a coordinator", id, id.Coordinator)
 	}
@@ -101,6 +106,11 @@ func (a adminService) GetTransaction(ctx context.Context, request *connect.Reque
 
 func (a adminService) GetLocks(ctx context.Context, request *connect.Request[adminv1.GetLocksRequest]) (*connect.Response[adminv1.GetLocksResponse], error) {
 	s := a.server
+	if layout := s.GetTopology(); layout.LacksSite(request.Msg.Key.GetSite()) {
+		if err := s.confirmSites(ctx, layout); err != nil {
+			return nil, err
+		}
+	}
 	key, shards, err := s.locateRecords(request.Msg)
 	if err != nil {
 		return nil, newArgumentError("%w", err)

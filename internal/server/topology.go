@@ -9,9 +9,11 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -34,6 +36,14 @@ func (s *Server) handleTopology(next *topology.Topology) {
 			s.peerCallers.RevokeCaller(node.ID)
 		}
 	}
+}
+
+// confirmSites fails unless layout has every site of the cluster.
+func (s *Server) confirmSites(ctx context.Context, layout *topology.Topology) error {
+	if err := topologyrecord.ConfirmSitesBySnapshot(ctx, dispatch.Local[engine.Ticket]{Submitter: s}, layout); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return nil
 }
 
 func (s *Server) describePeer(id ident.NodeID) transport.Peer {

@@ -2,13 +2,16 @@ package deployment_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/freight"
 )
 
@@ -24,6 +27,14 @@ func collectSiteErrors(ctx context.Context, client *fencetx.Client, site string)
 		"procedure": func() error { return getError(getVisitCount.Run(ctx, client, site, fencetx.WithSnapshot())) },
 		"Quote": func() error {
 			return getError(bookings.Quote(ctx, freight.Query{Voyages: []freight.Record{{Site: site, ID: "V1"}}}))
+		},
+		"keyed run": func() error {
+			return getError(recordVisitV1.Run(ctx, client, visit{ID: "1", Site: site}, fencetx.WithIdempotencyKey(rand.Text())))
+		},
+		"Hold": func() error {
+			booking := newBooking(1)
+			booking.ID, booking.Slots[0].Site = rand.Text(), site
+			return getError(bookings.Hold(ctx, booking))
 		},
 		"Load": func() error {
 			return getError(bookings.Load(ctx, []freight.Item{{Kind: freight.KindVoyage, Site: site, ID: "V1", Quantity: 1}}, nil))
@@ -57,7 +68,13 @@ func TestNodeThatMissedAnAddedSiteCallsItUnknown(t *testing.T) {
 		return nil
 	})
 
-	runCommand(t, 0, "fault", "cut", "--url", d.getURL(staleIndex), "--ca-file", d.getCAFile(), "--token-file", d.getTokenFile("operator"))
+	runAtStaleNode := func(expectedCode int, tokenName string, arguments ...string) string {
+		return runCommand(t, expectedCode, append(arguments, "--url", d.getURL(staleIndex), "--ca-file", d.getCAFile(), "--token-file", d.getTokenFile(tokenName))...)
+	}
+	// This session keeps the topology of its start.
+	session, err := d.dialNode(1, "application").Begin(newWaitContext(t))
+	checkNoError(t, err)
+	runAtStaleNode(0, "operator", "fault", "cut")
 	d.addNode("add-site", "--site", site, "--replica-sites", sites[1]+","+sites[2])
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -66,6 +83,13 @@ func TestNodeThatMissedAnAddedSiteCallsItUnknown(t *testing.T) {
 			t.Errorf("%s: error = %v, expected a refusal", name, err)
 		}
 	}
+	if _, err := session.Locate(fencetx.Key{Site: site}); !errors.Is(err, fencetx.ErrUnavailable) {
+		t.Errorf("session: error = %v, expected a refusal", err)
+	}
+	path := filepath.Join(t.TempDir(), "inventory.csv")
+	writeFile(t, path, "kind,site,id,quantity\nvoyage,bremen,V1,1\n")
+	checkContains(t, runAtStaleNode(cli.ExitUnreachable, "application", "load", path), "joined the cluster")
+	checkContains(t, runAtStaleNode(cli.ExitUnreachable, "operator", "locks", site, "visits"), "joined the cluster")
 	for method, body := range map[string]string{"Get": `{"key":{"site":"bremen","name":"a"}}`, "Call": `{"at":{"site":"bremen"}}`} {
 		checkResponse(t, http.StatusServiceUnavailable, d.newHTTPClient("application"), d.getURL(staleIndex)+"/fencetx.v1.TransactionService/"+method, body)
 	}
