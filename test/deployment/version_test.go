@@ -58,6 +58,7 @@ func TestFailedFinalizationKeepsTheRollbackOrFinishes(t *testing.T) {
 		d.restartNode(index, "2")
 	}
 	d.runAsOperator(0, "fault", "cut")
+	d.waitForStatus(0, "/readyz?strict", http.StatusServiceUnavailable)
 	d.runAsOperator(2, "finalize-upgrade")
 	d.runAsOperator(0, "fault", "heal")
 	d.restartNode(2, "1")
