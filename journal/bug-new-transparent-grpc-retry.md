@@ -12,5 +12,6 @@
 **What remains.** The headers are not acknowledged. If the network loses them and the proxy then refuses the stream, a request without an ID still runs twice. The IDs alone would not have protected any existing client.
 
 **Cost.** One more write for each such request, and up to one batch interval on a loaded gRPC port. A retry policy no longer repeats their `unavailable`, which the node would have refused.
+After a lost connection, such a client therefore sees the transport's own `UNAVAILABLE`, without a detail, which the manual defines as an unknown outcome.
 
 **Test.** `TestRunningRequestLooksRefused`, with its mutant.
