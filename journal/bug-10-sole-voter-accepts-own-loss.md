@@ -23,7 +23,7 @@ The report suggested storing the consent. That was rejected by argument: a copy 
 
 ## Cost
 
-A node that restarts between `recover` and the acceptance needs another `recover`. The directory entry of a superseded replica has format version 2, which the previous release refuses.
+A node that restarts between `recover` and the acceptance needs another `recover`. The directory entry of a superseded replica has two more fields, which the previous release ignores. A first format with a new version would have blocked a rollback.
 
 ## Tests
 

@@ -27,4 +27,4 @@ While the substitute copies, a restart of another member waits for the silent vo
 
 ## Tests
 
-`TestReplacementLeavesTwoVoters` in test/hazards, at each of the four steps, with a mutant. 4,000 seeds of `TestRandomMembershipChanges` pass. `TestPromotionBeforeRecovery` now cuts two voters from the learner, and three tests of the reconciler expect the new order.
+`TestReplacementLeavesTwoVoters` in test/hazards, at each of the four steps, with a mutant. 4,000 seeds of `TestRandomMembershipChanges` pass. `TestPromotionBeforeRecovery` now cuts two voters from the learner, and three tests of the reconciler expect the new order. `TestDivergentReplicaReturns` relied on the early removal, and now diverges by a false declaration.

@@ -34,6 +34,8 @@ type Config struct {
 	IsMachineLeading func(group ident.GroupID) bool
 	// MayListGenerations, unless nil, reports whether every node can read topology.Descriptor.Replaced.
 	MayListGenerations func() bool
+	// WallClock may be nil.
+	WallClock WallClock
 	// IsSlow, unless nil, reports a node to which no leadership should return.
 	IsSlow func(node ident.NodeID) bool
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -14,12 +15,12 @@ import (
 )
 
 // The store key of a directory entry is directoryKeyPrefix and the group, in 4 big-endian bytes. Its value is
-// directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown. The entry of a
-// superseded replica has supersededVersion, which an earlier release refuses, and ends with its supersession.
+// directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown; forcedAt may follow. The entry of a
+// superseded replica has the replica's own descriptor there, and ends with the group's and isConflicting. An earlier
+// release ignores those, and so never runs the replica in another generation.
 const (
 	directoryKeyPrefix = 'd'
 	directoryVersion   = 1
-	supersededVersion  = 2
 )
 
 // directory has the newest committed descriptor that the node knows of each group, hosted or not. It decides
@@ -56,6 +57,8 @@ type directoryEntry struct {
 	resetPosition storage.Position
 	// forced, unless nil, is the descriptor of a ForceRecovery that is not durable yet.
 	forced *topology.Descriptor
+	// forcedAt is the time of the last forced recovery on this node's wall clock, or 0 if it is unknown.
+	forcedAt time.Duration
 	// replacedGenerations has the arguments of the last ForceRecovery.
 	replacedGenerations []uint64
 	// isForcedHere reports that this process has forced the generation of descriptor, from the present replica.
@@ -69,13 +72,15 @@ func getDirectoryKey(id ident.GroupID) []byte {
 func (e *directoryEntry) encodeWrite() storage.Write {
 	w := wire.Writer{Data: []byte{directoryVersion}}
 	w.PutBool(e.hasReplica)
-	topology.PutDescriptor(&w, cmp.Or(e.forced, &e.descriptor))
+	topology.PutDescriptor(&w, cmp.Or(e.forced, e.getReplicaDescriptor()))
 	w.PutString(e.damage.checkpoint)
 	w.PutString(e.damage.log)
 	w.PutBool(e.isGenerationUnknown && e.forced == nil)
+	if e.forcedAt != 0 || e.superseded != nil {
+		w.PutInt(int64(e.forcedAt))
+	}
 	if e.superseded != nil && e.forced == nil {
-		w.Data[0] = supersededVersion
-		w.PutUint(e.superseded.generation)
+		topology.PutDescriptor(&w, &e.descriptor)
 		w.PutBool(e.superseded.isConflicting)
 	}
 	return storage.Write{Key: getDirectoryKey(e.id), Value: w.Data}
@@ -83,16 +88,19 @@ func (e *directoryEntry) encodeWrite() storage.Write {
 
 func (e *directoryEntry) decodeValue(value []byte) error {
 	r := &wire.Reader{Data: value}
-	version := r.GetByte()
-	if version != directoryVersion && version != supersededVersion {
-		return fmt.Errorf("format version is %d, expected %d or %d", version, directoryVersion, supersededVersion)
+	if version := r.GetByte(); version != directoryVersion {
+		return fmt.Errorf("format version is %d, expected %d", version, directoryVersion)
 	}
 	e.hasReplica = r.GetBool()
 	stored := topology.GetDescriptor(r)
 	e.damage = replicaDamage{checkpoint: r.GetString(), log: r.GetString()}
 	e.isGenerationUnknown = r.GetBool()
-	if version == supersededVersion {
-		e.superseded = &supersession{generation: r.GetUint(), isConflicting: r.GetBool()}
+	if r.HasMore() {
+		e.forcedAt = time.Duration(r.GetInt())
+	}
+	if r.HasMore() {
+		e.superseded = &supersession{descriptor: stored}
+		stored, e.superseded.isConflicting = topology.GetDescriptor(r), r.GetBool()
 	}
 	if r.Err == nil && stored.GetVersion() > e.descriptor.GetVersion() {
 		e.descriptor = stored

@@ -18,6 +18,12 @@ type election struct {
 	timeout      time.Duration
 	backoffShift int
 	lastLeader   ident.NodeID
+	handoverTerm uint64
+}
+
+// GetHandoverTerm returns the term of the last leader that has handed over to the replica of a hosted group, or 0.
+func (h *Host) GetHandoverTerm(id ident.GroupID) uint64 {
+	return h.groupsByID[id].election.handoverTerm
 }
 
 // getSuccessorRank returns this replica's rank among the members other than the last leader.

@@ -34,16 +34,20 @@ func (h *Host) ForceRecovery(id ident.GroupID, replacedGenerations ...uint64) {
 	e.damage = replicaDamage{}
 	next := e.descriptor
 	next.Replaced = nil
-	if h.config.MayListGenerations == nil || h.config.MayListGenerations() {
+	if h.mayListGenerations() {
 		replaced := slices.Concat(e.descriptor.Replaced, replacedGenerations, []uint64{e.descriptor.Generation, e.getReplicaGeneration()})
 		next.Replaced = slices.Compact(slices.Sorted(slices.Values(replaced)))
 	}
 	next.Epoch += epochGap + h.config.Random.Uint64N(epochGap)
 	next.Origin, next.Generation = 0, next.Epoch
 	next.Voters, next.Learners = []ident.NodeID{h.config.Self}, nil
-	e.forced = &next
+	e.forced, e.forcedAt = &next, h.getWallTime()
 	h.saveEntry(e)
 	h.directory.forced = append(h.directory.forced, e)
+}
+
+func (h *Host) mayListGenerations() bool {
+	return h.config.MayListGenerations == nil || h.config.MayListGenerations()
 }
 
 // IsForcedHere reports whether an operator has forced the generation of a known group on this process. No descriptor

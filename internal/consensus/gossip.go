@@ -59,20 +59,37 @@ func (h *Host) publishChanges() {
 }
 
 func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
-	w := h.beginPayload(kindDescriptors)
+	kind := kindDescriptors
+	if slices.ContainsFunc(entries, func(e *directoryEntry) bool { return e.forcedAt != 0 }) && h.mayListGenerations() {
+		kind = kindDatedDescriptors
+	}
+	w := h.beginPayload(kind)
 	for _, e := range entries {
 		w.PutUint32(uint32(e.id))
 		topology.PutDescriptor(w, &e.descriptor)
+		if kind == kindDatedDescriptors {
+			w.PutBool(e.forcedAt != 0)
+		}
+		if kind == kindDatedDescriptors && e.forcedAt != 0 {
+			w.PutInt(int64(h.getWallTime() - e.forcedAt))
+		}
 	}
 	h.config.Send(to, w.Data, false)
 }
 
-func (h *Host) handleDescriptors(from ident.NodeID, r *wire.Reader) {
+func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Reader) {
 	for r.HasMore() {
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
+		var forcedAt time.Duration
+		if kind == kindDatedDescriptors && r.GetBool() {
+			forcedAt = h.getWallTime() - time.Duration(r.GetInt())
+		}
 		e := h.directory.findEntry(id)
 		if r.Err != nil || e == nil {
 			continue
+		}
+		if descriptor.Generation > e.descriptor.Generation && e.forced == nil {
+			e.forcedAt = forcedAt
 		}
 		h.SetDescriptor(id, descriptor)
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {

@@ -91,8 +91,8 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 	switch kind := messageKind(reader.GetByte()); kind {
 	case kindHello:
 		h.handleHello(h.peersByID[from], &reader)
-	case kindDescriptors:
-		h.handleDescriptors(from, &reader)
+	case kindDescriptors, kindDatedDescriptors:
+		h.handleDescriptors(from, kind, &reader)
 	case kindDescriptorRequest:
 		h.handleDescriptorRequest(from, &reader)
 	case kindDirectoryDigests:

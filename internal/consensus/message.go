@@ -32,6 +32,8 @@ const (
 	kindProbeAnswer
 	kindPlacementRequest
 	kindDigest
+	// kindDatedDescriptors is kindDescriptors with the age of each forced recovery. It needs Config.MayListGenerations.
+	kindDatedDescriptors
 )
 
 type raftFlags byte

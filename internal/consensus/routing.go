@@ -94,6 +94,7 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		if !g.mayCampaign() {
 			return
 		}
+		g.election.handoverTerm = message.GetTerm()
 	}
 	g.stepNode(message)
 }

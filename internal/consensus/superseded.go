@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -12,9 +13,23 @@ import (
 // for another forced recovery until that generation shows that it has data: by a full set of voters, or by the report
 // of another member if the node is one. A conflicting replica stays until a forced recovery names its generation.
 
+// WallClock dates forced recoveries and commits on the node's own clock, so that no offset between nodes matters.
+type WallClock interface {
+	GetWallTime() time.Duration
+	// GetCommitTime returns the last time at which the replica of a hosted group is known to have committed, or 0.
+	GetCommitTime(group ident.GroupID) time.Duration
+}
+
+func (h *Host) getWallTime() time.Duration {
+	if h.config.WallClock == nil {
+		return 0
+	}
+	return h.config.WallClock.GetWallTime()
+}
+
 type supersession struct {
-	// generation is that of the replica.
-	generation uint64
+	// descriptor is the last one of the replica's generation.
+	descriptor topology.Descriptor
 	// isConflicting reports that the replica may have commits whose loss no operator has accepted.
 	isConflicting bool
 }
@@ -25,12 +40,14 @@ func (e *directoryEntry) isConflicting() bool {
 	return e.superseded != nil && e.superseded.isConflicting
 }
 
-func (e *directoryEntry) getReplicaGeneration() uint64 {
+func (e *directoryEntry) getReplicaDescriptor() *topology.Descriptor {
 	if e.superseded != nil {
-		return e.superseded.generation
+		return &e.superseded.descriptor
 	}
-	return e.descriptor.Generation
+	return &e.descriptor
 }
+
+func (e *directoryEntry) getReplicaGeneration() uint64 { return e.getReplicaDescriptor().Generation }
 
 // IsConflicting reports whether an operator must choose between the node's replica of a group and a later generation.
 func (h *Host) IsConflicting(id ident.GroupID) bool {
@@ -68,8 +85,9 @@ func (h *Host) classifyReplica(e *directoryEntry, next *topology.Descriptor) {
 }
 
 func (g *group) supersedeReplica(next *topology.Descriptor) {
-	generation := g.directoryEntry.getReplicaGeneration()
-	isConflicting := !isReplacedBy(generation, next) || g.hasServedWithout(next.Voters)
+	own := *g.directoryEntry.getReplicaDescriptor()
+	generation := own.Generation
+	isConflicting := !isReplacedBy(generation, next) || g.hasServedWithout(next.Voters) || g.hasCommittedAfterRecovery()
 	g.stopNode()
 	g.stopTransfers()
 	g.resetDigest()
@@ -78,8 +96,19 @@ func (g *group) supersedeReplica(next *topology.Descriptor) {
 	}
 	// The members' reports, and the messages that wait for the disk, belong to the replica's generation.
 	g.members, g.deferred, g.recovery, g.sendDigestAt, g.servedAt = nil, nil, recovery{}, 0, distantPast
-	g.directoryEntry.superseded = &supersession{generation: generation, isConflicting: isConflicting}
+	g.directoryEntry.superseded = &supersession{descriptor: own, isConflicting: isConflicting}
 	g.logger.Warn("a forced recovery has superseded the replica", "generation", next.Generation, "is_conflicting", isConflicting)
+}
+
+// hasCommittedAfterRecovery reports commits that the operator cannot have given up, because they were later.
+func (g *group) hasCommittedAfterRecovery() bool {
+	clock, forcedAt := g.host.config.WallClock, g.directoryEntry.forcedAt
+	if g.isSuperseded() || forcedAt == 0 || clock == nil {
+		return false
+	}
+	// A time in the future precedes a backward step of the clock, and dates nothing.
+	committedAt := clock.GetCommitTime(g.id)
+	return forcedAt < committedAt && committedAt <= clock.GetWallTime()
 }
 
 // hasServedWithout reports that the group was only cut off from one of nodes, and went on committing. Evidence of the

@@ -37,8 +37,11 @@ func (e *Engine) addDataStatus(status *Status) {
 		replica := e.progress.GetStatus(m.group)
 		status.Progress[m.group] = replica
 		// A learner passes through a loss that was accepted later in the log.
-		status.IsReady = status.IsReady && (!replica.IsRefusing || !e.host.GetDescriptor(m.group).HasVoter(e.self))
+		status.IsReady = status.IsReady && (!replica.IsRefusing && !replica.IsSettling || !e.host.GetDescriptor(m.group).HasVoter(e.self))
 		status.IsSettled = status.IsSettled && !replica.NeedsEvidence
+	}
+	for index, state := range status.Recoveries {
+		status.Recoveries[index].IsPending = state.IsPending || status.Progress[state.Group].IsAccepting
 	}
 }
 

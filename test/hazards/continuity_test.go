@@ -122,3 +122,32 @@ func TestWaitingLeaderRefusesRecovery(t *testing.T) {
 	s.runRecoverCommand("X")
 	s.requireCommittedValue(1, x)
 }
+
+// Each member restarts as soon as the previous one is ready, while Q is down.
+func TestReadinessPrecedesContinuity(t *testing.T) {
+	s := newScenario(t, withSpareQ)
+	s.crashNode(nodeQ)
+	for _, member := range []ident.NodeID{nodeY, nodeP, nodeX} {
+		s.restartNode(member)
+		if !s.runUntil(progressTimeout, func() bool { return s.getStatus(member).IsReady }) {
+			t.Fatalf("node %d is not ready", member)
+		}
+	}
+	if response := s.tryWriter(progressTimeout, 1, x); response.Err != nil {
+		t.Fatalf("a write fails after the rolling restart: %v", response.Err)
+	}
+}
+
+// At cluster version 4 the leadership returns to the restarted X, while Q is down.
+func TestHandoverLosesContinuity(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, lossMembers...),
+		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return version.V4 } })
+	s.crashNode(nodeQ)
+	s.crashNode(nodeX)
+	s.runFor(stepTimeout)
+	s.restartNode(nodeX)
+	s.requireSetup(s.runUntil(stepTimeout, func() bool { return s.getReplica(nodeX).Leader == nodeX }), "X is not elected")
+	if !s.runUntil(stepTimeout, func() bool { return s.isServing(nodeX) }) {
+		t.Fatal("X does not serve after the handover")
+	}
+}

@@ -371,27 +371,33 @@ func (s *scenario) requireSameInstance(node, reference ident.NodeID) {
 	}
 }
 
-// Z has committed its own demotion, which X and Y lose. They keep only the descriptor that removes Z, and add Z again.
+// Z has committed descriptors, whose entries B and Y lose. They continue without Z after a false declaration.
 func TestDivergentReplicaReturns(t *testing.T) {
-	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorB, nodeB, nodeY, nodeZ),
-		func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
+	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorB, nodeB, nodeY, nodeZ))
 	s.runFor(progressTimeout)
 	rollBack := s.cloneDisks(nodeB, nodeY)
-	for _, peer := range []ident.NodeID{nodeB, nodeY} {
-		s.cutLink(nodeZ, peer)
-	}
+	s.cluster.GetNode(nodeB).GetEngine().RequestPlacement(
+		consensus.PlacementRequest{Group: coordinatorB, Previous: []ident.NodeID{nodeB, nodeY, nodeZ}, Next: []ident.NodeID{nodeB, nodeZ, nodeY}})
+	s.runFor(time.Second)
+	s.partitionNode(nodeZ, nodeB, nodeY)
 	getMemberState := func() topology.MemberState {
 		return s.getStatus(nodeZ).Topology.GetGroup(coordinatorB).Descriptor.GetMemberState(nodeZ)
 	}
-	isRemoved := s.runUntil(progressTimeout, func() bool { return getMemberState() == topology.MemberAbsent })
-	s.requireSetup(isRemoved, "Z is still a member")
 	rollBack()
+	s.runFor(time.Second)
+	for _, node := range []ident.NodeID{nodeB, nodeY} {
+		s.requireSetup(s.cluster.GetNode(node).GetEngine().DeclareCurrent(coordinatorB) == nil, "the declaration failed")
+	}
+	s.runFor(stepTimeout)
 	s.restoreLinks()
 	s.runFor(progressTimeout)
 	if getMemberState() != topology.MemberVoter || s.hasLoss(nodeB, coordinatorB) {
 		t.Fatalf("Z is no voter, or B reports a loss: %+v", s.getStatus(nodeZ).Groups)
 	}
 	s.crashNode(nodeY)
+	if !slices.Contains(s.getStatus(nodeZ).DivergedGroups, coordinatorB) {
+		t.Fatal("Z has not noticed that B lacks its committed entries")
+	}
 	writer := s.beginRoot(nodeB)
 	writer.writeRecords(1, x)
 	writer.commitTransaction()
@@ -417,13 +423,15 @@ func TestFailedLeaderUsesRound(t *testing.T) {
 	}
 }
 
-// Q is in the cluster file, and starts without a replica.
+// withSpareQ leaves Q in the cluster file, without a replica.
+func withSpareQ(config *harness.Config) {
+	for _, group := range config.Topology.Groups {
+		withReplicas(group.ID, group.Replicas[0], nodeP, group.Replicas[0]%nodeZ+1)(config)
+	}
+}
+
 func TestInstanceCreatedWithoutSpareNode(t *testing.T) {
-	s := newScenario(t, func(config *harness.Config) {
-		for _, group := range config.Topology.Groups {
-			withReplicas(group.ID, group.Replicas[0], nodeP, group.Replicas[0]%nodeZ+1)(config)
-		}
-	})
+	s := newScenario(t, withSpareQ)
 	wiped := []ident.NodeID{nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP}
 	s.runFor(time.Second)
 	s.partitionNode(nodeQ, wiped...)

@@ -117,7 +117,8 @@ func (s *scenario) recoverAlone(node ident.NodeID) {
 }
 
 func (s *scenario) isServing(node ident.NodeID) bool {
-	return s.getReplica(node).Leader == node && !s.getStatus(node).Progress[shardX].IsRefusing
+	replica, history := s.getReplica(node), s.getStatus(node).Progress[shardX]
+	return replica.Leader == node && !history.IsRefusing && history.LastServedTerm == replica.Term
 }
 
 // recoverOnZ commits x=1, stops X and Y, and continues their shard on Z alone. beforeRecovery runs in between.
@@ -335,4 +336,14 @@ func TestSecondRecoveryOvertakesFirst(t *testing.T) {
 	if s.newOperator().RecoverGroup(s.planRecovery("Y"), true) == nil {
 		t.Fatal("a second recovery has started beside the first")
 	}
+}
+
+func TestRestartHidesServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.restartNode(nodeX)
+	s.restartNode(nodeY)
+	s.requireChoice(nodeX, nodeY, nodeZ)
+	s.requireCommittedValue(1, x)
 }

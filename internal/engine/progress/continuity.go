@@ -18,6 +18,10 @@ const restartSettlingDelay = time.Second
 type continuity struct {
 	// isEstablished reports that the replica was current at some time since its start.
 	isEstablished bool
+	// isSettling holds from the node's start until restarts is first cleared.
+	isSettling bool
+	// servingTerm is that of the last mark of a leader that serves.
+	servingTerm uint64
 	// restarts has the other nodes' restarts since it was last known to be.
 	restarts []restart
 	// awaitedMark is that of a leader that served at awaitedAt, until the history has it.
@@ -44,6 +48,7 @@ func (g *Guard) recordRestart(node ident.NodeID) {
 // recordServingMark takes the mark of a leader that serves.
 func (g *Guard) recordServingMark(current Mark) {
 	c := &g.continuity
+	c.servingTerm = current.Term
 	if c.awaitedMark == (Mark{}) && (!c.isEstablished || len(c.restarts) > 0) {
 		c.awaitedMark, c.awaitedAt = current, g.tracker.config.Clock.GetElapsed()
 	}
@@ -60,7 +65,7 @@ func (g *Guard) advanceContinuity() {
 		settledAt -= restartSettlingDelay
 	}
 	if !slices.ContainsFunc(c.restarts, func(r restart) bool { return r.seenAt > settledAt && d.HasVoter(r.node) }) {
-		c.restarts = nil
+		c.restarts, c.isSettling = nil, false
 	}
 	c.isEstablished, c.awaitedMark = true, Mark{}
 }
@@ -74,6 +79,13 @@ func (g *Guard) isContinuous() bool {
 		}
 	}
 	return g.continuity.isEstablished && d.HasVoter(g.tracker.config.Self) && restartCount <= len(d.Voters)/2
+}
+
+// inheritContinuity runs at an election. A leader that serves hands over only to a replica with its whole log.
+func (g *Guard) inheritContinuity() {
+	if term := g.tracker.host.GetHandoverTerm(g.group); term != 0 && term == g.continuity.servingTerm && term+1 == g.term {
+		g.continuity = continuity{isEstablished: true}
+	}
 }
 
 // sendContinuity precedes the answer to a leader's query.

@@ -41,6 +41,8 @@ type Guard struct {
 	tracker *Tracker
 	group   ident.GroupID
 	history history
+	// committedAt is the node's wall clock at the last mark of the history's own leader, in Unix seconds.
+	committedAt int64
 	// hasMachineData covers the data that was written before the first history.
 	hasMachineData bool
 	// needsEvidence reports that a node has restarted, and so may have an old disk, since a leader was last known to serve.
@@ -106,6 +108,7 @@ func (g *Guard) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) {
 func (g *Guard) BecomeLeader(term uint64) {
 	t := g.tracker
 	g.leadership = leadership{state: stateWaiting, term: term, nonce: t.config.Random.Uint32() | 1, electedAt: t.config.Clock.GetElapsed()}
+	g.inheritContinuity()
 	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() || !g.isContinuous() || g.isSoleVoter() {
 		g.resetWitnesses()
 	}

@@ -94,6 +94,7 @@ func (t *Tracker) SetTopology(next *topology.Topology) {
 // AddGuard returns the machine that the host must run in place of machine.
 func (t *Tracker) AddGuard(group ident.GroupID, machine consensus.Machine) *Guard {
 	g := &Guard{Machine: machine, tracker: t, group: group}
+	g.continuity.isSettling = t.host == nil
 	if index := slices.Index(t.createdGroups, group); index >= 0 {
 		g.continuity.isEstablished, t.createdGroups = true, slices.Delete(t.createdGroups, index, index+1)
 	}
@@ -116,6 +117,23 @@ func (t *Tracker) findGuard(group ident.GroupID) *Guard {
 }
 
 func (t *Tracker) getWallSeconds() int64 { return int64(t.config.Clock.GetWall() / time.Second) }
+
+// GetWallTime implements consensus.WallClock.
+func (t *Tracker) GetWallTime() time.Duration { return t.config.Clock.GetWall() }
+
+// GetCommitTime implements consensus.WallClock.
+func (t *Tracker) GetCommitTime(group ident.GroupID) time.Duration {
+	g := t.findGuard(group)
+	g.recordCommitTime()
+	return time.Duration(g.committedAt) * time.Second
+}
+
+// recordCommitTime also runs before the evidence passes to another leadership, which may be of another generation.
+func (g *Guard) recordCommitTime() {
+	if held := g.tracker.getEvidence(g.group); held.isSameLeadership(g.history.getLastMark()) {
+		g.committedAt = held.ReceivedAt
+	}
+}
 
 // getFixedWitness spreads the witnesses of group evenly over the members, which are in the order of their sites.
 func (t *Tracker) getFixedWitness(group ident.GroupID, index int) ident.NodeID {
@@ -217,6 +235,10 @@ type Status struct {
 	NeedsEvidence bool
 	// HasBeenCurrent reports that the running replica has seen its group's creation, or is known to have had its whole state.
 	HasBeenCurrent bool
+	// IsSettling reports that the other voters may still count the node's restart towards a quorum of restarts.
+	IsSettling bool
+	// IsAccepting reports a forced recovery whose acceptance has not committed yet.
+	IsAccepting bool
 	// AwaitedWitnesses has the silent nodes without whose evidence the leader does not serve.
 	AwaitedWitnesses []ident.NodeID
 }
@@ -232,5 +254,6 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	loggedMark, hasData := g.findLoggedMark()
 	return Status{HasBeenCurrent: g.continuity.isEstablished, LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
 		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
-		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses()}
+		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses(),
+		IsSettling: g.continuity.isSettling, IsAccepting: g.needsAcceptance()}
 }
