@@ -1,0 +1,56 @@
+# Restored checks
+
+A model-labelled audit read the changes to tests between 4d098ff and 9e281f6, and listed 26 checks that had been loosened or had a gap from the start.
+This entry has those of the checkers and of the tests in real time, under the audit's numbers. No restored check has shown a wrong answer or a lost commit.
+
+## Checks of safety
+
+| item | gap | now | shown to fail by |
+| --- | --- | --- | --- |
+| 4 | Any late answer could lack its windows and revision, and windows were unchecked after archiving. | Only a booking with a document may. The competing booking is read, and is a tombstone exactly if it has a document. Each window is quoted and asked for again. | Four wrong histories in `TestArchiveAnomalies` |
+| 6 | A deadline's tolerance summed every clock step of the run. | It counts the faults that overlap the group, and the residual error of earlier ones until the node's restart. | Three in `TestLifecycleAnomalies` |
+| 7 | A trimmed feed could lack any prefix, and any cursor could expire. | Only up to the last change that is beyond the retention's age or bytes. | `TestCheckFeedFindsOmittedChanges`, `TestChangeExpiresOnlyBeyondRetention`. An engine with half the age failed seeds 5, 18 and 26, and one with a quarter of the bytes seed 67. |
+| 8 | The final read of the feed could lack a late commit. | It needs every commit of the history. | `TestCheckFeedFindsOmittedChanges` |
+| 9 | `id_reused` was unchecked for a rejected ID. | It needs an earlier request with other content, and is wrong for the rejected content. | Two in `TestPlantedFinalityAnomalies` |
+| 10 | A snapshot's timestamp was not compared with its node's commits, and no quote raced both bookings. | It is compared with the one-shot commits that its process has acknowledged. `TestSnapshotBeforeRecovery` runs fresh and stale. A racing quote may omit only an overlapping commit without a conflict. | Three in `TestRacingQuoteAnomalies`. A timestamp lowered by 1 s failed the first seed. |
+| 11 | Every repeat was granted an unseen attempt. Reasons and timestamps were ignored. | Only after a retry. A reason must name what is exhausted, and a booking's timestamps must rise. | Five in `TestLifecycleAnomalies` |
+| 12 | Any orphan could read commits after its own transaction's. | [Only a cancelled call](suspicion-03-cancelled-call-reads-later-commits.md). | `TestCheckVerifiesOrphanThatOutlivesCommit` |
+| 19 | The former members' empty disks had become old ones. | Both cases run. | An engine without the start's gossip pulls and the wait for the instance ID fails the empty case. |
+| 25 | A snapshot's orphans were timed from the client's end. The simulator had no cleanup bound in restores and disasters. | Each run of a root has an ID and an end. The bound covers the locks of those phases. | `TestPlantedProbeAnomalies`, `TestCleanupBoundCoversScripts` |
+
+The changed engines were temporary, and are not in tools/mutate.
+
+## Checks of availability
+
+| item | now | result |
+| --- | --- | --- |
+| 13 | The upgrade, both topology changes and the faulty clock have the default election timeout in the strict mode. | Pass |
+| 14 | So have the failover tests and three of the benchmark's tests, with adaptive placement. | Pass |
+| 16 | The outage no longer waits for delayed frames. It still waits for scheduled restarts, which would end it. | [The cause is fixed](bug-75-two-voters-during-replacement.md). A variant that begins every outage amid frames delayed by 1 to 4 s passed 746 seeds. |
+| 18 | The scripted interleavings run a second time with adaptive placement, and all their assertions. | 18 failed, none on a view: each cuts or holds a link, which a detour bypasses. They and the other users of `newLossScenario` keep the fixed placement. |
+| 21 | Single attempts in the strict mode | Pass |
+| 22 | The cut link has 1.5 s again, and every neighbour at most a fifth of the load. | Pass. The delayed node's limit of no transaction is [an expected failure](bug-new-delayed-node-keeps-transactions.md). |
+| 23 | `NodeSlow` and `LinkCut` must be absent in the strict mode. | Pass |
+| 24 | `test/faults/run` adds a service run with the default replacement delay. | 9,593 rounds under 74 faults pass. |
+| 26 | CI runs 1,000 seeds of test/nesting with restarts. | Pass, in 14 s |
+
+The strict mode in real time is a CI stage of its own, of 2.5 minutes. The tolerant forms remain for the parallel stages and the race detector.
+
+## Runs
+
+| run | result |
+| --- | --- |
+| Six fault runs on processes, of 30 s to 4 minutes, on 3 to 5 sites: 323 faults, 4,040 groups, 1,588 archived bookings | Verified |
+| 4,927 fresh seeds at ba97af0 | 7401602 and 7402986 report that a group needs a second recovery. In the first, the operator repeated it 1 s after the recovered leader had reported its loss. Not examined further. |
+| 876 seeds with no wait before the outage | One more of that kind, and one whose node counted its network as slow for 90 s |
+| 903 seeds with the most cancels and errors | In one, in `lazy`, four waits for a release had no answer for 90 s. One node was isolated, two others had restarted in turn, and a site's groups did not serve. |
+
+## Wrong guesses and limits
+
+- Item 8 was expected to need a second read. The final read already follows the check that no root remains.
+- An engine that dropped one segment too many by size passed 60 seeds, so random seeds check the limit of bytes only coarsely.
+- The first two wrong histories for the racing quote were reported as early expiries, so their reservation became a booking.
+- A drift leaves a residual error of up to half its duration, which still widens a deadline's tolerance until the node restarts.
+- The timestamp check of item 10 omits commits from before a node's restart. The check of values covers them.
+
+The history format rose to 3. `verify` reads 1 and 2 with their former exemptions for attempts and clock errors.
