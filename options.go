@@ -37,8 +37,8 @@ func SkipLocked() LockOption {
 // out of bounds, finds no counter, finds an existing record or has a conflict, the whole transaction can only abort or
 // record an error, and its other required operations stop waiting with ErrWithdrawn.
 //
-// In return an exhausted counter answers any number of requests while others refund it. Its ErrOutOfBounds takes no
-// lock: it was true at an instant during the call, but need not be true together with the transaction's other results.
+// In return an exhausted counter answers any number of requests while others refund it. An ErrOutOfBounds stays
+// true until the transaction ends, as it does without this option.
 func Required() LockOption {
 	return func(s lockSettings) lockSettings { s.isRequired = true; return s }
 }

@@ -167,11 +167,6 @@ func (s *scope) recordOperationResult(step *history.Step, target *record, value 
 			return
 		}
 		operation.AddResult = result
-		if operation.IsRequired && result == history.AddOutOfBounds {
-			// No lock protects the result, so it is not part of the view.
-			step.Status = history.StatusFailed
-			return
-		}
 	}
 	step.Status, step.IsSuccess = history.StatusAccepted, true
 	isRead := operation.Kind == history.OperationGet || operation.Kind == history.OperationInsert

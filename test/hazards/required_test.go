@@ -12,7 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// The failure of a required operation takes no lock, so it must be true at an instant, and must not be committed.
+// The failure of a required operation is part of its transaction's view, and prevents its commit.
 
 func (r record) newRequiredDecrement() protocol.Operation {
 	operation := r.newIncrement()
@@ -37,6 +37,43 @@ func (a *actor) isOutOfBounds(r record) bool {
 	a.s.t.Helper()
 	err := txerror.Convert(a.s.waitForResult(a.startAccess(r, r.newRequiredDecrement())).err)
 	return err != nil && err.Code == txerror.OutOfBounds
+}
+
+// x + y is 1 in every committed state. The call for y of a batch arrives after the transfer has had time to commit.
+func TestRequiredFailureLeavesView(t *testing.T) {
+	for name, isBatch := range map[string]bool{"sequential": false, "batch": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.createCounters(0, x)
+			s.createCounters(1, y)
+			buyer := s.beginRoot(nodeA)
+			releaseLinks := s.holdLinks(nodeY, nodeA)
+			var second *result
+			if isBatch {
+				second = buyer.startDecrements(y, x)
+			} else {
+				s.requireSetup(buyer.isOutOfBounds(x), "the decrement of x is not out of bounds")
+			}
+			transfer := s.submitBody(nodeB, protocol.Request{Kind: protocol.RequestRun}, func(a *activity.Activity) error {
+				if _, err := a.Access(a.GetContext(), x.shard, x.newIncrement()); err != nil {
+					return err
+				}
+				return putRecords(a, false, 0, []record{y})
+			})
+			s.runFor(deliveryDelay)
+			releaseLinks()
+			if !isBatch {
+				second = buyer.startDecrements(y)
+			}
+			if err := s.waitForResult(second).err; err != nil {
+				t.Fatalf("the decrement of y failed with %v after that of x, expected a success", err)
+			}
+			buyer.abortTransaction()
+			if err := s.waitForResponse(transfer).Err; err != nil {
+				t.Fatalf("the transfer failed after the buyer's abort: %v", err)
+			}
+		})
+	}
 }
 
 // X and B have slow clocks and hear only each other, so X's lease outlasts its leadership.

@@ -2,8 +2,11 @@ package main
 
 func listRequiredMutants() []mutant {
 	const file = "engine/activity/required.go"
+	omitLock := insertBefore("engine/lock/escrow.go", "// A protected failure blocks",
+		"if operation.IsRequired { access.Err = newOutOfBounds(operation, isBelowFloor); return false }\n")
 	return []mutant{
-		newMutant("required-failure-by-deposed-leader", replaceText(file, "a.tree.residency.RequireReadIndex()", "")),
+		newMutant("required-failure-leaves-view", omitLock),
+		newMutant("required-failure-by-deposed-leader", omitLock),
 		newMutant("required-failure-ignores-refund", replaceText("engine/lock/escrow.go", "highest.isBelow(failureFloor);",
 			"highest.isBelow(failureFloor) || operation.IsRequired && newWide(access.Record.Value.Counter).isBelow(failureFloor);")),
 		newMutant("required-failure-counts-holder", replaceText("engine/lock/escrow.go", "highest.isBelow(failureFloor);",

@@ -14,14 +14,9 @@ var errWithdrawn = &txerror.Error{Code: txerror.Conflict, Reason: protocol.Reaso
 
 // recordRequiredResult follows each result of an operation at the hosting shard.
 func (a *Activity) recordRequiredResult(access *lock.Access) {
-	if !access.Operation.IsRequired || access.Err == nil && !access.HasFailedRequirement() {
-		return
+	if access.Operation.IsRequired && (access.Err != nil || access.HasFailedRequirement()) {
+		a.recordRequiredFailure()
 	}
-	// The failure takes no lock, so no other log entry would expose a deposed leader.
-	if access.Err != nil && access.Err.Code == txerror.OutOfBounds {
-		a.tree.residency.RequireReadIndex()
-	}
-	a.recordRequiredFailure()
 }
 
 // FailRequirement records the failure of a required operation that its caller has refused to start.
@@ -108,7 +103,7 @@ func (r *Runtime) HandleWithdraw(message *protocol.Withdraw) {
 	}
 }
 
-// commitsDespiteRequiredFailure reports a commit that could depend on a failure that no lock protects.
+// commitsDespiteRequiredFailure reports a commit that would lack the write of a required operation.
 func (t *root) commitsDespiteRequiredFailure() bool {
 	return t.flags&protocol.CallRequiredFailed != 0 && !t.isDiscardingWrites()
 }

@@ -1,6 +1,8 @@
 package lock
 
 import (
+	"math"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -36,11 +38,6 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	*granted = newEntry(access.Path, 0)
 	switch isBelowFloor := highest.isBelow(failureFloor); {
 	case isBelowFloor || failureCeiling.isBelow(lowest):
-		if operation.IsRequired {
-			// The transaction cannot commit, so the failure needs no lock.
-			access.Err = newOutOfBounds(&access.Operation, isBelowFloor)
-			return false
-		}
 		// A protected failure blocks deltas of the opposite sign, so a stream of failures must not overtake one.
 		if (isBelowFloor && e.older.hasAny(classIncrease)) || (!isBelowFloor && e.older.hasAny(classDecrease)) {
 			return false
@@ -74,17 +71,28 @@ func (e *evaluation) getReservationLimit() int64 {
 	return e.locks.getReservationLimit(e.access.Record.Value.Counter + e.others.negative + e.others.positive)
 }
 
-// awaitsOneShotHolders reports whether the access is a decrease that one-shot holders may still decide, although open
-// interactive transactions hold a part of the counter: it succeeds if they all commit, or fails with any such part.
+// awaitsOneShotHolders reports whether the access is an Add that one-shot holders may still decide, although open
+// interactive transactions hold a part of the counter. An increase waits for their failures. A decrease follows such an
+// increase, or succeeds if they all commit, or fails with any such part.
 func (e *evaluation) awaitsOneShotHolders() bool {
 	operation := &e.access.Operation
-	if operation.Delta >= 0 || e.holder != nil || e.value.Kind != protocol.ValueCounter || !e.others.hasOnlyIdleDecreases() {
+	if operation.Delta == 0 || e.holder != nil || e.value.Kind != protocol.ValueCounter ||
+		e.others.readers+e.others.writers > 0 || e.older.hasAny(classShared|classExclusive) {
+		return false
+	}
+	ceiling, idleCeiling := ^e.locks.ceilings.getMaximum(math.MinInt64), ^e.locks.idleCeilings.getMaximum(math.MinInt64)
+	switch {
+	case operation.Delta > 0:
+		return ceiling < idleCeiling
+	case e.older.hasAny(classIncrease):
+		return ceiling < idleCeiling || idleCeiling == math.MaxInt64
+	case !e.others.hasOnlyIdleDecreases():
 		return false
 	}
 	threshold, lowest := getThreshold(operation), e.value.Counter+e.others.negative
 	limit := e.getReservationLimit()
 	awaitsIncreases := limit > lowest && threshold <= limit
-	return !e.older.hasAny(^classDecrease) && (awaitsIncreases || threshold > lowest-e.others.idleNegative)
+	return awaitsIncreases || threshold > lowest-e.others.idleNegative
 }
 
 // admitsEffect reports whether the other holders' results still hold if the access's holder has effect.

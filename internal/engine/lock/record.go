@@ -53,6 +53,8 @@ type recordLocks struct {
 	// floors and ceilings have the bounds that protected escrow results put on the lowest and the
 	// highest value that the counter can reach. A ceiling is stored as its complement, which reverses the order.
 	floors, ceilings boundSet
+	// idleCeilings has the ceilings of open interactive transactions.
+	idleCeilings boundSet
 	// waitQueue is nil unless the record has a waiter or is a scarce counter.
 	*waitQueue
 }
@@ -106,6 +108,9 @@ func (l *recordLocks) updateTotals(s *summary, sign int32) {
 	}
 	if s.ceiling != math.MaxInt64 {
 		l.ceilings.addBound(^s.ceiling, sign)
+		if s.idle > 0 {
+			l.idleCeilings.addBound(^s.ceiling, sign)
+		}
 	}
 }
 

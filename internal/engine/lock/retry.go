@@ -60,7 +60,7 @@ func (p *retryPass) mayDecide(waiters *waiterSummary) bool {
 		return false
 	case lowest >= waiters.thresholdLimit || value.Kind != protocol.ValueCounter:
 		return true
-	case waiters.hasThresholdAbove(highest) && (waiters.hasRequired || !p.blocksFailures):
+	case waiters.hasThresholdAbove(highest) && !p.blocksFailures:
 		return true
 	case p.mayRefuse(waiters, lowest):
 		return true

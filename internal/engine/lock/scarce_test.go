@@ -35,16 +35,23 @@ func newScarceFixture(t *testing.T) (f *fixture, holder, waiter, refund *testReq
 	return f, holder, waiter, f.requireWaiting(f.submitOperation(newTransaction(10), "", newRefund(1)))
 }
 
-func TestRequiredFailureDoesNotBlockRefund(t *testing.T) {
+func TestRefundWaitsOnlyForEarlierRequiredFailures(t *testing.T) {
 	f := newFixture(t, 0)
-	f.requireResult(f.submitRequired(1, 1), txerror.OutOfBounds)
-	f.requireResult(f.submitOperation(newTransaction(2), "", newRefund(1)), succeeded)
+	earlier := f.submitRequired(1, 1)
+	f.requireResult(earlier, txerror.OutOfBounds)
+	refund := f.requireWaiting(f.submitOperation(newTransaction(2), "", newRefund(1)))
+	later := f.requireWaiting(f.submitRequired(3, 1))
+	f.table.Release(earlier.Transaction)
+	f.requireResult(refund, succeeded)
+	f.commitTransaction(refund.Transaction)
+	f.requireResult(later, succeeded)
 }
 
 func TestScarceCounterAdmitsRefundsAtAnEpoch(t *testing.T) {
 	f, holder, waiter, refund := newScarceFixture(t)
 	f.commitTransaction(holder.Transaction)
 	f.requireResult(waiter, txerror.OutOfBounds)
+	f.table.Release(waiter.Transaction)
 	f.table.SetTime(testEpoch - 1)
 	f.requireWaiting(refund)
 	// Its calls might not reach other shards before the epoch.
@@ -129,6 +136,21 @@ func TestDecreaseConflictsOnlyIfAHoldDecidesIt(t *testing.T) {
 	f.requireResult(large, txerror.OutOfBounds)
 }
 
+func TestRefundBesideAHoldWaitsOnlyForOneShotFailures(t *testing.T) {
+	f, hold := newFixture(t, 1), newTransaction(1)
+	hold.IsInteractive = true
+	f.requireResult(f.submitOperation(hold, "", newWithdrawal(1)), succeeded)
+	failure := f.submitRequired(2, 2)
+	refund := f.requireWaiting(f.submitOperation(newTransaction(3), "", newRefund(1)))
+	later := f.requireWaiting(f.submitRequired(4, 3))
+	f.table.Release(failure.Transaction)
+	f.requireResult(refund, succeeded)
+	f.requireResult(later, txerror.OutOfBounds)
+	f.table.Release(later.Transaction)
+	f.requireResult(f.submitOperation(hold, "", newWithdrawal(2)), txerror.OutOfBounds)
+	f.requireResult(f.submitOperation(newTransaction(5), "", newRefund(1)), txerror.Conflict)
+}
+
 func TestFullQueueRefusesWithTheRecordsName(t *testing.T) {
 	f := newFixture(t, 1)
 	for age := range maxWaiters {
@@ -180,6 +202,7 @@ func TestOldTransactionsLateRefundWaitsForTheNextEpoch(t *testing.T) {
 	f, holder, first, refund := newScarceFixture(t)
 	f.commitTransaction(holder.Transaction)
 	f.requireResult(first, txerror.OutOfBounds)
+	f.table.Release(first.Transaction)
 	f.table.SetTime(testEpoch + testEpoch/2)
 	f.requireResult(refund, succeeded)
 	waiter := f.requireWaiting(f.submitRequired(30, 1))
@@ -191,6 +214,7 @@ func TestOldTransactionsLateRefundWaitsForTheNextEpoch(t *testing.T) {
 	f.requireResult(waiter, succeeded)
 	f.commitTransaction(waiter.Transaction)
 	f.requireResult(doomed, txerror.OutOfBounds)
+	f.table.Release(doomed.Transaction)
 	f.table.SetTime(2 * testEpoch)
 	f.requireResult(late, succeeded)
 }

@@ -252,12 +252,12 @@ func (w *waiterTree) summarizeOlder(t *Transaction, ticket uint64) (older waiter
 }
 
 // summarizePredecessors is summarizeOlder, but skips the search for a required decrease that cannot be granted now.
-// That one fails or waits whichever other deltas wait, and it is nearly every access to an exhausted counter.
+// That one fails or waits whichever other decreases wait, and it is nearly every access to an exhausted counter.
 func (l *recordLocks) summarizePredecessors(access *Access, ticket uint64) waiterSummary {
 	operation, value, root := &access.Operation, &l.record.Value, l.waiters.root
 	isShort := operation.IsRequired && operation.Kind == protocol.OperationAdd && operation.Delta < 0 &&
 		value.Kind == protocol.ValueCounter && getThreshold(operation) > value.Counter+l.totals.negative
-	if root == nil || isShort && l.totals.idle == 0 && !root.subtree.hasAny(classShared|classExclusive) {
+	if root == nil || isShort && l.totals.idle == 0 && !root.subtree.hasAny(^classDecrease) {
 		return waiterSummary{}
 	}
 	return l.waiters.summarizeOlder(access.Transaction, ticket)
