@@ -52,7 +52,8 @@ func (w *workload) runClient() {
 		if response.Err == nil && kind != kindSnapshot {
 			w.readBackCommit(root.transaction, response.Timestamp)
 		}
-		current := attempt{transaction: root.transaction, node: node, age: response.Age, hasDeadlock: isSiblingDeadlock(response.Err)}
+		current := attempt{transaction: root.transaction, node: node, age: response.Age}
+		current.recordError(response.Err)
 		previous = w.finishAttempt(previous, current)
 	}
 }

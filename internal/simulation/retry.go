@@ -1,8 +1,9 @@
 package simulation
 
 import (
-	"time"
+	"strings"
 
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -17,11 +18,16 @@ type attempt struct {
 	age         clock.Timestamp
 	// hasDeadlock reports that the client has received the error of a deadlock among siblings.
 	hasDeadlock bool
-	finishedAt  time.Duration
+	// hasUnexplainedDeadlock reports one for which the engine has named no sibling outside the serial order.
+	hasUnexplainedDeadlock bool
 }
 
-func isSiblingDeadlock(err *txerror.Error) bool {
-	return err != nil && err.Reason == protocol.ReasonSiblingDeadlock
+// recordError handles the error of a response, which may be nil.
+func (a *attempt) recordError(err *txerror.Error) {
+	if err != nil && err.Reason == protocol.ReasonSiblingDeadlock {
+		a.hasDeadlock = true
+		a.hasUnexplainedDeadlock = a.hasUnexplainedDeadlock || !strings.Contains(err.Message, activity.ConcurrentSiblingText)
+	}
 }
 
 // drawRetryNode keeps the node after a deadlock, because only the same coordinator makes the retry serial.
@@ -35,14 +41,10 @@ func (w *workload) drawRetryNode(previous attempt) *harness.Node {
 // finishAttempt checks that a serial retry had no deadlock, and returns what the next transaction keeps of current.
 func (w *workload) finishAttempt(previous, current attempt) attempt {
 	id := current.transaction.id
-	current.finishedAt = w.cluster.GetTime()
 	if previous.hasDeadlock && previous.age == current.age &&
 		previous.transaction.id.Coordinator == id.Coordinator && previous.transaction.id.Term == id.Term {
 		w.countChildEvent("serial_retry")
-		// A child that blocks its relatives for half a deadline runs concurrently again.
-		mayHaveExemption := current.finishedAt-previous.finishedAt >= w.settings.Deadline/2 || w.faults.config.HasClockFaults
-		previous.finishedAt = current.finishedAt
-		if current.hasDeadlock && !mayHaveExemption {
+		if current.hasUnexplainedDeadlock {
 			w.cluster.Failf("siblings deadlocked in the serial retry %s", current.transaction)
 		}
 		// Deadlocks are rare, so each is followed by several serial transactions.

@@ -105,7 +105,7 @@ func (s *session) isRootNode(node *harness.Node) bool {
 // waitForResponse returns the response of call, and records when the transaction may last have been renewed.
 func (s *session) waitForResponse(call *harness.Call) protocol.Response {
 	response := call.WaitForResponse()
-	s.attempt.hasDeadlock = s.attempt.hasDeadlock || isSiblingDeadlock(response.Err)
+	s.attempt.recordError(response.Err)
 	s.transaction.lastRenewal = max(s.transaction.lastRenewal, s.cluster.GetTime())
 	if isIndefinite(response.Err) {
 		// The forwarded request may still be in the network.

@@ -13,7 +13,7 @@ func listOutcomeMutants() []mutant {
 		newMutant("extension-prolongs-failed-descendant", replaceText("engine/activity/raise.go", "t.forwardFailures()", "")),
 		newMutant("late-call-expires-early", replaceText("engine/activity/raise.go", "!isComplete", "!isComplete && c.isLongRunning()")),
 		newMutant("lost-call-with-timeout-aborts-parent", disableCondition("engine/activity/extension.go", "c.release < horizon")),
-		newMutant("sibling-deadlock-repeats", disableCondition("engine/activity/root.go", "r.deadlockCounts.Get(age) > 0")),
+		newMutant("sibling-deadlock-repeats", disableCondition("engine/activity/root.go", "r.serialPlans.Get(age).deadlockCount > 0")),
 	}, listSessionMutants()...)
 }
 

@@ -10,7 +10,11 @@ func listSimulationMutants() []mutant {
 			replaceText("engine/network.go", "e.isDenylisted(source)", "false")).withTestDirectory("internal/simulation"),
 		newMutant("descriptor-precedes-its-node",
 			replaceText("engine/topology.go", "next.MergeDescriptors(e.host.GetDescriptor)", "next")).withTestDirectory("internal/simulation"),
-		newMutant("open-child-blocks-serial-retry", replaceText("engine/activity/serial.go", "env.Timers.Set(&s.timer, env.Clock.GetNow().Add(timeout), s)", "_ = timeout")),
+		newMutant("open-child-blocks-serial-retry", replaceText("engine/activity/serial.go", "env.Timers.Set(&l.timer, env.Clock.GetNow().Add(timeout), l)", "_ = timeout")),
+		newMutant("serial-retry-delays-alternatives", replaceText("engine/activity/serialplan.go", " && !c.parent.isSelector", "")),
+		newMutant("alternatives-deadlock-repeats", replaceText("engine/activity/sibling.go", "t.recordDeadlock(siblings...)", "t.recordDeadlock()")),
+		newMutant("serial-fan-out-expires", replaceText("engine/activity/serialplan.go", "t.serial.plan.scope+1", "t.serial.plan.scope")),
+		newMutant("slow-siblings-of-call-deadlock-again", replaceText("engine/activity/serialplan.go", "if t.serial != nil {", "if t.serial != nil && t.root != nil {")),
 		newMutant("rewind-forgets-peers",
 			insertAfter("protocol/clock/clock.go", "c.monitor.recordRewind(previous.Sub(c.now))", "; clear(c.monitor.peers)")).
 			withTestDirectory("internal/protocol/clock"),

@@ -35,7 +35,7 @@ func (a *Activity) runAccess(group ident.GroupID, operation *protocol.Operation,
 	isInPlace := group == t.shard && t.root == nil && caller.err == nil && !t.residency.IsRemote()
 	if isInPlace && t.isSerial() && a.phase == phaseRunning {
 		// Only a call can wait for the serial lock.
-		isInPlace = a.tryLockSerial(a.path)
+		isInPlace = a.tryLockSerial()
 	}
 	if !isInPlace {
 		return a.runAccessCall(group, operation, caller)

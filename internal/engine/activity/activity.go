@@ -55,6 +55,8 @@ type Activity struct {
 	hasTask bool
 	// isKeyedRun marks the root of a run with an idempotency key.
 	isKeyedRun bool
+	// hasIndependentCalls marks a built-in procedure, whose calls do not wait for each other's locks.
+	hasIndependentCalls bool
 	// isSelecting marks a selector without a successful alternative.
 	isSelector, isSelecting bool
 	// isHedged lets the activity outlive the loss of its calls. It marks a selector, a local call with a timeout,
@@ -230,6 +232,9 @@ func (a *Activity) fenceActivity(cause *txerror.Error) {
 
 func (a *Activity) failActivity(err, childCause *txerror.Error) {
 	a.payload, a.err = nil, err
+	if a.self == nil {
+		a.tree.recordSerialTimeout(err)
+	}
 	if a.self == nil && a.tree.root != nil {
 		a.tree.root.beginAbort()
 	}

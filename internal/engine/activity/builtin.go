@@ -24,6 +24,10 @@ func AdaptBuiltin(run func(a hosting.Activity, arguments []byte) ([]byte, error)
 
 // StartCalls is Activity.StartCalls.
 func (b Builtin) StartCalls(calls []Call) []hosting.Child {
+	r := b.tree.runtime
+	r.mutex.Lock()
+	b.hasIndependentCalls = true
+	r.mutex.Unlock()
 	children := make([]hosting.Child, len(calls))
 	for index, child := range b.Activity.StartCalls(calls) {
 		children[index] = child

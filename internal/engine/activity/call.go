@@ -48,6 +48,8 @@ type call struct {
 
 func (c *call) isLongRunning() bool { return c.flags&protocol.CallLongRunning != 0 }
 
+func (c *call) isOperation() bool { return c.flags&protocol.CallOperation != 0 }
+
 // StartCall starts one call.
 func (a *Activity) StartCall(call Call) *Child { return a.StartCallContext(a.GetContext(), call) }
 
@@ -124,8 +126,8 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	}
 }
 
-// dispatchCall sets the call's deadlines (rule F2) and dispatches it once its caller's locks are committed.
-func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
+// setCall stores the target, the arguments and the kind of call in c.
+func (c *Child) setCall(call *Call, flags protocol.CallFlags) {
 	t := c.parent.tree
 	c.shard, c.procedure, c.payload = call.Shard, call.Procedure, call.Arguments
 	c.flags = t.flags&inheritedFlags | flags
@@ -138,6 +140,12 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	if call.IsSequence {
 		c.flags |= protocol.CallSequence
 	}
+}
+
+// dispatchCall sets the call's deadlines (rule F2) and dispatches it once its caller's locks are committed.
+func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
+	t := c.parent.tree
+	c.setCall(call, flags)
 	if call.IsLongRunning {
 		c.flags = c.flags&^protocol.CallPrepare | protocol.CallLongRunning | protocol.CallTracked
 	}

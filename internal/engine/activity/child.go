@@ -52,6 +52,8 @@ type childExtra struct {
 	participants []protocol.Participant
 	// events are those of a tentative call.
 	events []byte
+	// isExemptFromSerialOrder reports that the child has lost its serialLock.
+	isExemptFromSerialOrder bool
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
 }

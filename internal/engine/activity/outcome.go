@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -74,7 +75,9 @@ func (c *Child) failChild(status nesting.Status, err *txerror.Error) {
 	c.outcome.MarkFailed()
 	c.payload, c.err = nil, err
 	c.stopChild()
-	c.parent.tree.recordDeadlock(err)
+	if t := c.parent.tree; err.Reason == protocol.ReasonSiblingDeadlock && t.root != nil {
+		t.recordDeadlock()
+	}
 	c.settleChild(status)
 	if c.hasRequiredOperation {
 		c.parent.recordRequiredFailure()

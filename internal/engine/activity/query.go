@@ -37,7 +37,7 @@ func (a *Activity) runQueryStep(step func() *txerror.Error) *txerror.Error {
 	}
 	isInPlace := t.root == nil && !t.residency.IsRemote()
 	if isInPlace && t.isSerial() {
-		isInPlace = a.tryLockSerial(a.path)
+		isInPlace = a.tryLockSerial()
 	}
 	if !isInPlace {
 		return protocol.ErrNotInPlace

@@ -97,7 +97,7 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 	age := now
 	if request.Age > 0 {
 		age = min(request.Age, now)
-		if r.deadlockCounts.Get(age) > 0 {
+		if r.serialPlans.Get(age).deadlockCount > 0 {
 			flags |= protocol.CallSerial
 		}
 	}

@@ -64,8 +64,8 @@ type Runtime struct {
 	oneShotCount     int
 	snapshotSequence uint64
 	abortCauses      abortCauseSet
-	// deadlockCounts has the number of deadlocks among siblings for the age of each transaction whose retries are serial.
-	deadlockCounts container.RecentMap[clock.Timestamp, int]
+	// serialPlans has a plan for the age of each transaction whose retries are serial.
+	serialPlans container.RecentMap[clock.Timestamp, serialPlan]
 	// refusedFanOuts is indexed by age.
 	refusedFanOuts  container.RecentMap[clock.Timestamp, refusedFanOut]
 	pendingReleases map[ident.TransactionID]*pendingRelease

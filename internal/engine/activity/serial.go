@@ -6,150 +6,163 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
-const (
-	// maxDeadlockedAges bounds the transactions whose deadlock among siblings a node remembers.
-	maxDeadlockedAges = 1 << 14
-	// maxSerialTimeoutShift bounds the doublings of the time for which one child may block the others.
-	maxSerialTimeoutShift = 10
-)
+// maxSerialTimeoutShift bounds the doublings of the time for which one child may block the others.
+const maxSerialTimeoutShift = 10
 
-// serialLock makes the activities of one tree access records in a serial order, in which siblings cannot
-// deadlock. It is one exclusive lock under Moss's rules, which every operation and call needs.
-//
-// A child may run until a relative that waits for the lock cancels it. One that blocks a relative for too long
-// therefore becomes exempt: it loses the lock and runs concurrently, as in a first attempt.
-type serialLock struct {
+// serialOrder makes the siblings of one tree access records one at a time, so that they cannot deadlock. An operation
+// or a call needs the serialLock of each ancestor for the child that contains it, if plan selects that child.
+type serialOrder struct {
 	tree *tree
-	// deadlockCount is that of the earlier attempts. A called activity counts one.
-	deadlockCount int
-	owner         ident.Path
-	waiting       []serialCall
-	// blocker contains owner, and is the child that the first of waiting waits for. It becomes exempt when timer fires.
-	blocker ident.Path
-	timer   timer.Timer
-	exempt  []ident.Path
+	// plan is what the node knew at the tree's first access.
+	plan serialPlan
+	// locks has the locks that are held, by parent.
+	locks     map[*Activity]*serialLock
+	waiting   []serialCall
+	hasWaited bool
 }
 
-// serialCall is a call that waits for its tree's serialLock.
+// serialLock belongs to one child, from its first access until it finishes.
+//
+// A child may run until a relative that waits for the lock cancels it. One that blocks a relative for too long
+// therefore becomes exempt: it loses the lock and runs beside its siblings, as in a first attempt.
+type serialLock struct {
+	owner *Child
+	// isContended reports that timer is set.
+	isContended bool
+	timer       timer.Timer
+}
+
+// serialCall is a call that waits for a serialLock.
 type serialCall struct {
 	child *Child
 	call  Call
 }
 
-// recordDeadlock makes the retries of the transaction serial, if err is a deadlock among siblings.
-func (t *tree) recordDeadlock(err *txerror.Error) {
-	if err.Reason == protocol.ReasonSiblingDeadlock && t.root != nil {
-		count := 1
-		if t.serial != nil {
-			count += t.serial.deadlockCount
+func (t *tree) isSerial() bool { return t.flags&protocol.CallSerial != 0 }
+
+func (t *tree) getSerialOrder() *serialOrder {
+	if t.serial == nil {
+		t.serial = &serialOrder{tree: t, plan: t.runtime.serialPlans.Get(t.age), locks: map[*Activity]*serialLock{}}
+		t.serial.plan.deadlockCount = max(t.serial.plan.deadlockCount, 1)
+	}
+	return t.serial
+}
+
+func (s *serialOrder) needsLock(c *Child) bool {
+	return !c.isOperation() && !c.getExtra().isExemptFromSerialOrder && s.plan.selectsChild(c)
+}
+
+// findBlocker returns the lock for which the call c of a must wait, or nil. c is nil for an operation in place.
+func (s *serialOrder) findBlocker(a *Activity, c *Child) *serialLock {
+	if c == nil || c.isOperation() {
+		if held := s.locks[a]; held != nil {
+			return held
 		}
-		t.runtime.deadlockCounts.Put(t.age, count, maxDeadlockedAges)
+		c = a.self
+	}
+	for ; c != nil; c = c.parent.self {
+		if held := s.locks[c.parent]; held != nil && held.owner != c && s.needsLock(c) {
+			return held
+		}
+	}
+	return nil
+}
+
+// takeLocks locks for c, which may be nil, and for its local ancestors. None of them may be blocked.
+func (s *serialOrder) takeLocks(c *Child) {
+	for ; c != nil; c = c.parent.self {
+		if s.locks[c.parent] == nil && s.needsLock(c) {
+			s.locks[c.parent] = &serialLock{owner: c}
+		}
 	}
 }
 
-func (t *tree) isSerial() bool { return t.flags&protocol.CallSerial != 0 }
-
-// tryLockSerial passes the tree's serialLock to owner, which is a or a call of a, if an ancestor has it.
-func (a *Activity) tryLockSerial(owner ident.Path) bool {
-	t := a.tree
-	if t.serial == nil {
-		t.serial = &serialLock{tree: t, deadlockCount: max(t.runtime.deadlockCounts.Get(t.age), 1)}
-	}
-	if slices.ContainsFunc(t.serial.exempt, func(path ident.Path) bool { return path.Contains(a.path) }) {
-		return true
-	}
-	isFree := t.serial.owner.Contains(a.path)
+// tryLockSerial takes the locks that an operation of a in place needs, if they are free.
+func (a *Activity) tryLockSerial() bool {
+	s := a.tree.getSerialOrder()
+	isFree := s.findBlocker(a, nil) == nil
 	if isFree {
-		t.serial.owner = owner
+		s.takeLocks(a.self)
 	}
 	return isFree
 }
 
-// dispatchSerially dispatches call once the tree's serialLock is free. Only its own timeout runs meanwhile.
+// dispatchSerially dispatches call once its locks are free. Only its own timeout runs meanwhile.
 func (c *Child) dispatchSerially(call *Call) {
 	t := c.parent.tree
-	c.shard, c.procedure = call.Shard, call.Procedure
+	c.setCall(call, 0)
 	c.quiesce, c.release, c.timeoutAt = clock.Never, clock.Never, clock.Never
 	if call.Timeout > 0 {
 		c.timeoutAt = addTimeout(t.runtime.env.Clock.GetNow(), call.Timeout)
 		c.quiesce = c.timeoutAt
 		c.setTimer()
 	}
-	if c.parent.tryLockSerial(c.getPath()) {
-		c.dispatchCall(call, 0)
-	} else {
-		t.serial.waiting = append(t.serial.waiting, serialCall{child: c, call: *call})
-		t.serial.watchBlocker()
+	s := t.getSerialOrder()
+	if blocker := s.findBlocker(c.parent, c); blocker != nil {
+		s.waiting, s.hasWaited = append(s.waiting, serialCall{child: c, call: *call}), true
+		blocker.startTimer()
+		return
 	}
+	s.takeLocks(c)
+	c.dispatchCall(call, 0)
 }
 
-// unlockSerial passes the tree's serialLock from a child that has finished to its parent.
+// unlockSerial follows the end of c, which may have held or awaited a serialLock.
 func (t *tree) unlockSerial(c *Child) {
 	s := t.serial
 	if s == nil {
 		return
 	}
-	s.waiting = slices.DeleteFunc(s.waiting, func(next serialCall) bool { return next.child == c })
-	if c.getPath().Contains(s.owner) {
-		s.owner = c.parent.path
+	if index := slices.IndexFunc(s.waiting, func(next serialCall) bool { return next.child == c }); index >= 0 {
+		s.waiting = slices.Delete(s.waiting, index, index+1)
+		t.recordSerialTimeout(c.err)
+	}
+	if held := s.locks[c.parent]; held != nil && held.owner == c {
+		held.timer.Stop()
+		delete(s.locks, c.parent)
 		t.runtime.queueFunction(s.dispatchWaiting)
 	}
-	s.watchBlocker()
 }
 
-func (s *serialLock) dispatchWaiting() {
+func (s *serialOrder) dispatchWaiting() {
 	for index := 0; index < len(s.waiting); index++ {
-		next := s.waiting[index]
-		c := next.child
-		isLocked := c.parent.tryLockSerial(c.getPath())
-		if !isLocked {
+		c := s.waiting[index].child
+		if blocker := s.findBlocker(c.parent, c); blocker != nil {
+			blocker.startTimer()
 			continue
 		}
+		call := s.waiting[index].call
 		s.waiting = slices.Delete(s.waiting, index, index+1)
-		if next.call.Timeout > 0 {
-			next.call.Timeout = max(c.timeoutAt.Sub(s.tree.runtime.env.Clock.GetNow()), 1)
+		if call.Timeout > 0 {
+			call.Timeout = max(c.timeoutAt.Sub(s.tree.runtime.env.Clock.GetNow()), 1)
 		}
-		c.dispatchCall(&next.call, 0)
+		s.takeLocks(c)
+		c.dispatchCall(&call, 0)
 		index--
 	}
-	s.watchBlocker()
 }
 
-// findBlocker returns the empty path if no call waits, or if the first one is about to be dispatched.
-func (s *serialLock) findBlocker() (blocker ident.Path) {
-	if len(s.waiting) == 0 {
-		return blocker
-	}
-	for path := s.owner; !path.Contains(s.waiting[0].child.parent.path); path, _ = path.GetParent() {
-		blocker = path
-	}
-	return blocker
-}
-
-// watchBlocker restarts the timer if the blocker has changed. Each further deadlock doubles a root's timeout, so
-// that slow siblings run one at a time in the end.
-func (s *serialLock) watchBlocker() {
-	blocker := s.findBlocker()
-	if blocker == s.blocker {
+// startTimer follows a wait for l. Each further deadlock doubles the timeout, so that slow siblings run one at a time in the end.
+func (l *serialLock) startTimer() {
+	if l.isContended {
 		return
 	}
-	s.blocker = blocker
-	if blocker.GetDepth() == 0 {
-		s.timer.Stop()
-		return
-	}
-	env := s.tree.runtime.env
-	timeout := (env.Settings.Deadline / 2) << min(s.deadlockCount-1, maxSerialTimeoutShift)
-	env.Timers.Set(&s.timer, env.Clock.GetNow().Add(timeout), s)
+	l.isContended = true
+	t := l.owner.parent.tree
+	env := t.runtime.env
+	timeout := (env.Settings.Deadline / 2) << min(t.serial.plan.deadlockCount-1, maxSerialTimeoutShift)
+	env.Timers.Set(&l.timer, env.Clock.GetNow().Add(timeout), l)
 }
 
-// HandleTimer exempts the blocker.
-func (s *serialLock) HandleTimer() {
-	s.exempt = append(s.exempt, s.blocker)
-	s.owner, _ = s.blocker.GetParent()
-	s.dispatchWaiting()
+// HandleTimer exempts the owner, if a call still waits for it.
+func (l *serialLock) HandleTimer() {
+	s := l.owner.parent.tree.serial
+	l.isContended = false
+	if slices.ContainsFunc(s.waiting, func(next serialCall) bool { return s.findBlocker(next.child.parent, next.child) == l }) {
+		l.owner.ensureExtra().isExemptFromSerialOrder = true
+		delete(s.locks, l.owner.parent)
+		s.dispatchWaiting()
+	}
 }

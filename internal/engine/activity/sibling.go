@@ -8,6 +8,9 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+// ConcurrentSiblingText ends the message of a deadlock in a serial retry that did not run the siblings one at a time.
+const ConcurrentSiblingText = ", one of which ran outside the retry's serial order"
+
 // questions is what shards have told a parent about the lock waits of one child's subtree.
 type questions struct {
 	requesters []requester
@@ -91,7 +94,8 @@ func (r *Runtime) HandleAncestorQuery(from ident.NodeID, query *protocol.Ancesto
 	if questions := owner.getQuestions(); !slices.Contains(questions.requesters, to) {
 		questions.requesters = append(questions.requesters, to)
 	}
-	if waiter == nil {
+	// An operation holds a lock only after its wait, so it is in no cycle.
+	if waiter == nil || waiter.isOperation() || owner.isOperation() {
 		return
 	}
 	// Either may refer to the other from here on, so neither may be recycled.
@@ -104,10 +108,17 @@ func (r *Runtime) HandleAncestorQuery(from ident.NodeID, query *protocol.Ancesto
 		younger.getQuestions().olderOwner = owner
 	}
 	if younger.extra.questions.olderWaiter.isRunning() && younger.extra.questions.olderOwner.isRunning() {
-		// Undoing the child would keep its read locks, and so the deadlock.
-		cause := txerror.New(txerror.Conflict, "activity %s is in a deadlock with its siblings", younger.getID())
-		cause.Reason = protocol.ReasonSiblingDeadlock
-		a.tree.recordDeadlock(cause)
-		a.tree.fenceTree(cause)
+		a.tree.breakDeadlock(younger, younger.extra.questions.olderWaiter, younger.extra.questions.olderOwner)
 	}
+}
+
+// breakDeadlock fences t. Undoing one of siblings would keep its read locks, and so the deadlock.
+func (t *tree) breakDeadlock(siblings ...*Child) {
+	cause := txerror.New(txerror.Conflict, "activity %s is in a deadlock with its siblings", siblings[0].getID())
+	cause.Reason = protocol.ReasonSiblingDeadlock
+	if t.serial != nil && slices.ContainsFunc(siblings, func(c *Child) bool { return !t.serial.needsLock(c) }) {
+		cause.Message += ConcurrentSiblingText
+	}
+	t.recordDeadlock(siblings...)
+	t.fenceTree(cause)
 }

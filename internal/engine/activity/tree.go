@@ -93,7 +93,7 @@ type replyState struct {
 	// localCaller is nil or a local descendant in activityIndex.indexed. It spares that one's replies the map.
 	localCaller *Activity
 	// serial is nil until a serial transaction accesses a record.
-	serial *serialLock
+	serial *serialOrder
 	// flags are those of the call. A root has the ones that its calls inherit.
 	flags protocol.CallFlags
 	// scarceCount is the number of scarce counters that a fan-out of a root needs. A retry adds 1 to any.
