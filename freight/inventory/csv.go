@@ -84,7 +84,8 @@ type digitGroupCheck struct {
 	groupedErr                  error
 }
 
-var groupedDigits = regexp.MustCompile(`^[1-9][0-9]{0,2},[0-9]{3}(\.0+)?$`)
+// groupedDigits matches a digit group with any fraction, or a decimal comma.
+var groupedDigits = regexp.MustCompile(`^\+?([0-9]{1,3},[0-9]{3}(\.[0-9]*)?|[0-9]+,[0-9]{1,2})$`)
 
 func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) error {
 	if columns.separator != ',' || columns.quantityColumn < 0 {
@@ -94,10 +95,10 @@ func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) err
 	if next := getCell(cells, columns.quantityColumn+1); next != "" && len(cells) > c.groupedCount {
 		if text := cells[columns.quantityColumn] + "," + strings.TrimSpace(next); groupedDigits.MatchString(text) {
 			c.groupedCount, c.groupedErr = len(cells), &LineError{line, fmt.Errorf("%q may be one quantity or two values, because the rows differ in length; "+
-				"write only digits in a quantity, or give every row the same number of values", text)}
+				"write only digits in a quantity, or give every row as many values as the header", text)}
 		}
 	}
-	if c.groupedCount > c.shortestCount {
+	if max(c.groupedCount, columns.columnCount) > c.shortestCount {
 		return c.groupedErr
 	}
 	return nil
