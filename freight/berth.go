@@ -70,11 +70,39 @@ func (f *fanOut) queueClaim(op *operation) (hasFallback bool) {
 	f.claim.isRequired = f.id.isRequired
 	f.holder = append(f.holder[:0], f.claim.bookingID...)
 	f.batch.QueueInsert(op.key, f.holder, f.claim.getLockOptions(0)...)
-	hasFallback = len(f.claim.choices) > 1
+	hasFallback = len(f.claim.choices) > 1 && !f.hasLongFallback(op)
 	if hasFallback {
 		claimProcedure.QueueFallback(&f.batch, &f.claim)
 	}
 	return hasFallback
+}
+
+// maxSkipsPerDeadline is how many skips, of two wide-area round trips each, a call makes unless it is long-running.
+const maxSkipsPerDeadline = 3
+
+// hasLongFallback reports whether op is a claim whose fallback runLongFallbacks calls, because a sequence cannot be long-running.
+func (f *fanOut) hasLongFallback(op *operation) bool {
+	return op.kind == operationClaim && f.id.isAtRoot && f.id.booking.SkipLocked && len(f.id.booking.Berths[op.entryIndex].Choices) > maxSkipsPerDeadline
+}
+
+// runLongFallbacks replaces the outcome of each such claim whose first choice was refused.
+func (f *fanOut) runLongFallbacks(ctx context.Context, tx *fencetx.Tx, outcomes []outcome) (err error) {
+	var calls []fencetx.Call[berthClaim]
+	var refused []*outcome
+	for index, result := range outcomes {
+		if op := &f.operations[result.index]; result.status == outcomeRefused && f.hasLongFallback(op) {
+			calls = append(calls, fencetx.Call[berthClaim]{At: op.key, Input: newBerthClaim(&f.id.booking, int(op.entryIndex))})
+			refused = append(refused, &outcomes[index])
+		}
+	}
+	if len(calls) == 0 {
+		return nil
+	}
+	for index, result := range claimProcedure.CallAll(ctx, tx, calls, fencetx.WithLongRunning()) {
+		refused[index].status, refused[index].number = result.Output.status, result.Output.number
+		err = selectError(err, result.Err)
+	}
+	return err
 }
 
 // getClaimOutcome returns the outcome of the steps that queueClaim added from stepIndex on.

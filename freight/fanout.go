@@ -99,6 +99,8 @@ type idInsert struct {
 	booking Booking
 	// isRequired reports that the whole transaction fails with the insert, or with a claim of booking.
 	isRequired bool
+	// isAtRoot reports that the caller runs at the coordinator, and so may make long-running calls.
+	isAtRoot bool
 	fencetx.Insertion
 }
 
@@ -127,6 +129,7 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 		id.Insertion, insertErr = f.batch.GetInsertion(f.stepCount)
 	}
 	outcomes, err := f.collectOutcomes(buffer[:0])
+	err = selectError(err, f.runLongFallbacks(ctx, tx, outcomes))
 	return outcomes, selectError(insertErr, err)
 }
 

@@ -1,6 +1,7 @@
 package freight_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,4 +50,24 @@ func TestHoldBehindHoldIsConflict(t *testing.T) {
 	} {
 		f.expectError(fencetx.ErrConflict, `record "`)(f.client.Hold(f.ctx, booking))
 	}
+}
+
+func TestSkipsExceedDeadline(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 120 * time.Millisecond, StableLeaders: true}))
+	windows := f.createWindows(slices.Repeat([]string{siteB}, freight.MaxChoices)...)
+	held, free := f.newBooking("held"), windows[len(windows)-1]
+	for _, window := range windows[:len(windows)-1] {
+		held.Berths = append(held.Berths, freight.BerthRequest{Choices: []freight.BerthWindow{window}})
+	}
+	session, err := f.cluster.GetClient(0).Begin(f.ctx)
+	if err == nil {
+		_, err = freight.BookProcedure.Call(f.ctx, session.Tx, fencetx.Key{}, held)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	booking := f.newBooking("skipping", withBerth(windows...))
+	booking.SkipLocked = true
+	f.expectStatus(freight.StatusCommitted, free)(f.client.Book(f.ctx, booking))
 }
