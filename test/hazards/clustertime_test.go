@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -59,6 +60,22 @@ func TestClusterTimeFollowsMinority(t *testing.T) {
 		s.stepWallClocks(-step, nodeA, nodeB, nodeX)
 		s.restoreLinks()
 		s.runFor(deadline)
+	}
+}
+
+// P's site has no node, and the clocks of the other six are divided evenly.
+func TestClusterTimeAwaitsRemovedSite(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, func(config *harness.Config) {
+		layout := config.Topology
+		moved, site := layout.GetNode(nodeP), layout.GetNode(nodeQ).Site
+		layout.Sites[moved.Site].Nodes = nil
+		moved.Site, layout.Sites[site].Nodes = site, []ident.NodeID{nodeP, nodeQ}
+	})
+	s.stepWallClocks(time.Hour, nodeA, nodeB, nodeX)
+	start := s.getTrueTime()
+	_, err := s.startTimeReading()()
+	if duration := s.getTrueTime() - start; err != nil || duration >= walltime.ReadingTimeout {
+		t.Fatalf("the reading took %s with the error %v, expected less than %s", duration, err, walltime.ReadingTimeout)
 	}
 }
 

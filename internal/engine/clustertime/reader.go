@@ -117,7 +117,7 @@ func (r *Reader) HandleAnswer(from ident.NodeID, answer *protocol.WallClock) {
 func (q *round) finishIfDue() (isFinished bool) {
 	env := q.reader.env
 	duration := env.Clock.GetElapsed() - q.startedAt
-	if duration < q.timeout && len(q.readings) < len(env.Topology.Sites) && !q.readings.IsPrecise(env.Topology, duration) {
+	if duration < q.timeout && len(q.readings) < walltime.CountSites(env.Topology) && !q.readings.IsPrecise(env.Topology, duration) {
 		return false
 	}
 	interval, err := q.readings.GetInterval(env.Topology)

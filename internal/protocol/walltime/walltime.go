@@ -46,15 +46,18 @@ func DecodeInterval(data []byte) Interval {
 // server, so a site counts once.
 type Readings map[int]time.Duration
 
-func countMajority(layout *topology.Topology) int {
+// CountSites returns the number of sites that have a clock. A removed site stays in layout, without nodes.
+func CountSites(layout *topology.Topology) int {
 	siteCount := 0
 	for index := range layout.Sites {
 		if len(layout.Sites[index].Nodes) > 0 {
 			siteCount++
 		}
 	}
-	return siteCount/2 + 1
+	return siteCount
 }
+
+func countMajority(layout *topology.Topology) int { return CountSites(layout)/2 + 1 }
 
 // GetInterval fails unless r has a majority of the sites of layout.
 func (r Readings) GetInterval(layout *topology.Topology) (Interval, *txerror.Error) {
