@@ -9,8 +9,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
-// claimTimeout is how long a claim outlasts a refusal, or the claimant's lock. It covers a client's backoff and the start of its next attempt.
-const claimTimeout = time.Second
+// A claim outlasts a refusal, or the claimant's lock, by at least claimTimeout and at most maxClaimTimeout.
+const claimTimeout, maxClaimTimeout = time.Second, 5 * time.Second
 
 // maxRangeClaims bounds the claims that an interactive write examines.
 const maxRangeClaims = 256
@@ -116,10 +116,15 @@ func (table *Table) removeCommittedClaim(h *holder) {
 	}
 }
 
+// getTimeout grows with the claimant's age, until it covers the backoff and the round trips between two of its attempts.
+func (c *claim) getTimeout(now clock.Timestamp) time.Duration {
+	return min(max(now.Sub(c.age)/2, claimTimeout), maxClaimTimeout)
+}
+
 func (table *Table) expireClaims(now clock.Timestamp) {
 	for c := range table.claims.all.Iterate() {
 		if c.expiry == 0 || c.isHeld {
-			c.expiry = now.Add(claimTimeout)
+			c.expiry = now.Add(c.getTimeout(now))
 		} else if now >= c.expiry {
 			table.removeClaim(c)
 		}

@@ -78,3 +78,13 @@ func TestClaimOfRangeReadBlocksOtherNamesUntilItExpires(t *testing.T) {
 	f.table.Inspect(1+clock.Timestamp(claimTimeout), &f.inquiries)
 	f.requireResult(write, succeeded)
 }
+
+func TestClaimExpiresBetweenSlowAttempts(t *testing.T) {
+	f := newFixture(t, 1)
+	read, now := f.refuseWriter(), clock.Timestamp(100*maxClaimTimeout)
+	f.table.expireClaims(now)
+	f.table.expireClaims(now.Add(maxClaimTimeout - 1))
+	f.requireWaiting(read)
+	f.table.expireClaims(now.Add(maxClaimTimeout))
+	f.requireResult(read, succeeded)
+}

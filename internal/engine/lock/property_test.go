@@ -89,7 +89,7 @@ func TestTableMatchesSerialExecution(t *testing.T) {
 			m.checkViews()
 		}
 		m.table.Inspect(m.now, &inquiries{})
-		m.table.Inspect(m.now.Add(claimTimeout), &inquiries{})
+		m.table.Inspect(m.now.Add(maxClaimTimeout), &inquiries{})
 		if m.table.HasWork() || m.table.contended.GetLength() > 0 || slices.ContainsFunc(slices.Collect(maps.Values(m.records)), (*Record).IsLocked) {
 			t.Fatalf("the table is not empty after every release:\n%s", m.describeTable())
 		}

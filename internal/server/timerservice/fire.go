@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// conflictRetryDelay is below the second for which a refused transaction keeps its claim on a record.
+	// conflictRetryDelay is below the least time for which a refused transaction keeps its claim on a record.
 	conflictRetryDelay = 400 * time.Millisecond
 	// maxConflictCount bounds the timers that run again after conflictRetryDelay. Others wait as after any failure.
 	maxConflictCount = 256
