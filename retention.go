@@ -146,6 +146,20 @@ func (r *retentionRun) resumeSegments(ctx context.Context) error {
 	return err
 }
 
+// checkOrigin refuses the segment of another cluster. Its records are absent here, and would count as freed.
+func (r *retentionRun) checkOrigin(ctx context.Context, segment *archivefile.Segment) error {
+	createdAt, err := segment.GetCreationTime()
+	if err != nil {
+		return err
+	}
+	isContinued, err := r.client.getBackupCluster(nil).ContinuesInstance(ctx, segment.Instance, createdAt)
+	if err != nil || isContinued {
+		return err
+	}
+	return txerror.New(CodeInvalidArgument, "the unfinished file %s in %s is of another cluster, and this one is not its restored successor; "+
+		"restore a backup first, or choose another directory", segment.GetID(), r.Directory)
+}
+
 // listing is the finished records of one segment.
 type listing struct {
 	batches     []archivefile.Batch
@@ -197,6 +211,7 @@ func (r *retentionRun) freeSegment(ctx context.Context, listed *listing) error {
 		return err
 	}
 	segment := archivefile.NewSegment(r.Directory, r.Rule)
+	segment.Instance = r.client.getInstance().GetNonce()
 	if err := r.setReceipts(ctx, segment, listed.batches, receiptUnused); err != nil {
 		return err
 	}
@@ -219,6 +234,9 @@ func (r *retentionRun) finishSegment(ctx context.Context, segment *archivefile.S
 	var freed []archivefile.Batch
 	err := segment.Finish(func(batches []archivefile.Batch) ([]bool, error) {
 		if freed = batches; isResumed {
+			if err := r.checkOrigin(ctx, segment); err != nil {
+				return nil, err
+			}
 			if err := r.setReceipts(ctx, segment, batches, receiptReopened); err != nil {
 				return nil, err
 			}

@@ -135,6 +135,19 @@ func TestMissingReceiptDropsDocument(t *testing.T) {
 	target.checkDocuments(map[string]string{"a": "done", "b": "done"})
 }
 
+func TestRebuiltClusterFinishesFile(t *testing.T) {
+	t.Parallel()
+	source, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
+	source.putVisit("a", "done")
+	source.interruptBeforeCommit()
+	target.directory = source.directory
+	checkError(t, target.archiveVisits(fencetx.RetentionRequest{}), fencetx.ErrInvalidArgument)
+	target.requireManifest()
+	requireNoError(t, restoreBackup(target.ctx, target.client, writeBackup(source.ctx, t, source.client), nil))
+	requireNoError(t, target.archiveVisits(fencetx.RetentionRequest{}))
+	target.checkDocuments(map[string]string{"a": "done"})
+}
+
 func TestResumedRunIgnoresItsCriteria(t *testing.T) {
 	t.Parallel()
 	for _, corrected := range []fencetx.RetentionRequest{{Parameters: "a"}, {IDPrefix: "a"}} {

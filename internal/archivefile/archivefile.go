@@ -28,6 +28,7 @@ import (
 const (
 	dataExtension, manifestExtension = ".jsonl", ".pending"
 	fileMode, directoryMode          = 0o600, 0o700
+	timeLayout                       = "20060102T150405Z"
 )
 
 // namePattern matches a file of a segment. Its groups are the stem, the rule, the digest of the data and the extension.
@@ -44,6 +45,8 @@ type Batch [][]byte
 
 // Segment is a file of documents, and a manifest with the batches that free their records.
 type Segment struct {
+	// Instance identifies the cluster that listed the records, or is 0. WriteFiles stores it, and Finish reads it.
+	Instance uint64
 	// stem is the path up to the digest.
 	stem, digest string
 }
@@ -53,17 +56,23 @@ func (s *Segment) getPath(extension string) string { return s.stem + "_" + s.dig
 // GetID returns a name that no segment of another directory has. It stays the same if the directory moves.
 func (s *Segment) GetID() string { return filepath.Base(s.stem) }
 
+// GetCreationTime returns the time in the segment's name, rounded up.
+func (s *Segment) GetCreationTime() (time.Time, error) {
+	createdAt, err := time.Parse(timeLayout, strings.Split(s.GetID(), "_")[1])
+	return createdAt.Add(time.Second), err
+}
+
 func computeDigest(lines []byte) string { return fmt.Sprintf("%x", sha256.Sum256(lines)) }
 
 // NewSegment writes no file.
 func NewSegment(directory, rule string) *Segment {
-	return &Segment{stem: filepath.Join(directory, strings.Join([]string{rule, time.Now().UTC().Format("20060102T150405Z"), rand.Text()[:16]}, "_"))}
+	return &Segment{stem: filepath.Join(directory, strings.Join([]string{rule, time.Now().UTC().Format(timeLayout), rand.Text()[:16]}, "_"))}
 }
 
 // WriteFiles writes the manifest and then lines, which has one line for each token of batches.
 func (s *Segment) WriteFiles(batches []Batch, lines []byte) error {
 	s.digest = computeDigest(lines)
-	if err := durablefile.ReplaceContent(s.getPath(manifestExtension), fileMode, encodeManifest(batches)); err != nil {
+	if err := durablefile.ReplaceContent(s.getPath(manifestExtension), fileMode, encodeManifest(batches, s.Instance)); err != nil {
 		return err
 	}
 	return durablefile.ReplaceContent(s.getPath(dataExtension), fileMode, lines)
@@ -117,10 +126,11 @@ func (s *Segment) Finish(free func([]Batch) (isChanged []bool, _ error)) error {
 	if err != nil {
 		return err
 	}
-	batches, isIntact := decodeManifest(manifest)
+	batches, instance, isIntact := decodeManifest(manifest)
 	if !isIntact || !slices.EqualFunc(slices.Concat(batches...), lines, matchesLine) {
 		return fmt.Errorf("%w: %s does not match its checksum or its %d documents", ErrDamaged, manifestPath, len(lines))
 	}
+	s.Instance = instance
 	isChanged, err := free(batches)
 	if err == nil && slices.Contains(isChanged, true) {
 		err = s.dropLines(lines, isChanged)

@@ -19,20 +19,23 @@ const (
 	legacyBatchLength = 200
 )
 
-func encodeManifest(batches []Batch) []byte {
+func encodeManifest(batches []Batch, instance uint64) []byte {
 	w := wire.Writer{Data: []byte(manifestPrefix)}
 	wire.PutList(&w, batches, func(w *wire.Writer, batch Batch) { wire.PutList(w, batch, (*wire.Writer).PutBytes) })
+	w.PutUint(instance)
 	digest := sha256.Sum256(w.Data)
 	return append(w.Data, digest[:]...)
 }
 
-func decodeManifest(manifest []byte) (batches []Batch, isIntact bool) {
+func decodeManifest(manifest []byte) (batches []Batch, instance uint64, isIntact bool) {
 	content, hasPrefix := bytes.CutPrefix(manifest, []byte(manifestPrefix))
 	if !hasPrefix {
 		request := &rpc.FreeFinishedRequest{}
 		err := proto.Unmarshal(manifest, request)
-		return slices.Collect(slices.Chunk(Batch(request.Tokens), legacyBatchLength)), err == nil
+		return slices.Collect(slices.Chunk(Batch(request.Tokens), legacyBatchLength)), 0, err == nil
 	}
-	batches = wire.GetList(&wire.Reader{Data: content}, func(r *wire.Reader) Batch { return wire.GetList(r, (*wire.Reader).GetBytes) })
-	return batches, bytes.Equal(encodeManifest(batches), manifest)
+	reader := &wire.Reader{Data: content}
+	batches = wire.GetList(reader, func(r *wire.Reader) Batch { return wire.GetList(r, (*wire.Reader).GetBytes) })
+	instance = reader.GetUint()
+	return batches, instance, bytes.Equal(encodeManifest(batches, instance), manifest)
 }

@@ -92,9 +92,7 @@ func (c Cluster) newHeader(ctx context.Context, snapshot *scan.Snapshot, base He
 	createdAt := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
 	marker, err := c.readMarker(ctx, snapshot)
 	header := Header{ID: rand.Text(), BaseID: base.ID, Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: createdAt, RestoredID: marker.BackupID}
-	if instance := c.GetInstance(); instance != nil {
-		header.Instance, header.InstanceCreatedAt = instance.Nonce, time.UnixMilli(instance.CreatedAtMs).UTC()
-	}
+	header.setInstance(c.GetInstance())
 	if err == nil && base.ID != "" {
 		err = header.CheckSuccessor(base)
 	}

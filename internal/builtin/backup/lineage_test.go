@@ -23,3 +23,13 @@ func TestSuccessorOfBackupWithoutAnInstance(t *testing.T) {
 		}
 	}
 }
+
+func TestSuccessorOfClusterWhoseClockWasAhead(t *testing.T) {
+	previous := Header{ID: "previous", Instance: 6, InstanceCreatedAt: time.Unix(900, 0)}
+	for _, restoredID := range []string{"previous", "other", ""} {
+		next := Header{Instance: 7, InstanceCreatedAt: time.Unix(100, 0), RestoredID: restoredID}
+		if err := next.CheckSuccessor(previous); (err == nil) != (restoredID == previous.ID) {
+			t.Errorf("CheckSuccessor returned %v after the restore of %q", err, restoredID)
+		}
+	}
+}
