@@ -107,6 +107,7 @@ func TestExportBackupAndRestore(t *testing.T) {
 	runCommand(t, loaded, "load inventory.jsonl", 0, "0 created, 5 already existed")
 
 	runCommand(t, source, "backup .", cli.ExitUsage, "not a regular file")
+	runCommand(t, loaded, "backup loaded.backup", 0, ": 5 records")
 	runCommand(t, loaded, "backup cluster.backup", cli.ExitUsage, "is of another cluster")
 	runCommand(t, source, "backup cluster.backup", 0, `^wrote backup \w{26} of \S+Z: 11 records, \d+ bytes, timestamp \d+\n$`)
 	runCommand(t, source, "restore --check --json cluster.backup", 0,

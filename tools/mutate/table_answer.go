@@ -14,13 +14,13 @@ func listFinalAnswerMutants() []mutant {
 }
 
 func listSkipMutants() []mutant {
-	skipWithoutAnswer := replaceText("engine/lock/skip.go", "return skipPending", "return skipConfirmed")
 	return []mutant{
 		newMutant("skip-of-prepared-holder", replaceText("engine/lock/access.go", "skip == skipConfirmed", "access.Operation.SkipsLocked")),
 		newMutant("skip-of-earlier-attempt", replaceText("engine/lock/skip.go", " || e.repeatsPendingInsert()", "")),
 		newMutant("skip-of-in-doubt-intent", insertAfter("engine/lock/access.go", `whose coordinator is unreachable")`, "; access.Err.Reason = protocol.ReasonSkipped")),
-		newMutant("skip-by-deposed-leader", skipWithoutAnswer),
-		newMutant("skip-of-ended-holder", skipWithoutAnswer),
+		newMutant("skip-by-deposed-leader", insertAfter("engine/lock/skip.go", "range table.skipQueries.all.Iterate() {",
+			" if query.status == skipPending { table.HandleSkipAnswer(query.owner, query.number, true) };")),
+		newMutant("skip-of-ended-holder", replaceText("engine/lock/skip.go", "return skipPending", "return skipConfirmed")),
 		newMutant("skip-of-aborting-holder", replaceText("engine/activity/skip.go", "isOpen && t.hasSucceeded(query.Owner.Path)", "isOpen || exists")),
 		newMutant("skip-of-running-request", replaceText("engine/activity/skip.go", "!c.isRunning()", "true")),
 		newMutant("skip-of-running-procedure", replaceText("engine/activity/skip.go", " && !a.isBodyRunning", "")),
