@@ -4,7 +4,8 @@ func listTimerMutants() []mutant {
 	return []mutant{
 		newMutant("cluster-time-follows-one-clock",
 			replaceText("protocol/walltime/walltime.go", "sorted[len(sorted)-majority]", "sorted[majority-1]")).withTestDirectory("."),
-		newMutant("cluster-time-follows-minority", replaceText("protocol/walltime/walltime.go", "siteCount/2 + 1", "min(siteCount, 2)")),
+		newMutant("cluster-time-follows-minority", replaceText("protocol/walltime/walltime.go", "CountSites(layout)/2 + 1", "min(CountSites(layout), 2)")),
+		newMutant("cluster-time-awaits-removed-site", replaceText("engine/clustertime/reader.go", "walltime.CountSites(env.Topology)", "len(env.Topology.Sites)")),
 		newMutant("cluster-time-from-earlier-round", replaceText("engine/clustertime/reader.go", "r.queued = append(r.queued, done)",
 			"if len(r.running) > 0 { r.running[0].callbacks = append(r.running[0].callbacks, done); return }; r.queued = append(r.queued, done)")),
 		newMutant("commit-after-deadline", replaceText("engine/activity/commitdeadline.go", "err == nil && now", "false && now")),
