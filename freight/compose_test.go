@@ -107,7 +107,7 @@ func checkMissingNumberIsRefused(f *fixture) {
 	berths := fmt.Sprintf(`"berths":[{"choices":[{"site":%q,"berth":%q`, siteA, window.Berth)
 	for members, expected := range map[string]string{
 		payment + `}`:                                     "payment.amount is missing",
-		payment + `,"amount":null}`:                       "payment.amount is null",
+		payment + `,"amount":null}`:                       "payment.amount is missing: null",
 		berths + `}]}]`:                                   "berths[0].choices[0].window is missing",
 		berths + `,"window":1}]}],"payment":{}`:           "payment.amount is missing",
 		berths + `,"window":1}]}],"payment":{"amount":0}`: "payment.site is empty",
