@@ -1,4 +1,4 @@
-# B27: `AbortHold` aborted and answered "nothing changed"
+# `AbortHold` aborted and answered "nothing changed"
 
 **Found by** the model-labelled history tester.
 

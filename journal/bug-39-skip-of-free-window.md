@@ -1,4 +1,4 @@
-# B39: `skipLocked` finally rejected a booking for a free window
+# `skipLocked` finally rejected a booking for a free window
 
 **Found by** the model-labelled history, nesting and freight testers, with six scripts.
 
@@ -13,7 +13,7 @@ running, no known failure covers the lock's owner, and the client's request that
 lock was held at an instant during it. No clock is involved. Without a confirmation the operation behaves as without `SkipLocked`.
 
 **Twins.** The losers of a session's `CallFirst` and cancelled futures are failures that the root knows. The shard's own read index for a skip became redundant and is removed:
-a deposed leader's stale lock is not confirmed. A `Hold` whose result and abort are both lost may be open, and now answers `outcome_unknown` (B27).
+a deposed leader's stale lock is not confirmed. A `Hold` whose result and abort are both lost may be open, and now answers `outcome_unknown` ([bug-27](bug-27-abort-with-definite-error.md)).
 
 **Rejected, by reasoning.** A vote at every shard with an exclusive lock, and an acknowledgement of each failed child. Each covers one trigger, and slows transactions that nobody skips.
 

@@ -1,4 +1,4 @@
-# B40: `freight.v1.*` took a missing JSON number for 0
+# `freight.v1.*` took a missing JSON number for 0
 
 **Found by** the model-labelled freight and clients testers.
 

@@ -1,4 +1,4 @@
-# B41: an amendment that paid 0 accepted an unknown account
+# An amendment that paid 0 accepted an unknown account
 
 **Found by** the model-labelled freight tester.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A debit of 0 keeps its `Add`. `endBooking` sends no `Add` of 0, so bookings that are already stored with such an account can end. Their timers still run, so such a reservation expires after the upgrade.
 
-**Twins.** A slot count is at least 1, so a net change of 0 means that the old content took slots from that voyage. `Book` always sends its `Add`. The other permanent error of an expiry, an overflow, is B71.
+**Twins.** A slot count is at least 1, so a net change of 0 means that the old content took slots from that voyage. `Book` always sends its `Add`. The other permanent error of an expiry, an overflow, is [bug-71](bug-71-refund-overflow.md).
 
 **Failed attempts.** None.
 

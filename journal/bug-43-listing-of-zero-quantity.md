@@ -1,4 +1,4 @@
-# B43: `ListBookings` panicked for a quantity of 0
+# `ListBookings` panicked for a quantity of 0
 
 **Found by** the model-labelled freight tester.
 

@@ -1,4 +1,4 @@
-# B44: `Confirm` committed after the deadline
+# `Confirm` committed after the deadline
 
 **Found by** the model-labelled freight and history testers.
 

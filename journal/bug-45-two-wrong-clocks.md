@@ -1,6 +1,6 @@
-# B45: two wrong clocks expired reservations early
+# Two wrong clocks expired reservations early
 
-This file has the design of cluster time, which B44, B46, B48, B49 and K8 share.
+This file has the design of cluster time, which [bug-44](bug-44-confirmation-after-deadline.md), [bug-46](bug-46-floor-in-the-future.md), [bug-48](bug-48-timers-stop-at-one-leader-site.md), [bug-49](bug-49-confirmation-in-open-transaction.md) and [suspicion-08](suspicion-08-key-age-from-one-clock.md) share.
 
 **Found by** the model-labelled freight tester. The manual had it as a condition, which the brief does not allow.
 
@@ -16,7 +16,7 @@ A reading asks every site and ends as soon as a majority agrees. Each executor b
 - Asking more sites only if the nearest three disagree, as the report suggested: three neighbours can be wrong alike.
 - The wall clocks in frames: they are up to 100 ms old, and of unknown age after a pause or a delay, so they give no upper bound.
 
-**Twins.** Timers, the floors of IDs (B46) and the age of idempotency keys (K8) use the same reading. The feed's retention used the fence clock (B47).
+**Twins.** Timers, the floors of IDs ([bug-46](bug-46-floor-in-the-future.md)) and the age of idempotency keys ([suspicion-08](suspicion-08-key-age-from-one-clock.md)) use the same reading. The feed's retention used the fence clock ([bug-47](bug-47-clock-step-deletes-feed.md)).
 
 **Cost.**
 

@@ -1,4 +1,4 @@
-# B47: in `eager`, one wrong clock deleted the whole feed
+# In `eager`, one wrong clock deleted the whole feed
 
 **Found by** the model-labelled clients tester.
 

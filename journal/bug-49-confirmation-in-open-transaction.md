@@ -1,4 +1,4 @@
-# B49: a confirmation inside an open transaction committed after the deadline
+# A confirmation inside an open transaction committed after the deadline
 
 **Found by** the model-labelled freight tester.
 

@@ -17,7 +17,7 @@ the body before it waits for anything.
 
 **Not chosen.** Enforcing the connection's window alone would leave 4 MiB for each of 16,384 connections.
 
-**A mistake.** My first version replaced a connection without the limit's warning, which `TestConnectionsCannotExhaustTheDescriptors` caught after it had landed.
+**A mistake.** My first version replaced a connection without the limit's warning, which `TestConnectionsCannotExhaustTheDescriptors` caught after its commit.
 
 **Cost.** A call with more than 4 KiB stops its connection's reader until its handler has started. If more than 2,048 connections wait for their first request, the oldest must reconnect.
 

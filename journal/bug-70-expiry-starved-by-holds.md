@@ -1,4 +1,4 @@
-# B70: overlapping holds kept a reservation from expiring
+# Overlapping holds kept a reservation from expiring
 
 **Found by** the model-labelled freight tester.
 

@@ -1,4 +1,4 @@
-# B71: a reservation whose refund would overflow never expired
+# A reservation whose refund would overflow never expired
 
 **Found by** the model-labelled freight tester.
 

@@ -1,4 +1,4 @@
-# B83: a `Hold` behind another ran to its timeout
+# A `Hold` behind another ran to its timeout
 
 **Found by** the model-labelled freight tester.
 

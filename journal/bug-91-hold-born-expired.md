@@ -1,4 +1,4 @@
-# B91: a `Hold` that had waited expired before its first `KeepAlive`
+# A `Hold` that had waited expired before its first `KeepAlive`
 
 **Found by** the model-labelled freight tester.
 

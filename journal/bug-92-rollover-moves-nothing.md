@@ -1,4 +1,4 @@
-# B92: the rollover example moved nothing for ordinary bookings
+# The rollover example moved nothing for ordinary bookings
 
 **Found by** the model-labelled freight tester.
 

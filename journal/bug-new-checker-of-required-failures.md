@@ -1,6 +1,6 @@
 # The simulator rejects a right failure of a required Add
 
-**Found by** the model-labelled fixer of recovery, on a fresh seed: "no state during a required Add explains its failure".
+**Found by** the simulator, on a fresh seed: "no state during a required Add explains its failure".
 
 **Cause.** The checker was wrong, not the engine. The counter was 4. A take of 3 committed, and a required take of 2 then failed. A take of 1 was decided after that failure, by another
 coordinator, with a timestamp 10 µs below that of the 3. `Add`s commute, so that is legal. The checker tried only prefixes of the timestamp order, and stopped at the first later decision.

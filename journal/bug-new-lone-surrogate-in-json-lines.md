@@ -2,7 +2,7 @@
 
 **Found by** the model-labelled connectors tester.
 
-**How it showed.** An ID that was cut inside an emoji was stored with U+FFFD, with exit code 0. The report's other cases, repeated members, were already refused when I took it.
+**How it showed.** An ID that was cut inside an emoji was stored with U+FFFD, with exit code 0. The report's other cases, repeated members, were already refused.
 
 **Cause.** Package `encoding/json` replaces such an escape without an error.
 

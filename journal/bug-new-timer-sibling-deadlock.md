@@ -6,6 +6,6 @@
 
 **Cause.** A coordinator makes a retry serial only if it has the age of the attempt that deadlocked. Each attempt of a timer had a new age.
 
-**Fix and cost.** Those of [B70](bug-70-expiry-starved-by-holds.md), which had landed before this report was read. The tester's script passes with it. The age is kept across passes too.
+**Fix and cost.** Those of [bug-70](bug-70-expiry-starved-by-holds.md). The tester's script passes with it. The age is kept across passes too.
 
 **Test.** `TestTimerRetryLosesAge`.

@@ -1,4 +1,4 @@
-# K8: a key that is no UUIDv7 was pruned by one node's wall clock
+# A key that is no UUIDv7 was pruned by one node's wall clock
 
 **Found by** a model-labelled review of the journal.
 
@@ -11,6 +11,6 @@ reading, so separate processes cannot show it on one machine other than in this 
 
 **Twins.** No other record has a creation time that retention uses.
 
-**Cost.** The first run of such a key takes at least one reading ([B45](bug-45-two-wrong-clocks.md)), and over a second without a majority of the sites. A UUIDv7 costs nothing. Records from before the fix keep their times.
+**Cost.** The first run of such a key takes at least one reading ([bug-45](bug-45-two-wrong-clocks.md)), and over a second without a majority of the sites. A UUIDv7 costs nothing. Records from before the fix keep their times.
 
 **Test.** `TestKeyAgeFollowsOneClock`.

@@ -1,4 +1,4 @@
-# K13: a rescheduled timer, and a timely confirmation
+# A rescheduled timer, and a timely confirmation
 
 **Found by** model-labelled testers, by reading. Tests show both. Neither was run on separate processes.
 

@@ -1,4 +1,4 @@
-# K16, the freight parts: the highest window, and a berth with a negative quantity
+# The highest window, and a berth with a negative quantity
 
 **Found by** the model-labelled freight tester, once each. Both reproduce on every run of an in-process cluster with real sockets.
 

@@ -1,4 +1,4 @@
-# K24, the parts of freight and timers
+# An invalid tombstone, and blocked timers
 
 **Found by** model-labelled testers, by fuzzing and by reading. Neither was run on separate processes.
 

@@ -76,7 +76,8 @@ const (
 type FreightServiceClient interface {
 	// Book commits or rejects a booking. Either is final for the ID, and a repeat returns its current status.
 	// After outcome_unknown, a timeout or a lost connection, repeat it until there is a response or an error with
-	// the reason id_reused or invalid_field. After any other error, unknown_record too, the first request may still commit.
+	// the reason id_reused, id_expired or invalid_field. After id_expired the first request may have committed, and never
+	// commits later. After any other error, unknown_record too, the first request may still commit.
 	Book(context.Context, *connect.Request[BookRequest]) (*connect.Response[BookResponse], error)
 	// GetBooking returns the status and content of a booking, or not_found for an ID that has not committed.
 	GetBooking(context.Context, *connect.Request[GetBookingRequest]) (*connect.Response[GetBookingResponse], error)
@@ -311,7 +312,8 @@ func (c *freightServiceClient) FindFreeWindows(ctx context.Context, req *connect
 type FreightServiceHandler interface {
 	// Book commits or rejects a booking. Either is final for the ID, and a repeat returns its current status.
 	// After outcome_unknown, a timeout or a lost connection, repeat it until there is a response or an error with
-	// the reason id_reused or invalid_field. After any other error, unknown_record too, the first request may still commit.
+	// the reason id_reused, id_expired or invalid_field. After id_expired the first request may have committed, and never
+	// commits later. After any other error, unknown_record too, the first request may still commit.
 	Book(context.Context, *connect.Request[BookRequest]) (*connect.Response[BookResponse], error)
 	// GetBooking returns the status and content of a booking, or not_found for an ID that has not committed.
 	GetBooking(context.Context, *connect.Request[GetBookingRequest]) (*connect.Response[GetBookingResponse], error)

@@ -2353,7 +2353,7 @@ type ReadChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cursor of the previous page. Without one, the page starts after after_timestamp, or else at the oldest retained change.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Bounds the changes of the page, but a transaction is never split. The default is 1,000, and the cap 10,000.
+	// Bounds the changes of the page, but a transaction is never split. The default is 1,000, and the cap 3,000.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// How long to wait for a change before an empty page. The cap is 60,000.
 	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`

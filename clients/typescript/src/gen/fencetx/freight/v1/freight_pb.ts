@@ -1109,7 +1109,7 @@ export type ReadChangesRequest = Message<"fencetx.freight.v1.ReadChangesRequest"
   cursor: string;
 
   /**
-   * Bounds the changes of the page, but a transaction is never split. The default is 1,000, and the cap 10,000.
+   * Bounds the changes of the page, but a transaction is never split. The default is 1,000, and the cap 3,000.
    *
    * @generated from field: uint32 limit = 2;
    */
@@ -1557,7 +1557,8 @@ export const FreightService: GenService<{
   /**
    * Book commits or rejects a booking. Either is final for the ID, and a repeat returns its current status.
    * After outcome_unknown, a timeout or a lost connection, repeat it until there is a response or an error with
-   * the reason id_reused or invalid_field. After any other error, unknown_record too, the first request may still commit.
+   * the reason id_reused, id_expired or invalid_field. After id_expired the first request may have committed, and never
+   * commits later. After any other error, unknown_record too, the first request may still commit.
    *
    * @generated from rpc fencetx.freight.v1.FreightService.Book
    */
