@@ -35,6 +35,7 @@ func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Ca
 	// These alias the frame.
 	call.ProcedureBytes, call.Arguments = r.retainer.Retain(call.ProcedureBytes), r.retainer.Retain(call.Arguments)
 	t.runtime, t.id, t.caller, t.shard, t.flags = r, call.Activity.Transaction, from, call.Shard, call.Flags
+	t.initialFlags = call.Flags
 	t.age, t.quiesce, t.release, t.busyTime = call.Age, call.Quiesce, call.Release, -r.env.Clock.GetElapsed()
 	t.knowledge, t.ancestors, t.timeoutAt = call.Facts, call.Ancestors, call.TimeoutAt
 	t.top.tree, t.top.path, t.top.payload, t.procedureBytes = t, call.Activity.Path, call.Arguments, call.ProcedureBytes

@@ -123,6 +123,22 @@ func TestDirectCallsReplyLikeActivities(t *testing.T) {
 	}
 }
 
+func TestHandoverRefusesOperationThatHasNotRun(t *testing.T) {
+	f := newCalleeFixture(t, 3, 0)
+	deadline := clock.Timestamp(f.node.Source.Elapsed).Add(3 * time.Second)
+	var w wire.Writer
+	protocol.PutOperation(&w, &protocol.Operation{Kind: protocol.OperationPut, Key: protocol.Key{Name: "x"}})
+	call := protocol.Call{Shard: environmenttest.Shard, Flags: protocol.CallOperation | protocol.CallSampled,
+		Quiesce: deadline, Release: deadline, TimeoutAt: deadline, Arguments: w.Data}
+	call.Activity = protocol.ActivityID{Transaction: ident.TransactionID{Coordinator: environmenttest.Coordinator, Term: 1, Sequence: 1}, Path: "\x00"}
+	f.runtime.AdmitOperation(f.node.Self, f.replica.GetLeader(), &call)
+	f.replica.PrepareHandover()
+	f.finishStep(t)
+	if reply := f.replies[call.Activity]; reply.Status != protocol.ReplyRefused {
+		t.Errorf("the reply is %+v, expected a refusal", reply)
+	}
+}
+
 // storeRecords implements consensus.Records.
 type storeRecords struct{ *memdisk.Store }
 

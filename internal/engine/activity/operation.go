@@ -33,6 +33,10 @@ func (r *Runtime) hostOperation(from ident.NodeID, leader *shard.Leader, call *p
 
 // runOperation is the body of a call of one operation.
 func (t *tree) runOperation() {
+	if t.residency.IsRemote() {
+		t.Refuse()
+		return
+	}
 	access := &t.runtime.access
 	*access = lock.Access{Operation: protocol.GetOperation(&wire.Reader{Data: t.top.payload})}
 	// The record would otherwise keep the whole frame in memory.

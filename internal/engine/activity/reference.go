@@ -28,8 +28,8 @@ type Reference struct {
 
 // NewReference returns nil unless a is a called activity. Otherwise its body must use only the result from then on.
 func (a *Activity) NewReference() *Reference {
-	if t := a.tree; a.self == nil && t.root == nil && t.flags&protocol.CallSequence == 0 {
-		a.reference = &Reference{activity: a, runtime: t.runtime, flags: t.flags & protocol.CallSnapshot}
+	if t := a.tree; a.self == nil && t.root == nil && t.initialFlags&protocol.CallSequence == 0 {
+		a.reference = &Reference{activity: a, runtime: t.runtime, flags: t.initialFlags & protocol.CallSnapshot}
 	}
 	return a.reference
 }
@@ -52,7 +52,7 @@ func (r *Reference) PinActivity() *Activity {
 		return r.activity
 	}
 	t := &tree{timeoutAt: clock.Never}
-	t.runtime, t.flags, t.top.tree, t.top.phase = r.runtime, r.flags, t, phaseFinished
+	t.runtime, t.initialFlags, t.top.tree, t.top.phase = r.runtime, r.flags, t, phaseFinished
 	return &t.top
 }
 

@@ -87,6 +87,7 @@ func (r *Runtime) newRoot(age clock.Timestamp, timeout time.Duration, flags prot
 		t.timeoutAt = addTimeout(now, timeout)
 	}
 	t.runtime, t.root, t.flags, t.age, t.listeners = r, t, flags, age, t.firstListener[:0]
+	t.initialFlags = flags
 	t.quiesce = min(now.Add(r.env.Policy.Deadline), t.timeoutAt)
 	return t
 }

@@ -96,11 +96,13 @@ type replyState struct {
 	serial *serialOrder
 	// flags are those of the call. A root has the ones that its calls inherit.
 	flags protocol.CallFlags
+	// initialFlags never change, so user code reads them without the mutex.
+	initialFlags protocol.CallFlags
 	// scarceCount is the number of scarce counters that a fan-out of a root needs. A retry adds 1 to any.
 	scarceCount uint8
 }
 
-func (t *tree) isSnapshot() bool { return t.flags&protocol.CallSnapshot != 0 }
+func (t *tree) isSnapshot() bool { return t.initialFlags&protocol.CallSnapshot != 0 }
 
 // getLimit returns the time from which the tree is fenced, unless it is extended first.
 func (t *tree) getLimit() clock.Timestamp {

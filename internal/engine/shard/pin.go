@@ -84,8 +84,8 @@ func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, idleTimeou
 		}
 		existing.Close()
 	}
-	if len(l.views) >= maxViews {
-		return nil, l.newViewRefusal("%d open snapshots, and its limit is %d", len(l.views), maxViews)
+	if viewCount, _ := l.measureViews(prefix); viewCount >= maxViews {
+		return nil, l.newViewRefusal("%d open snapshots, and its limit is %d", viewCount, maxViews)
 	}
 	v := &View{leader: l, id: id, prefix: prefix, idleTimeout: max(idleTimeout, l.env.Policy.Deadline)}
 	l.views = append(l.views, v)
@@ -96,6 +96,18 @@ func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, idleTimeou
 		p.isOrdered = l.requestKeyOrder()
 	}
 	return p, nil
+}
+
+// measureViews sums the views that share their limits with one of prefix. Those of timers have their own, so that
+// no client's scans stop the timers.
+func (l *Leader) measureViews(prefix protocol.Prefix) (viewCount, byteCount int) {
+	selectsTimers := func(p protocol.Prefix) bool { return p != "" && protocol.Space(p[0]) == protocol.SpaceTimer }
+	for _, v := range l.views {
+		if selectsTimers(v.prefix) == selectsTimers(prefix) {
+			viewCount, byteCount = viewCount+1, byteCount+v.byteCount
+		}
+	}
+	return viewCount, byteCount
 }
 
 func (l *Leader) newViewRefusal(format string, arguments ...any) *txerror.Error {
@@ -154,10 +166,7 @@ func (p *Pin) checkView() *txerror.Error {
 		return txerror.New(txerror.Unavailable, "shard %s cannot read its store", l.getName())
 	}
 	v.byteCount = p.byteCount
-	totalBytes := 0
-	for _, other := range l.views {
-		totalBytes += other.byteCount
-	}
+	_, totalBytes := l.measureViews(v.prefix)
 	if totalBytes > maxViewBytes && totalBytes > v.byteCount {
 		return l.newViewRefusal("%d bytes in open snapshots, and its limit is %d", totalBytes, maxViewBytes)
 	}

@@ -280,6 +280,21 @@ func TestLeaderLimitsAndReplacesViews(t *testing.T) {
 	expectCode(protocol.ViewID{Token: 2, Timestamp: later}, txerror.Overloaded)
 }
 
+func TestOpenScansDoNotRefuseTimerScan(t *testing.T) {
+	f := newPinFixture(t, 1)
+	timestamp := f.node.Clock.Tick()
+	for token := range uint64(maxViews) {
+		if _, err := f.pinView(protocol.ViewID{Token: token, Timestamp: timestamp}, "", func() {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.leader.findView(0).byteCount = maxViewBytes + 1
+	prefix := protocol.NewPrefix(protocol.SpaceTimer, protocol.TimerNamePrefix)
+	if _, err := f.pinView(protocol.ViewID{Token: maxViews, Timestamp: timestamp}, prefix, func() {}); err != nil {
+		t.Errorf("the scan of the timers failed: %v", err)
+	}
+}
+
 func TestStepsOfPrefixScanFollowItsRange(t *testing.T) {
 	const unrelatedCount = 20_000
 	f := newPinFixture(t, 1)

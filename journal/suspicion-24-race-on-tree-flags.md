@@ -1,0 +1,9 @@
+# User code read the flags of a tree without the mutex
+
+**Found by** the model-labelled audit. `Batch.Run` and `NewReference` read bits that never change.
+
+**Cause.** A required failure and the extension timer write other bits of the same word.
+
+**Fix.** Those readers use a copy that never changes.
+
+**Tests.** None shows it: the fix follows from reading the code.
