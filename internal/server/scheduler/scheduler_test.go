@@ -258,7 +258,7 @@ func BenchmarkShortTasks(b *testing.B) {
 }
 
 func TestOnlySpinningTasksGetProcessors(t *testing.T) {
-	const spinningCount, blockedCount = maxQueueLength + 1, 2 * maxExtraProcessors
+	const spinningCount, blockedCount = 5, 2 * maxExtraProcessors
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	scheduler, initialCount := newScheduler(t), runtime.GOMAXPROCS(0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -291,6 +291,22 @@ func TestOnlySpinningTasksGetProcessors(t *testing.T) {
 	waitForExtraCount(spinningCount, 2*spinningCount)
 	isSpinning.Store(false)
 	waitForExtraCount(0, 0)
+}
+
+// Each number of spinning tasks lasts for two samples.
+func TestSpinningTasksLeaveOneProcessorFree(t *testing.T) {
+	var c compensation
+	processorCount := 2
+	for _, spinningCount := range []int{1, 3, 12, 31, 50, 100} {
+		if change := c.recordSample(spinningCount, processorCount); change != 0 && c.extraCount == 0 {
+			t.Errorf("a single sample of %d spinning tasks added %d processors", spinningCount, change)
+		}
+		processorCount = 2 + c.extraCount
+		processorCount += c.recordSample(spinningCount, processorCount)
+		if processorCount <= spinningCount || c.isSaturated() != (spinningCount >= saturationCount) {
+			t.Errorf("%d spinning tasks have %d processors, and isSaturated is %t", spinningCount, processorCount, c.isSaturated())
+		}
+	}
 }
 
 func TestParallelTasksWaitForAStarvedCaller(t *testing.T) {

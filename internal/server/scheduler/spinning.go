@@ -14,12 +14,12 @@ const (
 	// sampleInterval separates the counts of spinning tasks.
 	sampleInterval = 50 * time.Millisecond
 	// maxExtraProcessors bounds the threads that compete with the node's loop for the machine's processors.
-	maxExtraProcessors = 64
-	// Processors are added only after growthSampleCount samples in a row with more than maxQueueLength spinning tasks
-	// for each. In an overload, tasks that merely queue for their executor's mutex look like spinning ones.
-	growthSampleCount, maxQueueLength = 2, 4
-	// IsSaturated is true after saturationSampleCount samples in a row with saturationCount spinning tasks.
-	saturationSampleCount, saturationCount = 20, 32
+	maxExtraProcessors = 128
+	// Processors are added after growthSampleCount samples in a row in which spinning tasks occupy all of them.
+	growthSampleCount = 2
+	// IsSaturated is true after growthSampleCount samples in a row with saturationCount spinning tasks, because
+	// each later sample admits further ones. The node warns after warningSampleCount such samples.
+	saturationCount, warningSampleCount = 32, 20
 	// shrinkSampleCount is the number of samples after which unused processors are removed. Each change stops the world.
 	shrinkSampleCount = 20
 )
@@ -54,12 +54,13 @@ func (c *taskCounts) countEnd(sampleNumber uint64) {
 	c.countPark()
 }
 
-// sampleLongTasks returns an upper bound of the tasks that have spun or blocked since the last call.
+// sampleLongTasks returns an upper bound of the tasks that have spun or blocked since the last call, without those
+// that queue for their executor.
 func (s *Scheduler) sampleLongTasks() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c := &s.counts
-	count := max(min(c.unfinishedCount-c.recentCount, c.minUnparkedCount), 0)
+	count := max(min(c.unfinishedCount-c.recentCount, c.minUnparkedCount)-int(s.mutexWaiterCount.Load()), 0)
 	c.sampleNumber++
 	c.recentCount, c.minUnparkedCount = 0, c.unparkedCount
 	return count
@@ -75,14 +76,8 @@ func (s *Scheduler) IsSaturated() bool { return s.isSaturated.Load() }
 func CompensateSpinningTasks(ctx context.Context, logger *slog.Logger, schedulers ...*Scheduler) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
-	var extraCount, surplusSampleCount, congestedSampleCount, saturatedSampleCount int
-	setExtraCount := func(count int) {
-		if count != extraCount {
-			resource.AddProcessors(count - extraCount)
-		}
-		extraCount, surplusSampleCount = count, 0
-	}
-	defer setExtraCount(0)
+	var c compensation
+	defer func() { addProcessors(-c.extraCount) }()
 	for {
 		select {
 		case <-ctx.Done():
@@ -91,21 +86,43 @@ func CompensateSpinningTasks(ctx context.Context, logger *slog.Logger, scheduler
 		}
 		// After a late tick, the next interval would be too short.
 		ticker.Reset(sampleInterval)
-		count, isCongested := countSpinningTasks(schedulers)
-		congestedSampleCount = countConsecutive(congestedSampleCount, isCongested)
-		saturatedSampleCount = countConsecutive(saturatedSampleCount, count >= saturationCount)
-		if saturatedSampleCount == saturationSampleCount {
-			logger.Warn("many procedures compute without pause", "count", count)
-		}
+		count := countSpinningTasks(schedulers)
+		change := c.recordSample(count, runtime.GOMAXPROCS(0))
 		for _, s := range schedulers {
-			s.isSaturated.Store(saturatedSampleCount >= saturationSampleCount)
+			s.isSaturated.Store(c.isSaturated())
 		}
-		surplusSampleCount = countConsecutive(surplusSampleCount, count < extraCount)
-		if congestedSampleCount >= growthSampleCount || surplusSampleCount == shrinkSampleCount {
-			setExtraCount(min(count, maxExtraProcessors))
+		addProcessors(change)
+		if c.saturatedSampleCount == warningSampleCount {
+			logger.Warn("many procedures compute without pause", "count", count)
 		}
 	}
 }
+
+func addProcessors(change int) {
+	if change != 0 {
+		resource.AddProcessors(change)
+	}
+}
+
+// compensation is the state of CompensateSpinningTasks. Its sample counts are those of consecutive samples.
+type compensation struct {
+	extraCount                                                     int
+	surplusSampleCount, congestedSampleCount, saturatedSampleCount int
+}
+
+// recordSample returns the change of processorCount, which includes c.extraCount.
+func (c *compensation) recordSample(spinningCount, processorCount int) (change int) {
+	c.congestedSampleCount = countConsecutive(c.congestedSampleCount, spinningCount >= processorCount)
+	c.saturatedSampleCount = countConsecutive(c.saturatedSampleCount, spinningCount >= saturationCount)
+	c.surplusSampleCount = countConsecutive(c.surplusSampleCount, spinningCount < c.extraCount)
+	if c.congestedSampleCount >= growthSampleCount || c.surplusSampleCount == shrinkSampleCount {
+		change = min(spinningCount, maxExtraProcessors) - c.extraCount
+		c.extraCount, c.surplusSampleCount = c.extraCount+change, 0
+	}
+	return change
+}
+
+func (c *compensation) isSaturated() bool { return c.saturatedSampleCount >= growthSampleCount }
 
 func countConsecutive(count int, condition bool) int {
 	if !condition {
@@ -115,16 +132,15 @@ func countConsecutive(count int, condition bool) int {
 }
 
 // countSpinningTasks tells spinning tasks from blocked ones by the number of goroutines that need a processor.
-func countSpinningTasks(schedulers []*Scheduler) (count int, isCongested bool) {
+func countSpinningTasks(schedulers []*Scheduler) (count int) {
 	for _, s := range schedulers {
 		count += s.sampleLongTasks()
 	}
 	if count == 0 {
-		return 0, false
+		return 0
 	}
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}}
 	metrics.Read(samples)
 	// One of the running goroutines is the caller.
-	count = min(count, max(int(samples[0].Value.Uint64()+samples[1].Value.Uint64())-1, 0))
-	return count, count > maxQueueLength*runtime.GOMAXPROCS(0)
+	return min(count, max(int(samples[0].Value.Uint64()+samples[1].Value.Uint64())-1, 0))
 }
