@@ -262,11 +262,13 @@ func repeatWhileUnknown(ctx context.Context, request func() error) error {
 }
 
 // waitForRetry sleeps for about retryInterval. It returns false if ctx ends first.
-func waitForRetry(ctx context.Context) bool {
+func waitForRetry(ctx context.Context) bool { return waitForRetryAfter(ctx, 0) }
+
+func waitForRetryAfter(ctx context.Context, retryAfter time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false
-	case <-time.After(rand.N(2 * retryInterval)):
+	case <-time.After(retryAfter + rand.N(2*retryInterval)):
 		return ctx.Err() == nil
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // retryReleaseTimeout bounds the wait for the release of an attempt that may be retried. It exceeds a round trip.
@@ -26,7 +27,8 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 		for start := time.Now(); ; {
 			state, err := c.attemptHold(ctx, request, &result)
 			isConflictFinal := errors.Is(err, fencetx.ErrConflict) && time.Since(start) >= ConflictTimeout
-			if fencetx.GetRetryClass(err) == fencetx.RetryNever || errors.Is(err, fencetx.ErrOutcomeUnknown) || isConflictFinal || !waitForRetry(ctx) {
+			if fencetx.GetRetryClass(err) == fencetx.RetryNever || errors.Is(err, fencetx.ErrOutcomeUnknown) || isConflictFinal ||
+				!waitForRetryAfter(ctx, txerror.Convert(err).RetryAfter) {
 				return state, err
 			}
 		}

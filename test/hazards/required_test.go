@@ -194,3 +194,24 @@ func TestScarceCounterIgnoresRank(t *testing.T) {
 		t.Fatalf("the batch for x and y has the result %v, and the later one for x has %v, expected a wait and a success", older.err, younger.err)
 	}
 }
+
+// A client repeats a refused request in the same transaction, and takes the repeat's success for that of the request.
+func TestRefusalHidesRequiredFailure(t *testing.T) {
+	s := newScenario(t)
+	handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+	callRefusedProcedure := func(isRequired bool) protocol.Response {
+		request := protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardX}
+		return s.waitForResponse(s.submitBody(nodeA, request, func(a *activity.Activity) error {
+			if isRequired {
+				a.FailRequirement()
+			}
+			return txerror.New(txerror.Overloaded, "an operation was refused")
+		}))
+	}
+	if response := callRefusedProcedure(false); response.Err.Code != txerror.Overloaded || response.Outcome == protocol.OutcomeAborted {
+		t.Fatalf("an ordinary refusal gave %v and outcome %d, expected an overload of an open transaction", response.Err, response.Outcome)
+	}
+	if response := callRefusedProcedure(true); response.Err.GetRetryClass() != txerror.RetryTransaction || response.Outcome != protocol.OutcomeAborted {
+		t.Fatalf("the refusal of a required operation gave %v and outcome %d, expected a retryable abort", response.Err, response.Outcome)
+	}
+}

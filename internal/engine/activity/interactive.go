@@ -105,6 +105,7 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		return nil
 	}
 	respond := func(response protocol.Response) {
+		response.Err = t.escalateRefusal(response.Err)
 		if response.Err != nil && response.Err.Code == txerror.Overloaded {
 			// The client may send the same request again.
 			delete(t.session.operationIDs, request.OperationID)

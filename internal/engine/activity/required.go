@@ -107,3 +107,15 @@ func (r *Runtime) HandleWithdraw(message *protocol.Withdraw) {
 func (t *root) commitsDespiteRequiredFailure() bool {
 	return t.flags&protocol.CallRequiredFailed != 0 && !t.isDiscardingWrites()
 }
+
+// escalateRefusal returns the error for a client's request that has failed with err, which may be nil. After a required
+// failure it aborts the transaction in place of a refusal, whose repeat would succeed in a transaction that cannot commit.
+func (t *root) escalateRefusal(err *txerror.Error) *txerror.Error {
+	if err == nil || err.GetRetryClass() != txerror.RetryRequest || t.flags&protocol.CallRequiredFailed == 0 {
+		return err
+	}
+	cause := txerror.New(txerror.Aborted, "transaction %s cannot commit without a required operation: %s", t.id, err.Message)
+	cause.RetryAfter = err.RetryAfter
+	t.fenceTree(cause)
+	return cause
+}
