@@ -122,9 +122,7 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 			leader.HandleOutcomes(from, m)
 		}
 	case *protocol.Extend:
-		if leader := e.requireShardLeader(from, m.Shard); leader != nil {
-			leader.HandleExtend(from, m)
-		}
+		e.handleExtend(from, m)
 	case *protocol.OutcomeAck:
 		if leader := e.findCoordinatorLeader(m.Coordinator); leader != nil {
 			leader.HandleAck(m)
@@ -188,6 +186,15 @@ func (e *Executor) handleCall(from ident.NodeID, call *protocol.Call) {
 		return
 	}
 	e.runtime.HandleCall(from, leader, call)
+}
+
+func (e *Executor) handleExtend(from ident.NodeID, round *protocol.Extend) {
+	for _, replica := range e.shards {
+		if replica.HandleExtend(from, round) {
+			return
+		}
+	}
+	e.sendRouteInfo(from, round.Shard)
 }
 
 func (e *Executor) handleInquiry(from ident.NodeID, inquiry *protocol.Inquiry) {

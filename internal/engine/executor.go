@@ -219,7 +219,9 @@ func (e *Executor) advanceLeaders() (hasMore bool) {
 			hasMore = leader.Advance() || hasMore
 			e.runtime.FinishStep()
 			hasMore = hasMore || leader.HasLockWork()
-			e.batchers = append(e.batchers, leader.GetBatcher())
+		}
+		if batcher := replica.GetBatcher(); batcher != nil {
+			e.batchers = append(e.batchers, batcher)
 		}
 	}
 	for _, replica := range e.coordinators {

@@ -16,8 +16,8 @@ func TestAbandonedTransactionIsReleasedWithinBoundOfItsLastRenewal(t *testing.T)
 		elimination protocol.Elimination
 		maxDelay    time.Duration
 	}{
-		{"hybrid", protocol.EliminationHybrid, 4820 * time.Millisecond},
-		{"eager", protocol.EliminationEager, 6670 * time.Millisecond},
+		{"hybrid", protocol.EliminationHybrid, 4620 * time.Millisecond},
+		{"eager", protocol.EliminationEager, 6470 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

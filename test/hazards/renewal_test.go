@@ -1,10 +1,13 @@
 package hazards
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
 // The client renews as late as it may, and then vanishes. Its coordinator loses the shard just before the abort.
@@ -22,4 +25,61 @@ func TestUnrenewedTransactionExtended(t *testing.T) {
 	s.runFor(renewalInterval)
 	s.partitionNode(nodeA, nodeX)
 	s.requireReleasedWithin(deadline+protocol.NewSettings().SkewBound-renewalInterval, x)
+}
+
+// The successor restores one lock in each step, and so needs several deadlines for those of the reader.
+func TestRestorationExpiresRenewedTransaction(t *testing.T) {
+	const lockCount, maxStepInterval = 1500, 10 * time.Millisecond
+	s := newScenario(t, withFixedPlacement, func(config *harness.Config) { config.Settings.StepBudget = 1 })
+	reader, writer := s.beginRoot(nodeA), s.beginRoot(nodeA)
+	for index := range lockCount {
+		reader.readRecord(record{shard: shardX, name: strconv.Itoa(index)})
+	}
+	writer.writeRecords(2, x)
+	successor := s.cluster.GetNode(nodeP)
+	var throttleRemovals []func()
+	for index := range successor.GetEngine().GetExecutors() {
+		throttleRemovals = append(throttleRemovals, successor.ThrottleExecutor(index, maxStepInterval))
+	}
+	s.crashNode(nodeX)
+	unrelated := record{shard: shardX, name: "unrelated"}
+	s.requireSetup(s.tryWriter(2*deadline, 1, unrelated).Err != nil, "the restoration took less than %s", 2*deadline)
+	for _, removeThrottle := range throttleRemovals {
+		removeThrottle()
+	}
+	s.requireReleasedWithin(progressTimeout, unrelated)
+	for _, root := range []*actor{writer, reader} {
+		if response := root.tryCommit(); response.Err != nil {
+			t.Fatalf("a transaction failed during the restoration: %v", response.Err)
+		}
+	}
+	s.requireCommittedValue(2, x)
+}
+
+// The clocks take the delay for a symmetric one, so that of X settles behind the others by half of it.
+func TestAsymmetricRouteDelaysRelease(t *testing.T) {
+	const oneWayDelay, bound = 350 * time.Millisecond, 4800 * time.Millisecond
+	s := newScenario(t, withFixedPlacement, withLease(2*time.Second), func(config *harness.Config) { config.Settings.ElectionTimeout = time.Second })
+	for _, node := range s.cluster.GetNodes() {
+		s.cluster.GetLink(node.GetID(), nodeX).Fault.ExtraDelay = oneWayDelay
+	}
+	// The earlier round trips count for two minutes.
+	s.runFor(135 * time.Second)
+	lag := s.getNow(nodeA).Sub(s.getNow(nodeX))
+	s.requireSetup(lag > oneWayDelay/3, "the clock of X lags by %s", lag)
+	for phase := time.Duration(0); phase < cohortPeriod; phase += cohortPeriod / 10 {
+		s.runFor(2*cohortPeriod - s.cluster.GetTime()%cohortPeriod + phase)
+		handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+		renewedAt := s.cluster.GetTime()
+		s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: shardX, Operation: x.newPut(2)})
+		s.runFor(renewedAt + deadline - deliveryDelay - s.cluster.GetTime())
+		s.partitionNode(nodeA, nodeX)
+		s.runUntil(progressTimeout, func() bool {
+			return !slices.ContainsFunc(s.getStatus(nodeX).Coordinators, func(usage protocol.Usage) bool { return usage.LockHolders > 0 })
+		})
+		if delay := s.cluster.GetTime() - renewedAt; delay > bound {
+			t.Errorf("the lock was released %s after the last renewal, expected at most %s", delay, bound)
+		}
+		s.restoreLinks()
+	}
 }

@@ -25,10 +25,11 @@ func TestClientPortsAtTheirLimits(t *testing.T) {
 }
 
 // checkConnections fills the client port with connections that have each sent a header of the maximum size.
+// The request is no health check, because an anonymous connection would give way to the next.
 func checkConnections(f *fixture) {
 	const maxConnections, maxHeaderBytes, fixtureConnections = 16_384, 64 << 10, 16
 	address := strings.TrimPrefix(f.cluster.Nodes[clientIndex].URL, "http://")
-	request := fmt.Appendf(nil, "GET /livez HTTP/1.1\r\nHost: %s\r\nPadding: %s\r\n\r\n", address, strings.Repeat("x", maxHeaderBytes-100))
+	request := fmt.Appendf(nil, "HEAD /dashboard/ HTTP/1.1\r\nHost: %s\r\nPadding: %s\r\n\r\n", address, strings.Repeat("x", maxHeaderBytes-100))
 	var connections []net.Conn
 	defer func() {
 		for _, connection := range connections {

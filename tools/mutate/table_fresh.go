@@ -34,6 +34,7 @@ func listCleanupMutants() []mutant {
 		newMutant("delay-taken-for-rate", disableCondition(file, "!p.hasRateError(local, remote)")).withTestDirectory(directory),
 		newMutant("delayed-peers-taken-for-level", replaceText(file, "case peer.echo.Fence <= farThreshold:", "default:")).withTestDirectory(directory),
 		newMutant("release-sent-at-step-down", replaceText("engine/coordinator/leader.go", "l.isEnded = true", "")),
+		newMutant("asymmetric-route-delays-release", replaceText("engine/activity/renewal.go", "SkewBound*4/5", "SkewBound*9/10")),
 		newMutant("unrenewed-transaction-extended", replaceText("engine/activity/renewal.go", "t.session == nil ||", "true ||")),
 	}
 }

@@ -9,13 +9,14 @@ const minExtendedPeriods = 3
 
 // getExtensionEnd returns the time from which an interactive transaction is not extended until its next
 // renewal (rule F8). Its locks therefore expire within the cleanup bound of its last renewal, also if its
-// coordinator is lost before the abort. A tenth of the skew bound is left for timers and the release.
+// coordinator is lost before the abort. A tenth of the skew bound is left for timers and the release, and a tenth for
+// a shard whose clock lags because its routes are asymmetric.
 func (t *root) getExtensionEnd() clock.Timestamp {
 	env := t.runtime.env
 	if t.session == nil || !env.Policy.ExpiresLocks {
 		return clock.Never
 	}
-	duration := max(env.Settings.SkewBound*9/10, minExtendedPeriods*env.Settings.CohortPeriod)
+	duration := max(env.Settings.SkewBound*4/5, minExtendedPeriods*env.Settings.CohortPeriod)
 	return t.renewedUntil.Add(duration - env.Settings.Deadline)
 }
 

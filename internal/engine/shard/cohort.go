@@ -70,7 +70,7 @@ func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
 
 // advanceRounds continues the rounds in the order of their arrival, within roundBudget.
 func (l *Leader) advanceRounds() {
-	for l.rounds.GetLength() > 0 && l.roundBudget.CanAfford(1) {
+	for l.rounds.GetLength() > 0 && l.roundBudget.CanAfford(1) && !l.isRestoringHeaders() {
 		isFinished := l.continueRound(*l.rounds.Get(0))
 		if isFinished {
 			l.rounds.Pop()
@@ -121,7 +121,9 @@ func (l *Leader) applyNextChange(r *extensionRound) (hasChanged bool) {
 	case c.unnamed.GetLength() > 0:
 		l.removeMember(c.unnamed.GetFront())
 	case len(message.Failures) > 0:
-		if t := l.findUndecided(r.getID(message.Failures[0].Sequence)); t != nil {
+		if t := l.findUndecided(r.getID(message.Failures[0].Sequence)); t != nil && t.hasIncompleteLocks() {
+			l.restoration.failures[t] = message.Failures[0].Failures
+		} else if t != nil {
 			l.applyFacts(t, message.Failures[0].Failures)
 		}
 		message.Failures = message.Failures[1:]

@@ -237,6 +237,13 @@ func (l *Leader) waitDurable(wait durableWait) {
 	l.durableWaits.Push(wait)
 }
 
+func (l *Leader) notifyDurableWaiters() {
+	for l.durableWaits.GetLength() > 0 && l.canAcknowledge(l.durableWaits.Get(0).batch) {
+		l.prefetchDurableWaiters()
+		l.durableWaits.Pop().waiter.HandleDurable()
+	}
+}
+
 // Advance does the work that applied entries, released locks and the clock have enabled. It reports
 // whether work remains. Rounds, sweeps, pending commits and the messages until the next call each have a budget.
 func (l *Leader) Advance() (hasMore bool) {
@@ -252,10 +259,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.table.Budget.Renew()
 	l.advanceLoads()
 	l.table.Budget.Renew()
-	for l.durableWaits.GetLength() > 0 && l.canAcknowledge(l.durableWaits.Get(0).batch) {
-		l.prefetchDurableWaiters()
-		l.durableWaits.Pop().waiter.HandleDurable()
-	}
+	l.notifyDurableWaiters()
 	l.sendDirectReplies()
 	l.advanceDirectReads()
 	l.releaseEarlyCalls()

@@ -82,12 +82,33 @@ func (s *Replica) GetLeader() *Leader {
 
 func (s *Replica) isRestoring() bool { return s.leader != nil && s.leader.restoration != nil }
 
-// RestoreLocks continues a new leader's rebuild of the lock table, and reports whether work remains.
+// RestoreLocks continues a new leader's rebuild of the lock table and its extension rounds, and reports whether work remains.
 func (s *Replica) RestoreLocks() (hasMore bool) {
 	if s.isRestoring() {
+		s.leader.roundBudget.Renew()
+		s.leader.advanceRounds()
+		s.leader.notifyDurableWaiters()
 		s.leader.advanceRestoration()
 	}
 	return s.isRestoring()
+}
+
+// HandleExtend passes message to the leader, also to one that is restoring its locks. It reports false unless the
+// replica leads message.Shard.
+func (s *Replica) HandleExtend(from ident.NodeID, message *protocol.Extend) (isHandled bool) {
+	if s.leader == nil || s.group != message.Shard {
+		return false
+	}
+	s.leader.HandleExtend(from, message)
+	return true
+}
+
+// GetBatcher returns the batcher of the leader, also of one that is restoring its locks, or nil.
+func (s *Replica) GetBatcher() *replication.Batcher {
+	if s.leader == nil {
+		return nil
+	}
+	return s.leader.GetBatcher()
 }
 
 // HandleRevocation passes revoked to the leader, also to one that is restoring its locks.

@@ -50,6 +50,10 @@ func newTestReplica(t testing.TB, checkpoint []byte) *testReplica {
 // commitProposals advances the leader, and applies and returns its entries.
 func (r *testReplica) commitProposals() (entries [][]byte) {
 	r.leader.Advance()
+	return r.applyProposals()
+}
+
+func (r *testReplica) applyProposals() (entries [][]byte) {
 	r.leader.batcher.Flush()
 	entries, r.node.Proposals = r.node.Proposals, nil
 	for _, entry := range entries {

@@ -8,11 +8,13 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // transactionUnits is the cost of the restoration of a transaction without its locks, in units of lock.Budget.
-const transactionUnits = 3
+// headerUnits is the part for its header.
+const transactionUnits, headerUnits = 3, 2
 
 // maxHandoverLocks is the number of restored locks, about half a second of work, above which a handover is postponed.
 const maxHandoverLocks = 400_000
@@ -20,18 +22,23 @@ const maxHandoverLocks = 400_000
 var errUnknownGroup = errors.New("the topology lacks a group of the transaction")
 
 // restoration is a new leader's rebuild of the lock table. It runs in steps, so that the node's other groups keep
-// their leaders, and reads nothing from the store. Until it has finished, the leader gets no message.
+// their leaders, and reads nothing from the store. Until it has finished, the leader gets only extension rounds. The
+// headers of all transactions precede the first lock, so that the rounds need not wait for the locks.
 type restoration struct {
 	// unstarted has the logged transactions that are not in the table yet.
 	unstarted container.Queue[ident.TransactionID]
+	// lockless has the transactions whose header is restored, and none of their locks.
+	lockless container.Queue[*transaction]
+	// failures has what the last round reported about each transaction whose locks were incomplete.
+	failures map[*transaction][]nesting.Fact
 	// changes has what remains of the locks of current.
-	current    ident.TransactionID
+	current    *transaction
 	changes    [][]byte
 	hasMembers bool
 }
 
 func (l *Leader) beginRestoration() {
-	l.restoration = &restoration{}
+	l.restoration = &restoration{failures: map[*transaction][]nesting.Fact{}}
 	// The record has no effect where the conversion has preceded it, so it may be lost with the term.
 	l.batcher.BeginRecord(recordSlotConversion)
 	if err := l.replica.convertSlotLog(); err != nil {
@@ -45,30 +52,37 @@ func (l *Leader) beginRestoration() {
 func (l *Leader) advanceRestoration() {
 	r, budget := l.restoration, &l.table.Budget
 	budget.Renew()
-	for l.table.HasSweeps() || len(r.changes) > 0 || r.unstarted.GetLength() > 0 {
+	for l.table.HasSweeps() || len(r.changes) > 0 || r.unstarted.GetLength()+r.lockless.GetLength() > 0 {
+		var id ident.TransactionID
 		var err error
 		switch {
 		case !budget.CanAfford(1):
 			return
 		case len(r.changes) > 0:
+			id = r.current.ID
 			err = l.restoreChanges()
 		case r.unstarted.GetLength() > 0:
-			r.current = r.unstarted.Pop()
-			err = l.restoreHeader()
+			id = r.unstarted.Pop()
+			err = l.restoreHeader(id)
+			if errors.Is(err, errUnknownGroup) {
+				r.unstarted.Push(id)
+				return
+			}
+		case r.lockless.GetLength() > 0:
+			budget.Spend(transactionUnits - headerUnits)
+			r.current = r.lockless.Pop()
+			logged := l.replica.transactions.getAll().Find(r.current.ID)
+			r.changes = append(append(r.changes, logged.getEarlierChanges()...), logged.changes)
 		default:
 			// Another transaction may have logged that it took a lock which a sweep has yet to remove.
 			l.table.AdvanceSweep()
 		}
-		if errors.Is(err, errUnknownGroup) {
-			r.unstarted.Push(r.current)
-			return
-		}
 		if err != nil {
-			l.reportFailure(fmt.Errorf("restore the locks of transaction %s: %w", r.current, err))
+			l.reportFailure(fmt.Errorf("restore the locks of transaction %s: %w", id, err))
 		}
 	}
 	if r.hasMembers {
-		// No round is acknowledged during a restoration, and two in succession can outlast the deadline.
+		// Each change of the leader interrupts the rounds, and two in succession can outlast the deadline.
 		l.earliestHandover = l.env.Clock.GetElapsed() + 2*l.env.Settings.CohortPeriod
 	}
 	if l.table.GetLockCount() > maxHandoverLocks {
@@ -82,20 +96,25 @@ func (l *Leader) advanceRestoration() {
 	budget.Renew()
 }
 
-// restoreHeader creates the current transaction. It restores no lock of one that is revoked or has expired.
-func (l *Leader) restoreHeader() error {
+// isRestoringHeaders reports that the cohorts may still lack members.
+func (l *Leader) isRestoringHeaders() bool {
+	return l.restoration != nil && l.restoration.unstarted.GetLength() > 0
+}
+
+// restoreHeader creates a transaction without its locks. It ends one that is revoked.
+func (l *Leader) restoreHeader(id ident.TransactionID) error {
 	r := l.restoration
-	l.table.Budget.Spend(transactionUnits)
-	logged := l.replica.transactions.getAll().Find(r.current)
+	l.table.Budget.Spend(headerUnits)
+	logged := l.replica.transactions.getAll().Find(id)
 	h, err := decodeHeader(logged)
 	if err != nil {
 		return err
 	}
 	isUnknown := func(group ident.GroupID) bool { return int(group) > len(l.env.Topology.Groups) }
-	if isUnknown(r.current.Coordinator) || slices.ContainsFunc(h.callees, isUnknown) {
+	if isUnknown(id.Coordinator) || slices.ContainsFunc(h.callees, isUnknown) {
 		return errUnknownGroup
 	}
-	t := l.getTransaction(r.current, h.release)
+	t := l.getTransaction(id, h.release)
 	t.Age, t.IsInteractive, t.isLogged, t.isRestored = h.age, h.flags&headerInteractive != 0, true, true
 	if len(h.callees) > 0 {
 		t.getLongState().callees = h.callees
@@ -118,19 +137,17 @@ func (l *Leader) restoreHeader() error {
 	}
 	// Its outcome may have been sent to the previous leader.
 	t.origin.queueQuestion(t.ID, protocol.UrgencyIdle)
-	r.changes = append(append(r.changes, logged.getEarlierChanges()...), logged.changes)
-	return l.restoreChanges()
+	// The timer of its term must not start its own.
+	t.term.timed.PushBack(&t.termLink, t)
+	t.getLongState().hasIncompleteLocks = true
+	r.lockless.Push(t)
+	return nil
 }
 
-// restoreChanges continues the locks of the current transaction.
+// restoreChanges continues the locks of the current transaction, unless it has expired.
 func (l *Leader) restoreChanges() (err error) {
 	r := l.restoration
-	t := l.transactions.Get(r.current)
-	if t == nil {
-		// Its timer has fired between two steps.
-		r.changes = nil
-		return nil
-	}
+	t := r.current
 	if !t.IsPrepared() && t.hasExpired() {
 		r.changes = nil
 	} else {
@@ -139,7 +156,12 @@ func (l *Leader) restoreChanges() (err error) {
 			r.changes = slices.Delete(r.changes, 0, 1)
 		}
 	}
-	if len(r.changes) == 0 && l.env.Policy.ExpiresLocks {
+	if len(r.changes) > 0 {
+		return err
+	}
+	t.long.hasIncompleteLocks = false
+	l.applyFacts(t, r.failures[t])
+	if l.env.Policy.ExpiresLocks {
 		// The release time may have passed while the shard had no leader.
 		t.startTimer()
 	}

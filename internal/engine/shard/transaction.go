@@ -48,6 +48,8 @@ type longState struct {
 	memberLink, inDoubtLink container.Link[*transaction]
 	// isUnnamed reports that memberLink is in cohort.unnamed.
 	isUnnamed bool
+	// hasIncompleteLocks reports that a restoration has yet to add locks. Only that ends the transaction or starts its timer.
+	hasIncompleteLocks bool
 	// sweepWaits has the replies and calls of a prepared transaction that wait for the end of its sweep.
 	sweepWaits []durableWait
 }
@@ -60,6 +62,8 @@ func (t *transaction) getLongState() *longState {
 }
 
 func (t *transaction) isMember() bool { return t.long != nil && t.long.memberLink.IsLinked() }
+
+func (t *transaction) hasIncompleteLocks() bool { return t.long != nil && t.long.hasIncompleteLocks }
 
 func (t *transaction) getCallees() []ident.GroupID {
 	if t.long == nil {
@@ -76,7 +80,7 @@ func (t *transaction) getRelease() clock.Timestamp {
 }
 
 func (t *transaction) isEmpty() bool {
-	return !t.IsParticipant() && !t.isMember() && len(t.getCallees()) == 0
+	return !t.IsParticipant() && !t.isMember() && len(t.getCallees()) == 0 && !t.hasIncompleteLocks()
 }
 
 // findUndecided returns the transaction with the given ID, or nil if the shard has none or has received its commit.
