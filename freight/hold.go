@@ -47,7 +47,7 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 	if err != nil {
 		return bookingState{}, err
 	}
-	state, err := bookProcedure.Call(ctx, session.Tx, fencetx.Key{}, request)
+	state, err := c.callBooking(ctx, session, request)
 	if err == nil {
 		err = c.renewSession(ctx, session)
 	}
@@ -56,6 +56,30 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 	}
 	state.status, result.HoldID = StatusHeld, string(session.GetHandle())
 	return state, nil
+}
+
+// skipRenewalInterval separates the renewals of a hold whose call is skipping windows.
+const skipRenewalInterval = 250 * time.Millisecond
+
+// callBooking renews session during a call with SkipLocked, whose skips may take longer than one deadline.
+func (c *Client) callBooking(ctx context.Context, session *fencetx.Session, request bookRequest) (bookingState, error) {
+	if request.booking.SkipLocked {
+		renewalContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go c.repeatRenewal(renewalContext, session.GetHandle())
+	}
+	return bookProcedure.Call(ctx, session.Tx, fencetx.Key{}, request)
+}
+
+func (c *Client) repeatRenewal(ctx context.Context, handle fencetx.Handle) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(skipRenewalInterval):
+			_, _ = c.cluster.Renew(ctx, []fencetx.Handle{handle}) // The call reports the end of the transaction.
+		}
+	}
 }
 
 // renewSession gives a new hold a whole deadline. Its call may have used most of the first one.

@@ -69,5 +69,7 @@ func TestSkipsExceedDeadline(t *testing.T) {
 	}
 	booking := f.newBooking("skipping", withBerth(windows...))
 	booking.SkipLocked = true
+	hold := f.expectStatus(freight.StatusHeld, free)(f.client.Hold(f.ctx, booking))
+	f.expectStatus(freight.StatusAborted)(f.client.AbortHold(f.ctx, hold.HoldID))
 	f.expectStatus(freight.StatusCommitted, free)(f.client.Book(f.ctx, booking))
 }

@@ -9,6 +9,8 @@
 **Fix.** For a `skipLocked` request with more than three choices, the root of `Book`, `Reserve` and `Hold` calls the fallback itself, as a long-running call.
 Probing all choices in parallel was rejected by reasoning: a probe of a later, free window leaves a shared lock on it.
 
+**Wrong guess.** That alone left a `Hold` without a result after 50 s, because nothing renewed its transaction during the call. With `skipLocked` the client now does.
+
 **Twins.** Not fixed: an amendment, a composed booking, and a request that shares a window with an earlier one. They may run in a call at a shard, which cannot start a long-running one.
 
 **Cost.** A second round for such a request if its first choice is taken. No format changes.
