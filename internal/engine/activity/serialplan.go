@@ -45,7 +45,7 @@ func (p *serialPlan) selectsChild(c *Child) bool {
 	}
 	path := c.getPath()
 	return slices.ContainsFunc(p.deadlocked, func(known deadlockedChild) bool {
-		return known.path == path || p.scope != serialScopePaths && known.procedure == c.procedure && known.path.GetDepth() == path.GetDepth()
+		return known.path == path || p.scope <= serialScopeProcedures && known.procedure == c.procedure && known.path.GetDepth() == path.GetDepth()
 	})
 }
 
