@@ -74,11 +74,14 @@ func TestRequiredErrorAllowsCommit(t *testing.T) {
 
 func TestRequiredErrorOfResumedSession(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
-	owner, err := cluster.Dial().Begin(ctx)
-	requireNoError(t, err)
-	resumed, err := cluster.Dial().Resume(owner.GetHandle())
-	requireNoError(t, err)
-	checkError(t, resumed.Add(ctx, fencetx.Key{}, -1, 0, 1, fencetx.Required()), fencetx.ErrInvalidArgument)
-	_, err = owner.Commit(ctx)
-	checkError(t, err, fencetx.ErrAborted)
+	for failingIndex := range 2 {
+		owner, err := cluster.Dial().Begin(ctx)
+		requireNoError(t, err)
+		resumed, err := cluster.Dial().Resume(owner.GetHandle())
+		requireNoError(t, err)
+		holders := []*fencetx.Session{owner, resumed}
+		checkError(t, holders[failingIndex].Add(ctx, fencetx.Key{}, -1, 0, 1, fencetx.Required()), fencetx.ErrInvalidArgument)
+		_, err = holders[1-failingIndex].Commit(ctx)
+		checkError(t, err, fencetx.ErrAborted)
+	}
 }

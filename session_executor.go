@@ -106,14 +106,14 @@ func (e sessionExecutor) AddFailedChild(err error) hosting.Child {
 	return c
 }
 
-// FailRequirement aborts a resumed session, because the process that commits it would not learn of the failure.
+// FailRequirement aborts a shared session, because another holder of its handle would not learn of the failure.
 func (e sessionExecutor) FailRequirement(ctx context.Context) {
 	top := e.session
 	for top.parent != nil {
 		top = top.parent
 	}
 	top.hasRequiredFailure.Store(true)
-	if top.principal == nil {
+	if top.isShared.Load() {
 		// If the abort is lost too, this Session still cannot commit.
 		_ = top.Abort(ctx)
 	}

@@ -188,3 +188,12 @@ func TestContextDeadlineAbortsParent(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptedSelectorKeepsRequiredFailure(t *testing.T) {
+	runForEachLoser(t, func(s *scenario, root, first, _ *actor) {
+		s.requireSetup(first.isOutOfBounds(y), "the decrement of y is not out of bounds")
+		first.returnFromBody(errApplication)
+		first.child.Cancel()
+		root.requireRequiredFailure()
+	})
+}

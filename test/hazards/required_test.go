@@ -2,10 +2,12 @@ package hazards
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -214,4 +216,21 @@ func TestRefusalHidesRequiredFailure(t *testing.T) {
 	if response := callRefusedProcedure(true); response.Err.GetRetryClass() != txerror.RetryTransaction || response.Outcome != protocol.OutcomeAborted {
 		t.Fatalf("the refusal of a required operation gave %v and outcome %d, expected a retryable abort", response.Err, response.Outcome)
 	}
+}
+
+// The root revokes the call, and so never gets the reply that has the failure.
+func TestCommitAfterRequiredFailureInCanceledCall(t *testing.T) {
+	s := newScenario(t)
+	s.createCounters(0, y)
+	root := s.beginRoot(nodeA)
+	callee := root.callShard(shardY)
+	s.requireSetup(callee.isOutOfBounds(y), "the decrement of y is not out of bounds")
+	root.writeRecords(1, x)
+	s.holdLinks(nodeA, nodeY)
+	callee.child.Cancel()
+	var violation error
+	if root.tryCommit().Err == nil {
+		violation = errors.New("the write of x committed after a required operation had failed")
+	}
+	knownbug.ExpectFailure(t, "canceled-call-hides-required-failure", violation)
 }

@@ -11,7 +11,7 @@ func listTransactionMutants() []mutant {
 		newMutant("loser-stays-in-view", replaceText("engine/activity/alternative.go", "p.Flags &^= protocol.ParticipantInView", "")),
 		newMutant("failed-loser-keeps-locks", disableCondition("engine/activity/alternative.go", "len(participants) > 0")),
 		newMutant("alternatives-without-winner-leave-view", disableCondition("engine/activity/alternative.go", "!a.isFenced")),
-		newMutant("required-failure-leaves-alternative", replaceText("engine/activity/alternative.go", "if passesData && c.flags", "if c.flags")),
+		newMutant("required-failure-leaves-alternative", replaceText("engine/activity/alternative.go", "if (passesData || winnerIndex < 0) && c.flags", "if c.flags")),
 		newMutant("alternative-wins-after-required-failure", disableCondition("engine/activity/outcome.go", "c.isUncommittableAlternative()")),
 		newMutant("required-failure-without-winner-is-forgotten", replaceText("engine/activity/alternative.go", "a.markRequiredFailure()", "")),
 		newMutant("lost-long-call-holds-extension", replaceText("engine/activity/longcall.go", "delete(counts, c.shard)", "")),

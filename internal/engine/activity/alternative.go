@@ -57,7 +57,7 @@ func (a *Activity) settleAlternatives() {
 		if !passesData && len(participants) > 0 && (winnerIndex < 0 || !c.sharesShard(a.children[winnerIndex])) {
 			a.tree.addFacts(nesting.NewFact(nesting.Aborted, c.getPath()))
 		}
-		if passesData && c.flags&protocol.CallRequiredFailed != 0 {
+		if (passesData || winnerIndex < 0) && c.flags&protocol.CallRequiredFailed != 0 {
 			a.markRequiredFailure()
 		}
 	}
