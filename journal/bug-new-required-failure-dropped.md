@@ -13,5 +13,5 @@ session aborted, not one that had given out its handle.
 never waits for a cancelled call. What remains to try is that the callee withholds the error until the root has acknowledged the failure, which takes two new
 messages and a round trip.
 
-**Tests.** `TestInterruptedSelectorKeepsRequiredFailure` and `TestRequiredErrorOfResumedSession` fail without the fix.
+**Tests.** `TestInterruptedSelectorDropsRequiredFailure` and `TestRequiredErrorOfResumedSession` fail without the fix.
 `TestCommitAfterRequiredFailureInCanceledCall` is expected to fail.

@@ -118,15 +118,7 @@ func (e *Error) Is(target error) bool {
 		return e.Code == Canceled && e.Reason != ReasonDeadlineExceeded
 	}
 	other, ok := target.(*Error)
-	return ok && other != nil && other.getCode() == e.getCode() && (other.Reason == "" || other.Reason == e.Reason)
-}
-
-// getCode returns Application in place of a Code that this package does not define.
-func (e *Error) getCode() Code {
-	if e.Code == 0 || int(e.Code) >= len(codeNames) {
-		return Application
-	}
-	return e.Code
+	return ok && other != nil && other.Code == e.Code && (other.Reason == "" || other.Reason == e.Reason)
 }
 
 // GetRetryClass returns the retry class of e.Code.
@@ -144,7 +136,7 @@ func (e *Error) GetRetryClass() RetryClass {
 }
 
 // Convert returns err as an Error, or nil for nil. An error that wraps an Error keeps that code and
-// reason with the outer message, a context error becomes Canceled, and any other, or one without a defined code, becomes Application.
+// reason with the outer message, a context error becomes Canceled, and any other becomes Application.
 func Convert(err error) *Error {
 	if err == nil {
 		return nil
@@ -153,11 +145,11 @@ func Convert(err error) *Error {
 		if inner == nil {
 			return errNilPointer
 		}
-		if error(inner) == err && inner.Code == inner.getCode() {
+		if error(inner) == err {
 			return inner
 		}
 		outer := *inner
-		outer.Code, outer.Message = inner.getCode(), err.Error()
+		outer.Message = err.Error()
 		return &outer
 	}
 	if errors.Is(err, context.DeadlineExceeded) {

@@ -39,10 +39,9 @@ func GetReplacement(r *wire.Reader) *Replacement {
 // that a node lacks says nothing about the request, so it is never recorded (rule N5).
 func IsRecordable(err *txerror.Error) bool {
 	switch err.Code {
-	case txerror.Application, txerror.InvalidArgument, txerror.NotFound, txerror.OutOfBounds,
-		txerror.Unauthenticated, txerror.PermissionDenied:
-		return true
-	default:
+	case txerror.Canceled, txerror.Internal, txerror.Unimplemented:
 		return false
+	default:
+		return err.GetRetryClass() == txerror.RetryNever
 	}
 }

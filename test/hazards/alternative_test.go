@@ -189,7 +189,7 @@ func TestContextDeadlineAbortsParent(t *testing.T) {
 	}
 }
 
-func TestInterruptedSelectorKeepsRequiredFailure(t *testing.T) {
+func TestInterruptedSelectorDropsRequiredFailure(t *testing.T) {
 	runForEachLoser(t, func(s *scenario, root, first, _ *actor) {
 		s.requireSetup(first.isOutOfBounds(y), "the decrement of y is not out of bounds")
 		first.returnFromBody(errApplication)

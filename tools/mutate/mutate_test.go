@@ -61,8 +61,11 @@ func TestMutantsMatchTestsAndDocumentation(t *testing.T) {
 			t.Errorf("mutant %s has no row in docs/hazards.md", m.name)
 		}
 	}
-	for _, match := range regexp.MustCompile(`\nfunc (Test\w+)\(`).FindAllStringSubmatch(readFiles(t, "test/hazards/*_test.go"), -1) {
-		if !mutatedTests[match[1]] {
+	testNamePattern := regexp.MustCompile(`^(Test\w+)\(`)
+	for function := range strings.SplitSeq(readFiles(t, "test/hazards/*_test.go"), "\nfunc ") {
+		// An open bug has no clause to remove.
+		match := testNamePattern.FindStringSubmatch(function)
+		if match != nil && !mutatedTests[match[1]] && !strings.Contains(function, "knownbug.ExpectFailure(") {
 			t.Errorf("%s in test/hazards has no mutant", match[1])
 		}
 	}

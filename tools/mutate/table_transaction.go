@@ -29,5 +29,6 @@ func listTransactionMutants() []mutant {
 			withTestDirectory("internal/engine/coordinator"),
 		newMutant("abort-causes-keep-every-message", disableCondition("engine/activity/abortcause.go", "s.byteCount > maxAbortCauseBytes")).
 			withTestDirectory("internal/engine/activity"),
+		newMutant("interrupted-selector-drops-required-failure", replaceText("engine/activity/alternative.go", "(passesData || winnerIndex < 0)", "passesData")),
 	}
 }
