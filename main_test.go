@@ -12,12 +12,13 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // testTimeout makes a test fail instead of hang.
-const testTimeout = 3 * time.Minute
+var testTimeout = testmode.SelectValue(time.Minute, 3*time.Minute)
 
 type txFunc = func(ctx context.Context, tx *fencetx.Tx) error
 

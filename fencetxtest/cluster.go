@@ -21,12 +21,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 	"github.com/galloway-freight/fencetx/node"
 )
 
-// operationTimeout bounds each method, generously enough for the race detector on a busy machine, where a
-// node may count as slow for two minutes.
-const operationTimeout = 3 * time.Minute
+// operationTimeout bounds each method, generously enough for the race detector on a busy machine.
+var operationTimeout = testmode.SelectValue(time.Minute, 3*time.Minute)
 
 // Options describe a cluster. The zero value selects three sites with one node each.
 type Options struct {

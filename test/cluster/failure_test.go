@@ -10,6 +10,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // cleanupBound is the default deadline plus the default skew bound.
@@ -162,12 +163,13 @@ func TestDeadCoordinatorsLocksGoWithinTheBound(t *testing.T) {
 	}
 }
 
-// checkReleaseWithinBound measures with the node's fence clock, which excludes the stalls of its process.
+// checkReleaseWithinBound measures real time in the strict mode. Otherwise it uses the node's fence clock, which
+// excludes the stalls of its process.
 func (c *testCluster) checkReleaseWithinBound(index int) {
 	c.t.Helper()
-	startTime := c.getNodeStatus(index).FenceTime
+	start, startTime := time.Now(), c.getNodeStatus(index).FenceTime
 	waitUntil(c.t, waitTimeout, func() error {
-		elapsed := time.Duration(c.getNodeStatus(index).FenceTime - startTime)
+		elapsed := testmode.SelectValue(time.Since(start), time.Duration(c.getNodeStatus(index).FenceTime-startTime))
 		count := c.countLockHolders(index)
 		if count == 0 {
 			return nil

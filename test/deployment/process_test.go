@@ -113,6 +113,14 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 	d.waitUntilSettled()
 	client, url := d.newHTTPClient("application"), d.getURL(0)+transactionPath
 	value := base64.StdEncoding.EncodeToString(make([]byte, 512<<10))
+	var open struct{ Handle string }
+	_, begun := sendRequest(client, url+"Begin", "{}")
+	checkNoError(t, json.Unmarshal([]byte(begun), &open))
+	writeInOpenTransaction := func(name string) {
+		checkResponse(t, http.StatusOK, client, url+"Put", fmt.Sprintf(
+			`{"handle": %q, "key": {"site": %q, "name": "example/%s"}, "value": {"data": "AA=="}}`, open.Handle, sites[0], name))
+	}
+	writeInOpenTransaction("before")
 	var handles []string
 	for {
 		status, text := sendRequest(client, url+"Begin", "{}")
@@ -130,6 +138,8 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 			checkContains(t, text, "memory limit")
 		}
 	}
+	writeInOpenTransaction("during")
+	checkResponse(t, http.StatusOK, client, url+"Commit", fmt.Sprintf(`{"handle": %q}`, open.Handle))
 	for _, handle := range handles {
 		checkResponse(t, http.StatusOK, client, url+"Abort", fmt.Sprintf(`{"handle": %q}`, handle))
 	}

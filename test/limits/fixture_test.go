@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 var isFull = flag.Bool("full", false, "use the limits themselves, and count elections")
@@ -65,6 +66,7 @@ type fixture struct {
 	prefix string
 	// startFailover pauses the node of targetSite at its first call, unless the case runs without a fault.
 	startFailover func()
+	hasFailover   bool
 }
 
 func (f *fixture) requireNoError(err error) {
@@ -111,11 +113,20 @@ func (f *fixture) dialClient() *fencetx.Client {
 	return client
 }
 
-// retryTransaction repeats an idempotent attempt while its error permits that.
+// retryTransaction repeats an idempotent attempt that a failover has failed.
 func (f *fixture) retryTransaction(runAttempt func() error) error {
+	if !f.hasFailover {
+		return runAttempt()
+	}
+	return f.retryRefusal(runAttempt)
+}
+
+// retryRefusal is retryTransaction for requests that together exceed a limit of the node, so it also repeats an overload.
+func (f *fixture) retryRefusal(runAttempt func() error) error {
 	for {
 		err := runAttempt()
-		if err == nil || f.ctx.Err() != nil || fencetx.GetRetryClass(err) == fencetx.RetryNever {
+		isRetryable := errors.Is(err, fencetx.ErrOverloaded) || f.hasFailover && fencetx.GetRetryClass(err) != fencetx.RetryNever
+		if !isRetryable || f.ctx.Err() != nil {
 			return err
 		}
 		time.Sleep(retryDelay)
@@ -162,22 +173,14 @@ type limitCase struct {
 	run  func(*fixture)
 }
 
-// runLimitCases uses one cluster with -full. Otherwise it starts one for every two cases, because each failover
-// doubles the delay before the leaders return.
+// runLimitCases uses one cluster. The cases without a failover need an idle machine, because they repeat no failed call.
 func runLimitCases(t *testing.T, cases []limitCase) {
-	if *isFull {
-		startCluster(t).runCases(cases)
-		return
+	if !*isFull {
+		t.Parallel()
 	}
-	t.Parallel()
-	for pair := range slices.Chunk(cases, 2) {
-		t.Run("cluster", func(t *testing.T) { startCluster(t).runCases(pair) })
-	}
-}
-
-func (f *fixture) runCases(cases []limitCase) {
+	f := startCluster(t)
 	for index, c := range cases {
-		if *isFull {
+		if *isFull || testmode.IsStrict() {
 			f.runCase(c.name, string(rune('g'+index)), false, c.run)
 		}
 		f.runCase(c.name+" with a failover", string(rune('G'+index)), true, c.run)
@@ -189,7 +192,7 @@ func (f *fixture) runCase(name, prefix string, hasFailover bool, body func(*fixt
 	f.Run(name, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), caseTimeout)
 		defer cancel()
-		c := &fixture{T: t, ctx: ctx, cluster: f.cluster, client: f.client, prefix: prefix, startFailover: func() {}}
+		c := &fixture{T: t, ctx: ctx, cluster: f.cluster, client: f.client, prefix: prefix, startFailover: func() {}, hasFailover: hasFailover}
 		maxElectionCount, stop := 0, make(chan struct{})
 		var pause, writer sync.WaitGroup
 		if hasFailover {

@@ -68,7 +68,7 @@ func checkStreams(f *fixture) {
 	input := make([]byte, scaleCount(fencetx.MaxPayloadBytes))
 	f.startFailover()
 	f.requireNoError(runInParallel(len(clients), 256, func(index int) error {
-		return f.retryTransaction(func() error {
+		return f.retryRefusal(func() error {
 			_, err := resizePayload.Run(f.ctx, clients[index], input, fencetx.WithIdempotent())
 			return err
 		})

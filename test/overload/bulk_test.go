@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -42,21 +43,28 @@ func (f *fixture) newLargePut(site, byteCount int) activity.Call {
 		Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: value}})
 }
 
+const largeResultBytes = 256 << 10
+
+// startLargeResults requests twice the bandwidth of one link, beside bookings.
+func (f *fixture) startLargeResults() (small, large *harness.Load) {
+	f.setByteRates(slowByteRate)
+	result := make([]byte, largeResultBytes)
+	call := activity.Call{Shard: f.getShard(0), Procedure: "run",
+		Arguments: f.registerBody(func(*activity.Activity) ([]byte, error) { return result, nil })}
+	small = f.startBookings(100)
+	return small, f.startLoad(2*slowByteRate/largeResultBytes, func() *txerror.Error { return f.runFanOut(2, "", []activity.Call{call}) })
+}
+
 func TestLargeResultsAboveTheBandwidthDelayNoSmallTransaction(t *testing.T) {
 	for _, hasRelays := range []bool{false, true} {
 		t.Run("relays="+strconv.FormatBool(hasRelays), func(t *testing.T) {
-			const resultBytes = 256 << 10
 			f := startFixture(t, 5, hasRelays)
-			f.setByteRates(slowByteRate)
-			result, termSum := make([]byte, resultBytes), f.sumHomeTerms(0)
-			call := activity.Call{Shard: f.getShard(0), Procedure: "run",
-				Arguments: f.registerBody(func(*activity.Activity) ([]byte, error) { return result, nil })}
-			small := f.startBookings(100)
-			large := f.startLoad(2*slowByteRate/resultBytes, func() *txerror.Error { return f.runFanOut(2, "", []activity.Call{call}) })
+			termSum := f.sumHomeTerms(0)
+			small, large := f.startLargeResults()
 			summaries := f.measureLoads("overload", 10*time.Second, small, large)
 			f.requireGoodput(summaries[0], 90)
 			f.requireLatency(summaries[0], 500*time.Millisecond)
-			f.requireGoodput(summaries[1], 0.5*slowByteRate/resultBytes)
+			f.requireGoodput(summaries[1], 0.5*slowByteRate/largeResultBytes)
 			if f.sumHomeTerms(0) != termSum {
 				t.Error("the transfers caused an election")
 			}

@@ -267,16 +267,30 @@ func (f *fixture) measureLoads(phase string, duration time.Duration, loads ...*h
 
 func (f *fixture) requireGoodput(summary harness.LoadSummary, minGoodput float64) {
 	f.t.Helper()
-	if summary.Goodput < minGoodput {
-		f.t.Errorf("goodput is %.0f/s, expected at least %.0f/s", summary.Goodput, minGoodput)
+	if err := checkGoodput(summary, minGoodput); err != nil {
+		f.t.Error(err)
 	}
+}
+
+func checkGoodput(summary harness.LoadSummary, minGoodput float64) error {
+	if summary.Goodput < minGoodput {
+		return fmt.Errorf("goodput is %.0f/s, expected at least %.0f/s", summary.Goodput, minGoodput)
+	}
+	return nil
 }
 
 func (f *fixture) requireLatency(summary harness.LoadSummary, maxP99 time.Duration) {
 	f.t.Helper()
-	if summary.P99 > maxP99 {
-		f.t.Errorf("p99 is %s, expected at most %s", summary.P99, maxP99)
+	if err := checkLatency(summary, maxP99); err != nil {
+		f.t.Error(err)
 	}
+}
+
+func checkLatency(summary harness.LoadSummary, maxP99 time.Duration) error {
+	if summary.P99 > maxP99 {
+		return fmt.Errorf("p99 is %s, expected at most %s", summary.P99, maxP99)
+	}
+	return nil
 }
 
 func (f *fixture) requireServiceLevel(summary harness.LoadSummary) {

@@ -152,14 +152,20 @@ func TestCallsThatWaitAtTheirShardHoldNoCredit(t *testing.T) {
 	}
 }
 
-func TestJitterRefusesNothingAndBurstsLittle(t *testing.T) {
-	f := startFixture(t, siteCount, false)
+// startBookingsWithJitter stalls each node for 20 to 75 ms, once in two seconds on average.
+func (f *fixture) startBookingsWithJitter() *harness.Load {
 	load := f.startBookings(steadyRate)
 	f.limitProcessors()
 	f.startLoad(siteCount/2, func() *txerror.Error {
 		f.getHomeNode(f.drawSite(0)).StallProcessor(20*time.Millisecond + f.DrawDuration(55*time.Millisecond))
 		return nil
 	})
+	return load
+}
+
+func TestJitterRefusesNothingAndBurstsLittle(t *testing.T) {
+	f := startFixture(t, siteCount, false)
+	load := f.startBookingsWithJitter()
 	// Without stalls p99 is about 165 ms, and a transaction may meet two of them.
 	f.requireLatency(f.measureLoads("jitter", 4*time.Second, load)[0], (165+2*75)*time.Millisecond)
 	if count := f.countRefusals(); count > 0 {
