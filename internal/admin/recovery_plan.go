@@ -21,6 +21,8 @@ func (r locatedReplica) hasData() bool {
 
 func (r locatedReplica) isLeader() bool { return r.Leader == r.node }
 
+func (r locatedReplica) isLearner() bool { return r.Role == roleLearner }
+
 // groupReplicas is the reachable replicas of one group.
 type groupReplicas []locatedReplica
 
@@ -64,11 +66,20 @@ func (replicas groupReplicas) selectBest() locatedReplica {
 	})
 }
 
-// listConflictingNodes returns the nodes with data, if the best replica may lack a commit of another.
+// isRedundantLearner reports that r is only a learner's copy of one side of a conflict. That side's leader may have
+// added a node of the other side, whose name an operator would take for the history that the node has served.
+func (replicas groupReplicas) isRedundantLearner(r locatedReplica) bool {
+	return r.isLearner() && slices.ContainsFunc(replicas, func(other locatedReplica) bool { return other.IsConflicting }) &&
+		slices.ContainsFunc(replicas, func(other locatedReplica) bool {
+			return !other.isLearner() && other.generation == r.generation && compareReplicas(other, r) >= 0
+		})
+}
+
+// listConflictingNodes returns the possible sources, if the best replica may lack a commit of another.
 func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 	best, hasConflict := replicas.selectBest(), false
 	for _, r := range replicas {
-		if r.hasData() {
+		if r.hasData() && !replicas.isRedundantLearner(r) {
 			nodes = append(nodes, r.node)
 			// A binary without cluster version 5 reports no term.
 			hasConflict = hasConflict || r.IsConflicting || (r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0) && compareReplicas(r, best) < 0
@@ -175,6 +186,10 @@ func (replicas groupReplicas) checkSource(request *adminv1.RecoverGroupRequest) 
 	if nodes := replicas.listConflictingNodes(); len(nodes) > 0 && !request.IsSourceNamed {
 		return fmt.Errorf("the replicas of group %s on %s may have different commits; name the one to keep with --from",
 			request.Group, strings.Join(nodes, ", "))
+	}
+	if replicas.isRedundantLearner(source) {
+		return fmt.Errorf("node %s has only a learner's copy of group %s, which may lack commits that the node has acknowledged; name one of %s with --from",
+			request.Node, request.Group, strings.Join(replicas.listConflictingNodes(), ", "))
 	}
 	isChosen := request.IsSourceNamed && source.hasData()
 	if best := replicas.selectBest(); !isChosen && best.hasData() && compareReplicas(source, best) < 0 {

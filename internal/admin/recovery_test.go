@@ -87,3 +87,30 @@ func TestCheckRecoveryRefusesAWorseSource(t *testing.T) {
 		}
 	}
 }
+
+func TestLearnerResolvesConflict(t *testing.T) {
+	type replica = adminv1.ReplicaStatus
+	newNode := func(name string, r *replica) *adminv1.NodeStatus {
+		r.Group, r.LastTerm, r.LastIndex = "g", 2, 5
+		return &adminv1.NodeStatus{Name: name, Replicas: []*replica{r}, ForcedRecoveries: map[string]*adminv1.ForcedRecovery{"g": {Generation: 7}}}
+	}
+	nodes := []*adminv1.NodeStatus{
+		newNode("learner", &replica{Role: "learner"}),
+		newNode("majority", &replica{Role: "superseded", SupersededGeneration: new(uint64), IsConflicting: true}),
+		newNode("minority", &replica{Role: "follower"}),
+	}
+	checkSource := func(source *adminv1.NodeStatus, reachable []*adminv1.NodeStatus) error {
+		return CheckRecovery(&adminv1.RecoverGroupRequest{Group: "g", Node: source.Name, Generation: 7, IsSourceNamed: true}, source, reachable)
+	}
+	if offered := strings.Join(PlanRecovery([]string{"g"}, nodes, "")[0].ConflictingNodes, ","); offered != "majority,minority" {
+		t.Errorf("the plan offers %s, expected majority,minority", offered)
+	}
+	for _, source := range nodes {
+		if err := checkSource(source, nodes); (err != nil) != (source.Name == "learner") {
+			t.Errorf("a recovery from the node %s has the error %v", source.Name, err)
+		}
+	}
+	if err := checkSource(nodes[0], nodes[:2]); err != nil {
+		t.Errorf("a recovery from the last copy of a generation has the error %v", err)
+	}
+}

@@ -34,6 +34,8 @@ type Clock struct {
 	now       Timestamp
 	floor     Timestamp
 	monitor   monitor
+	// lastPause is the length of the last step of the source above farThreshold, and resumedAt is elapsed after it.
+	lastPause, resumedAt time.Duration
 	// isConfirmed is false while the clock may still omit the time for which the node was stopped.
 	isConfirmed bool
 }
@@ -52,6 +54,9 @@ func (c *Clock) Update() time.Duration {
 	step := min(max(monotonic-c.monotonic, 0), maxStep)
 	if step != monotonic-c.monotonic {
 		c.jumpCount, c.jumpedAt = c.jumpCount+1, c.elapsed+step
+	}
+	if pause := monotonic - c.monotonic; pause > farThreshold {
+		c.lastPause, c.resumedAt = pause, c.elapsed+step
 	}
 	c.monotonic = monotonic
 	c.elapsed += step

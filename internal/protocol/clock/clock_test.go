@@ -257,6 +257,21 @@ func TestRewindForgetsPeers(t *testing.T) {
 	}
 }
 
+func TestResumedMajorityRefusesPeer(t *testing.T) {
+	c := newCluster(t, 3, false)
+	// The resumed nodes hear each other first.
+	c.getDelay = func(sender, _ int) time.Duration { return time.Duration(sender/2) * 3 * tickInterval }
+	c.nodes[0].isPaused, c.nodes[1].isPaused = true, true
+	c.runFor(time.Minute)
+	c.nodes[0].isPaused, c.nodes[1].isPaused = false, false
+	c.runFor(time.Second)
+	for index, node := range c.nodes {
+		if lag := c.nodes[2].GetNow().Sub(node.GetNow()); node.refusedCount > 0 || lag > farThreshold {
+			t.Errorf("node %d has %d refused frames and lags by %s", index, node.refusedCount, lag)
+		}
+	}
+}
+
 func TestPausedNodesCatchUpWithoutRefusalOrDoubt(t *testing.T) {
 	c := newCluster(t, 3, false)
 	paused := c.nodes[2]

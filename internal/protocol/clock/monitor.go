@@ -138,7 +138,7 @@ func (c *Clock) Observe(peer ident.NodeID, sample Sample) bool {
 	state.echo = sample.Echo
 	state.roundTrip.recordSample(c.elapsed, state.offsets.Elapsed+state.echo.Elapsed)
 	state.measureRate(c.getReadings(), sample)
-	if state.isFarAhead() && c.isConfirmed && !c.usesWallClock && c.isLevelWithMajority() {
+	if state.isFarAhead() && c.isConfirmed && !c.usesWallClock && c.isLevelWithMajority() && !c.isLeadExplainedByPause(state) {
 		if !state.isRefused {
 			state.isRefused, state.refusedSince = true, c.elapsed
 		}
@@ -169,6 +169,12 @@ func (c *Clock) GetRoundTrip(peer ident.NodeID) (roundTrip time.Duration, isMeas
 }
 
 func (p *peerClock) isFarAhead() bool { return -p.offsets.Fence > farThreshold }
+
+// isLeadExplainedByPause reports that a recent pause of this node accounts for the lead of peer. Nodes that resume
+// together are level with each other, and would otherwise ignore what the others have decided meanwhile.
+func (c *Clock) isLeadExplainedByPause(peer *peerClock) bool {
+	return c.elapsed-c.resumedAt < maxRefusalPeriod && -peer.offsets.Fence <= c.lastPause+farThreshold
+}
 
 // getProvenOffset returns the offset nearest to 0 between the bounds that a measured offset and its echo give.
 func getProvenOffset(measured, echoed time.Duration) time.Duration {

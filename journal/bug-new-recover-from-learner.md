@@ -1,0 +1,25 @@
+# `recover --from` kept the other side's history
+
+## Found
+
+By the model-labelled operator tester, against the fix of bug-13. After a conflict, the operator named a node of the majority, and up to 10 of 22 bookings that this node had acknowledged were gone.
+
+## Cause
+
+When the sides met, the minority's leader added that node as a learner and copied its own history there. The plan offered every node with data, and the check accepted any.
+
+## Fix
+
+While a replica conflicts, a learner is neither offered nor accepted, unless no other reachable replica of its generation has its commits.
+
+## Twins
+
+By reading, not fixed: a node that has already been promoted to voter of the other side is still offered. The manual says which node to name.
+
+## Cost
+
+None in format or speed.
+
+## Tests
+
+`TestLearnerResolvesConflict` in internal/admin, with a mutant.
