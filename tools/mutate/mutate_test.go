@@ -65,7 +65,7 @@ func TestMutantsMatchTestsAndDocumentation(t *testing.T) {
 	for function := range strings.SplitSeq(readFiles(t, "test/hazards/*_test.go"), "\nfunc ") {
 		// An open bug has no clause to remove.
 		match := testNamePattern.FindStringSubmatch(function)
-		if match != nil && !mutatedTests[match[1]] && !strings.Contains(function, "knownbug.ExpectFailure(") {
+		if match != nil && !mutatedTests[match[1]] && !strings.Contains(function, "knownbug.ExpectFailure") {
 			t.Errorf("%s in test/hazards has no mutant", match[1])
 		}
 	}
