@@ -109,11 +109,16 @@ func (f *fanOut) runLongFallbacks(ctx context.Context, tx *fencetx.Tx, outcomes 
 func getClaimOutcome(batch *fencetx.Batch, stepIndex int, hasFallback bool, bookingID string) (outcome, error) {
 	insertion, err := batch.GetInsertion(stepIndex)
 	status, err := classifyInsertion(insertion, err, bookingID)
+	result := outcome{status: status}
 	if hasFallback && (status == outcomeRefused || err != nil) {
-		result, fallbackErr := claimProcedure.GetOutput(batch, stepIndex+1)
-		return result, cmp.Or(err, fallbackErr)
+		var fallbackErr error
+		result, fallbackErr = claimProcedure.GetOutput(batch, stepIndex+1)
+		err = cmp.Or(err, fallbackErr)
 	}
-	return outcome{status: status}, err
+	if errors.Is(err, fencetx.ErrWithdrawn) {
+		return outcome{status: outcomeWithdrawn}, nil
+	}
+	return result, err
 }
 
 // classifyInsertion returns outcomeDone for a window that was free, outcomeExists for one that bookingID already

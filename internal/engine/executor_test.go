@@ -99,7 +99,15 @@ func TestStaleProposalAfterReelection(t *testing.T) {
 }
 
 func TestCheckpointSkipsQueuedEntries(t *testing.T) {
+	// The decision must commit in a step that starts a checkpoint.
+	for stepCount := range 20 {
+		checkCommitSurvivesCheckpoint(t, stepCount)
+	}
+}
+
+func checkCommitSurvivesCheckpoint(t *testing.T, idleStepCount int) {
 	c := startCheckpointingCluster(t)
+	c.runSteps(idleStepCount)
 	handle := c.executeRequest(protocol.Request{Kind: protocol.RequestBegin}).Handle
 	if response := c.executeRequest(protocol.Request{Kind: protocol.RequestCommit, Handle: handle}); response.Err != nil {
 		t.Fatalf("setup: %v", response.Err)

@@ -11,7 +11,10 @@ import (
 
 // T0 reads x before the writer replaces it, so T0 precedes the writer in every serial order.
 func TestCommitTimestampNotBelowQuiesce(t *testing.T) {
-	s := newScenario(t)
+	runAtTimerOffsets(t, checkCommitTimestampNotBelowQuiesce)
+}
+
+func checkCommitTimestampNotBelowQuiesce(s *scenario) {
 	root := s.beginRoot(nodeA)
 	root.readRecord(x)
 	root.writeRecords(1, y)

@@ -190,6 +190,19 @@ func TestDeposedCoordinatorEndsFeed(t *testing.T) {
 	s.cluster.Schedule(deliveryDelay, releaseReader)
 	s.cluster.Schedule(2*deliveryDelay, releaseLeader)
 	c.requireKeys("a")
+
+	t.Run("leader without acknowledgements", func(t *testing.T) {
+		s := newScenario(t)
+		c := &consumer{s: s}
+		c.requireKeys()
+		s.runFor(deliveryDelay)
+		releaseAt := s.cluster.GetTime() + 2*deliveryDelay
+		s.cluster.Schedule(2*deliveryDelay, s.holdLinks(nodeA, nodeP, nodeQ))
+		c.requireKeys()
+		if s.cluster.GetTime() < releaseAt {
+			t.Fatal("A answered a fetch while no follower could confirm its term")
+		}
+	})
 }
 
 func TestReaderOmitsAddedCoordinator(t *testing.T) {

@@ -129,6 +129,17 @@ func newScenario(t *testing.T, options ...option) *scenario {
 	return s
 }
 
+// runAtTimerOffsets repeats check, whose interleaving depends on the phase of the nodes' periodic timers.
+func runAtTimerOffsets(t *testing.T, check func(*scenario)) {
+	for offset := time.Duration(0); offset < cohortPeriod; offset += 23 * time.Millisecond {
+		t.Run(offset.String(), func(t *testing.T) {
+			s := newScenario(t)
+			s.runFor(offset)
+			check(s)
+		})
+	}
+}
+
 func (s *scenario) closeCluster() {
 	if s.t.Failed() {
 		return

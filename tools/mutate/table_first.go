@@ -7,9 +7,11 @@ func listFirstMutants() []mutant {
 		newMutant("revoked-call-not-fenced", replaceText("engine/activity/tree.go", "CoversActivity(t.top.getID())", "Covers(t.id)"), skipCleanup),
 		newMutant("revocation-skips-descendants", replaceText("engine/revocation/subtree.go", `for id.Path != "" {`, `if id.Path != "" {`)),
 		newMutant("shared-revocation-expires-early", replaceText(orphanFile, "max(revoked.Expiry, sibling.quiesce)", "sibling.quiesce"), skipCleanup),
-		newMutant("revocation-covers-winner", insertAfter(orphanFile, "a.children[index].isRevocable()", " || a.children[index] == nil")),
+		newMutant("revocation-covers-winner", insertAfter(orphanFile, "a.children[index].isRevocable()", " || a.children[index] == nil || a.children[index].outcome.IsAccepted()")),
 		newMutant("partial-revocation-ends-transaction", disableCondition("engine/shard/outcomes.go", "revoked.IsPartial()")),
-		newMutant("revoked-direct-call-runs", replaceText("engine/shard/direct.go", "CoversActivity(call.Activity)", "Covers(call.Activity.Transaction)")),
+		newMutant("revoked-direct-call-runs", replaceText("engine/shard/direct.go", "CoversActivity(call.Activity)", "Covers(call.Activity.Transaction)"),
+			disableCondition("engine/lock/table.go", "t.knowledge.HasEnded(granted.owner)"),
+			replaceText("engine/lock/access.go", "table.applyPendingFacts(t.findHolder(record))", "")),
 		newMutant("load-grants-ended-activity", replaceText("engine/shard/load.go", "wait.Err = r.transaction.CheckWaiter(&wait.Access)", "")).
 			withTestDirectory("internal/engine/shard"),
 		newMutant("revoked-call-keeps-locks", skipCleanup),

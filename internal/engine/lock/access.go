@@ -106,10 +106,6 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	}
 	var granted entry
 	if e.others.writers == 0 && e.decideGrant(&granted) {
-		if t.IsInteractive && kind == protocol.OperationGet && record.Key.Space == protocol.SpaceFloor {
-			// A floor only rises, so a reader needs no lock. That of an open transaction would stop every retention run.
-			return verdictFinished
-		}
 		granted.checkObservation(access)
 		table.grantLock(t, e.holder, record, &granted)
 		access.HasWritten = granted.mode&modeValue != 0 || granted.delta != 0
