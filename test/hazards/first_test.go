@@ -143,8 +143,8 @@ func TestRevokedDirectCallRuns(t *testing.T) {
 	root.readRecord(record{shardY, "after"})
 	deliverWrite()
 	s.runFor(deliveryDelay)
-	if read := root.readRecord(y); read.value != 1 {
-		t.Fatalf("the root read y=%d after the abort of its child, expected 1", read.value)
+	if read := root.tryRead(y); read.err != nil || read.value != 1 {
+		t.Fatalf("the root read y=%d with error %v after the abort of its child, expected 1", read.value, read.err)
 	}
 	releaseLinks()
 }
