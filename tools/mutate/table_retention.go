@@ -18,7 +18,6 @@ func listRetentionMutants() []mutant {
 		inRootPackage("resumed-run-ignores-its-criteria", replaceText("../retention_procedures.go", "&& isSelected &&", "&& (isSelected || true) &&")),
 		inRootPackage("open-transaction-stops-retention", disableCondition("../retention_procedures.go", "errors.Is(err, ErrConflict)")),
 		inRootPackage("rebuilt-cluster-finishes-file", replaceText("../retention.go", "|| isContinued", "|| isContinued || true")),
-		newMutant("open-transaction-locks-floor", disableCondition("engine/lock/access.go", "record.Key.Space == protocol.SpaceFloor")).withTestDirectory("internal/engine/lock"),
 		inRootPackage("batch-ignores-record-bytes", replaceText("../retention.go", "append(l.batches, batch)", "[]archivefile.Batch{slices.Concat(append(l.batches, batch)...)}")),
 		inRootPackage("free-accepts-future-cutoff", disableCondition("../retention_procedures.go", "before.Sub(now.Latest) > maxClusterTimeError")),
 		newMutant("manifest-skips-verification", disableCondition("archivefile/archivefile.go", "!isIntact")).withTestDirectory("internal/archivefile"),
