@@ -17,7 +17,7 @@ import (
 type ID struct {
 	// CreatedAt is the creator's wall clock, in Unix milliseconds.
 	CreatedAt int64 `json:"created_at_ms"`
-	// Nonce is random and not 0. It is odd if a binary without cluster version 5 created the instance.
+	// Nonce is random and not 0. Its two lowest bits give the initial cluster version.
 	Nonce uint64 `json:"nonce,string"`
 }
 
@@ -27,15 +27,19 @@ var Legacy = ID{Nonce: 1}
 // joining is announced by a node that has no ID and has heard of one.
 var joining = ID{CreatedAt: 1}
 
-// NewID returns the ID of a cluster that starts with version 5.
-func NewID(createdAt int64, random uint64) ID { return ID{CreatedAt: createdAt, Nonce: random&^1 | 2} }
+// NewID returns the ID of a cluster that starts with version 6.
+func NewID(createdAt int64, random uint64) ID { return ID{CreatedAt: createdAt, Nonce: random&^3 | 4} }
 
 // GetInitialVersion returns the cluster version with which the instance was created.
 func (id ID) GetInitialVersion() version.Number {
-	if id.IsValid() && id.Nonce%2 == 0 {
+	switch {
+	case !id.IsValid() || id.Nonce%2 == 1:
+		return version.V4
+	case id.Nonce%4 == 2:
 		return version.V5
+	default:
+		return version.V6
 	}
-	return version.V4
 }
 
 // IsValid reports whether id names an instance.

@@ -1,0 +1,21 @@
+package instance
+
+import (
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
+)
+
+func TestNonceGivesInitialVersion(t *testing.T) {
+	expectedVersions := map[ID]version.Number{{}: version.V4, Legacy: version.V4}
+	for random := range uint64(16) {
+		expectedVersions[ID{Nonce: random | 1}] = version.V4
+		expectedVersions[ID{Nonce: random&^1 | 2}] = version.V5
+		expectedVersions[NewID(1, random)] = version.V6
+	}
+	for id, expected := range expectedVersions {
+		if actual := id.GetInitialVersion(); actual != expected {
+			t.Errorf("the nonce %d gives version %d, expected %d", id.Nonce, actual, expected)
+		}
+	}
+}
