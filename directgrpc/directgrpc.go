@@ -16,6 +16,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -77,6 +78,10 @@ type handler struct {
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	unary := h.methods[request.URL.Path]
 	if unary == nil || !hasDirectHeaders(request) {
+		if unary != nil && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
+			request = request.WithContext(request.Context())
+			request.Body = &messageReader{ReadCloser: request.Body}
+		}
 		h.fallback.ServeHTTP(writer, request)
 		return
 	}
@@ -92,7 +97,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		ctx, body = context.WithValue(ctx, resultKey{}, &result{response, err}), bytes.NewReader(make([]byte, prefixBytes))
 	}
 	request = request.WithContext(ctx)
-	request.Body = io.NopCloser(body)
+	request.Body = &messageReader{ReadCloser: io.NopCloser(body)}
 	h.fallback.ServeHTTP(writer, request)
 }
 

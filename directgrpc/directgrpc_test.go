@@ -86,6 +86,17 @@ func TestOnlyCallsWithoutMetadataAreDirect(t *testing.T) {
 	}
 }
 
+func TestTruncatedMessageIsAnInvalidArgument(t *testing.T) {
+	body, expected := encodeRequest("abc"), fmt.Sprintf("Grpc-Status:[%d]", connect.CodeInvalidArgument)
+	for length := 1; length < len(body); length++ {
+		for _, hasMetadata := range []bool{false, true} {
+			if actual, _ := describeCall(iotest.OneByteReader(bytes.NewReader(body[:length])), hasMetadata); !strings.Contains(actual, expected) {
+				t.Errorf("%d bytes with hasMetadata %t returned %s; expected %s", length, hasMetadata, actual, expected)
+			}
+		}
+	}
+}
+
 func FuzzDirectCallEqualsConnect(f *testing.F) {
 	for _, procedure := range []string{"", "a", "refuse", "fail", "cancel", "trailer", "large", strings.Repeat("x", 1000), strings.Repeat("x", 9000)} {
 		f.Add(encodeRequest(procedure), false)
