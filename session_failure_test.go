@@ -31,6 +31,27 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		_, err := resumed.Commit(ctx)
 		checkError(t, err, fencetx.ErrOutcomeUnknown)
 	})
+	t.Run("confirmed abort", func(t *testing.T) {
+		balance, _, _ := newKeys(t)
+		// On a busy machine the abort can miss its timeout, which correctly gives an unknown outcome.
+		for range 10 {
+			p := startProxy(t, cluster.GetURL(0))
+			client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, FailureTimeout: failureTimeout})
+			owner := beginWithWrite(ctx, t, other, balance)
+			p.isMuted.Store(true)
+			err := resumeSession(t, client, owner.GetHandle()).PutCounter(ctx, balance, 0)
+			if err == nil || errors.Is(err, fencetx.ErrOutcomeUnknown) {
+				requireNoError(t, owner.Abort(ctx))
+				continue
+			}
+			checkError(t, err, fencetx.ErrUnavailable)
+			_, err = owner.Commit(ctx)
+			checkError(t, err, fencetx.ErrAborted)
+			checkCounters(ctx, t, other, map[fencetx.Key]int64{balance: absent})
+			return
+		}
+		t.Error("no lost write had a confirmed abort")
+	})
 	t.Run("resumed child", func(t *testing.T) {
 		first, second, _ := newKeys(t)
 		client, p := dialThroughProxy(t)

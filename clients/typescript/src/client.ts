@@ -3,7 +3,7 @@ import { createClient, type Client as ServiceClient, type Transport } from "@con
 
 import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
-import { FencetxError } from "./errors.js";
+import { FencetxError, isTransientRefusal } from "./errors.js";
 import type { FeedOptions } from "./feed.js";
 import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse, Snapshot } from "./gen/fencetx/v1/transaction_pb.js";
 import { Outcome, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
@@ -66,7 +66,8 @@ export class Client {
     const snapshot = options.snapshot && this.#createSnapshot(options.snapshot === true ? {} : options.snapshot);
     const request = copyRequest(method.run.input, { procedure: procedure.name, arguments: procedure.input.encodeValue(input), idempotencyKey, snapshot });
     const effect = snapshot ? "none" : idempotent || idempotencyKey ? "idempotent" : "non_idempotent";
-    const { message } = await runWithRetries({ effect }, options, (attempt) =>
+    const policy: RetryPolicy = idempotencyKey && !snapshot ? { effect, isUndecided: isTransientRefusal } : { effect };
+    const { message } = await runWithRetries(policy, options, (attempt) =>
       this.#channel.sendRequest(method.run, { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs }, attempt).catch((error: FencetxError) => {
         request.age ||= BigInt(error.metadata.get("Fencetx-Age") ?? 0);
         throw error;

@@ -1,6 +1,7 @@
 // The errors of docs/errors.md.
 
 import type { Error as ErrorDetail } from "./gen/fencetx/v1/error_pb.js";
+import { matchError } from "./operation.js";
 
 /** RetryClass tells a caller what it may repeat after an error. */
 export type RetryClass = "never" | "request" | "transaction" | "after_outcome_query";
@@ -58,7 +59,7 @@ export class FencetxError extends Error {
 
 /** isFencetxError reports whether error is a FencetxError with code and, if given, reason. */
 export function isFencetxError<Code extends ErrorCode>(error: unknown, code: Code, reason?: string): error is FencetxError & { code: Code } {
-  return error instanceof FencetxError && error.code === code && (reason === undefined || error.reason === reason);
+  return error instanceof FencetxError && matchError(error, () => error.code === code && (reason === undefined || error.reason === reason));
 }
 
 /** decodeDetail converts a node's error. A code that this version does not define proves no abort. */
@@ -75,6 +76,11 @@ export function hasAbortedOutcome(error: FencetxError): boolean {
 /** hasRecordedOutcome reports whether the error is the request's recorded answer, so that no earlier attempt can commit. */
 export function hasRecordedOutcome(error: FencetxError): boolean {
   return error.metadata.get("Fencetx-Outcome") === "recorded";
+}
+
+/** isTransientRefusal reports whether a node can answer with error while another copy of the request, from a proxy, takes effect. */
+export function isTransientRefusal(error: FencetxError): boolean {
+  return ["unavailable", "overloaded", "canceled"].includes(error.code) && !hasRecordedOutcome(error);
 }
 
 /** convertUnknownHandle returns the cause of a transaction's end, in a form that cannot pass for an absent record. */

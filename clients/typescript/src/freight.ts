@@ -3,6 +3,7 @@
 import type { Client as ServiceClient } from "@connectrpc/connect";
 
 import type { Client } from "./client.js";
+import { isTransientRefusal } from "./errors.js";
 import { FreightService } from "./gen/fencetx/freight/v1/freight_pb.js";
 import type { RetryPolicy } from "./retry.js";
 import { newFieldError, type MessageCheck } from "./validation.js";
@@ -14,20 +15,21 @@ export type FreightClient = ServiceClient<typeof FreightService>;
 
 type MethodName = keyof typeof FreightService.method;
 
+const writePolicy: RetryPolicy = { effect: "idempotent", isUndecided: isTransientRefusal };
 const policies: Record<MethodName, RetryPolicy> = {
-  book: { effect: "idempotent" },
+  book: writePolicy,
   getBooking: { effect: "none" },
-  cancel: { effect: "idempotent" },
-  amend: { effect: "idempotent" },
-  reserve: { effect: "idempotent" },
-  confirm: { effect: "idempotent" },
+  cancel: writePolicy,
+  amend: writePolicy,
+  reserve: writePolicy,
+  confirm: writePolicy,
   quote: { effect: "none" },
   // A hold whose response is lost expires, because nobody has its ID. A rejected one commits its booking ID.
-  hold: { effect: "idempotent" },
+  hold: writePolicy,
   keepAlive: { effect: "none" },
-  commitHold: { effect: "idempotent", isFinal: ({ code }) => code === "aborted" || code === "expired" },
-  abortHold: { effect: "idempotent" },
-  adjustInventory: { effect: "idempotent" },
+  commitHold: { ...writePolicy, isFinal: ({ code }) => code === "aborted" || code === "expired" },
+  abortHold: writePolicy,
+  adjustInventory: writePolicy,
   readChanges: { effect: "none" },
   listBookings: { effect: "none" },
   findFreeWindows: { effect: "none" },

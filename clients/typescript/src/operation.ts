@@ -5,7 +5,9 @@ import { setImmediate as waitForNextTask } from "node:timers/promises";
 
 const errorPropertyNames = ["code", "reason", "retryClass", "name", "message"];
 /** The latest delivery of each error whose properties no code has read since. */
-const unreadErrors = new WeakMap<Error, Observation>();
+const unreadErrors = new WeakMap<object, Observation>();
+/** Reads do not count while matchError runs its predicate. */
+let isMatching = false;
 
 /** Observation records what the application has done with the promise of an operation. */
 export class Observation {
@@ -24,7 +26,7 @@ export class Observation {
     this.#isDeliveringError = true;
     // A tick that a microtask schedules follows all microtasks.
     process.nextTick(() => (this.#isDeliveringError = false));
-    if (error instanceof Error) {
+    if (typeof error === "object" && error !== null) {
       observeReads(error, this);
     }
     throw error;
@@ -36,32 +38,56 @@ export class Observation {
   }
 }
 
+/** matchError returns the result of predicate. Only a match counts as receipt, because code usually rethrows any other error. */
+export function matchError(error: Error, predicate: () => boolean): boolean {
+  isMatching = true;
+  try {
+    if (!predicate()) {
+      return false;
+    }
+  } finally {
+    isMatching = false;
+  }
+  void error.name;
+  return true;
+}
+
 /** observeReads gives error accessors until one of them is used. */
-function observeReads(error: Error, observation: Observation): void {
+function observeReads(error: object, observation: Observation): void {
   const hasAccessors = unreadErrors.has(error);
   unreadErrors.set(error, observation);
   if (hasAccessors) {
     return;
   }
-  const properties = Object.entries(Object.getOwnPropertyDescriptors(error)).filter(
-    ([name, { configurable, writable }]) => errorPropertyNames.includes(name) && configurable && writable,
-  );
+  const original: object = Object.create(Object.getPrototypeOf(error), Object.getOwnPropertyDescriptors(error));
+  const names = errorPropertyNames.filter((name) => name in error);
   const recordRead = () => {
-    (unreadErrors.get(error) ?? observation).isErrorReceived = true;
+    const latest = unreadErrors.get(error);
+    if (isMatching || latest === undefined) {
+      return;
+    }
+    latest.isErrorReceived = true;
     unreadErrors.delete(error);
-    for (const [name, descriptor] of properties) {
-      Reflect.defineProperty(error, name, descriptor);
+    for (const name of names) {
+      const descriptor = Object.getOwnPropertyDescriptor(original, name);
+      if (descriptor === undefined) {
+        Reflect.deleteProperty(error, name);
+      } else {
+        Reflect.defineProperty(error, name, descriptor);
+      }
     }
   };
-  for (const [name, descriptor] of properties) {
-    Object.defineProperty(error, name, {
+  for (const name of names) {
+    // This has no effect on a frozen object.
+    Reflect.defineProperty(error, name, {
+      configurable: true,
       get: () => {
         recordRead();
-        return descriptor.value;
+        return Reflect.get(original, name, error);
       },
       set: (value: unknown) => {
-        descriptor.value = value;
         recordRead();
+        Reflect.set(original, name, value, error);
       },
     });
   }

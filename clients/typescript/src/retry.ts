@@ -24,6 +24,8 @@ export interface RetryPolicy {
   effect: "none" | "idempotent" | "non_idempotent";
   /** Selects the errors that end the attempts, and prove that no earlier attempt has committed. */
   isFinal?: (error: FencetxError) => boolean;
+  /** Selects the answers of a node that do not rule out a proxy's other copy of the request. If the last answer is one, the outcome is unknown. */
+  isUndecided?: (error: FencetxError) => boolean;
 }
 
 const defaultTimeoutMs = 30_000;
@@ -43,6 +45,7 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
   const deadline = performance.now() + timeoutMs;
   let unknownError: FencetxError | undefined;
   let retryableError: FencetxError | undefined;
+  let undecidedError: FencetxError | undefined;
   for (let attemptCount = 1; ; attemptCount++) {
     let failure: unknown;
     try {
@@ -51,8 +54,11 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
       failure = error;
     }
     if (failure instanceof FencetxError) {
+      if (failure.metadata.has("Fencetx-Code")) {
+        undecidedError = policy.isUndecided?.(failure) ? newUndecidedError(failure) : undefined;
+      }
       if (hasRecordedOutcome(failure) || policy.isFinal?.(failure)) {
-        throw failure;
+        throw undecidedError ?? failure;
       }
       const error = policy.effect === "none" && failure.code === "outcome_unknown" ? convertLostResponse(failure, signal) : failure;
       const isUnknown = error.code === "outcome_unknown";
@@ -71,8 +77,13 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
     if (unknownError !== undefined && failure !== unknownError) {
       throw new FencetxError("outcome_unknown", `${unknownError.message}; attempt ${attemptCount} failed with ${String(failure)}`, { cause: failure });
     }
-    throw failure;
+    throw undecidedError ?? failure;
   }
+}
+
+function newUndecidedError(cause: FencetxError): FencetxError {
+  const message = `a node refused the request with ${cause.code}, but a proxy may have sent another copy: ${cause.message}`;
+  return new FencetxError("outcome_unknown", message, { retryAfterMs: cause.retryAfterMs, cause });
 }
 
 /** convertLostResponse returns the definite error of a request whose effects can no longer commit. */

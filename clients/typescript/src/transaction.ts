@@ -8,7 +8,7 @@ import { randomBytes } from "node:crypto";
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
 import type { Channel } from "./channel.js";
-import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError } from "./errors.js";
+import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
 import { Observation, ObservedPromise } from "./operation.js";
@@ -66,6 +66,8 @@ const abortTimeoutMs = 1000;
 /** Inside a transaction, only a request that did not start may be sent again. */
 const operationPolicy: RetryPolicy = { effect: "non_idempotent", isFinal: (error) => error.retryClass === "transaction" };
 const decisionPolicy: RetryPolicy = { effect: "idempotent", isFinal: hasAbortedOutcome };
+const writePolicy: RetryPolicy = { ...operationPolicy, isUndecided };
+const commitPolicy: RetryPolicy = { ...decisionPolicy, isUndecided };
 
 /** Transaction is an open transaction or subtransaction. It holds its locks until it commits or aborts. */
 export class Transaction {
@@ -269,7 +271,7 @@ export class Transaction {
     }
     this.#hasSentCommit = true;
     try {
-      const { message } = await runWithRetries(decisionPolicy, { ...options, timeoutMs: options.timeoutMs ?? commitTimeoutMs }, (attempt) =>
+      const { message } = await runWithRetries(commitPolicy, { ...options, timeoutMs: options.timeoutMs ?? commitTimeoutMs }, (attempt) =>
         this.#channel.sendRequest(method.commit, { handle: this.#handle }, attempt),
       );
       this.#channel.observeTimestamp(message.timestamp);
@@ -367,11 +369,13 @@ export class Transaction {
     this.signal.throwIfAborted();
     checkOptionNames(options, ["noWait", "forUpdate", "floor", "ceiling", "at", "callTimeoutMs", "longRunning"]);
     const request = copyRequest(operation.input, input);
+    let policy = operationPolicy;
     if ("operationId" in request) {
+      policy = writePolicy;
       request.operationId = randomBytes(8).readBigUInt64LE();
     }
     try {
-      return (await runWithRetries(operationPolicy, options, (attempt) => this.#channel.sendRequest(operation, request, attempt))).message;
+      return (await runWithRetries(policy, options, (attempt) => this.#channel.sendRequest(operation, request, attempt))).message;
     } catch (error) {
       if (error instanceof FencetxError && hasAbortedOutcome(error)) {
         this.#recordAbort(error);
@@ -434,6 +438,12 @@ export class Transaction {
     this.#renewer.removeHandle(this.#handle);
     this.#controller.abort(cause);
   }
+}
+
+/** isUndecided is RetryPolicy.isUndecided for a handle. Only the coordinator's answer has an age, and it forgets an operationId after "overloaded". */
+function isUndecided(error: FencetxError): boolean {
+  const isDecided = hasAbortedOutcome(error) || (error.metadata.has("Fencetx-Age") && error.code !== "overloaded");
+  return !isDecided && (isTransientRefusal(error) || (error.code === "unauthenticated" && error.reason !== "cluster_replaced"));
 }
 
 function newSharedHandleError(cause: FencetxError): FencetxError {

@@ -10,7 +10,7 @@ import { Code, ConnectError } from "@connectrpc/connect";
 
 import { BookingSchema, createFreightClient, type Booking } from "../src/freight.js";
 import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema, TransactionService } from "../src/gen/fencetx/v1/transaction_pb.js";
-import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, type Key, type Transaction } from "../src/index.js";
+import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, isFencetxError, type Key, type Transaction } from "../src/index.js";
 import { SessionManager } from "../src/session.js";
 import { Cluster, findFreePorts, sites, waitUntil } from "./cluster.js";
 import { FaultProxy } from "./proxy.js";
@@ -39,6 +39,12 @@ async function createProxiedClient(t: TestContext): Promise<{ client: Client; pr
   const proxy = new FaultProxy();
   t.after(() => proxy.stopProxy());
   return { client: createClient(t, [await proxy.startProxy(cluster.urls[0]!)]), proxy };
+}
+
+/** expectFailure fails unless checkBehavior throws. issue is the label of a known issue in README.md. */
+function expectFailure(t: TestContext, issue: string, checkBehavior: () => void): void {
+  assert.throws(checkBehavior, assert.AssertionError, `known issue ${issue} no longer shows: make this an ordinary test, and remove the issue from README.md`);
+  t.diagnostic(`expected failure, known issue ${issue}`);
 }
 
 /** createCounter returns the key of a new counter at 0, and a function that reads its committed value. */
@@ -327,6 +333,72 @@ test("a transaction commits after an error that its code has read, handled or di
   assert.equal(await readCounter(), 1n);
 });
 
+/** runWithDroppedError returns "committed" or the error code of a transaction in which Promise.race has dropped the error of runHelper. */
+function runWithDroppedError(t: TestContext, runHelper: (transaction: Transaction) => Promise<void>): Promise<string> {
+  const run = createClient(t).runTransaction(async (transaction) => {
+    const helper = runHelper(transaction);
+    await Promise.race([helper, "timeout"]);
+    await Promise.allSettled([helper]);
+    await sleep(1);
+  });
+  return run.then(() => "committed", (error: FencetxError) => error.code);
+}
+
+test("a dropped error that isFencetxError did not match prevents the commit", async (t) => {
+  const { key } = await createCounter(t);
+  const outcome = await runWithDroppedError(t, async (transaction) => {
+    try {
+      await transaction.addToCounter(key, -1n);
+    } catch (error) {
+      if (!isFencetxError(error, "not_found")) throw error;
+    }
+  });
+  assert.equal(outcome, "out_of_bounds");
+});
+
+test("a dropped error that passed a finally block prevents the commit", async (t) => {
+  const { key } = await createCounter(t);
+  const outcome = await runWithDroppedError(t, async (transaction) => {
+    try {
+      await transaction.addToCounter(key, -1n);
+    } finally {
+      await transaction.getCounter(key);
+    }
+  });
+  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.equal(outcome, "out_of_bounds"));
+});
+
+test("a read of any thrown object counts as receipt, and leaves it unchanged", async (t) => {
+  const errors: [object, (error: never) => boolean][] = [
+    [new Error(), (error: Error) => String(error) === "Error"],
+    [{ code: "sold_out" }, (error: { code: string }) => error.code === "sold_out"],
+    [new DOMException("text", "AbortError"), (error: DOMException) => error.code === DOMException.ABORT_ERR],
+    [new FencetxError("application", "text"), (error) => isFencetxError(error, "not_found") || isFencetxError(error, "application")],
+  ];
+  for (const [error, isExpected] of errors) {
+    const properties = Object.getOwnPropertyDescriptors(error);
+    await createClient(t).runTransaction(async (transaction) => {
+      const [result] = await Promise.allSettled([transaction.runChild(() => Promise.reject(error))]);
+      await sleep(1);
+      assert.ok(result.status === "rejected" && isExpected(result.reason as never));
+    });
+    assert.deepEqual(Object.getOwnPropertyDescriptors(error), properties);
+  }
+});
+
+test("a transaction commits after a catch block that ignores its error and waits", async (t) => {
+  const { key } = await createCounter(t);
+  const run = createClient(t).runTransaction(async (transaction) => {
+    try {
+      await transaction.addToCounter(key, -1n);
+    } catch {
+      await sleep(1);
+    }
+  });
+  const outcome = await run.then(() => "committed", (error: FencetxError) => error.code);
+  expectFailure(t, "typescript-unread-error-aborts", () => assert.notEqual(outcome, "out_of_bounds"));
+});
+
 test("a lost result of a shared handle is definite only after its abort", async (t) => {
   const { key, readCounter } = await createCounter(t);
   const { client, proxy } = await createProxiedClient(t);
@@ -348,6 +420,30 @@ test("an operation that a proxy repeats without a mark takes effect once", async
   proxy.repeatedMethods.add("Add");
   await client.runTransaction((transaction) => transaction.addToCounter(key, 1n));
   assert.equal(await readCounter(), 1n);
+});
+
+test("a write whose repeat another node refuses cannot commit", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  for (const code of ["unavailable", "overloaded", "canceled", "unauthenticated"]) {
+    proxy.refusalCodes.set("Add", code);
+    const run = client.runTransaction((transaction) => transaction.addToCounter(key, 1n, { maxAttempts: 1 }).catch(() => undefined), { maxAttempts: 1 });
+    await assert.rejects(run, { code: "unavailable", message: new RegExp(`refused the request with ${code}`) });
+  }
+  assert.equal(await readCounter(), 0n);
+});
+
+test("a commit, a run with a key and a booking whose repeat another node refuses have an unknown outcome", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  const expected = { code: "outcome_unknown", message: /refused the request with/ };
+  proxy.refusalCodes.set("Commit", "unavailable").set("Run", "unavailable").set("Book", "canceled");
+  const transaction = await client.beginTransaction();
+  await transaction.addToCounter(key, 1n);
+  await assert.rejects(transaction.commit({ maxAttempts: 2 }), expected);
+  assert.equal(await readCounter(), 1n);
+  await assert.rejects(client.runProcedure(finishJob, "absent-job", { idempotencyKey: t.name, maxAttempts: 2 }), expected);
+  await assert.rejects(createFreightClient(client).book({}), expected);
 });
 
 test("a truncated response is a lost response", async (t) => {

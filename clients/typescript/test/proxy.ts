@@ -4,6 +4,11 @@ import type { AddressInfo } from "node:net";
 import { basename } from "node:path";
 import { buffer } from "node:stream/consumers";
 
+import { Code, ConnectError } from "@connectrpc/connect";
+import { setTrailerStatus } from "@connectrpc/connect/protocol-grpc";
+
+import { ErrorSchema } from "../src/gen/fencetx/v1/error_pb.js";
+
 const envelopeBytes = 5;
 
 /** FaultProxy forwards requests to a node, records them, and can discard a response after the node has run the request. */
@@ -19,6 +24,8 @@ export class FaultProxy {
   readonly truncatedLengths = new Map<string, number[]>();
   /** The methods whose next request is forwarded twice. */
   readonly repeatedMethods = new Set<string>();
+  /** The error codes that replace the node's answers, by method name, as if a second node had refused a repeat. */
+  readonly refusalCodes = new Map<string, string>();
   /** How the next streams are refused without being forwarded. */
   readonly refusals: ("reset" | "goaway")[] = [];
   readonly #drainingSessions = new WeakSet<object>();
@@ -67,6 +74,13 @@ export class FaultProxy {
     if (dropCount > 0) {
       this.dropCounts.set(methodName, dropCount - 1);
       response.stream.close(this.dropCode);
+      return;
+    }
+    const code = this.refusalCodes.get(methodName);
+    if (code !== undefined) {
+      const refusal = new ConnectError("refused", Code.Unavailable, {}, [{ desc: ErrorSchema, value: { code, message: "refused" } }]);
+      const fields = new Headers({ "Content-Type": "application/grpc-web+proto", "Fencetx-Code": code });
+      response.writeHead(200, Object.fromEntries(setTrailerStatus(fields, refusal))).end();
       return;
     }
     const length = this.truncatedLengths.get(methodName)?.shift();

@@ -39,6 +39,12 @@ func isUndecided(kind protocol.RequestKind, outcome protocol.Outcome) bool {
 		kind == protocol.RequestCommit && outcome != protocol.OutcomeAborted
 }
 
+// isUndelivered reports whether an operation failed on its way to the transaction, which alone knows its other copies.
+func isUndelivered(response protocol.Response) bool {
+	return response.Age == 0 && response.Outcome != protocol.OutcomeAborted &&
+		(response.Err.Code == txerror.Unavailable || response.Err.Code == txerror.Canceled)
+}
+
 // refuseRetry answers a transport's retry of an operation that writes. The earlier attempt may have run, or may yet
 // run, so the content of the handle's transaction or subtransaction is unknown, and refuseRetry aborts it.
 func (s *Service) refuseRetry(ctx context.Context, encodedHandle string) error {

@@ -6,11 +6,13 @@ import (
 	"math"
 	"net/http"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
@@ -78,4 +80,54 @@ func TestUnmarkedRepeatRunsTwice(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestUndeliveredRepeatIsDefinite(t *testing.T) {
+	cluster := startCluster(t)
+	waitForCode := func(node int, method, body, expected string) bool {
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if headers, _ := postJSON(t, cluster.GetURL(node), method, body); headers.Get(connecterror.HeaderCode) == expected {
+				return true
+			}
+		}
+		return false
+	}
+	const run = `{"procedure": "echo", "arguments": "aGk=", "idempotencyKey": "k"}`
+	if !waitForCode(0, "Run", run, "") {
+		t.Fatal("the first copy of Run did not commit")
+	}
+	_, fields := postJSON(t, cluster.GetURL(0), "Begin", `{}`)
+	formatDelete := func(id int) string {
+		return fmt.Sprintf(`{"handle": %q, "operationId": %d, "key": {"name": "n"}}`, fields["handle"], id)
+	}
+	cluster.StopNode(0)
+	cluster.StopNode(1)
+	if !waitForCode(2, "Delete", formatDelete(0), "unavailable") {
+		t.Fatal("Delete without an operationId never returned unavailable")
+	}
+	if headers, _ := postJSON(t, cluster.GetURL(2), "Delete", formatDelete(1)); headers.Get(connecterror.HeaderCode) != "outcome_unknown" {
+		t.Errorf("Delete with an operationId has the headers %v, expected the code outcome_unknown", headers)
+	}
+	var violation error
+	if waitForCode(2, "Run", run, "unavailable") {
+		violation = errors.New("the repeat of a committed Run returned unavailable")
+	}
+	knownbug.ExpectFailure(t, "unmarked-repeat-refused", violation)
+}
+
+func TestUnmarkedRepeatWithoutIDRunsOnce(t *testing.T) {
+	url := startCluster(t).GetURL(0)
+	checkRepeat := func(method, body string) {
+		violation := fmt.Errorf("both copies of %s ran", method)
+		for range 2 {
+			if headers, _ := postJSON(t, url, method, body); headers.Get(connecterror.HeaderCode) != "" {
+				t.Logf("%s has the headers %v", method, headers)
+				violation = nil
+			}
+		}
+		knownbug.ExpectFailure(t, "unmarked-repeat-without-id", violation)
+	}
+	checkRepeat("Run", `{"procedure": "echo", "arguments": "aGk="}`)
+	_, fields := postJSON(t, url, "Begin", `{}`)
+	checkRepeat("Emit", fmt.Sprintf(`{"handle": %q, "event": {"topic": "notes"}}`, fields["handle"]))
 }

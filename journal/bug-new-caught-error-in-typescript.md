@@ -1,0 +1,16 @@
+# TypeScript aborted after an error that the body had caught
+
+**Found by** the model-labelled tester of the clients' fixes. It is a regression of the [rule of receipt](bug-22-dropped-error-in-typescript.md).
+
+**How it showed.** A child threw a `DOMException`, an `Error` without a message or a plain object. The body read it and fell back, and `runTransaction` threw it nevertheless.
+
+**Cause.** The client observed only the own data properties of an `Error`.
+
+**Fix.** It observes inherited properties and getters too, on any object, and restores the object at the first read.
+
+**What remains** (`typescript-unread-error-aborts`). A `catch` block that reads nothing, or only uses `instanceof`, looks like a dropped error. So does the first of two children that throw one object.
+Counting one read for both was considered and not built: a combinator may have dropped the first, and the transaction would then commit without it.
+
+**Cost.** None.
+
+**Test.** "a read of any thrown object counts as receipt, and leaves it unchanged" in `client.test.ts`, and the expected failure after it.
