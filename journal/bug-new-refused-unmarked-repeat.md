@@ -10,6 +10,8 @@
 TypeScript takes a last answer of `unavailable`, `overloaded` or `canceled` as unknown for a keyed run and freight's writes. It does the same, also after `unauthenticated`, for a write or a commit that the coordinator has not decided.
 The Go client's stream is no request that a proxy repeats, so it is unchanged.
 
+**First attempt.** The check followed the dispatch, and so missed a refusal while the node looks up a site. It now surrounds the whole method.
+
 **What remains** (`unmarked-repeat-refused`). Over plain gRPC or JSON, a keyed `Run`, a `Commit` and a freight method keep the refusal's code. In TypeScript too, so do a `conflict` with the first copy, and a site, procedure or right that the second node lacks.
 A node cannot tell that copy from a first request. Answering all such requests with `outcome_unknown` was considered and not built: it would remove definite errors from every deployment without such a proxy.
 

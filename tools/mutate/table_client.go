@@ -13,7 +13,7 @@ func listClientMutants() []mutant {
 		newMutant("other-holder-commits-lost-operation", replaceText("../session_failure.go", "if s.isShared.Load() {", "if false {")).withTestDirectory("."),
 		newMutant("unmarked-repeat-runs-twice", replaceText("engine/activity/interactive.go", "case s.operationIDs[id]:", "case false:")).
 			withTestDirectory("internal/server/service"),
-		newMutant("undelivered-repeat-is-definite", disableCondition("server/service/unary.go", "request.OperationID != 0 && isUndelivered(response)")).
+		newMutant("undelivered-repeat-is-definite", replaceText("server/service/retry.go", "convertUndelivered(message, invoke(ctx))", "invoke(ctx)")).
 			withTestDirectory("internal/server/service"),
 		newMutant("running-request-looks-refused", replaceText("server/service/retry.go", "announceStart(ctx, message)", "")).
 			withTestDirectory("internal/server/service"),

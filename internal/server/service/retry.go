@@ -2,7 +2,9 @@ package service
 
 import (
 	"context"
+	"errors"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galloway-freight/fencetx/connecterror"
@@ -16,7 +18,7 @@ import (
 func (s *Service) interceptRetry(ctx context.Context, message proto.Message, invoke func(context.Context) error) error {
 	if !connecterror.IsTransportRetry(ctx) {
 		announceStart(ctx, message)
-		return invoke(ctx)
+		return convertUndelivered(message, invoke(ctx))
 	}
 	switch message := message.(type) {
 	case *rpc.RunRequest:
@@ -39,10 +41,19 @@ func isUndecided(kind protocol.RequestKind, outcome protocol.Outcome) bool {
 		kind == protocol.RequestCommit && outcome != protocol.OutcomeAborted
 }
 
-// isUndelivered reports whether an operation failed on its way to the transaction, which alone knows its other copies.
-func isUndelivered(response protocol.Response) bool {
-	return response.Age == 0 && response.Outcome != protocol.OutcomeAborted &&
-		(response.Err.Code == txerror.Unavailable || response.Err.Code == txerror.Canceled)
+// convertUndelivered returns an unknown outcome if an operation with an ID failed with err on its way to the
+// transaction, which alone knows its other copies. Otherwise it returns err.
+func convertUndelivered(message proto.Message, err error) error {
+	encoded, isEncoded := errors.AsType[*connect.Error](err)
+	operation, isOperation := message.(interface{ GetOperationId() uint64 })
+	if !isEncoded || !isOperation || operation.GetOperationId() == 0 || encoded.Meta().Get(headerAge) != "" || encoded.Meta().Get(headerOutcome) != "" {
+		return err
+	}
+	if code := encoded.Code(); code != connect.CodeUnavailable && code != connect.CodeCanceled {
+		return err
+	}
+	return connecterror.Encode(txerror.New(txerror.OutcomeUnknown,
+		"another copy of operation %d may have run; abort its handle: %s", operation.GetOperationId(), encoded.Message()))
 }
 
 // refuseRetry answers a transport's retry of an operation that writes. The earlier attempt may have run, or may yet

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,33 +85,30 @@ func TestUnmarkedRepeatRunsTwice(t *testing.T) {
 
 func TestUndeliveredRepeatIsDefinite(t *testing.T) {
 	cluster := startCluster(t)
-	waitForCode := func(node int, method, body, expected string) bool {
-		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-			if headers, _ := postJSON(t, cluster.GetURL(node), method, body); headers.Get(connecterror.HeaderCode) == expected {
-				return true
+	// waitForText repeats a request until its response contains text, and returns that response's error code.
+	waitForText := func(node int, method, body, text string) string {
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			headers, fields := postJSON(t, cluster.GetURL(node), method, body)
+			if strings.Contains(fmt.Sprint(fields), text) {
+				return headers.Get(connecterror.HeaderCode)
+			}
+			if time.Now().After(deadline) {
+				t.Fatalf("%s returned %v, expected %q", method, fields, text)
 			}
 		}
-		return false
 	}
-	const run = `{"procedure": "echo", "arguments": "aGk=", "idempotencyKey": "k"}`
-	if !waitForCode(0, "Run", run, "") {
-		t.Fatal("the first copy of Run did not commit")
-	}
+	const run, noLeader = `{"procedure": "echo", "arguments": "aGk=", "idempotencyKey": "k"}`, "no reachable leader"
+	waitForText(0, "Run", run, "result:aGk=")
 	_, fields := postJSON(t, cluster.GetURL(0), "Begin", `{}`)
-	formatDelete := func(id int) string {
-		return fmt.Sprintf(`{"handle": %q, "operationId": %d, "key": {"name": "n"}}`, fields["handle"], id)
-	}
 	cluster.StopNode(0)
 	cluster.StopNode(1)
-	if !waitForCode(2, "Delete", formatDelete(0), "unavailable") {
-		t.Fatal("Delete without an operationId never returned unavailable")
-	}
-	if headers, _ := postJSON(t, cluster.GetURL(2), "Delete", formatDelete(1)); headers.Get(connecterror.HeaderCode) != "outcome_unknown" {
-		t.Errorf("Delete with an operationId has the headers %v, expected the code outcome_unknown", headers)
+	operation := fmt.Sprintf(`{"handle": %q, "operationId": 1, "key": {"name": "n"}}`, fields["handle"])
+	if code := waitForText(2, "Delete", operation, noLeader); code != "outcome_unknown" {
+		t.Errorf("Delete with an operationId returned %s, expected outcome_unknown", code)
 	}
 	var violation error
-	if waitForCode(2, "Run", run, "unavailable") {
-		violation = errors.New("the repeat of a committed Run returned unavailable")
+	if code := waitForText(2, "Run", run, noLeader); code != "outcome_unknown" {
+		violation = fmt.Errorf("the repeat of a committed Run returned %s", code)
 	}
 	knownbug.ExpectFailure(t, "unmarked-repeat-refused", violation)
 }

@@ -56,9 +56,6 @@ func executeRequest[Message any](ctx context.Context, s *Service, request protoc
 	if response.Err == nil || request.Kind == protocol.RequestGetOutcome && response.Err.Code == txerror.OutcomeUnknown {
 		return connect.NewResponse(convert(response)), nil
 	}
-	if request.OperationID != 0 && isUndelivered(response) {
-		response.Err = txerror.New(txerror.OutcomeUnknown, "another copy of operation %d may have run; abort its handle: %v", request.OperationID, response.Err)
-	}
 	return nil, encodeFailure(ctx, request.Kind, response)
 }
 
