@@ -19,3 +19,11 @@ it is a valid file with the note 200, and nothing can tell otherwise. JSON Lines
 **Cost.** A berth with a quantity such as `n/a` is refused, with its line.
 
 **Tests.** `TestReadAcceptsVariants`, `TestReadNamesLineAndCause`, `TestReadKeepsNumericColumnsAndQuotedLineEnds`.
+
+## Rows of equal length
+
+`1,200` still loaded as 1 if all rows had one length, and so did `1,200 TEU`. `1234,567` loaded as 1234 in any file. That nothing can tell the two readings apart is a reason to refuse, so
+the check now ignores the other rows. It passes a quoted quantity, a space after the comma, and a header whose last column is required, where a split makes the row too long.
+
+**Cost.** A valid comma-separated file with a number of up to three digits right after an unquoted quantity is refused, with the line and the remedy.
+`TestReadKeepsNumericColumnsAndQuotedLineEnds` had required that guess, and now has six unambiguous forms. Four new cases of `TestReadNamesLineAndCause` fail without the fix.
