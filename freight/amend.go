@@ -51,7 +51,8 @@ func amendBooking(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 	id := newRequestID(amendmentPrefix+NormalizeID(request.id), appendContent(appendString(nil, booking.ID), booking))
 	batch := tx.NewBatch()
 	batch.QueueInsert(id.key, id.record)
-	amendAtShardProcedure.Queue(batch, GetBookingKey(booking.ID), &request)
+	options := getAmendmentOptions(booking)
+	amendAtShardProcedure.Queue(batch, GetBookingKey(booking.ID), &request, options...)
 	batch.Run(ctx)
 	state, callErr := amendAtShardProcedure.GetOutput(batch, 1)
 	var err error
@@ -59,7 +60,20 @@ func amendBooking(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 	if err != nil {
 		return bookingState{}, err
 	}
+	if len(options) > 0 && mayBeLongRunningRefusal(callErr) {
+		state, callErr = amendAtShardProcedure.Call(ctx, tx, GetBookingKey(booking.ID), request)
+	}
 	return state, id.finishRequest("amendmentId", request.id, callErr)
+}
+
+// getAmendmentOptions makes the call of amendAtShard long-running if one of its own calls must be.
+func getAmendmentOptions(booking *Booking) []fencetx.CallOption {
+	for index := range booking.Berths {
+		if newBerthClaim(booking, index).needsLongRunningCall() {
+			return []fencetx.CallOption{fencetx.WithLongRunning()}
+		}
+	}
+	return nil
 }
 
 // amendAtShard runs at the booking's record. Its first round changes the counters and frees the old windows, and

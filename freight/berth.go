@@ -80,9 +80,29 @@ func (f *fanOut) queueClaim(op *operation) (hasFallback bool) {
 // maxSkipsPerDeadline is how many skips, of two wide-area round trips each, a call makes unless it is long-running.
 const maxSkipsPerDeadline = 3
 
+// needsLongRunningCall reports whether the skips of c may exceed the deadline.
+func (c berthClaim) needsLongRunningCall() bool {
+	return c.skipLocked && len(c.choices) > maxSkipsPerDeadline
+}
+
+// mayBeLongRunningRefusal reports whether err has the code with which a caller that is not long-running is refused a
+// long-running call. A failed call has changed nothing, so a repeat without the option is safe for any other cause.
+func mayBeLongRunningRefusal(err error) bool { return errors.Is(err, fencetx.ErrInvalidArgument) }
+
+// runLongClaims runs calls in parallel, as long-running calls if tx may start those.
+func runLongClaims(ctx context.Context, tx *fencetx.Tx, calls ...fencetx.Call[berthClaim]) []fencetx.Result[outcome] {
+	results := claimProcedure.CallAll(ctx, tx, calls, fencetx.WithLongRunning())
+	for _, result := range results {
+		if !mayBeLongRunningRefusal(result.Err) {
+			return results
+		}
+	}
+	return claimProcedure.CallAll(ctx, tx, calls)
+}
+
 // hasLongFallback reports whether op is a claim whose fallback runLongFallbacks calls, because a sequence cannot be long-running.
 func (f *fanOut) hasLongFallback(op *operation) bool {
-	return op.kind == operationClaim && f.id.isAtRoot && f.id.booking.SkipLocked && len(f.id.booking.Berths[op.entryIndex].Choices) > maxSkipsPerDeadline
+	return op.kind == operationClaim && newBerthClaim(&f.id.booking, int(op.entryIndex)).needsLongRunningCall()
 }
 
 // runLongFallbacks replaces the outcome of each such claim whose first choice was refused.
@@ -98,7 +118,7 @@ func (f *fanOut) runLongFallbacks(ctx context.Context, tx *fencetx.Tx, outcomes 
 	if len(calls) == 0 {
 		return nil
 	}
-	for index, result := range claimProcedure.CallAll(ctx, tx, calls, fencetx.WithLongRunning()) {
+	for index, result := range runLongClaims(ctx, tx, calls...) {
 		refused[index].status, refused[index].number = result.Output.status, result.Output.number
 		err = selectError(err, result.Err)
 	}
@@ -176,7 +196,7 @@ func claimIfOverlapping(ctx context.Context, tx *fencetx.Tx, booking *Booking, i
 	}
 	claim := newBerthClaim(booking, index)
 	claim.isOverlapping = true
-	result, err := claimProcedure.Call(ctx, tx, GetWindowKey(claim.choices[0]), claim)
+	result, err := runClaim(ctx, tx, claim)
 	if err != nil {
 		return err
 	}
@@ -185,6 +205,16 @@ func claimIfOverlapping(ctx context.Context, tx *fencetx.Tx, booking *Booking, i
 	}
 	choices[index] = byte(result.number)
 	return nil
+}
+
+// runClaim calls claimWindow at the shard of the first choice.
+func runClaim(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome, error) {
+	key := GetWindowKey(claim.choices[0])
+	if !claim.needsLongRunningCall() {
+		return claimProcedure.Call(ctx, tx, key, claim)
+	}
+	result := runLongClaims(ctx, tx, fencetx.Call[berthClaim]{At: key, Input: claim})[0]
+	return result.Output, result.Err
 }
 
 // appendReleases appends the release of each berth request of booking.

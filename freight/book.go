@@ -87,7 +87,6 @@ func (p *bookingPlan) planBooking(request *bookRequest, stored *StoredBooking) {
 	p.id.booking, p.id.key = *booking, keys.buildKey("", bookingPrefix, booking.ID)
 	p.id.record = appendBookingRecord(p.id.record[:0], stored)
 	p.operations, p.id.isRequired = p.operations[:0], !request.isComposed
-	p.id.isAtRoot = !request.isComposed
 	if request.rejection != "" {
 		return
 	}

@@ -99,8 +99,6 @@ type idInsert struct {
 	booking Booking
 	// isRequired reports that the whole transaction fails with the insert, or with a claim of booking.
 	isRequired bool
-	// isAtRoot reports that the caller runs at the coordinator, and so may make long-running calls.
-	isAtRoot bool
 	fencetx.Insertion
 }
 

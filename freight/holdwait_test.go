@@ -1,6 +1,7 @@
 package freight_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -52,7 +53,8 @@ func TestHoldBehindHoldIsConflict(t *testing.T) {
 	}
 }
 
-func TestSkipsExceedDeadline(t *testing.T) {
+// newSkipFixture returns a skipLocked booking whose choices are all held, except the last, which it also returns.
+func newSkipFixture(t *testing.T) (*fixture, freight.Booking, freight.BerthWindow) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 120 * time.Millisecond, StableLeaders: true}))
 	windows := f.createWindows(slices.Repeat([]string{siteB}, freight.MaxChoices)...)
@@ -69,7 +71,61 @@ func TestSkipsExceedDeadline(t *testing.T) {
 	}
 	booking := f.newBooking("skipping", withBerth(windows...))
 	booking.SkipLocked = true
+	return f, booking, free
+}
+
+func TestSkipsExceedDeadline(t *testing.T) {
+	f, booking, free := newSkipFixture(t)
 	hold := f.expectStatus(freight.StatusHeld, free)(f.client.Hold(f.ctx, booking))
 	f.expectStatus(freight.StatusAborted)(f.client.AbortHold(f.ctx, hold.HoldID))
 	f.expectStatus(freight.StatusCommitted, free)(f.client.Book(f.ctx, booking))
+}
+
+func TestSkipsExceedDeadlineInAmendment(t *testing.T) {
+	f, booking, free := newSkipFixture(t)
+	original := booking
+	original.Berths = []freight.BerthRequest{{Choices: []freight.BerthWindow{free}}}
+	f.expectStatus(freight.StatusCommitted, free)(f.client.Book(f.ctx, original))
+	f.expectStatus(freight.StatusCommitted, free)(f.client.Amend(f.ctx, "amendment", booking))
+}
+
+func TestSkipsExceedDeadlineInComposedBooking(t *testing.T) {
+	f, booking, free := newSkipFixture(t)
+	var outcome freight.Outcome
+	err := f.cluster.GetClient(0).RunTransaction(f.ctx, func(ctx context.Context, tx *fencetx.Tx) (err error) {
+		outcome, err = freight.BookProcedure.Call(ctx, tx, fencetx.Key{}, booking)
+		return err
+	})
+	if err != nil || !slices.Equal(outcome.Berths, []freight.BerthWindow{free}) {
+		t.Fatalf("the outcome is %+v with the error %v, expected the window %v", outcome, err, free)
+	}
+}
+
+func TestSkipsExceedDeadlineInOverlappingRequest(t *testing.T) {
+	f, booking, free := newSkipFixture(t)
+	other := free
+	other.Window += freight.MaxChoices
+	booking.Berths = slices.Insert(booking.Berths, 0, freight.BerthRequest{Choices: []freight.BerthWindow{other, free}})
+	f.expectStatus(freight.StatusCommitted, other, free)(f.client.Book(f.ctx, booking))
+}
+
+// A call at a shard that is not long-running cannot start one that is.
+func TestSkipLockedInsideOrdinaryCall(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
+	windows := f.createWindows(slices.Repeat([]string{siteB}, freight.MaxChoices)...)
+	f.expectStatus(freight.StatusCommitted, windows[0])(f.client.Book(f.ctx, f.newBooking("first", withBerth(windows[0]))))
+	booking := f.newBooking("skipping", withBerth(windows...))
+	booking.SkipLocked = true
+	var booked, amended freight.Outcome
+	err := f.cluster.GetClient(0).RunTransaction(f.ctx, func(ctx context.Context, tx *fencetx.Tx) (err error) {
+		key := freight.GetBookingKey(booking.ID)
+		if booked, err = freight.BookProcedure.Call(ctx, tx, key, booking); err == nil {
+			amended, err = freight.AmendProcedure.Call(ctx, tx, key, freight.Amendment{ID: "amendment", Booking: booking})
+		}
+		return err
+	})
+	if err != nil || !slices.Equal(booked.Berths, windows[1:2]) || !slices.Equal(amended.Berths, windows[1:2]) {
+		t.Fatalf("the outcomes are %+v and %+v with the error %v, expected the window %v", booked, amended, err, windows[1])
+	}
 }

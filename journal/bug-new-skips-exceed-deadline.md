@@ -11,8 +11,9 @@ Probing all choices in parallel was rejected by reasoning: a probe of a later, f
 
 **Wrong guess.** That alone left a `Hold` without a result after 50 s, because nothing renewed its transaction during the call. With `skipLocked` the client now does.
 
-**Twins.** Not fixed: an amendment, a composed booking, and a request that shares a window with an earlier one. They may run in a call at a shard, which cannot start a long-running one.
+**Twins.** An amendment, a composed booking, and a request that shares a window with an earlier one were fixed later. Their claims are long-running too, and so is the call of such an amendment at its booking's shard.
+An application's ordinary call at a shard cannot start a long-running one. There the refused call is repeated as an ordinary one, within the deadline that the application chose.
 
 **Cost.** A second round for such a request if its first choice is taken. No format changes.
 
-**Test.** `TestSkipsExceedDeadline` in `freight`.
+**Test.** `TestSkipsExceedDeadline`, `TestSkipsExceedDeadlineInAmendment`, `TestSkipsExceedDeadlineInComposedBooking`, `TestSkipsExceedDeadlineInOverlappingRequest` and `TestSkipLockedInsideOrdinaryCall` in `freight`.
