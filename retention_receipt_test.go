@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
@@ -146,6 +147,24 @@ func TestRebuiltClusterFinishesFile(t *testing.T) {
 	requireNoError(t, restoreBackup(target.ctx, target.client, writeBackup(source.ctx, t, source.client), nil))
 	requireNoError(t, target.archiveVisits(fencetx.RetentionRequest{}))
 	target.checkDocuments(map[string]string{"a": "done"})
+}
+
+func TestUnrelatedRestoredClusterFinishesFile(t *testing.T) {
+	t.Parallel()
+	source := newRetentionFixture(t, fencetxtest.Options{})
+	unrelated, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
+	source.putVisit("a", "done")
+	source.interruptBeforeCommit()
+	unrelated.putVisit("b", "arrived")
+	requireNoError(t, restoreBackup(target.ctx, target.client, writeBackup(unrelated.ctx, t, unrelated.client), nil))
+	target.directory = source.directory
+	var violation error
+	if err := target.archiveVisits(fencetx.RetentionRequest{}); err == nil {
+		violation = fmt.Errorf("an unrelated cluster has resumed the manifest in %s", source.directory)
+	} else {
+		checkError(t, err, fencetx.ErrInvalidArgument)
+	}
+	knownbug.ExpectFailure(t, "unrelated-cluster-resumes-archive", violation)
 }
 
 func TestResumedRunIgnoresItsCriteria(t *testing.T) {
