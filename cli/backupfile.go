@@ -42,6 +42,14 @@ func prepareReplacement(command *cobra.Command, path string, next backup.Header)
 	} else if err != nil {
 		return err
 	}
+	if err := readFiles([]string{path}, func(inputs []io.Reader) error {
+		if backup.IsEmpty(inputs[0]) {
+			next = next.AssumeRestoredFrom(previous)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
 	if err := next.CheckSuccessor(previous); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -67,6 +67,23 @@ func TestRebuiltClusterReplacesBackup(t *testing.T) {
 	}
 }
 
+func TestBackupAfterEmptyRestore(t *testing.T) {
+	t.Chdir(t.TempDir())
+	source, restored := startEmptyCluster(t), startEmptyCluster(t)
+	commands := [][]string{{"backup", "cluster.backup"}, {"backup", "chain", "--incremental"}}
+	for _, arguments := range commands {
+		runAtCluster(t, source, 0, arguments...)
+		runAtCluster(t, restored, 0, "restore", arguments[1])
+	}
+	putRecord(t, restored, "paid")
+	for _, arguments := range commands {
+		runAtCluster(t, restored, 0, arguments...)
+		// The second increment has no records of its own, but its chain has.
+		runAtCluster(t, restored, 0, arguments...)
+		runAtCluster(t, source, ExitUsage, arguments...)
+	}
+}
+
 func TestOutputReplacesOnlyCopy(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for _, name := range []string{"000001-AAAAAAAA.backup", "orders_20270101T000000Z_AAAAAAAA_" + strings.Repeat("0", 64) + ".jsonl"} {

@@ -108,8 +108,8 @@ func TestExportBackupAndRestore(t *testing.T) {
 
 	runCommand(t, source, "backup .", cli.ExitUsage, "not a regular file")
 	runCommand(t, loaded, "backup loaded.backup", 0, ": 5 records")
-	runCommand(t, loaded, "backup cluster.backup", cli.ExitUsage, "is of another cluster")
 	runCommand(t, source, "backup cluster.backup", 0, `^wrote backup \w{26} of \S+Z: 11 records, \d+ bytes, timestamp \d+\n$`)
+	runCommand(t, loaded, "backup cluster.backup", cli.ExitUsage, "is of another cluster")
 	runCommand(t, source, "restore --check --json cluster.backup", 0,
 		`^\{"id":"\w{26}","timestamp":"\d+","createdAt":"[^"]+","instance":"\d+","instanceCreatedAt":"[^"]+","recordCount":11,"byteCount":\d+\}\n$`)
 	runCommand(t, loaded, "restore cluster.backup", cli.ExitUsage, "not empty.*nothing was changed")

@@ -7,6 +7,7 @@ func listBackupMutants() []mutant {
 		newMutant("restore-selects-earlier-snapshot", disableCondition("../cli/backupdirectory.go", "point.isBefore(points[index-1])")).withTestDirectory("cli"),
 		newMutant("earlier-snapshot-replaces-backup", disableCondition("builtin/backup/lineage.go", "isSame && h.Timestamp < previous.Timestamp")).withTestDirectory("cli"),
 		newMutant("rebuilt-cluster-replaces-backup", disableCondition("builtin/backup/lineage.go", `h.RestoredID == ""`)).withTestDirectory("cli"),
+		newMutant("backup-after-empty-restore", replaceText("../cli/backupfile.go", "backup.IsEmpty(inputs[0])", "true")).withTestDirectory("cli"),
 		newMutant("output-replaces-only-copy", disableCondition("../cli/file.go", "archivefile.IsFileName(name)")).withTestDirectory("cli"),
 		newMutant("increment-keeps-abandoned-files",
 			replaceText("../cli/backupdirectory.go", "durablefile.RemoveAbandonedFiles(directory, generatedNamePattern.MatchString)", "")).withTestDirectory("cli"),

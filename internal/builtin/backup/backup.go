@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -60,7 +61,7 @@ func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Rea
 		return Summary{}, err
 	}
 	defer snapshot.Close()
-	header, err := c.newHeader(ctx, snapshot, base.header)
+	header, err := c.newHeader(ctx, snapshot, base)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -88,13 +89,17 @@ func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Rea
 }
 
 // newHeader takes the zero base for a full backup.
-func (c Cluster) newHeader(ctx context.Context, snapshot *scan.Snapshot, base Header) (Header, error) {
+func (c Cluster) newHeader(ctx context.Context, snapshot *scan.Snapshot, base *baseState) (Header, error) {
 	createdAt := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
 	marker, err := c.readMarker(ctx, snapshot)
-	header := Header{ID: rand.Text(), BaseID: base.ID, Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: createdAt, RestoredID: marker.BackupID}
+	header := Header{ID: rand.Text(), BaseID: base.header.ID, Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: createdAt, RestoredID: marker.BackupID}
 	header.setInstance(c.GetInstance())
-	if err == nil && base.ID != "" {
-		err = header.CheckSuccessor(base)
+	if err == nil && header.BaseID != "" {
+		successor := header
+		if len(base.sorted) == 0 {
+			successor = header.AssumeRestoredFrom(base.header)
+		}
+		err = successor.CheckSuccessor(base.header)
 	}
 	return header, err
 }
@@ -105,4 +110,10 @@ func Check(ctx context.Context, chain []io.Reader, onProgress ProgressFunc) (Sum
 		onProgress(PhaseCheck, done.RecordCount, -1)
 		return ctx.Err()
 	})
+}
+
+// IsEmpty reports whether input is an intact full backup without records. It stops at the first page.
+func IsEmpty(input io.Reader) bool {
+	_, err := decodeChain([]io.Reader{input}, func(Summary, string, []protocol.Record) error { return errors.New("the backup has records") })
+	return err == nil
 }

@@ -61,6 +61,13 @@ func (h Header) CheckSuccessor(previous Header) error {
 	}
 }
 
+// AssumeRestoredFrom returns h as if its cluster had been restored from empty, a backup without records. Such a restore
+// writes no marker, so any cluster may have finished it.
+func (h Header) AssumeRestoredFrom(empty Header) Header {
+	h.RestoredID = empty.ID
+	return h
+}
+
 // IncludesCommits reports whether h, which has passed CheckSuccessor, is known to have every commit of previous.
 func (h Header) IncludesCommits(previous Header) bool {
 	return h.hasSameInstance(previous) || h.RestoredID == previous.ID
