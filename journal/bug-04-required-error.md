@@ -13,3 +13,14 @@ flag itself. A resumed one aborts, because the process that commits would not kn
 
 **Boundary.** An operation that is interrupted because its child is cancelled, or because its remote activity is lost or expires, does not prevent the parent's
 commit: the parent knows that the whole child is undone, and a lost activity can report nothing. The timeout of a local child does prevent it.
+
+## A cancelled call hid the failure
+
+**Cause.** Only the reply carried the failure, and a call that is revoked or lost has none.
+
+**Fix.** A called procedure gets the error only after the root has acknowledged it (`activity/requiredreport.go`). The report passes through each caller, so an alternative keeps
+its own failure. The results of calls and batches wait likewise. A failure that no code has seen still counts as an interrupted operation.
+
+**Cost.** Two messages of cluster version 6, and one round trip to the root after the first required failure in a called procedure. Earlier cluster versions keep the bug.
+
+**Tests.** `TestCommitAfterRequiredFailureInCanceledCall` and `TestRequiredErrorPrecedesAcknowledgement`, each with a mutant.

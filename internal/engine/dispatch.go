@@ -12,7 +12,7 @@ import (
 )
 
 // messages has one message of each kind that a messageRun lacks, indexed by kind, into which frames are decoded.
-type messages [protocol.MessageWallClock + 1]protocol.Message
+type messages [protocol.MessageRequiredFailureAck + 1]protocol.Message
 
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
@@ -20,7 +20,7 @@ func newMessages() (all messages) {
 		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.CounterWait{}, &protocol.CreditProbe{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
 		&protocol.LastCommitQuery{}, &protocol.LastCommit{}, &protocol.SkipQuery{}, &protocol.SkipAnswer{},
-		&protocol.WallClockQuery{}, &protocol.WallClock{}} {
+		&protocol.WallClockQuery{}, &protocol.WallClock{}, &protocol.RequiredFailure{}, &protocol.RequiredFailureAck{}} {
 		all[message.GetKind()] = message
 	}
 	return all
@@ -107,6 +107,10 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.runtime.HandleRaiseQuiesce(m)
 	case *protocol.Withdraw:
 		e.runtime.HandleWithdraw(m)
+	case *protocol.RequiredFailure:
+		e.runtime.HandleRequiredFailure(from, m)
+	case *protocol.RequiredFailureAck:
+		e.runtime.HandleRequiredFailureAck(m)
 	case *protocol.CounterWait:
 		e.runtime.HandleCounterWait(m)
 	case *protocol.AncestorQuery:

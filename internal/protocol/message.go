@@ -37,6 +37,8 @@ const (
 	MessageSkipAnswer
 	MessageWallClockQuery
 	MessageWallClock
+	MessageRequiredFailure
+	MessageRequiredFailureAck
 )
 
 // Message is one message between nodes.

@@ -2,12 +2,10 @@ package hazards
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -228,9 +226,23 @@ func TestCommitAfterRequiredFailureInCanceledCall(t *testing.T) {
 	root.writeRecords(1, x)
 	s.holdLinks(nodeA, nodeY)
 	callee.child.Cancel()
-	var violation error
 	if root.tryCommit().Err == nil {
-		violation = errors.New("the write of x committed after a required operation had failed")
+		t.Fatal("the write of x committed after a required operation had failed")
 	}
-	knownbug.ExpectFailure(t, "canceled-call-hides-required-failure", violation)
+}
+
+// The root could cancel the outer call and commit, so the outer call must not acknowledge the failure by itself.
+func TestRequiredErrorPrecedesAcknowledgement(t *testing.T) {
+	s := newScenario(t)
+	s.createCounters(0, y)
+	inner := s.beginRoot(nodeA).callShard(shardX).callShard(shardY)
+	releaseLinks := s.holdLinks(nodeA, nodeX)
+	decrement := inner.startAccess(y, y.newRequiredDecrement())
+	if s.runUntil(2*deliveryDelay, decrement.isDone) {
+		t.Fatalf("the nested call got the result %v before the root knew of the failure", decrement.err)
+	}
+	releaseLinks()
+	if err := txerror.Convert(s.waitForResult(decrement).err); err == nil || err.Code != txerror.OutOfBounds {
+		t.Fatalf("the decrement has the result %v, expected out of bounds", err)
+	}
 }

@@ -14,6 +14,8 @@ func listTransactionMutants() []mutant {
 		newMutant("required-failure-leaves-alternative", replaceText("engine/activity/alternative.go", "if (passesData || winnerIndex < 0) && c.flags", "if c.flags")),
 		newMutant("alternative-wins-after-required-failure", disableCondition("engine/activity/outcome.go", "c.isUncommittableAlternative()")),
 		newMutant("required-failure-without-winner-is-forgotten", replaceText("engine/activity/alternative.go", "a.markRequiredFailure()", "")),
+		newMutant("commit-after-required-failure-in-canceled-call", replaceText("engine/activity/access.go", "a.parkForFailureAck()", "")),
+		newMutant("required-error-precedes-acknowledgement", replaceText("engine/activity/requiredreport.go", "c.ensureExtra().needsFailureAck = true", "c.sendFailureAck()")),
 		newMutant("lost-long-call-holds-extension", replaceText("engine/activity/longcall.go", "delete(counts, c.shard)", "")),
 		newMutant("failed-callee-holds-extension", replaceText("engine/activity/longcall.go", "t.residency.RemoveCallee(c.shard)", "")),
 		newMutant("failed-call-drops-callee-in-view", replaceText("engine/activity/reply.go", "c.keepCallee()", "")),

@@ -26,7 +26,16 @@ func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation pr
 	r, caller := a.tree.runtime, a.inspectContext(ctx)
 	r.mutex.Lock()
 	defer r.unlockEngine()
-	return a.runAccess(group, &operation, &caller)
+	value, err := a.runAccess(group, &operation, &caller)
+	if operation.IsRequired && a.tree.hasUnacknowledgedFailure() {
+		a.blockedCount++
+		a.parkForFailureAck()
+		a.blockedCount--
+		if cause := a.checkFence(); cause != nil {
+			return protocol.Value{}, cause
+		}
+	}
+	return value, err
 }
 
 // runAccess is Access under the executor's mutex.

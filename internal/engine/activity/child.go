@@ -54,6 +54,8 @@ type childExtra struct {
 	events []byte
 	// isExemptFromSerialOrder reports that the child has lost its serialLock.
 	isExemptFromSerialOrder bool
+	// needsFailureAck reports that the callee waits for a protocol.RequiredFailureAck.
+	needsFailureAck bool
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
 }

@@ -51,6 +51,7 @@ func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result)
 	started := childRange{first: uint32(first), end: uint32(first + len(calls))}
 	a.blockedCount++
 	a.parkForChildren(&caller, started)
+	a.parkForFailureAck()
 	a.prefetchResume(results)
 	if hasDecoder && a.checkFence() == nil {
 		a.decodeOutputs(a.getChildren(started), calls, results)

@@ -243,6 +243,7 @@ func (c *Child) receiveResult(caller *callerContext, decoder Decoder) ([]byte, e
 		a.parkForChildren(caller, c.getRange())
 		a.prefetchFutures()
 	}
+	a.parkForFailureAck()
 	var decodeErr *txerror.Error
 	if decoder != nil && c.err == nil && a.checkFence() == nil {
 		output := c.payload

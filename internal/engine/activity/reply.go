@@ -5,15 +5,24 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// HandleReply finishes a call.
-func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
-	parentPath, index := reply.Activity.Path.GetParent()
-	parent := r.activities.findCaller(protocol.ActivityID{Transaction: reply.Activity.Transaction, Path: parentPath})
+// findSentCall returns the running call id if it was sent to the node from, or else nil.
+func (r *Runtime) findSentCall(from ident.NodeID, id protocol.ActivityID) *Child {
+	parentPath, index := id.Path.GetParent()
+	parent := r.activities.findCaller(protocol.ActivityID{Transaction: id.Transaction, Path: parentPath})
 	if parent == nil || int(index) >= len(parent.children) {
-		return
+		return nil
 	}
 	c := parent.children[index]
 	if !c.isRunning() || !c.isSent || c.delivery.Node != from || !c.isReachable() {
+		return nil
+	}
+	return c
+}
+
+// HandleReply finishes a call.
+func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
+	c := r.findSentCall(from, reply.Activity)
+	if c == nil {
 		return
 	}
 	r.env.Gate.Acknowledge(c.shard, c.creditSequence)
@@ -72,10 +81,7 @@ func (c *Child) applyReply(reply *protocol.Reply) {
 // the call is accepted, because the shard forgets them if the call is aborted.
 func (c *Child) addReportedParticipant(reported protocol.Participant) {
 	if reported.Flags&protocol.ParticipantRequiredFailed != 0 {
-		c.flags |= protocol.CallRequiredFailed
-		if !c.parent.isSelector {
-			c.parent.markRequiredFailure()
-		}
+		c.inheritRequiredFailure()
 		reported.Flags &^= protocol.ParticipantRequiredFailed
 	}
 	if reported.Flags&protocol.ParticipantInView == 0 || c.isQuiescing() {
@@ -94,6 +100,14 @@ func (c *Child) addReportedParticipant(reported protocol.Participant) {
 	}
 	p := c.passParticipant(passed)
 	p.limitRelease(c.release)
+}
+
+// inheritRequiredFailure records a required failure that the callee of c has reported.
+func (c *Child) inheritRequiredFailure() {
+	c.flags |= protocol.CallRequiredFailed
+	if !c.parent.isSelector {
+		c.parent.markRequiredFailure()
+	}
 }
 
 func (c *Child) inheritParticipants() {

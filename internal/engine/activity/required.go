@@ -25,6 +25,7 @@ func (a *Activity) FailRequirement() {
 	r.mutex.Lock()
 	defer r.unlockEngine()
 	a.recordRequiredFailure()
+	a.parkForFailureAck()
 }
 
 // recordRequiredFailure ignores an operation that the end of a has interrupted, unless that is a timeout.

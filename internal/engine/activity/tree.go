@@ -73,6 +73,8 @@ type tree struct {
 	isReplyPending          bool
 	// isRecyclable marks a call whose tree no user code can reach.
 	isRecyclable bool
+	// isFailureReported and isFailureAcknowledged are the state of the protocol.RequiredFailure to the caller.
+	isFailureReported, isFailureAcknowledged bool
 	// sequenceResult has the results of the finished steps of a sequence.
 	sequenceResult []byte
 	// resultBuffer fits the result of an operation that reads a counter.

@@ -11,6 +11,8 @@ import (
 type waits struct {
 	children []childWait
 	accesses []*accessWait
+	// failureAcks has the goroutines in parkForFailureAck.
+	failureAcks []Parker
 	// The slices start in these arrays.
 	firstChildWait  [1]childWait
 	firstAccessWait [1]*accessWait
@@ -108,6 +110,7 @@ func (a *Activity) interruptWaits() {
 		}
 	}
 	a.waits.accesses = nil
+	a.waits.endFailureAckWaits()
 	a.wakeWaiters()
 }
 

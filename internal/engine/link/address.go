@@ -92,6 +92,8 @@ func getAddressedGroup(message protocol.Message) ident.GroupID {
 		return m.Shard
 	case *protocol.Withdraw:
 		return m.Shard
+	case *protocol.RequiredFailureAck:
+		return m.Shard
 	case *protocol.ReleaseQuery:
 		return m.Shard
 	case *protocol.ReleaseAck:

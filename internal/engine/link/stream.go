@@ -34,6 +34,10 @@ func getStream(message protocol.Message) (stream streamID, expiry clock.Timestam
 		id = m.Activity.Transaction
 	case *protocol.Withdraw:
 		id = m.Activity.Transaction
+	case *protocol.RequiredFailure:
+		id = m.Activity.Transaction
+	case *protocol.RequiredFailureAck:
+		id = m.Activity.Transaction
 	case *protocol.AncestorQuery:
 		id = m.Ancestor.Transaction
 	case *protocol.Facts:
