@@ -1,12 +1,8 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/galloway-freight/fencetx/internal/archivefile"
@@ -22,33 +18,6 @@ func WriteFile(path string, write func(output io.Writer) error) error {
 		return WithExitCode(err, ExitUsage)
 	}
 	return durablefile.Replace(path, outputFileMode, write)
-}
-
-// ErrFileReplaced means that another writer has replaced the file during WriteSnapshotFile.
-var ErrFileReplaced = errors.New("another command has replaced the file, possibly with a later snapshot")
-
-// WriteSnapshotFile is WriteFile for a write that opens a snapshot. It fails with ErrFileReplaced unless path is still the
-// file from before that call, so an earlier snapshot never replaces a later one.
-func WriteSnapshotFile(ctx context.Context, path string, write func(output io.Writer) error) error {
-	if err := durablefile.CheckOutputPath(path); err != nil {
-		return WithExitCode(err, ExitUsage)
-	}
-	previous, err := os.Stat(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return durablefile.ReplaceChecked(ctx, path, outputFileMode, write, func() error {
-		current, err := os.Stat(path)
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-			return nil
-		// A second replacement may reuse the inode.
-		case err == nil && (!os.SameFile(previous, current) || !previous.ModTime().Equal(current.ModTime())):
-			return fmt.Errorf("output path %q: %w", path, ErrFileReplaced)
-		default:
-			return err
-		}
-	})
 }
 
 // CheckFileKind keeps a command from overwriting an unrelated file. It returns a usage error if the file at

@@ -10,8 +10,7 @@
 have one number, and otherwise change places only if timestamp and wall clock agree. So existing directories restore correctly too.
 
 **Twins.** Of two overlapping runs of `backup FILE`, the one that finished last won. The command now compares the headers under a lock just before its rename, and the earlier snapshot
-is refused. An export has no timestamp in its file, so it is refused if its file was replaced since before its snapshot (`TestEarlierSnapshotReplacesExport`).
-That also refuses a later snapshot that finishes second. An export that succeeds is never replaced by an earlier one.
+is refused. An export has no timestamp in its file, and the last command still wins.
 
 **Rejected.** A lock on the directory for the whole run: it repairs no existing directory, and one hung command would stop all later backups. A lock on `FILE` or its directory for the
 rename: `flock FILE command` in a cron job, `dev` and `archive` hold those.
@@ -19,3 +18,8 @@ rename: `flock FILE command` in a cron job, `dev` and `archive` hold those.
 **Cost.** The overtaken run of `backup FILE` exits with 2.
 
 **Tests.** `TestRestoreSelectsEarlierSnapshot`, `TestOrderOfBackupsWithoutAnInstance`, `TestEarlierSnapshotReplacesBackup`, `TestReplaceCheckedExcludesAnotherReplacement`.
+
+## A failed attempt for exports
+
+Commit 65b9b92 refused an export whose file had been replaced since before its snapshot. It checked each file separately. The model-labelled tester of fixes started a second export between the first one's two renames,
+and got bookings and inventory of different snapshots. It is undone. Left to try: check both files under both locks before either rename.

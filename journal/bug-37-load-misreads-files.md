@@ -20,10 +20,7 @@ it is a valid file with the note 200, and nothing can tell otherwise. JSON Lines
 
 **Tests.** `TestReadAcceptsVariants`, `TestReadNamesLineAndCause`, `TestReadKeepsNumericColumnsAndQuotedLineEnds`.
 
-## Rows of equal length
+## A failed attempt for rows of equal length
 
-`1,200` still loaded as 1 if all rows had one length, and so did `1,200 TEU`. `1234,567` loaded as 1234 in any file. That nothing can tell the two readings apart is a reason to refuse, so
-the check now ignores the other rows. It passes a quoted quantity, a space after the comma, and a header whose last column is required, where a split makes the row too long.
-
-**Cost.** A valid comma-separated file with a number of up to three digits right after an unquoted quantity is refused, with the line and the remedy.
-`TestReadKeepsNumericColumnsAndQuotedLineEnds` had required that guess, and now has six unambiguous forms. Four new cases of `TestReadNamesLineAndCause` fail without the fix.
+Commit 65b9b92 refused an unquoted `1,200`, `1234,567` or `1,200 TEU` before an extra column, whatever the rows' lengths. The model-labelled tester of fixes showed that it refused ordinary files (`500,40HC`, `500,"200"`,
+`1200,3 March`), and that `1, 200` in rows of unequal length now loaded as 1. It is undone. Left to try: keep the check of lengths, and add the refusal only for two unquoted cells of digits.

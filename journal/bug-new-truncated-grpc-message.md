@@ -11,3 +11,5 @@
 **Cost.** Up to two allocations for a gRPC call that Connect serves.
 
 **Test.** `TestTruncatedMessageIsAnInvalidArgument`.
+
+**Remainder.** The model-labelled tester of fixes still got `internal` from the admin service's `GetTopology` and from the health check.

@@ -112,7 +112,7 @@ func (e *exporter) isCSV(path string) bool {
 }
 
 // writeOutput calls write with the output for path, which is nil if path is empty.
-func (e *exporter) writeOutput(ctx context.Context, path string, write func(io.Writer) error) error {
+func (e *exporter) writeOutput(path string, write func(io.Writer) error) error {
 	switch path {
 	case "":
 		return write(nil)
@@ -123,14 +123,14 @@ func (e *exporter) writeOutput(ctx context.Context, path string, write func(io.W
 		}
 		return output.Flush()
 	default:
-		return cli.WriteSnapshotFile(ctx, path, write)
+		return cli.WriteFile(path, write)
 	}
 }
 
 // exportSnapshot replaces neither file before both have their content.
 func (e *exporter) exportSnapshot(ctx context.Context, client *freight.Client) error {
-	return e.writeOutput(ctx, e.inventoryPath, func(inventoryOutput io.Writer) error {
-		return e.writeOutput(ctx, e.bookingsPath, func(bookingsOutput io.Writer) error {
+	return e.writeOutput(e.inventoryPath, func(inventoryOutput io.Writer) error {
+		return e.writeOutput(e.bookingsPath, func(bookingsOutput io.Writer) error {
 			snapshot, err := client.OpenSnapshot(ctx)
 			if err != nil {
 				return err

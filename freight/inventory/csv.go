@@ -34,6 +34,7 @@ func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error 
 		return err
 	}
 	reader, titleLineCount := newCSVReader(text, columns.separator), columns.line-1
+	var groups digitGroupCheck
 	for isHeader := true; ; isHeader = false {
 		cells, err := reader.Read()
 		if err == io.EOF {
@@ -55,7 +56,7 @@ func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error 
 		}
 		fields := row{getCell(cells, columns.kindColumn), unescapeCell(getCell(cells, columns.siteColumn)),
 			unescapeCell(getCell(cells, columns.idColumn)), getCell(cells, columns.quantityColumn)}
-		if err := cmp.Or(addRow(line, fields), columns.checkSplitQuantity(reader, line, cells)); err != nil {
+		if err := cmp.Or(addRow(line, fields), groups.checkRow(columns, line, cells)); err != nil {
 			return err
 		}
 	}
@@ -75,24 +76,30 @@ func (h header) hasIgnoredValue(cells []string) bool {
 	return false
 }
 
-// groupedDigits matches a digit group with any fraction, or a decimal comma, before any unit.
-var groupedDigits = regexp.MustCompile(`^\+?[0-9]+,([0-9]{3}(\.[0-9]*)?|[0-9]{1,2})(\pZ*[\pL\p{Sc}]+)?$`)
+// digitGroupCheck finds an unquoted 1,200 before a further column. In a file whose rows omit their empty last cells, the
+// length of its row does not show it.
+type digitGroupCheck struct {
+	// shortestCount is the least number of cells of a row, and groupedCount the greatest of a row with such digits.
+	shortestCount, groupedCount int
+	groupedErr                  error
+}
 
-// checkSplitQuantity refuses an unquoted 1,200 before a further column. A row may omit its empty last cells, so its length
-// does not show whether that is one value. cells is the last record of reader.
-func (h header) checkSplitQuantity(reader *csv.Reader, line int, cells []string) error {
-	isLastCellRequired := max(h.kindColumn, h.siteColumn, h.idColumn) == h.columnCount-1
-	if h.separator != ',' || h.quantityColumn < 0 || h.quantityColumn+1 >= len(cells) || isLastCellRequired {
+// groupedDigits matches a digit group with any fraction, or a decimal comma.
+var groupedDigits = regexp.MustCompile(`^\+?([0-9]{1,3},[0-9]{3}(\.[0-9]*)?|[0-9]+,[0-9]{1,2})$`)
+
+func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) error {
+	if columns.separator != ',' || columns.quantityColumn < 0 {
 		return nil
 	}
-	quantity := cells[h.quantityColumn]
-	_, start := reader.FieldPos(h.quantityColumn)
-	_, nextStart := reader.FieldPos(h.quantityColumn + 1)
-	// Quotes around the quantity, or a space after the comma, separate the two values.
-	isAdjacent := nextStart == start+len(quantity)+1
-	if text := quantity + "," + strings.TrimSpace(cells[h.quantityColumn+1]); isAdjacent && groupedDigits.MatchString(text) {
-		return &LineError{line, fmt.Errorf("%.64q may be one quantity or two values; for one, write only digits; "+
-			"for two, quote the quantity or make it the last column", text)}
+	c.shortestCount = min(cmp.Or(c.shortestCount, len(cells)), len(cells))
+	if next := getCell(cells, columns.quantityColumn+1); next != "" && len(cells) > c.groupedCount {
+		if text := cells[columns.quantityColumn] + "," + strings.TrimSpace(next); groupedDigits.MatchString(text) {
+			c.groupedCount, c.groupedErr = len(cells), &LineError{line, fmt.Errorf("%q may be one quantity or two values, because the rows differ in length; "+
+				"write only digits in a quantity, or give every row as many values as the header", text)}
+		}
+	}
+	if max(c.groupedCount, columns.columnCount) > c.shortestCount {
+		return c.groupedErr
 	}
 	return nil
 }

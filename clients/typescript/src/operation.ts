@@ -60,7 +60,8 @@ function observeReads(error: object, observation: Observation): void {
     return;
   }
   const original: object = Object.create(Object.getPrototypeOf(error), Object.getOwnPropertyDescriptors(error));
-  const names = errorPropertyNames.filter((name) => name in error);
+  // Inherited properties do not count: a DOMException is the reason of a signal, which unrelated code also reads.
+  const names = errorPropertyNames.filter((name) => Object.getOwnPropertyDescriptor(error, name)?.writable);
   const recordRead = () => {
     const latest = unreadErrors.get(error);
     if (isMatching || latest === undefined) {

@@ -368,11 +368,19 @@ test("a dropped error that passed a finally block prevents the commit", async (t
   expectFailure(t, "typescript-rethrown-error-dropped", () => assert.equal(outcome, "out_of_bounds"));
 });
 
-test("a read of any thrown object counts as receipt, and leaves it unchanged", async (t) => {
+test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
+  const signal = AbortSignal.abort();
+  const run = createClient(t).runTransaction(async (transaction) => {
+    await Promise.allSettled([transaction.runChild(async () => signal.throwIfAborted())]);
+    await sleep(1);
+    void (signal.reason as DOMException).name;
+  });
+  await assert.rejects(run, { name: "AbortError" });
+});
+
+test("a read of a thrown object's own property counts as receipt, and leaves it unchanged", async (t) => {
   const errors: [object, (error: never) => boolean][] = [
-    [new Error(), (error: Error) => String(error) === "Error"],
     [{ code: "sold_out" }, (error: { code: string }) => error.code === "sold_out"],
-    [new DOMException("text", "AbortError"), (error: DOMException) => error.code === DOMException.ABORT_ERR],
     [new FencetxError("application", "text"), (error) => isFencetxError(error, "not_found") || isFencetxError(error, "application")],
   ];
   for (const [error, isExpected] of errors) {
