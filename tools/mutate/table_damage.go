@@ -14,6 +14,9 @@ func listDamageMutants() []mutant {
 		}
 	}
 	addMutants("internal/storage/pebblestore",
+		newMutant("read-serves-stale-table", replaceText(storeFile+"tablefs.go",
+			"pages, err := t.checksums.readPages(t.File, buffer[:length], offset-int64(skippedBytes))",
+			"byteCount, _ := t.File.ReadAt(buffer[:length], offset-int64(skippedBytes)); pages, err := buffer[:byteCount], error(nil)")),
 		newMutant("unverifiable-table-is-adopted", disableCondition(storeFile+"upgrade.go", "!errors.Is(err, fs.ErrNotExist)")),
 		newMutant("crash-loses-checksums-of-compaction", replaceText(storeFile+"tablefs.go", "fsutil.SyncDirectory(w.store.options.FS, w.store.directory)", "nil")),
 		newMutant("table-with-earlier-content", replaceText(storeFile+"tablefs.go", "if !strings.HasSuffix(path, tableSuffix) {", "if true {")),
