@@ -2,6 +2,11 @@ package main
 
 func listInputMutants() []mutant {
 	return []mutant{
+		newMutant("unread-stream-never-times-out",
+			replaceText("server/service/transfer.go", "SetWriteDeadline(time.Now().Add(t.timeout))", "SetWriteDeadline(time.Time{})")).
+			withTestDirectory("internal/server/service"),
+		newMutant("unread-stream-is-unbounded", disableCondition("server/service/stream.go", "c.queue.GetByteCount() > maxOverflowBytes")).
+			withTestDirectory("internal/server/service"),
 		newMutant("transport-retry-runs-twice", disableCondition("server/service/retry.go", "connecterror.IsTransportRetry(ctx)")).
 			withTestDirectory("internal/server/service"),
 		newMutant("incomplete-requests-are-unbounded",

@@ -21,6 +21,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
+	"github.com/galloway-freight/fencetx/internal/server/batching"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -35,7 +36,26 @@ func (largeResultSubmitter) Submit(_ *protocol.Request, done func(protocol.Respo
 
 func (largeResultSubmitter) Cancel(engine.Ticket) {}
 
-func TestStreamOfAClientThatDoesNotReadEnds(t *testing.T) {
+// countingSubmitter counts the requests that it answers.
+type countingSubmitter struct {
+	largeResultSubmitter
+	requestCount int
+}
+
+func (s *countingSubmitter) Submit(request *protocol.Request, done func(protocol.Response)) engine.Ticket {
+	s.requestCount++
+	return s.largeResultSubmitter.Submit(request, done)
+}
+
+func TestUnreadStreamNeverTimesOut(t *testing.T) { checkUnreadStreamEnds(t, 24, 2*time.Second) }
+
+// The blocked write holds one batch of up to maxOverflowBytes, which the queue no longer counts.
+func TestUnreadStreamIsUnbounded(t *testing.T) {
+	checkUnreadStreamEnds(t, 2*maxOverflowBytes>>20+64, time.Hour)
+}
+
+// checkUnreadStreamEnds requires that the node runs requestCount requests of a client that reads no response, and ends the stream.
+func checkUnreadStreamEnds(t *testing.T, requestCount int, timeout time.Duration) {
 	layout, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: 3})
 	if err != nil {
 		t.Fatal(err)
@@ -44,31 +64,30 @@ func TestStreamOfAClientThatDoesNotReadEnds(t *testing.T) {
 	if err = errors.Join(err, layout.Close()); err != nil {
 		t.Fatal(err)
 	}
-	for name, test := range map[string]struct {
-		requestCount int
-		timeout      time.Duration
-	}{"timeout": {24, 200 * time.Millisecond}, "overflow": {maxOverflowBytes>>20 + 64, time.Hour}} {
-		s := &Service{node: node, submitter: largeResultSubmitter{}, budget: limit.NewBudget(1 << 20), drainContext: context.Background(), closeContext: t.Context(),
-			tuning: config.Tuning{MaxClientStreams: 1, ClientIOTimeout: config.Duration{Duration: test.timeout}}}
-		ended := make(chan struct{})
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			defer close(ended)
-			s.serveStream(writer, request)
-		}))
-		connection, err := net.Dial("tcp", server.Listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
+	submitter := &countingSubmitter{}
+	s := &Service{node: node, submitter: submitter, budget: limit.NewBudget(1 << 20), drainContext: context.Background(), closeContext: t.Context(),
+		batches: &batching.Schedule{}, tuning: config.Tuning{MaxClientStreams: 1, ClientIOTimeout: config.Duration{Duration: timeout}}}
+	panicValues := make(chan any, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		defer func() { panicValues <- recover() }()
+		s.serveStream(writer, request)
+	}))
+	defer server.Close()
+	connection, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	if err := sendRequests(connection, requestCount); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case value := <-panicValues:
+		if value != nil || submitter.requestCount != requestCount {
+			t.Errorf("the stream ended after %d requests with the panic value %v, expected %d and nil", submitter.requestCount, value, requestCount)
 		}
-		if err := sendRequests(connection, test.requestCount); err != nil {
-			t.Fatal(err)
-		}
-		select {
-		case <-ended:
-		case <-time.After(time.Minute):
-			t.Errorf("%s: the stream is still open", name)
-		}
-		_ = connection.Close()
-		server.Close()
+	case <-time.After(time.Minute):
+		t.Error("the stream is still open")
 	}
 }
 
