@@ -1,18 +1,20 @@
 # Three suspicions about credentials
 
-**Found by** a model-labelled review of the manual, which states all three. I built no fix for any of them.
+**Found by** a model-labelled review of the manual, which states all three.
 
 **Clients accept a removed node's server certificate: open.** The test of a node's removal shows it, as the expected failure `removed-server-certificate`. A new client has only the CA and a URL, and
 neither changes at a removal, so it cannot tell that node from a member. Stock gRPC clients check no revocation list. Certificates with short lives would fix it, but need the CA's key on a running
 machine. Replacing the CA is the remedy.
 
-**Each Kubernetes pod mounts every node's key: open,** as the expected failure `pods-mount-every-key`. The designs that I considered:
+**Each Kubernetes pod mounts every node's key: fixed.** The cause was the single pod template of a StatefulSet. The designs that I rejected:
 
 - `subPathExpr` mounts only the pod's directory, but such a mount receives no updates, so a revoked token would stay valid until a restart.
 - One StatefulSet for each node lets one change of the image restart all three at once.
 - A container that copies one node's files needs a new command, because the image has no shell.
 
-I had no kubelet on which to run any of them.
+Each node is now a Deployment of one pod with one secret. Unlike one StatefulSet for each node, it can set the pod's host name, so the addresses, certificates and volume claims stay.
+`TestKubernetesPodMountsOnlyItsOwnKeys` fails on the earlier manifest. The costs: the operator rolls a change with a loop, because a plain `kubectl apply` restarts all nodes at once,
+and the volume's single attachment and the directory's lock, not the controller, exclude a second process of a node. No kubelet or API server has run the new manifest or its upgrade step.
 
 **An invalid `clients.toml` keeps a revoked token valid: as promised.** The manual says that a node keeps the previous clients and logs an error. It cannot tell a broken edit from a copy in progress,
 which would otherwise revoke every token. `TestAuthenticatedCluster/RevocationEndsOpenStreams` requires that behaviour.

@@ -1,4 +1,4 @@
-# Three nodes in the namespace fencetx. docs/containers.md has the steps that create it and the secrets.
+# Three nodes in the namespace fencetx. docs/containers.md has the steps that create it, the secrets and the volumes.
 apiVersion: v1
 kind: Service
 metadata: { name: nodes, namespace: fencetx }
@@ -24,86 +24,115 @@ apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: { name: fencetx, namespace: fencetx }
 spec:
-  maxUnavailable: 1
+  minAvailable: 2
   selector:
     matchLabels: { app.kubernetes.io/name: fencetx }
 ---
-apiVersion: apps/v1
-kind: StatefulSet
-metadata: { name: fencetx, namespace: fencetx }
-spec:
-  serviceName: nodes
-  replicas: 3
-  # A new cluster serves only once all its nodes have started. Updates still replace one pod at a time.
-  podManagementPolicy: Parallel
-  selector:
-    matchLabels: { app.kubernetes.io/name: fencetx }
-  template:
-    metadata:
-      labels: { app.kubernetes.io/name: fencetx }
+# One Deployment for each node, because the pods of a StatefulSet all mount the same secrets.
+# Apply a change to one node at a time, with --selector fencetx/node=NAME.
+apiVersion: v1
+kind: List
+items:
+  - apiVersion: apps/v1
+    kind: Deployment
+    metadata: { name: fencetx-0, namespace: fencetx, labels: { fencetx/node: fencetx-0 } }
     spec:
-      automountServiceAccountToken: false
-      # The links of the service fencetx would be FENCETX_ variables, from which the binary takes its flags.
-      enableServiceLinks: false
-      # Above drain-timeout plus 3 s.
-      terminationGracePeriodSeconds: 30
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 65532
-        runAsGroup: 65532
-        fsGroup: 65532
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: { type: RuntimeDefault }
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector:
-                matchLabels: { app.kubernetes.io/name: fencetx }
-      containers:
-        - name: fencetx
-          image: fencetx:local
-          args: [node, --config, /etc/fencetx/$(POD_NAME)/node.toml]
-          env:
-            - name: POD_NAME
-              valueFrom:
-                fieldRef: { fieldPath: metadata.name }
-          ports:
-            - { name: client, containerPort: 7400 }
-            - { name: peer, containerPort: 7500 }
-            - { name: grpc, containerPort: 7600 }
-          # The replay of the log precedes the first answer.
-          startupProbe:
-            httpGet: { path: /livez, port: client, scheme: HTTPS }
-            periodSeconds: 2
-            failureThreshold: 300
-          livenessProbe:
-            httpGet: { path: /livez, port: client, scheme: HTTPS }
-            timeoutSeconds: 5
-            failureThreshold: 6
-          readinessProbe:
-            httpGet: { path: /readyz, port: client, scheme: HTTPS }
-            periodSeconds: 2
-            timeoutSeconds: 2
-          resources:
-            requests: { cpu: "2", memory: 4Gi }
-            limits: { memory: 4Gi }
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: { drop: [ALL] }
-          volumeMounts:
-            - { name: data, mountPath: /var/lib/fencetx }
-            - { name: fencetx-0, mountPath: /etc/fencetx/fencetx-0, readOnly: true }
-            - { name: fencetx-1, mountPath: /etc/fencetx/fencetx-1, readOnly: true }
-            - { name: fencetx-2, mountPath: /etc/fencetx/fencetx-2, readOnly: true }
-      volumes:
-        - { name: fencetx-0, secret: { secretName: fencetx-0, defaultMode: 0440 } }
-        - { name: fencetx-1, secret: { secretName: fencetx-1, defaultMode: 0440 } }
-        - { name: fencetx-2, secret: { secretName: fencetx-2, defaultMode: 0440 } }
-  volumeClaimTemplates:
-    - metadata: { name: data }
-      spec:
-        accessModes: [ReadWriteOnce]
-        resources:
-          requests: { storage: 100Gi }
+      replicas: 1
+      strategy: { type: Recreate }
+      selector:
+        matchLabels: { fencetx/node: fencetx-0 }
+      template:
+        metadata:
+          labels: { app.kubernetes.io/name: fencetx, fencetx/node: fencetx-0 }
+        spec:
+          hostname: fencetx-0
+          subdomain: nodes
+          volumes:
+            - { name: data, persistentVolumeClaim: { claimName: data-fencetx-0 } }
+            - { name: secret, secret: { secretName: fencetx-0, defaultMode: 0440 } }
+          <<: &pod
+            automountServiceAccountToken: false
+            # The links of the service fencetx would be FENCETX_ variables, from which the binary takes its flags.
+            enableServiceLinks: false
+            # Above drain-timeout plus 3 s.
+            terminationGracePeriodSeconds: 30
+            securityContext:
+              runAsNonRoot: true
+              runAsUser: 65532
+              runAsGroup: 65532
+              fsGroup: 65532
+              fsGroupChangePolicy: OnRootMismatch
+              seccompProfile: { type: RuntimeDefault }
+            affinity:
+              podAntiAffinity:
+                requiredDuringSchedulingIgnoredDuringExecution:
+                  - topologyKey: kubernetes.io/hostname
+                    labelSelector:
+                      matchLabels: { app.kubernetes.io/name: fencetx }
+            containers:
+              - name: fencetx
+                image: fencetx:local
+                args: [node, --config, /etc/fencetx/node.toml]
+                ports:
+                  - { name: client, containerPort: 7400 }
+                  - { name: peer, containerPort: 7500 }
+                  - { name: grpc, containerPort: 7600 }
+                # The replay of the log precedes the first answer.
+                startupProbe:
+                  httpGet: { path: /livez, port: client, scheme: HTTPS }
+                  periodSeconds: 2
+                  failureThreshold: 300
+                livenessProbe:
+                  httpGet: { path: /livez, port: client, scheme: HTTPS }
+                  timeoutSeconds: 5
+                  failureThreshold: 6
+                readinessProbe:
+                  httpGet: { path: /readyz, port: client, scheme: HTTPS }
+                  periodSeconds: 2
+                  timeoutSeconds: 2
+                resources:
+                  requests: { cpu: "2", memory: 4Gi }
+                  limits: { memory: 4Gi }
+                securityContext:
+                  allowPrivilegeEscalation: false
+                  readOnlyRootFilesystem: true
+                  capabilities: { drop: [ALL] }
+                volumeMounts:
+                  - { name: data, mountPath: /var/lib/fencetx }
+                  - { name: secret, mountPath: /etc/fencetx, readOnly: true }
+  - apiVersion: apps/v1
+    kind: Deployment
+    metadata: { name: fencetx-1, namespace: fencetx, labels: { fencetx/node: fencetx-1 } }
+    spec:
+      replicas: 1
+      strategy: { type: Recreate }
+      selector:
+        matchLabels: { fencetx/node: fencetx-1 }
+      template:
+        metadata:
+          labels: { app.kubernetes.io/name: fencetx, fencetx/node: fencetx-1 }
+        spec:
+          hostname: fencetx-1
+          subdomain: nodes
+          volumes:
+            - { name: data, persistentVolumeClaim: { claimName: data-fencetx-1 } }
+            - { name: secret, secret: { secretName: fencetx-1, defaultMode: 0440 } }
+          <<: *pod
+  - apiVersion: apps/v1
+    kind: Deployment
+    metadata: { name: fencetx-2, namespace: fencetx, labels: { fencetx/node: fencetx-2 } }
+    spec:
+      replicas: 1
+      strategy: { type: Recreate }
+      selector:
+        matchLabels: { fencetx/node: fencetx-2 }
+      template:
+        metadata:
+          labels: { app.kubernetes.io/name: fencetx, fencetx/node: fencetx-2 }
+        spec:
+          hostname: fencetx-2
+          subdomain: nodes
+          volumes:
+            - { name: data, persistentVolumeClaim: { claimName: data-fencetx-2 } }
+            - { name: secret, secret: { secretName: fencetx-2, defaultMode: 0440 } }
+          <<: *pod

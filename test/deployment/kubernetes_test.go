@@ -1,13 +1,10 @@
 package deployment_test
 
 import (
-	"fmt"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 func TestKubernetesManifestAgreesWithItsTopology(t *testing.T) {
@@ -16,10 +13,14 @@ func TestKubernetesManifestAgreesWithItsTopology(t *testing.T) {
 	runCommand(t, 0, "init", "../../deploy/kubernetes/topology.toml", "--deployment-dir", directory)
 	paths, err := filepath.Glob(filepath.Join(directory, "nodes", "*"))
 	checkNoError(t, err)
-	checkContains(t, manifest, fmt.Sprintf("replicas: %d\n", len(paths)))
+	if count := strings.Count(manifest, "kind: Deployment\n"); count != len(paths) {
+		t.Errorf("the manifest has %d Deployments, expected %d", count, len(paths))
+	}
 	for _, path := range paths {
 		name, settings := filepath.Base(path), readFile(t, filepath.Join(path, "node.toml"))
-		checkContains(t, manifest, "mountPath: /etc/fencetx/"+name)
+		checkContains(t, manifest, "mountPath: /etc/fencetx,")
+		checkContains(t, manifest, "hostname: "+name+"\n")
+		checkContains(t, readFile(t, "../../deploy/kubernetes/volumes.yaml"), "name: data-"+name+",")
 		checkContains(t, manifest, "secretName: "+name)
 		checkContains(t, manifest, "mountPath: /var/lib/fencetx ")
 		checkContains(t, settings, "data-dir = '/var/lib/fencetx/"+name)
@@ -30,9 +31,18 @@ func TestKubernetesManifestAgreesWithItsTopology(t *testing.T) {
 }
 
 func TestKubernetesPodMountsOnlyItsOwnKeys(t *testing.T) {
-	var violation error
-	if count := strings.Count(readFile(t, "../../deploy/kubernetes/fencetx.yaml"), "mountPath: /etc/fencetx/fencetx-"); count > 1 {
-		violation = fmt.Errorf("each pod mounts the secrets of %d nodes", count)
+	workloads := strings.Split(readFile(t, "../../deploy/kubernetes/fencetx.yaml"), "apiVersion: apps/v1\n")[1:]
+	if len(workloads) == 0 {
+		t.Fatal("the manifest has no workload")
 	}
-	knownbug.ExpectFailure(t, "pods-mount-every-key", violation)
+	for index, workload := range workloads {
+		secrets := regexp.MustCompile(`secretName: ([\w-]+)`).FindAllStringSubmatch(workload, -1)
+		if len(secrets) != 1 {
+			t.Fatalf("workload %d has %d secrets, expected 1", index, len(secrets))
+		}
+		name := secrets[0][1]
+		for _, expected := range []string{"hostname: " + name + "\n", "subdomain: nodes\n", "claimName: data-" + name + " ", "replicas: 1\n", "type: Recreate"} {
+			checkContains(t, workload, expected)
+		}
+	}
 }
