@@ -67,8 +67,8 @@ func (c *cluster) checkNewReservations() {
 	}
 }
 
-func (c *cluster) readChanges() (changes []freight.Change) {
-	for page := (freight.ChangePage{HasMore: true}); page.HasMore; {
+func (c *cluster) readChanges(cursor fencetx.Cursor) (changes []freight.Change) {
+	for page := (freight.ChangePage{Cursor: cursor, HasMore: true}); page.HasMore; {
 		var err error
 		page, err = freight.NewClient(c.client).ReadChanges(c.ctx, fencetx.FeedRequest{Cursor: page.Cursor})
 		requireNoError(c.t, err)
@@ -84,7 +84,7 @@ func (c *cluster) readChanges() (changes []freight.Change) {
 // waitForExpiry only reads the feed, so nothing but the timer can expire the reservation.
 func (c *cluster) waitForExpiry() {
 	isExpiry := func(change freight.Change) bool { return change.Status == freight.StatusExpired }
-	for !slices.ContainsFunc(c.readChanges(), isExpiry) {
+	for !slices.ContainsFunc(c.readChanges(""), isExpiry) {
 		time.Sleep(50 * time.Millisecond)
 	}
 }

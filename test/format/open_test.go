@@ -53,8 +53,10 @@ func checkFixture(t *testing.T, fixture []byte) {
 		c := startCluster(t, directory, 0)
 		checkEqual(t, "replicas", c.readReplicas(), expected.Replicas)
 		if len(expected.Changes) > 0 {
-			changes := c.readChanges()
-			checkEqualJSON(t, "changes", changes[:min(len(changes), len(expected.Changes))], expected.Changes)
+			for cursor, consumedCount := range map[fencetx.Cursor]int{"": 0, expected.Cursor: expected.ConsumedChangeCount} {
+				changes, remaining := c.readChanges(cursor), expected.Changes[consumedCount:]
+				checkEqualJSON(t, fmt.Sprintf("changes after cursor %q", cursor), changes[:min(len(changes), len(remaining))], remaining)
+			}
 		}
 		for _, commit := range expected.Commits {
 			outcome, timestamp, err := c.client.GetOutcome(c.ctx, commit.Handle)
@@ -62,6 +64,7 @@ func checkFixture(t *testing.T, fixture []byte) {
 			checkEqual(t, "outcome and timestamp", []any{outcome, timestamp}, []any{fencetx.OutcomeCommitted, commit.Timestamp})
 		}
 		c.checkRecords(&expected)
+		c.checkInterruptedArchive(directory, &expected)
 		c.checkNewReservations()
 	})
 	t.Run("backup", func(t *testing.T) {
@@ -69,6 +72,7 @@ func checkFixture(t *testing.T, fixture []byte) {
 		_, err := c.client.Restore(c.ctx, bytes.NewReader(readFile(t, filepath.Join(directory, backupFileName))), nil)
 		requireNoError(t, err)
 		c.checkRecords(&expected)
+		c.checkInterruptedArchive(directory, &expected)
 	})
 }
 

@@ -30,6 +30,11 @@ type expectation struct {
 	Changes []freight.Change
 	// HasReservation reports the booking reservationID, which was made after Contents was read.
 	HasReservation bool
+	// Cursor follows the first ConsumedChangeCount elements of Changes.
+	Cursor              fencetx.Cursor
+	ConsumedChangeCount int
+	// HasInterruptedArchive reports the directory archiveDirectoryName.
+	HasInterruptedArchive bool
 }
 
 type contents struct {

@@ -44,13 +44,15 @@ func TestNewFixture(t *testing.T) {
 	c.writeRejection("logged", &expected)
 	c.writeAmendment("logged", &expected)
 	c.writeTombstone("logged", &expected)
+	interruptedArchive := c.writeInterruptedArchive("logged", &expected)
 	c.writeRecords("logged", &expected)
 	voyage := freight.Item{Kind: freight.KindVoyage, Site: "site-01", ID: reservationID, Quantity: 1}
 	_, err := freight.NewClient(c.client).Load(c.ctx, []freight.Item{voyage}, nil)
 	requireNoError(t, err)
 	expected.Contents, expected.Replicas = c.readContents(), c.readReplicas()
 	expiresAt := c.writeReservation(&expected)
-	expected.Changes = c.readChanges()
+	expected.Changes = c.readChanges("")
+	c.writeCursor(&expected)
 	var backup bytes.Buffer
 	_, err = c.client.WriteBackup(c.ctx, &backup, nil)
 	requireNoError(t, err)
@@ -63,6 +65,7 @@ func TestNewFixture(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, expectedFileName), text, 0o644))
 	requireNoError(t, os.WriteFile(filepath.Join(directory, backupFileName), backup.Bytes(), 0o644))
+	requireNoError(t, os.CopyFS(filepath.Join(directory, archiveDirectoryName), os.DirFS(interruptedArchive)))
 	fixture := archiveDirectory(t, directory)
 	if checkFixture(t, fixture); *outputPath != "" && !t.Failed() {
 		file, err := os.OpenFile(*outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
@@ -151,7 +154,7 @@ func (c *cluster) writeRecords(name string, expected *expectation) {
 
 // archiveDirectory first removes the nodes' keys and configuration files, which each start writes anew.
 func archiveDirectory(t *testing.T, directory string) []byte {
-	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.*"))
+	paths, err := filepath.Glob(filepath.Join(directory, "site-*", "*.*"))
 	requireNoError(t, err)
 	for _, path := range paths {
 		requireNoError(t, os.Remove(path))
