@@ -14,7 +14,7 @@ machine. Replacing the CA is the remedy.
 
 Each node is now a Deployment of one pod with one secret. Unlike one StatefulSet for each node, it can set the pod's host name, so the addresses, certificates and volume claims stay.
 `TestKubernetesPodMountsOnlyItsOwnKeys` fails on the earlier manifest. The costs: the operator rolls a change with a loop, because a plain `kubectl apply` restarts all nodes at once,
-and the volume's single attachment and the directory's lock, not the controller, exclude a second process of a node. No kubelet or API server has run the new manifest or its upgrade step.
+and the volume's single attachment and the directory's lock, not the controller, exclude a second process of a node. `kube-apiserver` 1.34.3 accepted the manifests with strict validation. No kubelet has run them, and the upgrade step is untested.
 
 **An invalid `clients.toml` keeps a revoked token valid: as promised.** The manual says that a node keeps the previous clients and logs an error. It cannot tell a broken edit from a copy in progress,
 which would otherwise revoke every token. `TestAuthenticatedCluster/RevocationEndsOpenStreams` requires that behaviour.
