@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/galloway-freight/fencetx/internal/archivefile"
+	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -95,6 +96,7 @@ func (c *Client) FreeFinished(ctx context.Context, request RetentionRequest) (Re
 		_, err := runAsOperator(ctx, c, raiseFloorProcedure, &rpc.RaiseFloorRequest{Criteria: plan.Criteria})
 		return err
 	})
+	run.ensureIdentity = sync.OnceValues(func() (uint64, error) { return c.getBackupCluster(nil).EnsureIdentity(ctx) })
 	switch {
 	case request.IsDryRun:
 	case plan.IsArchived == (request.Directory == ""):
@@ -132,9 +134,10 @@ type retentionRun struct {
 	client   *Client
 	criteria *rpc.RetentionCriteria
 	// raiseFloor runs only if there is a record to free, so a configured rule leaves an empty cluster ready for a restore.
-	raiseFloor func() error
-	mutex      sync.Mutex
-	summary    RetentionSummary
+	raiseFloor     func() error
+	ensureIdentity func() (uint64, error)
+	mutex          sync.Mutex
+	summary        RetentionSummary
 }
 
 // resumeSegments finishes the segments of an interrupted run, by the criteria of this one.
@@ -152,12 +155,13 @@ func (r *retentionRun) checkOrigin(ctx context.Context, segment *archivefile.Seg
 	if err != nil {
 		return err
 	}
-	isContinued, err := r.client.getBackupCluster(nil).ContinuesInstance(ctx, segment.Instance, createdAt)
+	origin := backup.Origin{Identity: segment.Instance, CreatedAt: createdAt, Receipt: getReceiptKey(segment.GetID(), 0)}
+	isContinued, err := r.client.getBackupCluster(nil).ContinuesInstance(ctx, origin)
 	if err != nil || isContinued {
 		return err
 	}
-	return txerror.New(CodeInvalidArgument, "the unfinished file %s in %s is of another cluster, and this one is not its restored successor; "+
-		"restore a backup first, or choose another directory", segment.GetID(), r.Directory)
+	return txerror.New(CodeInvalidArgument, "the unfinished file %s in %s is of another cluster, and this one is not known as its restored successor; "+
+		"restore a backup of that cluster first, or choose another directory", segment.GetID(), r.Directory)
 }
 
 // listing is the finished records of one segment.
@@ -210,8 +214,12 @@ func (r *retentionRun) freeSegment(ctx context.Context, listed *listing) error {
 		_, err := r.freeRecords(ctx, nil, listed.batches)
 		return err
 	}
+	identity, err := r.ensureIdentity()
+	if err != nil {
+		return err
+	}
 	segment := archivefile.NewSegment(r.Directory, r.Rule)
-	segment.Instance = r.client.getInstance().GetNonce()
+	segment.Instance = identity
 	if err := r.setReceipts(ctx, segment, listed.batches, receiptUnused); err != nil {
 		return err
 	}

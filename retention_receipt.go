@@ -66,6 +66,10 @@ type receipt struct {
 	response *rpc.FreeFinishedResponse
 }
 
+func getReceiptKey(segmentID string, batchIndex int) protocol.Key {
+	return protocol.Key{Space: protocol.SpaceMetadata, Name: fmt.Sprintf("receipt/%s/%d", segmentID, batchIndex)}
+}
+
 func (rules retentionRules) lockReceipt(ctx context.Context, tx *Tx, segment segmentAddress, batchIndex int) (receipt, error) {
 	rule, _, err := rules.resolveCriteria(tx, &rpc.RetentionCriteria{Rule: segment.Rule})
 	if err != nil {
@@ -79,7 +83,7 @@ func (rules retentionRules) lockReceipt(ctx context.Context, tx *Tx, segment seg
 	if err != nil {
 		return receipt{}, tx.confirmKeyError(first.Site, err)
 	}
-	r := receipt{shard: shard, key: protocol.Key{Space: protocol.SpaceMetadata, Name: fmt.Sprintf("receipt/%s/%d", segment.ID, batchIndex)}}
+	r := receipt{shard: shard, key: getReceiptKey(segment.ID, batchIndex)}
 	stored, err := tx.executor.AccessRecord(ctx, shard, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: r.key})
 	if err != nil || len(stored.Bytes) == 0 {
 		return r, err

@@ -1,8 +1,10 @@
 package fencetx_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,7 +18,6 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
@@ -149,22 +150,43 @@ func TestRebuiltClusterFinishesFile(t *testing.T) {
 	target.checkDocuments(map[string]string{"a": "done"})
 }
 
-func TestUnrelatedRestoredClusterFinishesFile(t *testing.T) {
-	t.Parallel()
-	source := newRetentionFixture(t, fencetxtest.Options{})
+func restoreUnrelatedCluster(t *testing.T) *retentionFixture {
 	unrelated, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
-	source.putVisit("a", "done")
-	source.interruptBeforeCommit()
 	unrelated.putVisit("b", "arrived")
 	requireNoError(t, restoreBackup(target.ctx, target.client, writeBackup(unrelated.ctx, t, unrelated.client), nil))
+	return target
+}
+
+func TestUnrelatedRestoredClusterFinishesFile(t *testing.T) {
+	t.Parallel()
+	source, target := newRetentionFixture(t, fencetxtest.Options{}), restoreUnrelatedCluster(t)
+	source.putVisit("a", "done")
+	source.interruptBeforeCommit()
 	target.directory = source.directory
-	var violation error
-	if err := target.archiveVisits(fencetx.RetentionRequest{}); err == nil {
-		violation = fmt.Errorf("an unrelated cluster has resumed the manifest in %s", source.directory)
-	} else {
-		checkError(t, err, fencetx.ErrInvalidArgument)
+	checkError(t, target.archiveVisits(fencetx.RetentionRequest{}), fencetx.ErrInvalidArgument)
+	target.requireManifest()
+}
+
+func TestUnrelatedClusterContinuesChain(t *testing.T) {
+	t.Parallel()
+	source, target := newRetentionFixture(t, fencetxtest.Options{}), restoreUnrelatedCluster(t)
+	source.putVisit("a", "done")
+	_, err := target.client.WriteIncrementalBackup(target.ctx, io.Discard, []io.Reader{bytes.NewReader(writeBackup(source.ctx, t, source.client))}, nil)
+	checkError(t, err, fencetx.ErrInvalidArgument)
+}
+
+func TestSecondRestoreFinishesFile(t *testing.T) {
+	t.Parallel()
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	f.putVisit("a", "done")
+	f.interruptBeforeCommit()
+	for range 2 {
+		target := newRetentionFixture(t, fencetxtest.Options{})
+		requireNoError(t, restoreBackup(target.ctx, target.client, writeBackup(f.ctx, t, f.client), nil))
+		target.directory, f = f.directory, target
 	}
-	knownbug.ExpectFailure(t, "unrelated-cluster-resumes-archive", violation)
+	requireNoError(t, f.archiveVisits(fencetx.RetentionRequest{}))
+	f.checkDocuments(map[string]string{"a": "done"})
 }
 
 func TestResumedRunIgnoresItsCriteria(t *testing.T) {

@@ -40,7 +40,7 @@ func (p backupPoint) isBefore(other backupPoint) bool {
 		return hasSameNumber && p.err == nil
 	case p.BaseID == other.ID:
 		return false
-	case p.Instance == other.Instance && (p.Instance != 0 || hasSameNumber):
+	case p.Instance == other.Instance && p.LegacyID == other.LegacyID && (p.Instance != 0 || hasSameNumber):
 		return p.Timestamp < other.Timestamp
 	default:
 		// Timestamps start again in a restored cluster, and the commands' clocks may differ.

@@ -58,8 +58,8 @@ func prepareReplacement(command *cobra.Command, path string, next backup.Header)
 	}
 	keptPath := path + "." + previous.ID
 	if err := durablefile.CreateLink(path, keptPath); err != nil {
-		return fmt.Errorf("move %s away, because the cluster was restored from another backup: %w", path, err)
+		return fmt.Errorf("move %s away, because it may have commits that this cluster lacks: %w", path, err)
 	}
-	command.PrintErrf("warning: the cluster was restored from another backup than %s, which stays as %s\n", path, keptPath)
+	command.PrintErrf("warning: %s stays as %s, because it may be of another cluster, and this one was not restored from it\n", path, keptPath)
 	return nil
 }

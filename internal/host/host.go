@@ -55,7 +55,7 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 			return query.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)
 		},
 		backup.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
-			return nil, backup.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)
+			return backup.RunProcedure(activity.Builtin{Activity: a}, getLayout(), arguments)
 		},
 	}
 	for name, procedure := range handlers {

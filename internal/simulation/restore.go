@@ -32,7 +32,7 @@ func (w *workload) runRestoreProcedure(a *activity.Activity, arguments []byte) (
 	if w.transactionByID[a.GetTransactionID()] == nil {
 		w.trackCleanup(a) // The root calls this procedure too.
 	}
-	return nil, backup.RunProcedure(activity.Builtin{Activity: a}, w.faults.topology, arguments)
+	return backup.RunProcedure(activity.Builtin{Activity: a}, w.faults.topology, arguments)
 }
 
 // runRestore fails if an application sees a part of the restore, or if a repeated request undoes its commit.

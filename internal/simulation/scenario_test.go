@@ -59,7 +59,7 @@ func startScenario(t *testing.T, settings protocol.Settings) *scenario {
 	s.Cluster = harness.New(harness.Config{Topology: layout, Settings: settings, Procedures: map[string]activity.Procedure{procedureName: s.runBody, membership.ProcedureName: membership.RunProcedure,
 		backup.ProcedureName: func(a *activity.Activity, arguments []byte) ([]byte, error) {
 			// This layout lacks the sites that a test adds.
-			return nil, backup.RunProcedure(activity.Builtin{Activity: a}, layout, arguments)
+			return backup.RunProcedure(activity.Builtin{Activity: a}, layout, arguments)
 		},
 		scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure)},
 		GetRoundTrip: getRoundTrip, DiskLatency: time.Millisecond, TaskLatency: 50 * time.Microsecond, Trace: t.Output()})

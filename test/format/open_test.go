@@ -41,11 +41,16 @@ func checkEqual(t *testing.T, name string, actual, expected any) {
 	}
 }
 
-func checkFixture(t *testing.T, fixture []byte) {
+func extractFixture(t *testing.T, fixture []byte) string {
 	directory := t.TempDir()
 	archive, err := zip.NewReader(bytes.NewReader(fixture), int64(len(fixture)))
 	requireNoError(t, err)
 	requireNoError(t, os.CopyFS(directory, archive))
+	return directory
+}
+
+func checkFixture(t *testing.T, fixture []byte) {
+	directory := extractFixture(t, fixture)
 	var expected expectation
 	requireNoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, expectedFileName)), &expected))
 

@@ -91,9 +91,11 @@ func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Rea
 // newHeader takes the zero base for a full backup.
 func (c Cluster) newHeader(ctx context.Context, snapshot *scan.Snapshot, base *baseState) (Header, error) {
 	createdAt := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
-	marker, err := c.readMarker(ctx, snapshot)
-	header := Header{ID: rand.Text(), BaseID: base.header.ID, Timestamp: int64(snapshot.GetTimestamp()), CreatedAt: createdAt, RestoredID: marker.BackupID}
-	header.setInstance(c.GetInstance())
+	header, err := c.readIdentity(ctx, snapshot)
+	header.ID, header.BaseID, header.Timestamp, header.CreatedAt = rand.Text(), base.header.ID, int64(snapshot.GetTimestamp()), createdAt
+	if err == nil && header.getIdentity() == legacyNonce {
+		header.LegacyID, err = c.ensureLegacyID(ctx)
+	}
 	if err == nil && header.BaseID != "" {
 		successor := header
 		if len(base.sorted) == 0 {

@@ -58,6 +58,11 @@ type Header struct {
 	InstanceCreatedAt time.Time `json:"instanceCreatedAt,omitzero"`
 	// RestoredID names the backup from which the cluster was restored, if any.
 	RestoredID string `json:"restoredId,omitempty"`
+	// LegacyID is random, and tells apart the clusters with the instance legacyNonce. It is zero in a backup of an earlier release.
+	LegacyID uint64 `json:"legacyId,omitempty,string"`
+	// Ancestors has the identities of the cluster of RestoredID and of its own ancestors, in hexadecimal. It is empty if
+	// an earlier release ran the restore.
+	Ancestors string `json:"ancestors,omitempty"`
 }
 
 func (h Header) getVersion() uint32 {

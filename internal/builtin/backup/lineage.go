@@ -1,16 +1,31 @@
 package backup
 
 import (
-	"context"
+	"cmp"
+	"encoding/hex"
+	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// hasSameInstance reports whether h, which is being written, is of the cluster that previous is of.
+// getIdentity returns a number that only h's cluster has, or at most legacyNonce if its release has none.
+func (h Header) getIdentity() uint64 { return cmp.Or(h.LegacyID, h.Instance) }
+
+// getLineage returns the identities of h's cluster and of its ancestors. The last is 0 if further ancestors are unknown.
+func (h Header) getLineage() []uint64 {
+	data, err := hex.DecodeString(h.Ancestors)
+	if err != nil || len(data) == 0 && h.RestoredID != "" {
+		return []uint64{h.getIdentity(), 0}
+	}
+	return append([]uint64{h.getIdentity()}, decodeIdentities(data)...)
+}
+
+// hasSameInstance reports whether h, which is being written, may be of the cluster that previous is of.
 func (h Header) hasSameInstance(previous Header) bool {
+	if previous.getIdentity() > legacyNonce && h.getIdentity() != 0 {
+		return h.getIdentity() == previous.getIdentity()
+	}
 	if h.Instance != 0 && previous.Instance != 0 {
 		return h.Instance == previous.Instance
 	}
@@ -19,41 +34,32 @@ func (h Header) hasSameInstance(previous Header) bool {
 	return !hasClockRestarted && !h.InstanceCreatedAt.After(previous.CreatedAt)
 }
 
-// setInstance accepts nil.
-func (h *Header) setInstance(instance *rpc.Instance) {
-	if instance != nil {
-		h.Instance, h.InstanceCreatedAt = instance.Nonce, time.UnixMilli(instance.CreatedAtMs).UTC()
+// isRestoredSuccessor reports whether a restore may have made h's cluster the replacement of previous's.
+func (h Header) isRestoredSuccessor(previous Header) bool {
+	lineage, previousLineage := h.getLineage(), previous.getLineage()
+	root, previousRoot := lineage[len(lineage)-1], previousLineage[len(previousLineage)-1]
+	switch {
+	case h.RestoredID == previous.ID:
+		return true
+	case h.RestoredID == "", min(root, previousRoot) > legacyNonce && root != previousRoot:
+		return false
+	case h.Instance == legacyNonce && previous.Instance == legacyNonce:
+		// Neither has a time of creation.
+		return slices.Contains(lineage, previous.getIdentity())
+	default:
+		return !h.InstanceCreatedAt.Before(previous.InstanceCreatedAt)
 	}
-}
-
-// ContinuesInstance reports whether c has finished a restore, or is the cluster that wrote a file at createdAt.
-// instance is the nonce of that cluster, or 0 if the file has none.
-func (c Cluster) ContinuesInstance(ctx context.Context, instance uint64, createdAt time.Time) (isContinued bool, _ error) {
-	var current Header
-	current.setInstance(c.GetInstance())
-	if current.hasSameInstance(Header{Instance: instance, CreatedAt: createdAt}) {
-		return true, nil
-	}
-	err := retryScan(func() error {
-		snapshot, marker, err := c.openSnapshot(ctx)
-		if err == nil {
-			snapshot.Close()
-			isContinued = marker.State == protocol.RestoreFinished
-		}
-		return err
-	})
-	return isContinued, err
 }
 
 // CheckSuccessor returns an error unless h may take the place of previous as the latest backup. It must be a later
-// snapshot of the same cluster, or one of a later cluster that has finished a restore.
+// snapshot of the same cluster, or one of a later cluster that has finished a restore, unless its ancestors are unrelated.
 func (h Header) CheckSuccessor(previous Header) error {
 	createdAt := previous.CreatedAt.Format(time.RFC3339)
 	switch isSame := h.hasSameInstance(previous); {
 	case isSame && h.Timestamp < previous.Timestamp:
 		return txerror.New(txerror.InvalidArgument, "backup %s of %s stays, because its timestamp %d is later than this snapshot's %d",
 			previous.ID, createdAt, previous.Timestamp, h.Timestamp)
-	case !isSame && (h.RestoredID == "" || h.RestoredID != previous.ID && h.InstanceCreatedAt.Before(previous.InstanceCreatedAt)):
+	case !isSame && !h.isRestoredSuccessor(previous):
 		return txerror.New(txerror.InvalidArgument, "backup %s of %s stays, because it is of another cluster, and this one is not its restored successor; "+
 			"restore it first, or choose another path", previous.ID, createdAt)
 	default:
@@ -70,5 +76,5 @@ func (h Header) AssumeRestoredFrom(empty Header) Header {
 
 // IncludesCommits reports whether h, which has passed CheckSuccessor, is known to have every commit of previous.
 func (h Header) IncludesCommits(previous Header) bool {
-	return h.hasSameInstance(previous) || h.RestoredID == previous.ID
+	return previous.getIdentity() > legacyNonce && h.getIdentity() == previous.getIdentity() || h.RestoredID == previous.ID
 }

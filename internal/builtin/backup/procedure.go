@@ -25,6 +25,10 @@ const (
 	requestBatch
 	// requestShard is followed by records of the hosting shard.
 	requestShard
+	// requestLegacyID is followed by a value for legacyIDKey. The result is the stored value.
+	requestLegacyID
+	// requestAncestors is followed by a backup's ID and the value of ancestorsKey.
+	requestAncestors
 )
 
 // locateMarker returns the shard whose marker orders the transactions of a restore. The others have copies.
@@ -73,23 +77,39 @@ func EncodeBatchRequest(backupID, site string, records []protocol.Record) []byte
 }
 
 // RunProcedure executes one transaction of a restore.
-func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byte) error {
+func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byte) ([]byte, error) {
 	r := &wire.Reader{Data: arguments}
 	switch r.GetByte() {
 	case requestMarker:
 		if r.HasMore() {
-			return advanceMarker(a, layout, protocol.DecodeRestoreMarker(protocol.Value{Bytes: r.Data}))
+			return nil, advanceMarker(a, layout, protocol.DecodeRestoreMarker(protocol.Value{Bytes: r.Data}))
 		}
 	case requestBatch:
 		backupID := r.GetString()
 		if site, records := getRecords(r); r.Err == nil {
-			return writeBatch(a, layout, backupID, site, records)
+			return nil, writeBatch(a, layout, backupID, site, records)
 		}
 	case requestShard:
 		if records := protocol.GetRecords(r); r.Err == nil {
-			return writeAtShard(a, records)
+			return nil, writeAtShard(a, records)
+		}
+	case requestLegacyID:
+		if legacyID := r.GetFixed(); legacyID > legacyNonce {
+			return putIfAbsent(a, layout, legacyIDKey, encodeIdentities(legacyID))
+		}
+	case requestAncestors:
+		if backupID := r.GetString(); r.Err == nil {
+			if err := lockMarker(a, layout, backupID); err != nil {
+				return nil, err
+			}
+			return putIfAbsent(a, layout, ancestorsKey, r.Data)
 		}
 	}
+	return nil, newMalformedRequest()
+}
+
+// newMalformedRequest has the message with which every release refuses an unknown kind of request.
+func newMalformedRequest() *txerror.Error {
 	return txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ProcedureName)
 }
 
@@ -135,6 +155,11 @@ func writeBatch(a hosting.Activity, layout *topology.Topology, backupID, site st
 	}
 	// A child that fails without a wait fails a, so the calls need none.
 	a.StartCalls(calls)
+	return lockMarker(a, layout, backupID)
+}
+
+// lockMarker returns an error unless the restore of backupID is unfinished, which it then stays until a ends.
+func lockMarker(a hosting.Activity, layout *topology.Topology, backupID string) error {
 	stored, err := a.Access(a.GetContext(), locateMarker(layout), protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})
 	if err != nil {
 		return err

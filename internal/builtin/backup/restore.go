@@ -13,7 +13,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -87,6 +86,9 @@ func (c Cluster) Restore(ctx context.Context, chain []io.ReadSeeker) (Summary, e
 	}
 	err = c.startRestore(ctx, summary.ID)
 	if err == nil {
+		err = c.recordAncestors(ctx, summary.Header)
+	}
+	if err == nil {
 		err = c.writeRecords(ctx, chain, summary)
 	}
 	if err == nil {
@@ -138,15 +140,9 @@ func (c Cluster) openSnapshot(ctx context.Context) (*scan.Snapshot, protocol.Res
 	return snapshot, current, nil
 }
 
-func (c Cluster) readMarker(ctx context.Context, snapshot *scan.Snapshot) (current protocol.RestoreMarker, _ error) {
-	prefix := protocol.NewPrefix(protocol.RestoreKey.Space, protocol.RestoreKey.Name)
-	for record, err := range snapshot.Iterate(ctx, scan.Range{Shards: []ident.GroupID{locateMarker(c.Layout)}, Prefix: prefix}) {
-		if err != nil {
-			return protocol.RestoreMarker{}, err
-		}
-		current = protocol.DecodeRestoreMarker(record.Value)
-	}
-	return current, nil
+func (c Cluster) readMarker(ctx context.Context, snapshot *scan.Snapshot) (protocol.RestoreMarker, error) {
+	data, err := readValue(ctx, snapshot, locateMarker(c.Layout), protocol.RestoreKey)
+	return protocol.DecodeRestoreMarker(protocol.Value{Bytes: data}), err
 }
 
 // checkTarget returns the state that it has found. It withdraws a prepared restore if an application wrote before the
