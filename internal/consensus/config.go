@@ -34,8 +34,10 @@ type Config struct {
 	IsMachineLeading func(group ident.GroupID) bool
 	// MayListGenerations, unless nil, reports whether every node can read topology.Descriptor.Replaced.
 	MayListGenerations func() bool
-	// WallClock may be nil.
-	WallClock WallClock
+	// IsServedEntry, unless nil, is false for a proposal of a machine that refuses to serve.
+	IsServedEntry func(data []byte) bool
+	// Clock may be nil. A forced recovery then gives up the entries that follow it too.
+	Clock Clock
 	// IsSlow, unless nil, reports a node to which no leadership should return.
 	IsSlow func(node ident.NodeID) bool
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again

@@ -180,7 +180,7 @@ func (h *Host) saveEntry(e *directoryEntry, deleteRanges ...storage.KeyRange) {
 // needsReplica keeps the data of a removed replica until its replacement votes.
 func (h *Host) needsReplica(e *directoryEntry) bool {
 	d := &e.descriptor
-	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown || e.isConflicting() || h.isRecoveryPending(e))
+	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown || e.mayHaveNeededCommits() || h.isRecoveryPending(e))
 }
 
 func (h *Host) isEntrySettled(e *directoryEntry) bool {

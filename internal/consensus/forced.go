@@ -88,6 +88,9 @@ func (h *Host) adoptForcedDescriptors() {
 		if e.ticket <= h.durableTicket {
 			next := *e.forced
 			e.forced, e.isForcedHere, e.superseded, e.isGenerationUnknown = nil, true, nil, false
+			if g := h.groupsByID[e.id]; g != nil {
+				g.isRecoverySource = true
+			}
 			h.adoptDescriptor(e, next)
 		}
 	}

@@ -59,18 +59,30 @@ func (h *Host) publishChanges() {
 }
 
 func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
-	kind := kindDescriptors
-	if slices.ContainsFunc(entries, func(e *directoryEntry) bool { return e.forcedAt != 0 }) && h.mayListGenerations() {
-		kind = kindDatedDescriptors
+	switch {
+	case !slices.ContainsFunc(entries, func(e *directoryEntry) bool { return e.forcedAt != 0 }):
+		h.sendDescriptorMessage(to, kindDescriptors, entries)
+	case h.mayListGenerations():
+		h.sendDescriptorMessage(to, kindDatedDescriptors, entries)
+	default:
+		h.sendDescriptorMessage(to, kindOptionalDescriptors, entries)
+		h.sendDescriptorMessage(to, kindDescriptors, entries)
 	}
+}
+
+func (h *Host) sendDescriptorMessage(to ident.NodeID, kind messageKind, entries []*directoryEntry) {
+	h.followClockStep()
 	w := h.beginPayload(kind)
+	if kind == kindOptionalDescriptors {
+		w.Data = append(w.Data, make([]byte, emptyHeaderBytes)...)
+	}
 	for _, e := range entries {
 		w.PutUint32(uint32(e.id))
 		topology.PutDescriptor(w, &e.descriptor)
-		if kind == kindDatedDescriptors {
+		if kind != kindDescriptors {
 			w.PutBool(e.forcedAt != 0)
 		}
-		if kind == kindDatedDescriptors && e.forcedAt != 0 {
+		if kind != kindDescriptors && e.forcedAt != 0 {
 			w.PutInt(int64(h.getWallTime() - e.forcedAt))
 		}
 	}
@@ -78,10 +90,14 @@ func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
 }
 
 func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Reader) {
+	h.followClockStep()
+	if kind == kindOptionalDescriptors {
+		r.Data = r.Data[min(emptyHeaderBytes, len(r.Data)):]
+	}
 	for r.HasMore() {
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
 		var forcedAt time.Duration
-		if kind == kindDatedDescriptors && r.GetBool() {
+		if kind != kindDescriptors && r.GetBool() {
 			forcedAt = h.getWallTime() - time.Duration(r.GetInt())
 		}
 		e := h.directory.findEntry(id)
@@ -92,12 +108,26 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 			e.forcedAt = forcedAt
 		}
 		h.SetDescriptor(id, descriptor)
+		if descriptor.Generation == e.descriptor.Generation && e.descriptor.HasVoter(from) && e.forced == nil {
+			h.handleRecoveryTime(e, forcedAt)
+		}
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
 		}
 		if g := h.groupsByID[id]; g != nil && slices.Contains(g.listUnansweredPeers(), from) {
 			g.recovery.answeredPeers = append(g.recovery.answeredPeers, from)
 		}
+	}
+}
+
+// handleRecoveryTime takes a voter's time of the last forced recovery, or 0. A delay only makes such a time later.
+func (h *Host) handleRecoveryTime(e *directoryEntry, forcedAt time.Duration) {
+	if forcedAt != 0 && (e.forcedAt == 0 || forcedAt < e.forcedAt-clockTolerance) {
+		e.forcedAt = forcedAt
+		h.saveEntry(e)
+	}
+	if g := h.groupsByID[e.id]; g != nil {
+		g.resolveSupersession()
 	}
 }
 

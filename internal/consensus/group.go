@@ -66,6 +66,9 @@ type group struct {
 	isServing bool
 	// servedAt is the last time at which the machine led.
 	servedAt time.Duration
+	provenance
+	// hasUnloggedDate reports that the last record lacks appendedAt.
+	hasUnloggedDate bool
 	// divergentTerm is the last term whose leader lacked a committed entry of this replica, or 0.
 	divergentTerm uint64
 
@@ -111,6 +114,7 @@ func (m *member) getRaftID() uint64 { return uint64(m.peer.id) }
 func newGroup(h *Host, e *directoryEntry) *group {
 	g := &group{host: h, id: e.id, directoryEntry: e, servedAt: distantPast, logger: h.config.Logger.With("group", e.id)}
 	g.machine, g.waitForApply = h.config.OpenMachine(e.id)
+	g.isRecoverySource = e.isForcedHere
 	g.setDescriptor(e.descriptor)
 	return g
 }
@@ -187,6 +191,8 @@ func (g *group) runTimers() {
 	if g.isSuperseded() && g.descriptor.HasMember(g.host.config.Self) {
 		g.requestDueReports()
 	}
+	g.requestRecoveryTime()
+	g.logChangedDate()
 	g.expireInboundSnapshot()
 	switch {
 	case g.node == nil:
@@ -211,6 +217,7 @@ func (g *group) processReady() {
 		}
 		// A commit index alone is not written: the next record carries it, or a leader repeats it.
 		if len(ready.Entries) > 0 || g.term != previousTerm {
+			g.dateEntries(ready.Entries)
 			g.writeRecord(ready.Entries)
 		}
 		if ready.SoftState != nil {

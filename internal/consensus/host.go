@@ -37,9 +37,11 @@ type Host struct {
 	incarnation uint64
 	// now is the sum of the capped elapsed times.
 	now, nextTickAt time.Duration
-	nodeRecord      nodeRecord
-	wal             sharedLog
-	durableTicket   storage.Ticket
+	// wallOffset is the difference of the wall and monotonic clocks for which the node's dates are valid.
+	wallOffset    time.Duration
+	nodeRecord    nodeRecord
+	wal           sharedLog
+	durableTicket storage.Ticket
 	// deletionTicket is the last batch that deleted a replica. Until it is durable, a restart needs that replica's log.
 	deletionTicket storage.Ticket
 	// damageTicket is the last batch that recorded or removed damage.
@@ -70,7 +72,7 @@ func NewHost(config Config) (*Host, error) {
 		wal:        sharedLog{log: config.Log},
 		logDamage:  config.Log.GetDamage(),
 	}
-	h.incarnation = h.generateNonce()
+	h.incarnation, h.wallOffset = h.generateNonce(), h.getWallOffset()
 	if err := h.loadReplicas(); err != nil {
 		return nil, err
 	}
@@ -91,7 +93,7 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 	switch kind := messageKind(reader.GetByte()); kind {
 	case kindHello:
 		h.handleHello(h.peersByID[from], &reader)
-	case kindDescriptors, kindDatedDescriptors:
+	case kindDescriptors, kindDatedDescriptors, kindOptionalDescriptors:
 		h.handleDescriptors(from, kind, &reader)
 	case kindDescriptorRequest:
 		h.handleDescriptorRequest(from, &reader)
@@ -165,6 +167,7 @@ func (h *Host) Advance(elapsed time.Duration) error {
 	isTick := h.now >= h.nextTickAt
 	if isTick {
 		h.nextTickAt = h.now + h.config.HeartbeatInterval/ticksPerHeartbeat
+		h.followClockStep()
 		h.checkDamage()
 		h.advanceDirectory()
 		h.advanceDigests()

@@ -34,7 +34,13 @@ const (
 	kindDigest
 	// kindDatedDescriptors is kindDescriptors with the age of each forced recovery. It needs Config.MayListGenerations.
 	kindDatedDescriptors
+	// kindOptionalDescriptors is kindDatedDescriptors after the header of a message of group 0, which does not exist.
+	// A binary without cluster version 6 therefore ignores it.
+	kindOptionalDescriptors
 )
+
+// emptyHeaderBytes is the length of a tag, a group ID and a descriptor version that are all 0.
+const emptyHeaderBytes = 10
 
 type raftFlags byte
 

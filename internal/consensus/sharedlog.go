@@ -13,8 +13,17 @@ import (
 )
 
 // A record is recordVersion, the group ID, the term, the commit index, the ID of the entry that
-// precedes its entries, and the entries. Every suffix of the log can therefore be replayed.
+// precedes its entries, the entries, and the provenance. Every suffix of the log can therefore be replayed.
 const recordVersion = 1
+
+// provenance is the end of a record, which a binary without cluster version 6 ignores and omits.
+type provenance struct {
+	// appendedAt is the wall time at which the replica last appended an entry of a leader that served, or 0.
+	// A record has it in milliseconds.
+	appendedAt time.Duration
+	// isRecoverySource reports that an operator has forced the replica's generation from it.
+	isRecoverySource bool
+}
 
 // sharedLog tracks the write-ahead log of all groups.
 type sharedLog struct {
@@ -51,6 +60,10 @@ func (l *sharedLog) appendRecord(g *group, previous entryID, entries []*raftpb.E
 		parts = append(parts, w.Data[start:], entry.Data)
 		l.appendedBytes += int64(len(entry.Data))
 	}
+	start := len(w.Data)
+	w.PutInt(g.appendedAt.Milliseconds())
+	w.PutBool(g.isRecoverySource)
+	parts = append(parts, w.Data[start:])
 	l.lastPosition = l.log.Append(parts...)
 	clear(parts)
 	l.parts = parts
@@ -126,12 +139,14 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 		return fmt.Errorf("record %d has format version %d, expected %d", position, version, recordVersion)
 	}
 	groupID, term, commitIndex, previous := ident.GroupID(r.GetUint32()), getOrdinal(r), getOrdinal(r), getEntryID(r)
-	entries := decodeEntries(r, previous, term)
+	decoded := groupRecord{position: position, term: term, commitIndex: commitIndex, previous: previous, entries: decodeEntries(r, previous, term)}
+	if decoded.hasProvenance = r.HasMore(); decoded.hasProvenance {
+		decoded.provenance = provenance{appendedAt: time.Duration(r.GetInt()) * time.Millisecond, isRecoverySource: r.GetBool()}
+	}
 	if r.Err != nil {
 		return fmt.Errorf("record %d: %w", position, r.Err)
 	}
 	h.wal.lastPosition = position
-	decoded := groupRecord{position: position, term: term, commitIndex: commitIndex, previous: previous, entries: entries}
 	switch g := h.groupsByID[groupID]; {
 	case g != nil:
 		g.replayRecord(decoded)
@@ -149,6 +164,8 @@ type groupRecord struct {
 	term, commitIndex uint64
 	previous          entryID
 	entries           []*raftpb.Entry
+	hasProvenance     bool
+	provenance
 }
 
 func (r groupRecord) startsReplica() bool { return r.term == 0 }
@@ -156,7 +173,12 @@ func (r groupRecord) startsReplica() bool { return r.term == 0 }
 func (g *group) replayRecord(record groupRecord) {
 	position, commitIndex, previous, entries := record.position, record.commitIndex, record.previous, record.entries
 	g.lastPosition, g.term = position, record.term
-	isNewReplica := record.startsReplica()
+	isNewReplica, now := record.startsReplica(), g.host.getWallTime()
+	g.provenance, g.hasUnloggedDate = record.provenance, !record.hasProvenance && !isNewReplica || record.appendedAt > now
+	if g.hasUnloggedDate {
+		// The replay is the only known bound, without a date or after a backward step of the clock.
+		g.appendedAt = now
+	}
 	if isNewReplica {
 		g.detached = nil
 	} else if g.followsLostRecords(previous) {

@@ -37,6 +37,8 @@ type GroupStatus struct {
 	// Generation is that of the replica's data. IsConflicting is the result of Host.IsConflicting.
 	Generation    uint64
 	IsConflicting bool
+	// IsRecoverySource reports that an operator has forced Generation from this replica.
+	IsRecoverySource bool
 	// Leader is 0 if the replica knows no leader of Term.
 	Leader ident.NodeID
 	// CheckpointIndex is the last entry that the durable checkpoint includes.
@@ -71,7 +73,7 @@ func (h *Host) GetStatus() []GroupStatus {
 	for index, g := range h.groups {
 		statuses[index] = GroupStatus{
 			Group: g.id, Role: g.getRole(), Term: g.term, Epoch: g.descriptor.Epoch, Leader: g.leader,
-			Generation: g.directoryEntry.getReplicaGeneration(), IsConflicting: g.directoryEntry.isConflicting(),
+			Generation: g.directoryEntry.getReplicaGeneration(), IsConflicting: g.directoryEntry.isConflicting(), IsRecoverySource: g.isRecoverySource,
 			CheckpointIndex: g.manifest.last.index, AppliedIndex: g.appliedIndex,
 			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(), LastTerm: g.log.getLastID().term,
 			IsRecovered: g.recovery.isComplete && g.directoryEntry.damage.getReason() == "",
@@ -84,14 +86,17 @@ func (h *Host) GetStatus() []GroupStatus {
 	return statuses
 }
 
+func isProposal(data []byte) bool {
+	return len(data) > 0 && !isDescriptorEntry(data) && !isDigestEntry(data)
+}
+
 // IterateUnapplied yields the term and the data of each proposal in the log of a hosted group that its machine lacks.
 func (h *Host) IterateUnapplied(id ident.GroupID) iter.Seq2[uint64, []byte] {
 	g := h.groupsByID[id]
 	return func(yield func(uint64, []byte) bool) {
 		for index := max(g.appliedIndex, g.log.base.index) + 1; index <= g.log.getLastIndex(); index++ {
 			entry := g.log.getEntry(index)
-			isProposal := len(entry.Data) > 0 && !isDescriptorEntry(entry.Data) && !isDigestEntry(entry.Data)
-			if isProposal && !yield(entry.GetTerm(), entry.Data) {
+			if isProposal(entry.Data) && !yield(entry.GetTerm(), entry.Data) {
 				return
 			}
 		}

@@ -12,32 +12,31 @@ import (
 // A replica is superseded once its node knows a later generation. It takes no part in the group, and stays as a source
 // for another forced recovery until that generation shows that it has data: by a full set of voters, or by the report
 // of another member if the node is one. A conflicting replica stays until a forced recovery names its generation.
+// Any other stays until a voter of that generation has dated the recovery after the replica's last served entry.
 
-// WallClock dates forced recoveries and commits on the node's own clock, so that no offset between nodes matters.
-type WallClock interface {
-	GetWallTime() time.Duration
-	// GetCommitTime returns the last time at which the replica of a hosted group is known to have committed, or 0.
-	GetCommitTime(group ident.GroupID) time.Duration
-}
-
-func (h *Host) getWallTime() time.Duration {
-	if h.config.WallClock == nil {
-		return 0
-	}
-	return h.config.WallClock.GetWallTime()
-}
+// maxUndatedAnswers is the number of answers after which no voter is expected to know the time of the recovery.
+const maxUndatedAnswers = 20
 
 type supersession struct {
 	// descriptor is the last one of the replica's generation.
 	descriptor topology.Descriptor
 	// isConflicting reports that the replica may have commits whose loss no operator has accepted.
 	isConflicting bool
+	// isGivenUp reports that an operator has accepted the loss of all of them. Neither it nor a later field is stored.
+	isGivenUp     bool
+	nextRequestAt time.Duration
+	// undatedAnswerCount is the number of descriptors from voters while the time of the recovery was unknown.
+	undatedAnswerCount int
 }
 
 func (g *group) isSuperseded() bool { return g.directoryEntry.superseded != nil }
 
 func (e *directoryEntry) isConflicting() bool {
 	return e.superseded != nil && e.superseded.isConflicting
+}
+
+func (e *directoryEntry) mayHaveNeededCommits() bool {
+	return e.superseded != nil && !e.superseded.isGivenUp
 }
 
 func (e *directoryEntry) getReplicaDescriptor() *topology.Descriptor {
@@ -87,7 +86,9 @@ func (h *Host) classifyReplica(e *directoryEntry, next *topology.Descriptor) {
 func (g *group) supersedeReplica(next *topology.Descriptor) {
 	own := *g.directoryEntry.getReplicaDescriptor()
 	generation := own.Generation
-	isConflicting := !isReplacedBy(generation, next) || g.hasServedWithout(next.Voters) || g.hasCommittedAfterRecovery()
+	isConflicting := !isReplacedBy(generation, next) || g.hasServedWithout(next.Voters) || g.hasAppendedAfterRecovery()
+	// An operator has probably seen the conflict, and nothing else could resolve it.
+	isGivenUp := !isConflicting && g.directoryEntry.isConflicting() && g.directoryEntry.forcedAt == 0
 	g.stopNode()
 	g.stopTransfers()
 	g.resetDigest()
@@ -96,19 +97,54 @@ func (g *group) supersedeReplica(next *topology.Descriptor) {
 	}
 	// The members' reports, and the messages that wait for the disk, belong to the replica's generation.
 	g.members, g.deferred, g.recovery, g.sendDigestAt, g.servedAt = nil, nil, recovery{}, 0, distantPast
-	g.directoryEntry.superseded = &supersession{descriptor: own, isConflicting: isConflicting}
+	g.directoryEntry.superseded = &supersession{descriptor: own, isConflicting: isConflicting, isGivenUp: isGivenUp}
 	g.logger.Warn("a forced recovery has superseded the replica", "generation", next.Generation, "is_conflicting", isConflicting)
 }
 
-// hasCommittedAfterRecovery reports commits that the operator cannot have given up, because they were later.
-func (g *group) hasCommittedAfterRecovery() bool {
-	clock, forcedAt := g.host.config.WallClock, g.directoryEntry.forcedAt
-	if g.isSuperseded() || forcedAt == 0 || clock == nil {
-		return false
+// hasAppendedAfterRecovery reports entries that the operator cannot have given up, because they were later.
+func (g *group) hasAppendedAfterRecovery() bool {
+	g.host.followClockStep()
+	forcedAt := g.directoryEntry.forcedAt
+	return forcedAt != 0 && g.appendedAt != 0 && forcedAt < g.appendedAt+datingMargin
+}
+
+func (g *group) needsRecoveryTime() bool {
+	return g.directoryEntry.mayHaveNeededCommits() && !g.directoryEntry.isConflicting()
+}
+
+// requestRecoveryTime asks the voters, because an age from another node lacks the time for which a partition has delayed it.
+func (g *group) requestRecoveryTime() {
+	h, state := g.host, g.directoryEntry.superseded
+	if !g.needsRecoveryTime() || h.now < state.nextRequestAt {
+		return
 	}
-	// A time in the future precedes a backward step of the clock, and dates nothing.
-	committedAt := clock.GetCommitTime(g.id)
-	return forcedAt < committedAt && committedAt <= clock.GetWallTime()
+	state.nextRequestAt = h.now + h.config.ElectionTimeout
+	for _, voter := range g.descriptor.Voters {
+		if voter != h.config.Self {
+			h.requestDescriptor(voter, g.id)
+		}
+	}
+}
+
+// resolveSupersession requires that a voter has just sent a descriptor of the group's generation.
+func (g *group) resolveSupersession() {
+	if !g.needsRecoveryTime() {
+		return
+	}
+	e := g.directoryEntry
+	state := e.superseded
+	if e.forcedAt == 0 && g.appendedAt != 0 {
+		state.undatedAnswerCount++
+		state.isConflicting = state.undatedAnswerCount >= maxUndatedAnswers
+	} else {
+		state.isConflicting = g.hasAppendedAfterRecovery()
+		state.isGivenUp = !state.isConflicting
+	}
+	if state.isConflicting {
+		g.logger.Warn("the superseded replica may have commits from after the forced recovery", "is_recovery_dated", e.forcedAt != 0)
+		g.host.saveEntry(e)
+	}
+	g.host.markUnsettled(e)
 }
 
 // hasServedWithout reports that the group was only cut off from one of nodes, and went on committing. Evidence of the
@@ -124,7 +160,7 @@ func (g *group) hasServedWithout(nodes []ident.NodeID) bool {
 // handleSupersededMessage deletes the replica once another member has entries to replace it with. Without this node's
 // own report, members that are all empty elect no leader.
 func (g *group) handleSupersededMessage(kind messageKind, r *wire.Reader) {
-	if kind != kindPositionReport || g.directoryEntry.isConflicting() {
+	if kind != kindPositionReport || g.directoryEntry.mayHaveNeededCommits() {
 		return
 	}
 	if report := readPositionReport(r); r.Err == nil && report.last.index > 0 && !report.isBarredFromLeading {

@@ -36,12 +36,22 @@ func (s *scenario) commitAndRestartMajority(delay time.Duration) {
 	s.runFor(progressTimeout)
 }
 
+// requireMajorityKept fails unless the shard refuses service until an operator chooses X, and then has x=1.
+func (s *scenario) requireMajorityKept() {
+	s.t.Helper()
+	if err := s.findStaleRead(); err != nil {
+		s.t.Fatal(err)
+	}
+	s.requireChoice(nodeX, nodeY, nodeZ)
+	s.requireCommittedValue(1, x)
+}
+
 func TestRestartHidesServingMajorityAtVersion4(t *testing.T) {
 	s := newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...),
 		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return version.V4 } })
 	s.recoverAlone(nodeZ)
 	s.commitAndRestartMajority(evidenceDelay)
-	knownbug.ExpectFailure(t, "conflict-missed-before-finalize", s.findStaleRead())
+	s.requireMajorityKept()
 }
 
 func TestRestartHidesCommitDirectlyAfterRecovery(t *testing.T) {
@@ -50,7 +60,7 @@ func TestRestartHidesCommitDirectlyAfterRecovery(t *testing.T) {
 	s.runFor(stepTimeout)
 	s.forceRecovery(nodeZ, shardX)
 	s.commitAndRestartMajority(100 * time.Millisecond)
-	knownbug.ExpectFailure(t, "conflict-missed-directly-after-recover", s.findStaleRead())
+	s.requireMajorityKept()
 }
 
 func TestIsolatedRecoveryServesOneCopy(t *testing.T) {

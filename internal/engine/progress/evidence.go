@@ -56,11 +56,6 @@ func (t *Tracker) getEvidence(group ident.GroupID) *Evidence {
 
 func (t *Tracker) setEvidence(group ident.GroupID, m Mark) {
 	if held := t.getEvidence(group); held.Mark != m {
-		if !held.isSameLeadership(m) {
-			if g := t.findGuard(group); g != nil {
-				g.recordCommitTime()
-			}
-		}
 		*held = Evidence{Mark: m, ReceivedAt: t.getWallSeconds()}
 		t.isDirty = true
 	}

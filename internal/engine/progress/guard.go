@@ -41,8 +41,6 @@ type Guard struct {
 	tracker *Tracker
 	group   ident.GroupID
 	history history
-	// committedAt is the node's wall clock at the last mark of the history's own leader, in Unix seconds.
-	committedAt int64
 	// hasMachineData covers the data that was written before the first history.
 	hasMachineData bool
 	// needsEvidence reports that a node has restarted, and so may have an old disk, since a leader was last known to serve.
@@ -202,6 +200,11 @@ func (g *Guard) getPublishedMark() Mark {
 	}
 	invariant.Check(g.history.getLastMark().Nonce == g.nonce, "a log has one leadership in each term")
 	return g.history.getLastMark()
+}
+
+// IsServedEntry is consensus.Config.IsServedEntry.
+func IsServedEntry(data []byte) bool {
+	return data[0] != formatTag || bytes.HasPrefix(data[1:], []byte{entryLeadership})
 }
 
 // findLoggedMark ignores the entries of leaders that did not serve, which make a log longer and add no commit.

@@ -118,23 +118,6 @@ func (t *Tracker) findGuard(group ident.GroupID) *Guard {
 
 func (t *Tracker) getWallSeconds() int64 { return int64(t.config.Clock.GetWall() / time.Second) }
 
-// GetWallTime implements consensus.WallClock.
-func (t *Tracker) GetWallTime() time.Duration { return t.config.Clock.GetWall() }
-
-// GetCommitTime implements consensus.WallClock.
-func (t *Tracker) GetCommitTime(group ident.GroupID) time.Duration {
-	g := t.findGuard(group)
-	g.recordCommitTime()
-	return time.Duration(g.committedAt) * time.Second
-}
-
-// recordCommitTime also runs before the evidence passes to another leadership, which may be of another generation.
-func (g *Guard) recordCommitTime() {
-	if held := g.tracker.getEvidence(g.group); held.isSameLeadership(g.history.getLastMark()) {
-		g.committedAt = held.ReceivedAt
-	}
-}
-
 // getFixedWitness spreads the witnesses of group evenly over the members, which are in the order of their sites.
 func (t *Tracker) getFixedWitness(group ident.GroupID, index int) ident.NodeID {
 	home, _ := slices.BinarySearch(t.members, t.config.Topology.GetGroup(group).Replicas[0])
