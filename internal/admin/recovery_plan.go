@@ -66,12 +66,13 @@ func (replicas groupReplicas) selectBest() locatedReplica {
 	})
 }
 
-// isRedundantLearner reports that r is only a learner's copy of one side of a conflict. That side's leader may have
-// added a node of the other side, whose name an operator would take for the history that the node has served.
-func (replicas groupReplicas) isRedundantLearner(r locatedReplica) bool {
-	return r.isLearner() && slices.ContainsFunc(replicas, func(other locatedReplica) bool { return other.IsConflicting }) &&
+// isRedundantCopy reports that r is only a copy of one side of a conflict. That side's leader may have added, and
+// promoted, a node of the other side, whose name an operator would take for the history that the node has served.
+func (replicas groupReplicas) isRedundantCopy(r locatedReplica) bool {
+	return !r.IsConflicting && slices.ContainsFunc(replicas, func(other locatedReplica) bool { return other.IsConflicting }) &&
 		slices.ContainsFunc(replicas, func(other locatedReplica) bool {
-			return !other.isLearner() && other.generation == r.generation && compareReplicas(other, r) >= 0
+			isOriginal := !r.IsRecoverySource && (other.IsRecoverySource || r.isLearner() && !other.isLearner())
+			return isOriginal && other.hasData() && other.generation == r.generation && compareReplicas(other, r) >= 0
 		})
 }
 
@@ -79,7 +80,7 @@ func (replicas groupReplicas) isRedundantLearner(r locatedReplica) bool {
 func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 	best, hasConflict := replicas.selectBest(), false
 	for _, r := range replicas {
-		if r.hasData() && !replicas.isRedundantLearner(r) {
+		if r.hasData() && !replicas.isRedundantCopy(r) {
 			nodes = append(nodes, r.node)
 			// A binary without cluster version 5 reports no term.
 			hasConflict = hasConflict || r.IsConflicting || (r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0) && compareReplicas(r, best) < 0
@@ -150,6 +151,11 @@ func ListConflictingGenerations(group string, nodes []*adminv1.NodeStatus) (gene
 	return generations
 }
 
+// HasSeveralSites reports whether nodes can store two replicas of a group.
+func HasSeveralSites(nodes []*adminv1.NodeStatus) bool {
+	return slices.ContainsFunc(nodes, func(node *adminv1.NodeStatus) bool { return node.Site != nodes[0].Site })
+}
+
 // CheckRecovery fails if request would discard commits that its plan did not show: those of another recovery, of
 // a leader that serves, or of a better replica. source is the status of the request's node.
 func CheckRecovery(request *adminv1.RecoverGroupRequest, source *adminv1.NodeStatus, nodes []*adminv1.NodeStatus) error {
@@ -187,8 +193,8 @@ func (replicas groupReplicas) checkSource(request *adminv1.RecoverGroupRequest) 
 		return fmt.Errorf("the replicas of group %s on %s may have different commits; name the one to keep with --from",
 			request.Group, strings.Join(nodes, ", "))
 	}
-	if replicas.isRedundantLearner(source) {
-		return fmt.Errorf("node %s has only a learner's copy of group %s, which may lack commits that the node has acknowledged; name one of %s with --from",
+	if replicas.isRedundantCopy(source) {
+		return fmt.Errorf("node %s has only a copy of another node's replica of group %s, which may lack commits that the node has acknowledged; name one of %s with --from",
 			request.Node, request.Group, strings.Join(replicas.listConflictingNodes(), ", "))
 	}
 	isChosen := request.IsSourceNamed && source.hasData()

@@ -63,6 +63,8 @@ type directoryEntry struct {
 	replacedGenerations []uint64
 	// isForcedHere reports that this process has forced the generation of descriptor, from the present replica.
 	isForcedHere bool
+	// allowsSingleCopy is the result of AllowsSingleCopy.
+	allowsSingleCopy bool
 }
 
 func getDirectoryKey(id ident.GroupID) []byte {
@@ -161,6 +163,7 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 
 func (h *Host) adoptDescriptor(e *directoryEntry, next topology.Descriptor) {
 	e.descriptor = next
+	e.allowsSingleCopy = e.allowsSingleCopy && e.isForcedHere && len(next.Voters) == 1
 	h.directory.revision++
 	h.directory.changed = append(h.directory.changed, e)
 	if e.hasReplica || next.HasMember(h.config.Self) {

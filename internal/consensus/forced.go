@@ -54,6 +54,16 @@ func (h *Host) mayListGenerations() bool {
 // shows that, because the replica may have been lost since.
 func (h *Host) IsForcedHere(id ident.GroupID) bool { return h.directory.findEntry(id).isForcedHere }
 
+// SetSingleCopy follows ForceRecovery, and records whether the operator accepts commits that have one copy.
+func (h *Host) SetSingleCopy(id ident.GroupID, isAllowed bool) {
+	h.directory.findEntry(id).allowsSingleCopy = isAllowed
+}
+
+// AllowsSingleCopy returns the argument of SetSingleCopy, until the process ends or the group has another voter.
+func (h *Host) AllowsSingleCopy(id ident.GroupID) bool {
+	return h.directory.findEntry(id).allowsSingleCopy
+}
+
 func (h *Host) isRecoveryPending(e *directoryEntry) bool {
 	g := h.groupsByID[e.id]
 	return e.forced != nil || g != nil && g.salvageTicket != 0

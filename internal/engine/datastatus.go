@@ -59,10 +59,17 @@ func (e *Executor) addRestoreStatus(status *Status) {
 	}
 }
 
+// RecoveryOptions is what an operator accepts besides the loss of the entries that the source lacks.
+type RecoveryOptions struct {
+	// ReplacedGenerations are those of the conflicting replicas that the operator gives up.
+	ReplacedGenerations []uint64
+	// AllowsSingleCopy lets the group serve with one replica while no node of another site answers.
+	AllowsSingleCopy bool
+}
+
 // ForceRecovery is the operator's decision that a known group continues from this node's replica, or from an
-// empty one, whatever that lacks. It refuses a group whose leader is known to serve. replacedGenerations are those
-// of the conflicting replicas that the operator gives up.
-func (e *Engine) ForceRecovery(group ident.GroupID, replacedGenerations ...uint64) error {
+// empty one, whatever that lacks. It refuses a group whose leader is known to serve.
+func (e *Engine) ForceRecovery(group ident.GroupID, options RecoveryOptions) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	name := e.topology.GetGroup(group).Name
@@ -75,7 +82,8 @@ func (e *Engine) ForceRecovery(group ident.GroupID, replacedGenerations ...uint6
 		return fmt.Errorf("group %s has a leader that serves", name)
 	}
 	e.logger.Warn("an operator forced the recovery of a group from this node", "group", name)
-	e.host.ForceRecovery(group, replacedGenerations...)
+	e.host.ForceRecovery(group, options.ReplacedGenerations...)
+	e.host.SetSingleCopy(group, options.AllowsSingleCopy)
 	e.wakeDriver()
 	return nil
 }

@@ -3,6 +3,7 @@ package hazards
 import (
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -85,7 +86,7 @@ func TestLostDecisionCountsAsAborted(t *testing.T) {
 	s.crashNode(nodeA)
 	s.crashNode(nodeB)
 	s.runFor(deadline)
-	err := s.cluster.GetNode(nodeZ).GetEngine().ForceRecovery(coordinatorA)
+	err := s.cluster.GetNode(nodeZ).GetEngine().ForceRecovery(coordinatorA, engine.RecoveryOptions{})
 	s.requireSetup(err == nil, "the recovery was refused: %v", err)
 	s.requireOutcome(nodeZ, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -105,7 +106,12 @@ func (s *scenario) requireNoStaleRead(timeout time.Duration) {
 
 func (s *scenario) forceRecovery(node ident.NodeID, group ident.GroupID) {
 	s.t.Helper()
-	err := s.cluster.GetNode(node).GetEngine().ForceRecovery(group)
+	s.forceRecoveryWith(node, group, engine.RecoveryOptions{})
+}
+
+func (s *scenario) forceRecoveryWith(node ident.NodeID, group ident.GroupID, options engine.RecoveryOptions) {
+	s.t.Helper()
+	err := s.cluster.GetNode(node).GetEngine().ForceRecovery(group, options)
 	s.requireSetup(err == nil, "the forced recovery failed: %v", err)
 }
 
@@ -252,7 +258,7 @@ func (s *scenario) returnAfterFalseDeclaration() {
 func TestNewestReplicaRefusesRecovery(t *testing.T) {
 	s := newLossScenario(t)
 	s.returnAfterFalseDeclaration()
-	if err := s.cluster.GetNode(nodeX).GetEngine().ForceRecovery(shardX); err != nil {
+	if err := s.cluster.GetNode(nodeX).GetEngine().ForceRecovery(shardX, engine.RecoveryOptions{}); err != nil {
 		t.Fatalf("the group cannot continue from the only log with the commit: %v", err)
 	}
 	s.requireCommittedValue(1, x)

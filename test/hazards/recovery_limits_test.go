@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
@@ -70,9 +70,83 @@ func TestIsolatedRecoveryServesOneCopy(t *testing.T) {
 	s.partitionNode(nodeZ, lossWitnesses...)
 	s.runFor(stepTimeout)
 	s.forceRecovery(nodeZ, shardX)
-	var violation error
 	if s.runUntil(progressTimeout, func() bool { return s.isServing(nodeZ) }) {
-		violation = fmt.Errorf("node %d serves with the only copy of the shard", nodeZ)
+		t.Fatal("Z serves with the only copy of the shard")
 	}
-	knownbug.ExpectFailure(t, "recovered-group-has-one-copy", violation)
+	if s.newOperator().PlanRecovery("X", "") == nil {
+		t.Fatal("no further recovery can accept a single copy")
+	}
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	s.commitWriter(x)
+}
+
+// The clocks of X and Y step forward between the commit and their restart.
+func TestClockStepHidesServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.runFor(evidenceDelay)
+	s.partitionNode(nodeX, nodeY)
+	s.runFor(stepTimeout)
+	s.cluster.GetNode(nodeX).GetClock().StepWall(time.Minute)
+	s.cluster.GetNode(nodeY).GetClock().StepWall(time.Minute)
+	s.runFor(100 * time.Millisecond)
+	s.restartNode(nodeX)
+	s.restartNode(nodeY)
+	s.requireChoice(nodeX, nodeY, nodeZ)
+}
+
+// A, which has no replica of the new generation, receives its descriptor late, and is the first to tell X and Y.
+func TestDelayedDescriptorHidesServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.partitionNode(nodeZ, nodeX, nodeY)
+	s.runFor(stepTimeout)
+	var releases []func()
+	for _, witness := range lossWitnesses {
+		releases = append(releases, s.holdLinks(witness, nodeZ))
+	}
+	s.forceRecovery(nodeZ, shardX)
+	s.runFor(500 * time.Millisecond)
+	s.commitWriter(x)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.partitionNode(nodeZ, lossWitnesses...)
+	s.runFor(time.Second)
+	for _, release := range releases {
+		release()
+	}
+	s.restartNode(nodeX)
+	s.restartNode(nodeY)
+	s.runFor(stepTimeout)
+	replica := s.getReplica(nodeX)
+	s.requireSetup(replica.Role == consensus.RoleSuperseded && !replica.IsConflicting, "X has %+v", replica)
+	s.requireChoice(nodeX, nodeY, nodeZ)
+	s.requireCommittedValue(1, x)
+}
+
+// Z adds voters on the side of X and Y before these return.
+func TestPromotedCopyResolvesConflict(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	for _, node := range lossMembers {
+		s.restartNode(node)
+	}
+	s.runFor(progressTimeout)
+	layout := s.getStatus(nodeZ).Topology
+	voters := layout.GetNodeNames(layout.GetGroup(shardX).Replicas)
+	s.requireSetup(len(voters) == 3, "the voters are %v", voters)
+	for _, name := range voters {
+		if name != "Z" && s.newOperator().RecoverGroup(s.planRecovery(name), true) == nil {
+			t.Fatalf("a recovery has started from %s, which has a copy of Z", name)
+		}
+	}
+	s.runRecoverCommand("Z")
+	s.runFor(progressTimeout)
+	s.requireCommittedValue(0, x)
 }

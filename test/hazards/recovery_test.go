@@ -10,12 +10,15 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
+
+var withSingleCopy = engine.RecoveryOptions{AllowsSingleCopy: true}
 
 func (s *scenario) newOperator() harness.Operator {
 	return harness.NewOperator(s.cluster.GetNodes()...)
@@ -111,7 +114,7 @@ func (s *scenario) recoverAlone(node ident.NodeID) {
 	s.t.Helper()
 	s.partitionNode(node, slices.DeleteFunc(slices.Concat(lossMembers, lossWitnesses), func(other ident.NodeID) bool { return other == node })...)
 	s.runFor(stepTimeout)
-	s.forceRecovery(node, shardX)
+	s.forceRecoveryWith(node, shardX, withSingleCopy)
 	s.runFor(progressTimeout)
 	s.requireSetup(s.isServing(node), "node %d does not serve after the recovery", node)
 }
@@ -130,7 +133,7 @@ func (s *scenario) recoverOnZ(beforeRecovery func()) {
 	s.crashNode(nodeY)
 	beforeRecovery()
 	s.runFor(time.Second)
-	s.forceRecovery(nodeZ, shardX)
+	s.forceRecoveryWith(nodeZ, shardX, withSingleCopy)
 	isAnnounced := s.runUntil(stepTimeout, func() bool { return len(s.getStatus(nodeA).Recoveries) > 0 })
 	s.requireSetup(isAnnounced, "A has not learned of the recovery")
 	s.partitionNode(nodeZ, lossWitnesses...)

@@ -42,7 +42,7 @@ func listLossMutants() []mutant {
 		newMutant("restarted-leader-blocks-earlier-version", replaceText(guard, "g.yieldToContinuousPeer()", "")),
 		newMutant("waiting-leader-refuses-recovery", replaceText("engine/progress/tracker.go", "isEstablished || g.state == stateWaiting", "isEstablished")),
 		newMutant("restart-hides-serving-majority", disableCondition(superseded, "g.hasCommittedAfterRecovery()")),
-		newMutant("learner-resolves-conflict", disableCondition("admin/recovery_plan.go", "replicas.isRedundantLearner(source)")).
+		newMutant("learner-resolves-conflict", disableCondition("admin/recovery_plan.go", "replicas.isRedundantCopy(source)")).
 			withTestDirectory("internal/admin"),
 		newMutant("resumed-majority-refuses-peer", replaceText("protocol/clock/monitor.go", " && !c.isLeadExplainedByPause(state)", "")).
 			withTestDirectory("internal/protocol/clock"),

@@ -1162,6 +1162,8 @@ type ReplicaStatus struct {
 	SupersededGeneration *uint64 `protobuf:"varint,68,opt,name=superseded_generation,json=supersededGeneration,proto3,oneof" json:"superseded_generation,omitempty"`
 	// The superseded replica may have commits whose loss no operator has accepted.
 	IsConflicting bool `protobuf:"varint,69,opt,name=is_conflicting,json=isConflicting,proto3" json:"is_conflicting,omitempty"`
+	// An operator has forced the replica's generation from this replica.
+	IsRecoverySource bool `protobuf:"varint,75,opt,name=is_recovery_source,json=isRecoverySource,proto3" json:"is_recovery_source,omitempty"`
 	// The last wall clock reading in the applied log; absent if there is none.
 	LogTime *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	// Present while the group refuses service because it has lost committed entries.
@@ -1368,6 +1370,13 @@ func (x *ReplicaStatus) GetIsConflicting() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetIsRecoverySource() bool {
+	if x != nil {
+		return x.IsRecoverySource
+	}
+	return false
+}
+
 func (x *ReplicaStatus) GetLogTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.LogTime
@@ -1559,8 +1568,10 @@ type RecoverGroupRequest struct {
 	ReachableNodes []string `protobuf:"bytes,5,rep,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
 	// An operator has named node. Otherwise the request is refused if another reachable replica is better.
 	IsSourceNamed bool `protobuf:"varint,6,opt,name=is_source_named,json=isSourceNamed,proto3" json:"is_source_named,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The group may serve with one replica until a node of another site answers. Otherwise the request needs such a node.
+	AllowsSingleCopy bool `protobuf:"varint,7,opt,name=allows_single_copy,json=allowsSingleCopy,proto3" json:"allows_single_copy,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverGroupRequest) Reset() {
@@ -1631,6 +1642,13 @@ func (x *RecoverGroupRequest) GetReachableNodes() []string {
 func (x *RecoverGroupRequest) GetIsSourceNamed() bool {
 	if x != nil {
 		return x.IsSourceNamed
+	}
+	return false
+}
+
+func (x *RecoverGroupRequest) GetAllowsSingleCopy() bool {
+	if x != nil {
+		return x.AllowsSingleCopy
 	}
 	return false
 }
@@ -3561,7 +3579,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xa8\t\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xd6\t\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -3588,7 +3606,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\bis_empty\x18B \x01(\bR\aisEmpty\x12!\n" +
 	"\fis_divergent\x18C \x01(\bR\visDivergent\x128\n" +
 	"\x15superseded_generation\x18D \x01(\x04H\x00R\x14supersededGeneration\x88\x01\x01\x12%\n" +
-	"\x0eis_conflicting\x18E \x01(\bR\risConflicting\x125\n" +
+	"\x0eis_conflicting\x18E \x01(\bR\risConflicting\x12,\n" +
+	"\x12is_recovery_source\x18K \x01(\bR\x10isRecoverySource\x125\n" +
 	"\blog_time\x18= \x01(\v2\x1a.google.protobuf.TimestampR\alogTime\x122\n" +
 	"\x04loss\x18> \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12C\n" +
 	"\raccepted_loss\x18? \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\facceptedLoss\x12\x1f\n" +
@@ -3609,7 +3628,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x02 \x01(\bR\tisPending\"\xe2\x01\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\"\x90\x02\n" +
 	"\x13RecoverGroupRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
@@ -3618,7 +3637,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0freachable_nodes\x18\x05 \x03(\tR\x0ereachableNodes\x12&\n" +
-	"\x0fis_source_named\x18\x06 \x01(\bR\risSourceNamed\"\x16\n" +
+	"\x0fis_source_named\x18\x06 \x01(\bR\risSourceNamed\x12,\n" +
+	"\x12allows_single_copy\x18\a \x01(\bR\x10allowsSingleCopy\"\x16\n" +
 	"\x14RecoverGroupResponse\"I\n" +
 	"\x0eRecoveryReport\x127\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xce\x02\n" +

@@ -59,6 +59,8 @@ type leadership struct {
 	// unanswered has those of witnessCount nodes that have not sent their evidence.
 	unanswered   []ident.NodeID
 	witnessCount int
+	// isIsolated reports that the leader waits for a second voter, and that no node which could be one answers.
+	isIsolated bool
 	// hasContinuousPeer reports a messageContinuity.
 	hasContinuousPeer bool
 	// proposedEvidence is the latest mark that the leader has proposed as evidence.
@@ -156,13 +158,29 @@ func (g *Guard) hasVerifiedLog() bool {
 
 func (g *Guard) isSoleVoter() bool { return len(g.tracker.host.GetDescriptor(g.group).Voters) == 1 }
 
-// awaitsSecondVoter reports that a commit would have one copy, although a node of another site can take a second.
+// awaitsSecondVoter reports that a commit would have one copy, and that no operator has accepted that or another site
+// can take a second.
 func (g *Guard) awaitsSecondVoter() bool {
+	host := g.tracker.host
+	isReplicated := len(host.GetDescriptor(g.group).Placement) > 1
+	return g.isSoleVoter() && isReplicated && (g.reachesOtherSite() || !host.AllowsSingleCopy(g.group))
+}
+
+func (g *Guard) reachesOtherSite() bool {
 	t, layout := g.tracker, g.tracker.config.Topology
-	return g.isSoleVoter() && slices.ContainsFunc(t.listWitnesses(g.group), func(node ident.NodeID) bool {
+	return slices.ContainsFunc(t.listWitnesses(g.group), func(node ident.NodeID) bool {
 		return layout.GetNode(node).Site != layout.GetNode(t.config.Self).Site && !slices.Contains(g.unanswered, node) &&
 			!t.host.ProbeNode(node).IsSuspected
 	})
+}
+
+// listAwaitedNodes returns the silent nodes that a leader needs for their evidence, or else for a second copy.
+func (g *Guard) listAwaitedNodes() []ident.NodeID {
+	if !g.isIsolated || g.state != stateWaiting {
+		return g.listAwaitedWitnesses()
+	}
+	t := g.tracker
+	return slices.DeleteFunc(slices.Clone(t.host.GetDescriptor(g.group).Placement), func(node ident.NodeID) bool { return node == t.config.Self })
 }
 
 func (g *Guard) startServingIfAllowed() {
@@ -274,6 +292,7 @@ func (g *Guard) runTimers() {
 	case g.state == stateServing:
 		g.proposeDueTime()
 	default:
+		g.isIsolated = g.hasVerifiedLog() && g.awaitsSecondVoter() && !g.reachesOtherSite()
 		g.yieldToContinuousPeer()
 		g.sendQueries()
 		g.startServingIfAllowed()

@@ -222,7 +222,7 @@ type Status struct {
 	IsSettling bool
 	// IsAccepting reports a forced recovery whose acceptance has not committed yet.
 	IsAccepting bool
-	// AwaitedWitnesses has the silent nodes without whose evidence the leader does not serve.
+	// AwaitedWitnesses has the silent nodes without whose evidence, or whose copy of the group, the leader does not serve.
 	AwaitedWitnesses []ident.NodeID
 }
 
@@ -237,6 +237,6 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	loggedMark, hasData := g.findLoggedMark()
 	return Status{HasBeenCurrent: g.continuity.isEstablished, LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
 		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
-		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses(),
+		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedNodes(),
 		IsSettling: g.continuity.isSettling, IsAccepting: g.needsAcceptance()}
 }

@@ -39,7 +39,7 @@ func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1
 		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(slices.Concat(group.WaitingFor, history.AwaitedWitnesses)),
 		Damage: group.Damage, IsCheckpointDamaged: group.IsCheckpointDamaged, RepairCount: uint32(group.RepairCount),
 		VerifiedIndex: group.VerifiedIndex, IsDigestDisputed: group.IsDigestDisputed,
-		WaitReason: step.WaitReason, IsHandingOver: step.NeedsHandover,
+		IsRecoverySource: group.IsRecoverySource, WaitReason: step.WaitReason, IsHandingOver: step.NeedsHandover,
 		LastTerm: cmp.Or(history.LoggedMark.Term, group.LastTerm), IsEmpty: group.IsCheckpointLost, IsDivergent: group.IsDivergent,
 		IsRefusing: history.IsRefusing, HasBeenCurrent: history.HasBeenCurrent, LogTime: convertUnixTime(history.LoggedAt),
 		Loss: convertLoss(layout, history.Loss), AcceptedLoss: convertLoss(layout, history.AcceptedLoss),

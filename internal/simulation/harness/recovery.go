@@ -6,6 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 )
 
@@ -26,7 +27,8 @@ func NewOperator(nodes ...*Node) Operator {
 
 func (n *Node) describeReplicas() *adminv1.NodeStatus {
 	status := n.GetEngine().GetStatus()
-	result := &adminv1.NodeStatus{Name: status.Topology.GetNode(n.id).Name}
+	node := status.Topology.GetNode(n.id)
+	result := &adminv1.NodeStatus{Name: node.Name, Site: status.Topology.Sites[node.Site].Name}
 	replicastatus.AddReplicas(result, &status)
 	return result
 }
@@ -40,6 +42,7 @@ func (o Operator) PlanRecovery(group, sourceNode string) *adminv1.GroupRecovery 
 }
 
 // RecoverGroup starts a result of PlanRecovery, whose node the Operator must reach, unless that node refuses.
+// It accepts a single copy if it reaches only one site.
 func (o Operator) RecoverGroup(plan *adminv1.GroupRecovery, isSourceNamed bool) error {
 	request := &adminv1.RecoverGroupRequest{Group: plan.Group, Node: plan.Node, Generation: plan.Generation, IsSourceNamed: isSourceNamed}
 	statuses := container.ConvertSlice(o.nodes, (*Node).describeReplicas)
@@ -48,7 +51,8 @@ func (o Operator) RecoverGroup(plan *adminv1.GroupRecovery, isSourceNamed bool) 
 		return err
 	}
 	source := o.nodes[index].GetEngine()
-	return source.ForceRecovery(source.GetTopology().FindGroup(plan.Group).ID, admin.ListConflictingGenerations(plan.Group, statuses)...)
+	return source.ForceRecovery(source.GetTopology().FindGroup(plan.Group).ID, engine.RecoveryOptions{
+		ReplacedGenerations: admin.ListConflictingGenerations(plan.Group, statuses), AllowsSingleCopy: !admin.HasSeveralSites(statuses)})
 }
 
 // HasPendingRecovery reports whether a recover command would still be waiting for a node's disk.
