@@ -15,6 +15,8 @@ const (
 	clockTolerance = 100 * time.Millisecond
 	// datingMargin covers clockTolerance in both dates, and the delay of the message with a recovery's age.
 	datingMargin = 500 * time.Millisecond
+	// MinOutageDuration is how long before a ForceRecovery a replica must have stopped, so that it does not conflict.
+	MinOutageDuration = datingMargin + 2*clockTolerance
 )
 
 // Clock reads the node's clocks.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 )
@@ -44,6 +46,11 @@ func (a adminService) RecoverGroup(ctx context.Context,
 // forceRecovery publishes a claim in the node's status before it reads the status of the others. Of two nodes that
 // reach each other, at least one therefore sees the other's claim, pending recovery or new generation, and refuses.
 func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, request *adminv1.RecoverGroupRequest) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(consensus.MinOutageDuration):
+	}
 	_, isClaimed := s.recoveryClaims.LoadOrStore(group.Name, true)
 	if isClaimed {
 		return fmt.Errorf("another recovery of group %s is in progress on node %s", group.Name, s.config.Name)

@@ -2,12 +2,14 @@ package hazards
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
@@ -46,9 +48,26 @@ func (s *scenario) requireMajorityKept() {
 	s.requireCommittedValue(1, x)
 }
 
-func TestRestartHidesServingMajorityAtVersion4(t *testing.T) {
-	s := newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...),
+func newVersion4Scenario(t *testing.T) *scenario {
+	return newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...),
 		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return version.V4 } })
+}
+
+// X and Y stop before the recovery, so their return needs no operator.
+func TestUndatedRecoveryConflicts(t *testing.T) {
+	s := newVersion4Scenario(t)
+	s.recoverOnZ(func() {})
+	s.restartNode(nodeX)
+	s.restartNode(nodeY)
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	if replica := s.getReplica(nodeX); !replica.Role.IsVoter() {
+		t.Fatalf("X has not rejoined: %+v", replica)
+	}
+}
+
+func TestRestartHidesServingMajorityAtVersion4(t *testing.T) {
+	s := newVersion4Scenario(t)
 	s.recoverAlone(nodeZ)
 	s.commitAndRestartMajority(evidenceDelay)
 	s.requireMajorityKept()
@@ -149,4 +168,27 @@ func TestPromotedCopyResolvesConflict(t *testing.T) {
 	s.runRecoverCommand("Z")
 	s.runFor(progressTimeout)
 	s.requireCommittedValue(0, x)
+}
+
+// The fixed witnesses of the shard are spare nodes, which miss the commit. The nodes with evidence are silent.
+func TestLargeClusterWaivesWitness(t *testing.T) {
+	var names []string
+	var spareNodes []ident.NodeID
+	for node := nodeQ + 1; node <= 130; node++ {
+		names, spareNodes = append(names, fmt.Sprint("spare-", node)), append(spareNodes, node)
+	}
+	s := newScenario(t, func(config *harness.Config) { config.Topology = buildTopology(t, names...) },
+		withFixedPlacement, withReplicas(shardX, lossMembers...))
+	s.runFor(time.Second)
+	rollBack := s.cloneDisks(lossMembers...)
+	s.partitionNode(nodeX, spareNodes...)
+	s.commitWriter(x)
+	rollBack()
+	s.restoreLinks()
+	s.isolateLossMembers()
+	if s.runUntil(2*stepTimeout, func() bool { return slices.ContainsFunc(lossMembers, s.isServing) }) {
+		t.Fatal("the shard serves from old disks while the nodes with evidence are silent")
+	}
+	s.restoreLinks()
+	s.requireLossReported(shardX)
 }

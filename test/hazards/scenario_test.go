@@ -80,11 +80,14 @@ func withLease(lease time.Duration) option {
 
 func getRoundTrip(int, int) time.Duration { return roundTrip }
 
-func buildTopology(t *testing.T) *topology.Topology {
+// buildTopology adds spareNodes to the site of Q.
+func buildTopology(t *testing.T, spareNodes ...string) *topology.Topology {
 	var sites []topology.SiteSpec
 	for _, name := range []string{"A", "B", "X", "Y", "Z", "P", "Q"} {
 		sites = append(sites, topology.SiteSpec{Name: name, Nodes: []string{name}})
 	}
+	last := &sites[len(sites)-1]
+	last.Nodes = append(last.Nodes, spareNodes...)
 	layout, err := topology.Build(sites, getRoundTrip)
 	if err != nil {
 		t.Fatal(err)

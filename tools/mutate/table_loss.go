@@ -5,6 +5,8 @@ func listLossMutants() []mutant {
 	const replicaStatus, superseded = "server/replicastatus/replicastatus.go", "consensus/superseded.go"
 	inferConsent := replaceText(guard, "host.IsForcedHere(g.group)", "host.GetDescriptor(g.group).Epoch == host.GetDescriptor(g.group).Generation")
 	waiveWitnesses := disableCondition(guard, "len(g.listAwaitedWitnesses()) > 0")
+	const dating, gossip = "consensus/dating.go", "consensus/gossip.go"
+	ignoreDates := disableCondition(superseded, "forcedAt < g.appendedAt+datingMargin")
 	return []mutant{
 		newMutant("lost-entries-served", replaceText(history, "if m == (Mark{}) ||", "if true ||")),
 		newMutant("reply-without-evidence",
@@ -41,7 +43,16 @@ func listLossMutants() []mutant {
 		newMutant("second-recovery-overtakes-first", disableCondition("admin/recovery_plan.go", "recovery.GetIsPending()")),
 		newMutant("restarted-leader-blocks-earlier-version", replaceText(guard, "g.yieldToContinuousPeer()", "")),
 		newMutant("waiting-leader-refuses-recovery", replaceText("engine/progress/tracker.go", "isEstablished || g.state == stateWaiting", "isEstablished")),
-		newMutant("restart-hides-serving-majority", disableCondition(superseded, "g.hasCommittedAfterRecovery()")),
+		newMutant("restart-hides-serving-majority", ignoreDates),
+		newMutant("restart-hides-serving-majority-at-version-4", replaceText(gossip, "h.sendDescriptorMessage(to, kindOptionalDescriptors, entries)", ""),
+			disableCondition(superseded, "e.forcedAt == 0 && g.appendedAt != 0")),
+		newMutant("restart-hides-commit-directly-after-recovery", replaceText(superseded, "g.appendedAt+datingMargin", "g.appendedAt-2*time.Second")),
+		newMutant("undated-recovery-conflicts", replaceText(gossip, "h.sendDescriptorMessage(to, kindOptionalDescriptors, entries)", "")),
+		newMutant("clock-step-hides-serving-majority", disableCondition(dating, "g.appendedAt != 0")),
+		newMutant("delayed-descriptor-hides-serving-majority", replaceText(gossip, " && e.descriptor.HasVoter(from)", "")),
+		newMutant("promoted-copy-resolves-conflict", disableCondition("admin/recovery_plan.go", "other.IsRecoverySource")),
+		newMutant("isolated-recovery-serves-one-copy", disableCondition(guard, "!host.AllowsSingleCopy(g.group)")),
+		newMutant("large-cluster-waives-witness", replaceText(guard, "g.askRemainingNodes()", "")),
 		newMutant("learner-resolves-conflict", disableCondition("admin/recovery_plan.go", "replicas.isRedundantCopy(source)")).
 			withTestDirectory("internal/admin"),
 		newMutant("resumed-majority-refuses-peer", replaceText("protocol/clock/monitor.go", " && !c.isLeadExplainedByPause(state)", "")).
@@ -50,9 +61,8 @@ func listLossMutants() []mutant {
 		newMutant("handover-loses-continuity", replaceText(guard, "g.inheritContinuity()", "")),
 		newMutant("old-sole-voter-leads", disableCondition("consensus/forced.go", "len(g.listUnansweredPeers()) > 0")),
 		newMutant("recoveries-on-both-sides", disableCondition(superseded, "!isReplacedBy(generation, next)")),
-		newMutant("repeated-recovery-hides-conflict", disableCondition(superseded, "len(next.Replaced) > 0"),
-			disableCondition(superseded, "g.hasCommittedAfterRecovery()")),
-		newMutant("recovery-replaces-serving-majority", disableCondition(superseded, "g.hasServedWithout(next.Voters) || g.hasCommittedAfterRecovery()")),
+		newMutant("repeated-recovery-hides-conflict", disableCondition(superseded, "len(next.Replaced) > 0"), ignoreDates),
+		newMutant("recovery-replaces-serving-majority", disableCondition(superseded, "g.hasServedWithout(next.Voters)"), ignoreDates),
 		newMutant("recovered-coordinator-repeats-term",
 			replaceText(guard, "case g.term < g.history.minTerm:", "case false:"), replaceText(guard, " || g.term < g.history.minTerm", "")),
 		newMutant("earlier-instance-rejoins", replaceText("engine/link/instance.go", "id == s.config.Instance\n\tif !isSame", "s.config.Instance.IsValid()\n\tif !isSame"),

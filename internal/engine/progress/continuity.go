@@ -125,9 +125,14 @@ func (g *Guard) handleIncarnation(voter ident.NodeID, incarnation link.Incarnati
 	}
 }
 
+func (g *Guard) needsAllWitnesses() bool {
+	isExempt := g.state != stateWaiting || g.hasContinuousPeer || g.needsAcceptance() || g.isContinuous()
+	return !isExempt
+}
+
 // listAwaitedWitnesses returns the nodes that a leader waits for without a timeout.
 func (g *Guard) listAwaitedWitnesses() []ident.NodeID {
-	if g.state != stateWaiting || g.hasContinuousPeer || g.needsAcceptance() || g.isContinuous() {
+	if !g.needsAllWitnesses() {
 		return nil
 	}
 	return slices.Clone(g.unanswered)

@@ -19,6 +19,8 @@ const (
 	// after minorityTimeout if most have, or after majorityTimeout. Later evidence still stops it.
 	minorityTimeout = 600 * time.Millisecond
 	majorityTimeout = 3 * time.Second
+	// maxQueryCount bounds the queries of one leader in one call of Tracker.RunTimers.
+	maxQueryCount = 128
 	// timeEntryInterval is the precision with which a loss is dated.
 	timeEntryInterval = 5 * time.Second
 )
@@ -59,6 +61,7 @@ type leadership struct {
 	// unanswered has those of witnessCount nodes that have not sent their evidence.
 	unanswered   []ident.NodeID
 	witnessCount int
+	hasAskedAll  bool
 	// isIsolated reports that the leader waits for a second voter, and that no node which could be one answers.
 	isIsolated bool
 	// hasContinuousPeer reports a messageContinuity.
@@ -135,7 +138,17 @@ func (g *Guard) CancelHandover() {
 
 func (g *Guard) resetWitnesses() {
 	g.unanswered = g.tracker.listWitnesses(g.group)
-	g.witnessCount = len(g.unanswered)
+	g.witnessCount, g.hasAskedAll = len(g.unanswered), len(g.tracker.members) <= g.tracker.config.MaxWitnessCount
+}
+
+// askRemainingNodes extends the query to every node of a large cluster, once the voters have shown no continuity.
+func (g *Guard) askRemainingNodes() {
+	if g.hasAskedAll || g.witnessCount == 0 || len(g.unanswered) > 0 || !g.needsAllWitnesses() {
+		return
+	}
+	t := g.tracker
+	g.unanswered = slices.DeleteFunc(slices.Clone(t.members), func(node ident.NodeID) bool { return node == t.config.Self })
+	g.witnessCount, g.hasAskedAll = len(g.unanswered), true
 }
 
 func (g *Guard) hasHeardWitnesses() bool {
@@ -184,6 +197,7 @@ func (g *Guard) listAwaitedNodes() []ident.NodeID {
 }
 
 func (g *Guard) startServingIfAllowed() {
+	g.askRemainingNodes()
 	if !g.hasVerifiedLog() || g.awaitsSecondVoter() {
 		return
 	}
@@ -273,7 +287,13 @@ func (g *Guard) handleEvidence(witness ident.NodeID, nonce uint32, evidence Evid
 }
 
 func (g *Guard) sendQueries() {
-	for _, witness := range g.unanswered {
+	// The offset spreads the queries of different leaders, and lets no silent nodes hide the others.
+	offset := g.tracker.tickCount*maxQueryCount + int(g.tracker.config.Self)
+	if len(g.unanswered) <= maxQueryCount {
+		offset = 0
+	}
+	for index := range min(len(g.unanswered), maxQueryCount) {
+		witness := g.unanswered[(offset+index)%len(g.unanswered)]
 		g.sendIncarnations(witness)
 		g.tracker.sendQuery(witness, g.group, g.nonce)
 	}

@@ -22,7 +22,7 @@ const fixedWitnessCount = 5
 type Config struct {
 	Self     ident.NodeID
 	Topology *topology.Topology
-	// MaxWitnessCount is the cluster size up to which a leader that needs evidence asks every node.
+	// MaxWitnessCount is the cluster size up to which a leader that needs evidence asks every node, even with a continuous voter.
 	MaxWitnessCount int
 	Clock           *clock.Clock
 	Random          *rand.Rand
@@ -124,13 +124,18 @@ func (t *Tracker) getFixedWitness(group ident.GroupID, index int) ident.NodeID {
 	return t.members[(home+(index+1)*len(t.members)/(fixedWitnessCount+1))%len(t.members)]
 }
 
-// listWitnesses returns the other nodes that a leader of group asks for evidence.
+// listWitnesses returns the other nodes that a leader of group asks for evidence first.
 func (t *Tracker) listWitnesses(group ident.GroupID) (witnesses []ident.NodeID) {
 	if len(t.members) <= t.config.MaxWitnessCount {
 		witnesses = slices.Clone(t.members)
 	} else {
 		for index := range fixedWitnessCount {
 			witnesses = append(witnesses, t.getFixedWitness(group, index))
+		}
+		for _, voter := range t.host.GetDescriptor(group).Voters {
+			if slices.Contains(t.members, voter) && !slices.Contains(witnesses, voter) {
+				witnesses = append(witnesses, voter)
+			}
 		}
 	}
 	return slices.DeleteFunc(witnesses, func(node ident.NodeID) bool { return node == t.config.Self })
