@@ -17,6 +17,9 @@ A new leader waits for every node, without a timeout, unless a voter can show th
 
 A paused leader could go on serving after both followers had lost a later term, because only an election checks. It now resigns when a quorum of followers has restarted.
 
+Above 128 nodes the first fix asked only the five fixed witnesses, and a simulated cluster of 130 served from old disks. The leader now asks those and the voters, and then every node unless a voter is continuous.
+That also covers a restarted sole voter, because each answer follows the node's descriptor.
+
 ## Failed attempts and wrong guesses
 
 The report's fix waits for one witness outside the group. It was rejected by argument, and the test is its counterexample: three witnesses answer, and only the silent one has the evidence.
@@ -25,9 +28,9 @@ The test of the paused leader failed twice with the fix. The first guess was tha
 ## Cost
 
 Availability. After two or three replicas of a group restart together, as in a power failure, the group serves nothing while any node of the cluster is silent, until an operator acts. Before, it served after at most 3 s.
-The voters' statements are two new messages of cluster version 5. At version 4, a leader that has itself restarted hands over instead. Above 128 nodes only the five fixed witnesses are asked, as before.
+The voters' statements are two new messages of cluster version 5. At version 4, a leader that has itself restarted hands over instead. Above 128 nodes, a start of the whole cluster now links each leader's node to every node, with at most 128 queries per leader in 100 ms. That was not measured on real machines.
 
 ## Tests
 
-`TestSilentWitnessWaived`, `TestDeposedLeaderOutlivesRollback`, `TestSingleRestartAwaitsAllWitnesses` and `TestDeclarationLeavesLeaderWaiting` in test/hazards, each with a mutant. `TestEvidenceReplacedUnchecked` and `TestRepeatedTermHidesLoss` need a group that serves without witnesses, and now get it by a false declaration. So do `TestLogNamesAGroupThatTheStoredTopologyLacks` and `TestUnannouncedCoordinatorCommitsEvent`, with a true one.
+`TestSilentWitnessWaived`, `TestLargeClusterWaivesWitness`, `TestDeposedLeaderOutlivesRollback`, `TestSingleRestartAwaitsAllWitnesses` and `TestDeclarationLeavesLeaderWaiting` in test/hazards, each with a mutant. `TestEvidenceReplacedUnchecked` and `TestRepeatedTermHidesLoss` need a group that serves without witnesses, and now get it by a false declaration. So do `TestLogNamesAGroupThatTheStoredTopologyLacks` and `TestUnannouncedCoordinatorCommitsEvent`, with a true one.
 Seeds 42 and 60 hung, because a waiting leader or its follower refused `recover`; see `TestWaitingLeaderRefusesRecovery`. Seed 26 stopped: a quorum restarted between `add-site` and the first start of the new node. The simulated operator now declares such leaders current.

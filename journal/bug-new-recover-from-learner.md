@@ -14,12 +14,12 @@ While a replica conflicts, a learner is neither offered nor accepted, unless no 
 
 ## Twins
 
-By reading, not fixed: a node that has already been promoted to voter of the other side is still offered. The manual says which node to name.
+A node that the other side had already promoted to voter was accepted too, as a simulated run showed. The source of a recovery now records that in its log, and only it stands for its side while it answers and has every entry.
 
 ## Cost
 
-None in format or speed.
+One byte in each log record.
 
 ## Tests
 
-`TestLearnerResolvesConflict` in internal/admin, with a mutant.
+`TestLearnerResolvesConflict` in internal/admin and `TestPromotedCopyResolvesConflict` in test/hazards, each with a mutant.

@@ -10,7 +10,8 @@ The only voter served at once, and added replicas only while it served.
 
 ## Fix
 
-After the acceptance the leader adds a second voter, and serves only then, if a node of another site has answered it and is not suspected.
+After the acceptance the leader adds a second voter, and serves only then. `recover` refuses if only one site answers.
+`--single-copy` lets the last site serve until another answers. That consent ends with the process, or with a second voter.
 
 ## Twins
 
@@ -18,12 +19,12 @@ A sole voter that restarts follows the same rule.
 
 ## Failed attempts and wrong guesses
 
-If no other site answers, the group still serves from one copy, and goes on serving while the first returning node copies it. A refusal was rejected by argument: the last site could neither be backed up nor add a node, which needs shard 1. A loss in that state is reported (bug-10).
+The first fix still served from one copy if no other site answered, because the last site could otherwise neither be backed up nor add a node. That argument missed that a lost node can start with an empty directory.
 
 ## Cost
 
-A recovery takes as long as one copy of the group, at up to 25 MB/s and four groups for each node.
+A recovery takes as long as one copy of the group, at up to 25 MB/s and four groups for each node. A script that recovers the last site needs `--single-copy`.
 
 ## Tests
 
-`TestRecoveredGroupCommitsOneCopy` in test/hazards, with a mutant.
+`TestRecoveredGroupCommitsOneCopy` and `TestIsolatedRecoveryServesOneCopy` in test/hazards, each with a mutant; `TestRecoverContinuesOnTheLastMachine` in test/cluster.

@@ -191,6 +191,9 @@ func TestInterruptedRecoveryServes(t *testing.T) {
 	}
 	s.restoreLinks()
 	s.runFor(stepTimeout)
+	if slices.ContainsFunc(slices.Concat(lossWitnesses, []ident.NodeID{nodeZ}), s.isServing) {
+		t.Fatal("the shard serves without an acceptance once it has a second voter")
+	}
 	s.runRecoverCommand("")
 	s.commitWriter(x)
 }

@@ -60,7 +60,7 @@ func listLossMutants() []mutant {
 		newMutant("readiness-precedes-continuity", replaceText("engine/datastatus.go", " && !replica.IsSettling", "")),
 		newMutant("handover-loses-continuity", replaceText(guard, "g.inheritContinuity()", "")),
 		newMutant("old-sole-voter-leads", disableCondition("consensus/forced.go", "len(g.listUnansweredPeers()) > 0")),
-		newMutant("recoveries-on-both-sides", disableCondition(superseded, "!isReplacedBy(generation, next)")),
+		newMutant("recoveries-on-both-sides", disableCondition(superseded, "!isReplacedBy(generation, next)"), ignoreDates),
 		newMutant("repeated-recovery-hides-conflict", disableCondition(superseded, "len(next.Replaced) > 0"), ignoreDates),
 		newMutant("recovery-replaces-serving-majority", disableCondition(superseded, "g.hasServedWithout(next.Voters)"), ignoreDates),
 		newMutant("recovered-coordinator-repeats-term",
