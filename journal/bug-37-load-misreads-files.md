@@ -11,8 +11,7 @@ all others.
 **Fix.** A row that is longer than the header is refused if any cell that nothing validates has a value. A berth's quantity must be empty, `-` or a number. The header is parsed as a CSV
 record from the start of each line. Every CR without an LF, outside quotes, ends a line.
 
-**Twins.** `voyage,s1,V1,1,200` has exactly five cells. It is refused as ambiguous if another row is shorter, which shows that the author omits empty cells. If all rows have one length,
-it is a valid file with the note 200, and nothing can tell otherwise. JSON Lines took the last of two `quantity` keys, and now refuses them.
+**Twins.** `voyage,s1,V1,1,200` has exactly five cells. It is refused as ambiguous if another row is shorter, which shows that the author omits empty cells. JSON Lines took the last of two `quantity` keys, and now refuses them.
 
 **Rejected.** Refusing every row that is longer than the header: a separator after each row is harmless where every cell is validated.
 
@@ -23,4 +22,13 @@ it is a valid file with the note 200, and nothing can tell otherwise. JSON Lines
 ## A failed attempt for rows of equal length
 
 Commit 65b9b92 refused an unquoted `1,200`, `1234,567` or `1,200 TEU` before an extra column, whatever the rows' lengths. The model-labelled tester of fixes showed that it refused ordinary files (`500,40HC`, `500,"200"`,
-`1200,3 March`), and that `1, 200` in rows of unequal length now loaded as 1. It is undone. Left to try: keep the check of lengths, and add the refusal only for two unquoted cells of digits.
+`1200,3 March`), and that `1, 200` in rows of unequal length now loaded as 1. It is undone.
+
+## The fix for rows of equal length
+
+The check of lengths stays, and now also matches `1234,567`. In a complete row, two adjacent unquoted numbers are ambiguous if the second has three digits before any fraction. The file is refused
+unless some row shows that the second column has numbers: one of another length, a quoted one, a berth's, or one in a row that ends with an empty cell. Without that exception almost every file with a price after the quantity was refused.
+
+**Limit.** Under `quantity,price`, beside the row `5,90`, the row `1,200` loads as 1. Its bytes are those of a correct file that a spreadsheet writes, so no reader can accept that one and refuse this one.
+
+**Cost.** A file whose numbers after the quantity all have three digits is refused until one is quoted. `TestReadKeepsNumericColumnsAndQuotedLineEnds` had such a file, and now has 15 others.

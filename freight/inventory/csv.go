@@ -33,12 +33,16 @@ func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error 
 	if err != nil {
 		return err
 	}
-	reader, titleLineCount := newCSVReader(text, columns.separator), columns.line-1
+	var source bytes.Buffer
+	reader, titleLineCount := newCSVReader(text, columns.separator, &source), columns.line-1
 	var groups digitGroupCheck
+	var nextColumn nextColumnCheck
 	for isHeader := true; ; isHeader = false {
+		offset := reader.InputOffset()
 		cells, err := reader.Read()
+		rowSource := source.Next(int(reader.InputOffset() - offset))
 		if err == io.EOF {
-			return nil
+			return nextColumn.getError()
 		} else if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
 			return &LineError{titleLineCount + parseErr.StartLine, parseErr.Err}
 		} else if err != nil {
@@ -59,13 +63,20 @@ func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error 
 		if err := cmp.Or(addRow(line, fields), groups.checkRow(columns, line, cells)); err != nil {
 			return err
 		}
+		if columns.canSplitQuantity() && columns.quantityColumn+1 < len(cells) {
+			nextColumn.addRow(columns, line, cells, getCellSource(reader, rowSource, columns.quantityColumn))
+		}
 	}
+}
+
+func (h header) isBerth(cells []string) bool {
+	return strings.EqualFold(strings.TrimSpace(getCell(cells, h.kindColumn)), freight.KindBerth.String())
 }
 
 // hasIgnoredValue reports whether an unquoted separator could have moved a part of a field to a cell that nothing validates.
 func (h header) hasIgnoredValue(cells []string) bool {
 	used := []int{h.kindColumn, h.siteColumn, h.idColumn}
-	if !strings.EqualFold(strings.TrimSpace(getCell(cells, h.kindColumn)), freight.KindBerth.String()) {
+	if !h.isBerth(cells) {
 		used = append(used, h.quantityColumn)
 	}
 	for column, cell := range cells {
@@ -85,7 +96,7 @@ type digitGroupCheck struct {
 }
 
 // groupedDigits matches a digit group with any fraction, or a decimal comma.
-var groupedDigits = regexp.MustCompile(`^\+?([0-9]{1,3},[0-9]{3}(\.[0-9]*)?|[0-9]+,[0-9]{1,2})$`)
+var groupedDigits = regexp.MustCompile(`^\+?[0-9]+,([0-9]{3}(\.[0-9]*)?|[0-9]{1,2})$`)
 
 func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) error {
 	if columns.separator != ',' || columns.quantityColumn < 0 {
@@ -104,6 +115,51 @@ func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) err
 	return nil
 }
 
+// canSplitQuantity reports whether a row with an unquoted comma in its quantity could pass for a valid one.
+func (h header) canSplitQuantity() bool {
+	return h.separator == ',' && h.quantityColumn > max(h.kindColumn, h.siteColumn) && h.idColumn != h.columnCount-1
+}
+
+// getCellSource returns the text, with its quotes, from a cell of reader's last row to the end of the line.
+func getCellSource(reader *csv.Reader, rowSource []byte, column int) []byte {
+	firstLine, _ := reader.FieldPos(0)
+	line, position := reader.FieldPos(column)
+	return bytes.Split(bytes.TrimLeft(rowSource, "\r\n"), []byte("\n"))[line-firstLine][position-1:]
+}
+
+// nextColumnCheck finds an unquoted 1,200 in a row that has the header's length. That counts as two values only if
+// another row shows that the column after the quantity has numbers.
+type nextColumnCheck struct {
+	hasNumber  bool
+	groupedErr error
+}
+
+var (
+	groupedNumber = regexp.MustCompile(`^\+?[1-9][0-9]*,[0-9]{3}(\.[0-9]*)?$`)
+	plainNumber   = regexp.MustCompile(`^[0-9]+(\.[0-9]*)?$`)
+)
+
+func (c *nextColumnCheck) addRow(columns header, line int, cells []string, quantitySource []byte) {
+	next := strings.TrimSpace(cells[columns.quantityColumn+1])
+	text := cells[columns.quantityColumn] + "," + next
+	// A row that ends with an empty cell has omitted none, and a berth has no quantity.
+	isAmbiguous := len(trimEmptyCells(cells)) == columns.columnCount && !columns.isBerth(cells) &&
+		groupedNumber.MatchString(text) && bytes.HasPrefix(quantitySource, []byte(text))
+	if !isAmbiguous {
+		c.hasNumber = c.hasNumber || plainNumber.MatchString(next)
+	} else if c.groupedErr == nil {
+		c.groupedErr = &LineError{line, fmt.Errorf("%.64q may be one quantity or two values; for one, write only digits; "+
+			"for two, quote either value in this row, or make the quantity the last column", text)}
+	}
+}
+
+func (c *nextColumnCheck) getError() error {
+	if c.hasNumber {
+		return nil
+	}
+	return c.groupedErr
+}
+
 // findHeader consumes the lines before the first row that names the columns kind, site and id.
 func findHeader(text *bufio.Reader) (header, error) {
 	for line := 1; line <= maxHeaderLine; line++ {
@@ -117,7 +173,7 @@ func findHeader(text *bufio.Reader) (header, error) {
 		}
 		for _, separator := range ",;\t|" {
 			// A title row need not be valid CSV, so an error only means that this is not the header.
-			cells, _ := newCSVReader(bufio.NewReader(bytes.NewReader(content)), separator).Read()
+			cells, _ := newCSVReader(bufio.NewReader(bytes.NewReader(content)), separator, io.Discard).Read()
 			names := trimEmptyCells(cells)
 			for index, name := range names {
 				names[index] = strings.ToLower(strings.TrimSpace(name))
@@ -151,8 +207,9 @@ func checkColumns(line int, names []string, columns header) error {
 	return nil
 }
 
-func newCSVReader(text *bufio.Reader, separator rune) *csv.Reader {
-	reader := csv.NewReader(&lineEndReader{text: text, isCSV: true})
+// newCSVReader copies to source the bytes that the reader's offsets count.
+func newCSVReader(text *bufio.Reader, separator rune, source io.Writer) *csv.Reader {
+	reader := csv.NewReader(io.TeeReader(&lineEndReader{text: text, isCSV: true}, source))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
 	// With tabs, trimming would swallow the separator after an empty cell.
 	reader.TrimLeadingSpace = separator != '\t'

@@ -73,9 +73,26 @@ func TestReadAcceptsVariants(t *testing.T) {
 
 func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 	expected := []freight.Item{{Kind: freight.KindVoyage, Site: "site-01", ID: "V1", Quantity: 5}, {Kind: freight.KindBerth, Site: "site-01", ID: "B\r1"}}
-	items, err := Read(strings.NewReader("kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,\n"), sites)
-	if err != nil || !slices.Equal(items, expected) {
-		t.Errorf("read %v with error %v, expected %v", items, err, expected)
+	for _, content := range []string{
+		"kind,site,id,quantity,price\nvoyage,site-01,V1,\"5\",200\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,id,quantity,price\n\r\nvoyage,site-01,V1,5,\"200\"\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,id,quantity,price\nvoyage, site-01, V1, 5, 200\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,350\n",
+		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,\nvoyage,site-01,V1,5,95.50\n",
+		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,2000\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,id,quantity,price,note\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,,\n",
+		"kind,site,id,quantity,type\nvoyage,site-01,V1,5,40HC\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,id,quantity,feet\nvoyage,site-01,V1,5,40\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,id,quantity,date\nvoyage,site-01,V1,5,3 March\nberth,site-01,\"B\r1\",,\n",
+		"kind;site;id;quantity;price\nvoyage;site-01;V1;5;200\nberth;site-01;\"B\r1\";;\n",
+		"kind,site,id,price,quantity\nvoyage,site-01,V1,200,5\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,quantity,price,id\nvoyage,site-01,5,200,V1\nberth,site-01,,,\"B\r1\"\n",
+		"id,quantity,price,kind,site,note\nV1,5,200,voyage,site-01,late\n\"B\r1\",,,berth,site-01,\n",
+		"kind,site,id,quantity,metres\nvoyage,site-01,V1,5,\nberth,site-01,\"B\r1\",1,350\n",
+	} {
+		if items, err := Read(strings.NewReader(content), sites); err != nil || !slices.Equal(items, expected) {
+			t.Errorf("%q: read %v with error %v, expected %v", content, items, err, expected)
+		}
 	}
 }
 
@@ -105,6 +122,13 @@ func TestReadNamesLineAndCause(t *testing.T) {
 		{"kind,site,id,quantity,note\naccount,site-01,A,+1,200\nvoyage,site-01,V,5\n", 2, `"+1,200" may be one quantity`},
 		{"kind,site,id,quantity,note\naccount,site-01,A,1200,50\nvoyage,site-01,V,5\n", 2, `"1200,50" may be one quantity`},
 		{"kind,site,id,quantity,note,owner\nvoyage,site-01,V,1,200\n", 2, `"1,200" may be one quantity`},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V,1,200\nvoyage,site-01,W,5,late\n", 2, `"1,200" may be one quantity`},
+		{"title\rkind,site,id,quantity,note\r\rvoyage,site-01,\"V\n1\",1,200\rberth,site-01,B,,", 4, `"1,200" may be one quantity`},
+		{"kind,site,id,quantity,note\naccount,site-01,A,1234,567\n", 2, `"1234,567" may be one quantity`},
+		{"kind,site,id,quantity,note\naccount,site-01,A,1234,567\nvoyage,site-01,W,5,6\nvoyage,site-01,V,5\n", 2, `"1234,567" may be one quantity`},
+		{"kind,site,id,quantity,note\naccount,site-01,A,1,200.00\naccount,site-01,B,2,500.00\n", 2, `"1,200.00" may be one quantity`},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V,1, 200\nvoyage,site-01,W,5\n", 2, `"1,200" may be one quantity`},
+		{"kind,site,quantity,id,note\nvoyage,site-01,1,200,V\n", 2, `"1,200" may be one quantity`},
 		{cleanCSV + "berth,site-01,Terminal,2,\n", 5, "5 values"},
 		{cleanCSV + "berth,site-01,Terminal 1, North\n", 5, `quantity "North"`},
 		{"\r\ntitle\r\nkind,site,id,quantity,\"a\nb\"\r\nship,site-01,V1,5\r\n", 5, `kind "ship"`},
