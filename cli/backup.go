@@ -19,15 +19,18 @@ const maxSnapshotAttempts = 5
 const backupTimeFormat = "2006-01-02T15:04:05.000Z07:00"
 
 // RetryLostSnapshot calls read, which opens a snapshot, and calls it again if a shard loses that
-// snapshot, up to 5 times in all.
+// snapshot or another WriteSnapshotFiles finishes first, up to 5 times in all.
 func RetryLostSnapshot(command *cobra.Command, read func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := read()
-		if !errors.Is(err, fencetx.ErrSnapshotLost) {
+		exitCode := ExitUnreachable
+		if errors.Is(err, errFileReplaced) {
+			exitCode = ExitFailure
+		} else if !errors.Is(err, fencetx.ErrSnapshotLost) {
 			return err
 		}
 		if attempt == maxSnapshotAttempts {
-			return WithExitCode(fmt.Errorf("attempt %d of %d failed: %w", attempt, maxSnapshotAttempts, err), ExitUnreachable)
+			return WithExitCode(fmt.Errorf("attempt %d of %d failed: %w", attempt, maxSnapshotAttempts, err), exitCode)
 		}
 		if !IsJSON(command) {
 			command.PrintErrf("%v; starting again\n", err)

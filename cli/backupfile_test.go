@@ -96,3 +96,23 @@ func TestOutputReplacesOnlyCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestOvertakenSnapshotStartsAgain(t *testing.T) {
+	t.Chdir(t.TempDir())
+	command, attemptCount := &cobra.Command{}, 0
+	command.SetErr(io.Discard)
+	storagetest.RequireNoError(t, RetryLostSnapshot(command, func() error {
+		if _, err := os.Stat("first"); err == nil {
+			t.Error("the overtaken attempt has replaced one of its files")
+		}
+		return WriteSnapshotFiles(t.Context(), []string{"first", "second"}, func([]io.Writer) error {
+			if attemptCount++; attemptCount > 1 {
+				return nil
+			}
+			return WriteSnapshotFiles(t.Context(), []string{"second"}, func([]io.Writer) error { return nil })
+		})
+	}))
+	if attemptCount != 2 {
+		t.Errorf("%d attempts, expected 2", attemptCount)
+	}
+}

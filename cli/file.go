@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/galloway-freight/fencetx/internal/archivefile"
@@ -18,6 +21,34 @@ func WriteFile(path string, write func(output io.Writer) error) error {
 		return WithExitCode(err, ExitUsage)
 	}
 	return durablefile.Replace(path, outputFileMode, write)
+}
+
+var errFileReplaced = errors.New("another command has replaced the file, possibly with a later snapshot")
+
+// WriteSnapshotFiles is WriteFile for the files of one snapshot, which write must open. If another call replaces one of
+// them meanwhile, it replaces none and returns an error after which RetryLostSnapshot starts again.
+func WriteSnapshotFiles(ctx context.Context, paths []string, write func(outputs []io.Writer) error) error {
+	previous := make([]os.FileInfo, len(paths))
+	for index, path := range paths {
+		if err := durablefile.CheckOutputPath(path); err != nil {
+			return WithExitCode(err, ExitUsage)
+		}
+		// nil equals no file.
+		previous[index], _ = os.Stat(path)
+	}
+	return durablefile.ReplaceAllChecked(ctx, paths, outputFileMode, write, func() error {
+		for index, path := range paths {
+			switch current, err := os.Stat(path); {
+			case errors.Is(err, os.ErrNotExist):
+			case err != nil:
+				return err
+			// A second replacement may reuse the inode.
+			case !os.SameFile(previous[index], current) || !previous[index].ModTime().Equal(current.ModTime()):
+				return fmt.Errorf("output path %q: %w", path, errFileReplaced)
+			}
+		}
+		return nil
+	})
 }
 
 // CheckFileKind keeps a command from overwriting an unrelated file. It returns a usage error if the file at

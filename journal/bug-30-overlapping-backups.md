@@ -10,7 +10,7 @@
 have one number, and otherwise change places only if timestamp and wall clock agree. So existing directories restore correctly too.
 
 **Twins.** Of two overlapping runs of `backup FILE`, the one that finished last won. The command now compares the headers under a lock just before its rename, and the earlier snapshot
-is refused. An export has no timestamp in its file, and the last command still wins.
+is refused. Exports had the same defect, and have no timestamp in their files.
 
 **Rejected.** A lock on the directory for the whole run: it repairs no existing directory, and one hung command would stop all later backups. A lock on `FILE` or its directory for the
 rename: `flock FILE command` in a cron job, `dev` and `archive` hold those.
@@ -22,4 +22,13 @@ rename: `flock FILE command` in a cron job, `dev` and `archive` hold those.
 ## A failed attempt for exports
 
 Commit 65b9b92 refused an export whose file had been replaced since before its snapshot. It checked each file separately. The model-labelled tester of fixes started a second export between the first one's two renames,
-and got bookings and inventory of different snapshots. It is undone. Left to try: check both files under both locks before either rename.
+and got bookings and inventory of different snapshots. It is undone.
+
+## The fix for exports
+
+An export syncs both files, takes both locks in the order of their resolved paths, checks that neither file was replaced since before its snapshot, and only then renames them. The overtaken export may have had the later snapshot,
+so it starts again instead of failing. Two paths that name one file through a link are refused; one output used to replace the other.
+
+**Cost.** An overtaken export reads the cluster again. The fifth such attempt, or the first with standard output, exits with 1.
+
+**Tests.** `TestEarlierSnapshotReplacesExport`, `TestOvertakenSnapshotStartsAgain`, `TestReplaceAllCheckedLocksEveryFileFirst`.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/galloway-freight/fencetx"
@@ -111,40 +112,31 @@ func (e *exporter) isCSV(path string) bool {
 	return e.format == "csv" || e.format == "" && strings.EqualFold(filepath.Ext(path), ".csv")
 }
 
-// writeOutput calls write with the output for path, which is nil if path is empty.
-func (e *exporter) writeOutput(path string, write func(io.Writer) error) error {
-	switch path {
-	case "":
-		return write(nil)
-	case "-":
-		output := bufio.NewWriter(e.command.OutOrStdout())
-		if err := write(output); err != nil {
-			return err
-		}
-		return output.Flush()
-	default:
-		return cli.WriteFile(path, write)
-	}
-}
-
 // exportSnapshot replaces neither file before both have their content.
 func (e *exporter) exportSnapshot(ctx context.Context, client *freight.Client) error {
-	return e.writeOutput(e.inventoryPath, func(inventoryOutput io.Writer) error {
-		return e.writeOutput(e.bookingsPath, func(bookingsOutput io.Writer) error {
-			snapshot, err := client.OpenSnapshot(ctx)
-			if err != nil {
-				return err
-			}
-			defer snapshot.Close()
-			e.report = exportReport{Timestamp: snapshot.GetTimestamp()}
-			if inventoryOutput != nil {
-				err = e.writeInventory(inventoryOutput, snapshot.IterateInventory(ctx))
-			}
-			if bookingsOutput != nil && err == nil {
-				err = e.writeBookings(bookingsOutput, snapshot.IterateBookings(ctx))
-			}
+	paths := slices.DeleteFunc([]string{e.inventoryPath, e.bookingsPath}, func(path string) bool { return path == "" || path == "-" })
+	return cli.WriteSnapshotFiles(ctx, paths, func(files []io.Writer) error {
+		standardOutput := bufio.NewWriter(e.command.OutOrStdout())
+		outputs := map[string]io.Writer{"-": standardOutput}
+		for index, path := range paths {
+			outputs[path] = files[index]
+		}
+		snapshot, err := client.OpenSnapshot(ctx)
+		if err != nil {
 			return err
-		})
+		}
+		defer snapshot.Close()
+		e.report = exportReport{Timestamp: snapshot.GetTimestamp()}
+		if e.inventoryPath != "" {
+			err = e.writeInventory(outputs[e.inventoryPath], snapshot.IterateInventory(ctx))
+		}
+		if e.bookingsPath != "" && err == nil {
+			err = e.writeBookings(outputs[e.bookingsPath], snapshot.IterateBookings(ctx))
+		}
+		if err != nil {
+			return err
+		}
+		return standardOutput.Flush()
 	})
 }
 

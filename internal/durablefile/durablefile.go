@@ -8,10 +8,12 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 const bufferBytes = 64 << 10
@@ -22,22 +24,37 @@ var syncFile = (*os.File).Sync
 // Replace creates or replaces the file at path with what write writes. If write fails, path is unchanged.
 // A symbolic link at path stays, and its target is replaced. The file never has permissions beyond mode.
 func Replace(path string, mode fs.FileMode, write func(output io.Writer) error) error {
-	return replaceFile(path, mode, write, os.Rename)
+	return replaceFiles([]string{path}, mode, func(outputs []io.Writer) error { return write(outputs[0]) }, func(rename func() error) error { return rename() })
 }
 
 // ReplaceChecked is Replace, but leaves path unchanged if check fails. check runs after write, and no other ReplaceChecked
 // changes path between it and the replacement, unless the file system has no locks.
 func ReplaceChecked(ctx context.Context, path string, mode fs.FileMode, write func(output io.Writer) error, check func() error) error {
-	return replaceFile(path, mode, write, func(partialPath, path string) error {
-		unlock, err := lockReplacement(ctx, path)
-		if err != nil {
-			return err
+	return ReplaceAllChecked(ctx, []string{path}, mode, func(outputs []io.Writer) error { return write(outputs[0]) }, check)
+}
+
+// ReplaceAllChecked is ReplaceChecked for several files, with all their locks from before check until after the last
+// replacement. A crash or a failed rename can leave only some replaced.
+func ReplaceAllChecked(ctx context.Context, paths []string, mode fs.FileMode, write func(outputs []io.Writer) error, check func() error) error {
+	lockPaths, err := sortLockPaths(paths)
+	if err != nil {
+		return err
+	}
+	return replaceFiles(paths, mode, write, func(rename func() error) error {
+		for index, path := range lockPaths {
+			if slices.ContainsFunc(lockPaths[:index], func(lockedPath string) bool { return hasSameLock(lockedPath, path) }) {
+				return fmt.Errorf("the output paths %q name one file", paths)
+			}
+			unlock, err := lockReplacement(ctx, path)
+			if err != nil {
+				return err
+			}
+			defer unlock()
 		}
-		defer unlock()
 		if err := check(); err != nil {
 			return err
 		}
-		return os.Rename(partialPath, path)
+		return rename()
 	})
 }
 
@@ -49,25 +66,46 @@ func ResolveLinks(path string) string {
 	return path
 }
 
-func replaceFile(path string, mode fs.FileMode, write func(output io.Writer) error, rename func(partialPath, path string) error) error {
-	path = ResolveLinks(path)
-	file, err := createPartial(path)
-	if err != nil {
+// replaceFiles calls commit once every temporary file is durable.
+func replaceFiles(paths []string, mode fs.FileMode, write func(outputs []io.Writer) error, commit func(rename func() error) error) (err error) {
+	var files []*os.File
+	var targets []string
+	var outputs []io.Writer
+	renamedCount := 0
+	// A file stays open, and so locked, for as long as it has its temporary name.
+	defer func() {
+		for index, file := range files {
+			if index < renamedCount {
+				err = errors.Join(err, file.Close(), syncParent(targets[index]))
+			} else {
+				err = errors.Join(err, os.Remove(file.Name()), file.Close())
+			}
+		}
+	}()
+	for _, path := range paths {
+		target := ResolveLinks(path)
+		file, err := createPartial(target)
+		if err != nil {
+			return err
+		}
+		files, targets, outputs = append(files, file), append(targets, target), append(outputs, bufio.NewWriterSize(file, bufferBytes))
+	}
+	if err := write(slices.Clone(outputs)); err != nil {
 		return err
 	}
-	output := bufio.NewWriterSize(file, bufferBytes)
-	err = write(output)
-	if err == nil {
-		err = errors.Join(output.Flush(), file.Chmod(mode), syncFile(file))
+	for index, file := range files {
+		if err := errors.Join(outputs[index].(*bufio.Writer).Flush(), file.Chmod(mode), syncFile(file)); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		// The file stays open, and so locked, for as long as it has its temporary name.
-		err = rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()), file.Close())
-	}
-	return errors.Join(file.Close(), syncParent(path))
+	return commit(func() error {
+		for ; renamedCount < len(files); renamedCount++ {
+			if err := os.Rename(files[renamedCount].Name(), targets[renamedCount]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // ReplaceContent is Replace for content that is in memory.

@@ -82,3 +82,22 @@ func TestCheckKind(t *testing.T) {
 		}
 	}
 }
+
+func TestReplaceAllCheckedLocksEveryFileFirst(t *testing.T) {
+	t.Chdir(t.TempDir())
+	write := func([]io.Writer) error { return nil }
+	var lockPaths []string
+	err := ReplaceAllChecked(t.Context(), []string{"b", "a"}, 0o600, write, func() error {
+		lockPaths, _ = filepath.Glob("*" + lockSuffix)
+		return io.ErrUnexpectedEOF
+	})
+	if names, _ := filepath.Glob("*"); !errors.Is(err, io.ErrUnexpectedEOF) || len(lockPaths) != 2 || len(names) > 0 {
+		t.Errorf("error is %v, locks were %q and files are %q, expected two locks and no file", err, lockPaths, names)
+	}
+	if err := os.Symlink(".", "link"); err != nil {
+		t.Fatal(err)
+	}
+	if ReplaceAllChecked(t.Context(), []string{"a", "link/a"}, 0o600, write, func() error { return nil }) == nil {
+		t.Error("two paths of one file are accepted")
+	}
+}

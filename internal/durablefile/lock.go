@@ -7,11 +7,16 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 )
 
-const lockPollInterval = 20 * time.Millisecond
+const (
+	lockPollInterval = 20 * time.Millisecond
+	lockSuffix       = ".rename-lock"
+)
 
 // AwaitLock takes an exclusive lock, which ends when file is closed.
 func AwaitLock(ctx context.Context, file *os.File) error {
@@ -30,7 +35,7 @@ func AwaitLock(ctx context.Context, file *os.File) error {
 // lockReplacement excludes its other callers for path, by a file that exists only meanwhile.
 func lockReplacement(ctx context.Context, path string) (unlock func(), _ error) {
 	for {
-		file, err := os.OpenFile(path+".rename-lock", os.O_CREATE|os.O_RDWR, 0o600)
+		file, err := os.OpenFile(path+lockSuffix, os.O_CREATE|os.O_RDWR, 0o600)
 		if err != nil {
 			return nil, err
 		}
@@ -46,6 +51,27 @@ func lockReplacement(ctx context.Context, path string) (unlock func(), _ error) 
 			return nil, err
 		}
 	}
+}
+
+// sortLockPaths returns the targets of paths in an order that is the same for every process.
+func sortLockPaths(paths []string) (sorted []string, _ error) {
+	for _, path := range paths {
+		directory, name := filepath.Split(ResolveLinks(path))
+		// The second resolution is for the working directory.
+		directory, err := filepath.Abs(ResolveLinks(directory + "."))
+		if err != nil {
+			return nil, err
+		}
+		sorted = append(sorted, filepath.Join(ResolveLinks(directory), name))
+	}
+	slices.Sort(sorted)
+	return sorted, nil
+}
+
+// hasSameLock requires that the caller has the lock of lockedPath.
+func hasSameLock(lockedPath, path string) bool {
+	info, err := os.Stat(lockedPath + lockSuffix)
+	return err == nil && hasPath(info, path+lockSuffix)
 }
 
 // isUnlinked reports whether another process has removed file since it was opened.

@@ -15,6 +15,7 @@ func listBackupMutants() []mutant {
 		newMutant("unrelated-restored-cluster-finishes-file",
 			replaceText("builtin/backup/identity.go", "slices.Contains(current.getLineage(), origin.Identity)", `current.RestoredID != ""`)).withTestDirectory("."),
 		newMutant("output-replaces-only-copy", disableCondition("../cli/file.go", "archivefile.IsFileName(name)")).withTestDirectory("cli"),
+		newMutant("earlier-snapshot-replaces-export", replaceText("../cli/file.go", "errors.Is(err, os.ErrNotExist)", "true")).withTestDirectory("freight/freightcli"),
 		newMutant("increment-keeps-abandoned-files",
 			replaceText("../cli/backupdirectory.go", "durablefile.RemoveAbandonedFiles(directory, generatedNamePattern.MatchString)", "")).withTestDirectory("cli"),
 		newMutant("site-joins-during-restore", disableCondition("builtin/membership/record.go", "marker.IsUnfinished()")).withTestDirectory("internal/simulation"),
