@@ -70,7 +70,7 @@ func Encode(err error) error {
 	return encodeWithCode(failure, code)
 }
 
-func encodeWithCode(failure *txerror.Error, code connect.Code) error {
+func encodeWithCode(failure *txerror.Error, code connect.Code) *connect.Error {
 	message := NewDetail(failure)
 	encoded := connect.NewError(code, errors.New(protocol.TruncateText(message.Message, maxStatusMessageBytes)))
 	// NewErrorDetail fails only for invalid UTF-8, which NewDetail has replaced.

@@ -13,10 +13,12 @@ included its wait behind 63 others.
 
 - Renewals queue behind a large request too, so a transaction expired while its own `Put` arrived. A delayed renewal is now repeated on a connection of its own.
 - `client-io-timeout` bounded a whole frame, request or response, on both ports. It now applies to each 64 KiB.
-- The TypeScript client's ping queues behind its upload. It now counts the node's window updates. I have no test of that on a slow link.
+- The TypeScript client's ping queues behind its upload. It now counts the node's window updates.
+- A later test on a slow link failed nevertheless: a renewal's own ping timed out, and closed the upload's connection. A connection with progress now stays open, and a delayed renewal is followed by one on a second connection.
+  The test then passed on Node.js 20 and failed on 24: Connect also destroys a session whose ping is answered late. The client now hides that duration from it.
 
-**What remains.** A transaction still expires if a link's own buffer delays every connection by more than a deadline. The TypeScript client renews on its one connection.
+**What remains.** A transaction still expires if a link's own buffer delays every connection by more than a deadline.
 
 **Cost.** A client can keep a request pending for as long as it sends 64 KiB in each timeout. Under memory pressure, the search for stalled connections closes it as before.
 
-**Test.** `TestLargeValueCrossesASlowLink`, `TestProgressRestartsBothTimeouts` and `TestRequestWaitsWhileOthersMakeProgress`.
+**Test.** `TestLargeValueCrossesASlowLink`, `TestProgressRestartsBothTimeouts` and `TestRequestWaitsWhileOthersMakeProgress`; in `client.test.ts`, "a large value crosses a link on which it takes longer than a deadline".

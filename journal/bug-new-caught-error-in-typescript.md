@@ -8,7 +8,7 @@
 
 **Fix.** It observes inherited properties and getters too, on any object, and restores the object at the first read.
 
-**What remains** (`typescript-unread-error-aborts`). A `catch` block that reads nothing, or only uses `instanceof`, looks like a dropped error. So does the first of two children that throw one object.
+**What remained** (`typescript-unread-error-aborts`), until [another rule](bug-new-handled-errors-in-typescript.md) replaced this one. A `catch` block that reads nothing, or only uses `instanceof`, looks like a dropped error. So does the first of two children that throw one object.
 Counting one read for both was considered and not built: a combinator may have dropped the first, and the transaction would then commit without it.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** `isFencetxError` counts only if it returns true.
 
-**What remains** (`typescript-rethrown-error-dropped`). The `finally` block, and a rethrow after a direct read of `code`. The client sees the same calls as from a `catch` block that handles the error, so refusing them would abort every ordinary fallback.
+**What remained,** until [another rule](bug-new-handled-errors-in-typescript.md) replaced this one. The `finally` block, and a rethrow after a direct read of `code`. The client sees the same calls as from a `catch` block that handles the error, so refusing them would abort every ordinary fallback.
 
 **Cost.** A `catch` block of a concurrent operation that only rules out other codes with `isFencetxError` now aborts the transaction.
 

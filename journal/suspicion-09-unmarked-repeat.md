@@ -8,10 +8,13 @@
 It forgets an ID after `overloaded`, which permits a repeat. Between nodes the ID takes the place of a field that requests on a handle never used, so older nodes ignore it.
 The Go client's stream is no HTTP request that a proxy repeats.
 
-**What no node can fix.** Without an ID, a repeat has the same bytes as a deliberate second request. A `Run` without `idempotency_key`, and an operation without `operation_id`, still run twice behind such a proxy, as the manual says.
+**Second fix.** The TypeScript client gives a run a generated key if it [detects a proxy](bug-new-refused-unmarked-repeat.md). A key for every run was not chosen, because it stores a record for each, and lowers the limit of
+output from 4 MiB to 1 MiB. Only runs behind a proxy pay that now. The commands and the Python example send only writes that have an ID.
 
-**Not chosen.** A generated key for every TypeScript run would store a record for each, and lower its limit of output from 4 MiB to 1 MiB.
+**What no node can fix.** Take two executions. In one, a plain client deliberately sends two equal `Add`s, or two clients each send one. In the other, a client sends one and its proxy repeats it. The nodes receive the same bytes at the same times,
+so they act alike. The first execution requires two effects, and the second one. Refusing every second equal request, or every request without an ID, would break the API's plainest use. The manual therefore requires IDs behind such a proxy,
+and `TestEqualRequestsWithoutIDBothRun` replaces the expected failure.
 
 **Cost.** One map entry for each such operation until its transaction ends. The protection needs the receiving node and the coordinator to be upgraded.
 
-**Test.** `TestUnmarkedRepeatRunsTwice`, with its mutant, and "an operation that a proxy repeats without a mark takes effect once" in `client.test.ts`.
+**Test.** `TestUnmarkedRepeatRunsTwice`, with its mutant, and "an operation that a proxy repeats without a mark takes effect once" and "a run without a key that a proxy repeats takes effect once" in `client.test.ts`.

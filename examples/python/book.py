@@ -46,7 +46,8 @@ def call_with_retries(methods, request, timeout_seconds):
             trailers = dict(error.trailing_metadata() or ())
             # An error without a retry class comes from the transport, so the node may have run the request.
             retry_class = trailers.get("fencetx-retry-class", "after_outcome_query")
-            may_have_committed |= retry_class == "after_outcome_query"
+            # A proxy may have sent two copies, and a conflict or an overload then describes only the second.
+            may_have_committed |= retry_class != "never"
             # The reason is in the error's detail. An ID whose record was freed may have committed long ago.
             may_have_committed |= EXPIRED_REASON_FIELD in trailers.get("grpc-status-details-bin", b"")
             delay_seconds = int(trailers.get("fencetx-retry-after-ms", 0)) / 1000 + random.uniform(0, backoff_seconds)

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
@@ -48,7 +49,16 @@ func callService[Request, Response any](command *cobra.Command, remote *cli.Remo
 	defer cancel()
 	httpClient := remote.NewHTTPClient()
 	defer httpClient.CloseIdleConnections()
-	response, err := method(freightv1.NewFreightServiceClient(httpClient, remote.URL), ctx, connect.NewRequest(request))
+	client := freightv1.NewFreightServiceClient(httpClient, remote.URL)
+	response, err := method(client, ctx, connect.NewRequest(request))
+	if mayCommit && connect.IsWireError(err) && !errors.Is(connecterror.Decode(err, true), fencetx.ErrOutcomeUnknown) && !remote.IsDirect(ctx) {
+		// The error may describe only a proxy's second copy. The repeat has the same ID, and gets only a final error.
+		refusal, repeat := err, connect.NewRequest(request)
+		repeat.Header().Set(connecterror.HeaderMayRepeat, "true")
+		if response, err = method(client, ctx, repeat); err != nil && !connect.IsWireError(err) {
+			return nil, fmt.Errorf("%w: a proxy may have sent another copy of the request; one failed with: %v", fencetx.ErrOutcomeUnknown, refusal)
+		}
+	}
 	if err != nil {
 		return nil, connecterror.DecodeCall(ctx, err, mayCommit)
 	}

@@ -34,7 +34,8 @@ const (
 	readHeaderTimeout      = 10 * time.Second
 	idleTimeout            = 5 * time.Minute
 	maxHeaderBytes         = 64 << 10
-	// maxConcurrentStreams lets one HTTP/2 connection carry a node's whole load.
+	// maxConcurrentStreams lets one HTTP/2 connection carry a node's whole load. Released clients tell a node from a proxy
+	// by the settings that advertise it and maxHeaderBytes, so neither may change.
 	maxConcurrentStreams = 4096
 	// maxFrameBytes bounds the buffer that the header of one HTTP/2 frame makes a connection allocate.
 	maxFrameBytes        = 16 << 10

@@ -10,10 +10,10 @@ import (
 )
 
 // guardRetry returns the writer for request. A client takes a router's HTTP 404 for proof that its call did not run, but
-// the earlier attempt of a transport's retry may have reached a node whose application has the method.
+// another copy of the request may have reached a node whose application has the method.
 func guardRetry(writer http.ResponseWriter, request *http.Request) http.ResponseWriter {
 	header := request.Header
-	if connecterror.HasRetryMark(header) && (strings.HasPrefix(header.Get("Content-Type"), "application/grpc") || header.Get("Connect-Protocol-Version") != "") {
+	if connecterror.MayHaveCopy(header) && (strings.HasPrefix(header.Get("Content-Type"), "application/grpc") || header.Get("Connect-Protocol-Version") != "") {
 		return &retryWriter{ResponseWriter: writer, request: request}
 	}
 	return writer

@@ -8,6 +8,17 @@ import (
 	"testing"
 )
 
+// refusedCopyScript fails unless a last attempt that is overloaded has an unknown outcome.
+const refusedCopyScript = `
+import contextlib, book, grpc
+class Refusal(grpc.RpcError):
+    def details(self): return "overloaded"
+    def trailing_metadata(self): return [("fencetx-retry-class", "request")]
+def refuse_request(request, timeout): raise Refusal()
+with contextlib.suppress(book.OutcomeUnknownError):
+    book.call_with_retries([refuse_request], None, 0)
+`
+
 func TestPythonExampleBooksOnceAcrossAFailover(t *testing.T) {
 	t.Parallel()
 	python, stubDirectory := cmp.Or(os.Getenv("PYTHON"), "python3"), t.TempDir()
@@ -19,6 +30,11 @@ func TestPythonExampleBooksOnceAcrossAFailover(t *testing.T) {
 		"--python_out="+stubDirectory, "--grpc_python_out="+stubDirectory, "fencetx/freight/v1/freight.proto").CombinedOutput()
 	if err != nil {
 		t.Fatalf("protoc: %v\n%s", err, output)
+	}
+	refusal := exec.Command(python, "-B", "-c", refusedCopyScript)
+	refusal.Env = append(os.Environ(), "PYTHONPATH=../../examples/python:"+stubDirectory)
+	if output, err := refusal.CombinedOutput(); err != nil {
+		t.Errorf("a refusal that may describe a proxy's second copy is definite: %v\n%s", err, output)
 	}
 	d := startDeployment(t, "", 0)
 	runExample := func(expectedCode int, token string, arguments ...string) string {

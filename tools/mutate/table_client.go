@@ -6,14 +6,16 @@ func listClientMutants() []mutant {
 			withTestDirectory("internal/server/service"),
 		newMutant("anonymous-body-occupies-the-budget", disableCondition("server/grpcport/request.go", "!b.isAdmitted")).
 			withTestDirectory("internal/server/grpcport"),
-		newMutant("refused-retry-is-definite", replaceText("../connecterror/retry.go", "encodeAttempt(HasRetryMark(header),", "encodeAttempt(false,")).
+		newMutant("refused-retry-is-definite", replaceText("../connecterror/retry.go", "encodeAttempt(MayHaveCopy(header),", "encodeAttempt(false,")).
 			withTestDirectory("internal/server/limit"),
 		newMutant("polling-keeps-abandoned-locks", replaceText("engine/activity/interactive.go", "if request.Kind != protocol.RequestGetOutcome {", "{")).
 			withTestDirectory("internal/server/service"),
 		newMutant("other-holder-commits-lost-operation", replaceText("../session_failure.go", "if s.isShared.Load() {", "if false {")).withTestDirectory("."),
 		newMutant("unmarked-repeat-runs-twice", replaceText("engine/activity/interactive.go", "case s.operationIDs[id]:", "case false:")).
 			withTestDirectory("internal/server/service"),
-		newMutant("undelivered-repeat-is-definite", replaceText("server/service/retry.go", "convertUndelivered(message, invoke(ctx))", "invoke(ctx)")).
+		newMutant("undelivered-repeat-is-definite", replaceText("server/service/retry.go", "convertUndelivered(ctx, message, invoke(ctx))", "invoke(ctx)")).
+			withTestDirectory("internal/server/service"),
+		newMutant("proxied-repeat-is-definite", replaceText("../connecterror/retry.go", "len(header[name]) > 0", "false")).
 			withTestDirectory("internal/server/service"),
 		newMutant("running-request-looks-refused", replaceText("server/service/retry.go", "announceStart(ctx, message)", "")).
 			withTestDirectory("internal/server/service"),

@@ -1,4 +1,4 @@
-import type { DescMessage, DescMethodUnary, MessageInitShape } from "@bufbuild/protobuf";
+import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import type { UnaryResponse } from "@connectrpc/connect";
 
 import { loadCredentials, type CredentialOptions } from "./credentials.js";
@@ -12,6 +12,8 @@ export interface ClientOptions extends CredentialOptions {
   urls: readonly string[];
   /** A node has failed if it answers no ping for this long. The default is 2,000. */
   failureTimeoutMs?: number;
+  /** Whether a proxy may repeat a request without a mark. The default is true for a URL that an HTTP proxy serves. */
+  proxyMayRepeat?: boolean;
 }
 
 /** Other nodes are preferred for this long after a node's failure. */
@@ -19,34 +21,49 @@ const endpointBackoffMs = 5000;
 /** A node refuses a request whose header names another instance of the cluster. It answers any other with its own. */
 const instanceHeader = "Fencetx-Instance";
 const anyInstance = "0";
+const mayRepeatHeader = "Fencetx-May-Repeat";
 
 /** Channel sends each request to the most preferred node that works. No node receives a request twice. */
 export class Channel {
   readonly #endpoints: Endpoint[];
+  readonly #spareEndpoints: Endpoint[];
+  readonly #proxyMayRepeat: boolean | undefined;
   #isClosed = false;
   #latestTimestamp = 0n;
   /** That of the first successful response. Timestamps and handles are valid only there. */
   #instance: string | null = null;
 
-  constructor({ urls, failureTimeoutMs = 2000, ...credentialOptions }: ClientOptions) {
+  constructor({ urls, failureTimeoutMs = 2000, proxyMayRepeat, ...credentialOptions }: ClientOptions) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
       throw new FencetxError("invalid_argument", `urls is ${JSON.stringify(urls)}; expected at least one URL, each with the scheme http or https`);
     }
     if (!(failureTimeoutMs > 0)) {
       throw new FencetxError("invalid_argument", `failureTimeoutMs is ${failureTimeoutMs}; expected a positive number`);
     }
-    this.#endpoints = urls.map((url) => new Endpoint(url, url.startsWith("https:") ? loadCredentials(credentialOptions) : {}, failureTimeoutMs));
+    if (proxyMayRepeat !== undefined && typeof proxyMayRepeat !== "boolean") {
+      throw new FencetxError("invalid_argument", `proxyMayRepeat has the type ${typeof proxyMayRepeat}; expected a boolean`);
+    }
+    const targets = urls.map((url) => [url, url.startsWith("https:") ? loadCredentials(credentialOptions) : {}] as const);
+    const createEndpoints = () => targets.map((target) => new Endpoint(...target, failureTimeoutMs));
+    this.#endpoints = createEndpoints();
+    this.#spareEndpoints = createEndpoints();
+    this.#proxyMayRepeat = proxyMayRepeat;
   }
 
-  /** sendRequest rejects with a FencetxError, which has the code "outcome_unknown" if the response was lost. */
+  /**
+   * sendRequest rejects with a FencetxError, which has the code "outcome_unknown" if the response was lost. It calls
+   * addRequestId before it sends the request through a proxy that may repeat it.
+   */
   async sendRequest<I extends DescMessage, O extends DescMessage>(
     method: DescMethodUnary<I, O>,
     input: MessageInitShape<I>,
     attempt: Attempt,
+    addRequestId?: (request: MessageShape<I>) => void,
   ): Promise<UnaryResponse<I, O>> {
     const request = copyRequest(method.input, input);
     const now = performance.now();
-    const endpoints = this.#endpoints.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
+    const candidates = attempt.usesSpareConnection ? this.#spareEndpoints : this.#endpoints;
+    const endpoints = candidates.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
     let lastError: unknown;
     for (const endpoint of endpoints) {
       this.#checkActive(attempt.signal);
@@ -57,6 +74,12 @@ export class Channel {
         isSent = true;
         const headers = new Headers(attempt.headers);
         headers.set(instanceHeader, this.#instance ?? anyInstance);
+        if (this.#proxyMayRepeat === false) {
+          headers.set(mayRepeatHeader, "false");
+        } else if (this.#proxyMayRepeat || transport.isProxied) {
+          headers.set(mayRepeatHeader, "true");
+          addRequestId?.(request);
+        }
         const response = await endpoint.sendRequest(transport, method, request, { ...attempt, headers });
         this.#instance ??= response.header.get(instanceHeader);
         return response;
@@ -88,7 +111,7 @@ export class Channel {
   /** closeConnections fails pending and later requests. */
   closeConnections(): void {
     this.#isClosed = true;
-    for (const endpoint of this.#endpoints) {
+    for (const endpoint of [...this.#endpoints, ...this.#spareEndpoints]) {
       endpoint.closeConnection();
     }
   }

@@ -17,6 +17,8 @@ export const responseGraceMs = 250;
 
 /** Node.js resets streams once a session buffers more than this, by default 10. The node's budget is the real limit. */
 const maxSessionMegabytes = 1 << 20;
+/** Pings queue behind a slow upload, and by default Node.js fails the eleventh. */
+const maxOutstandingPings = 1000;
 /** After this many immediate repeats of a refused stream, the caller's retries apply a backoff. */
 const maxResendCount = 3;
 
@@ -24,6 +26,8 @@ const maxResendCount = 3;
 export interface Attempt {
   timeoutMs: number;
   signal?: AbortSignal;
+  /** Selects a second connection, on which no large request delays this one. */
+  usesSpareConnection?: boolean;
   headers?: ConstructorParameters<typeof Headers>[0];
 }
 
@@ -47,15 +51,21 @@ export class Endpoint {
   /** openConnection connects, or pings a connection that has been idle. */
   async openConnection(): Promise<SessionManager> {
     const connection = (this.#connection ??= this.#createConnection());
+    const startTime = performance.now();
     let timer: NodeJS.Timeout | undefined;
     const timeout = new Promise<"timeout">((resolve) => (timer = setTimeout(resolve, this.#pingTimeoutMs, "timeout")));
-    const state = await Promise.race([connection.connect(), timeout]);
+    const connected = connection.connect().then(async (state) => (state === "error" || (await connection.identifyPeer()) ? state : "error"));
+    const state = await Promise.race([connected, timeout]);
     clearTimeout(timer);
     if (state === "open" || state === "idle") {
       return connection;
     }
+    if (state === "timeout" && connection.progressTime > startTime) {
+      // The ping queues behind a large message, which closing would lose.
+      throw new FencetxError("overloaded", `the connection to ${this.url} is busy with other requests`);
+    }
     const cause = connection.error();
-    const message = state === "timeout" ? `no answer in ${this.#pingTimeoutMs} ms` : ConnectError.from(cause).rawMessage;
+    const message = state === "timeout" ? `no answer in ${this.#pingTimeoutMs} ms` : ConnectError.from(cause ?? "the connection has closed").rawMessage;
     if (this.#connection === connection) {
       this.closeConnection();
     }
@@ -121,7 +131,7 @@ export class Endpoint {
 
   #createConnection(): SessionManager {
     const pingOptions = { pingIntervalMs: this.#pingIntervalMs, pingTimeoutMs: this.#pingTimeoutMs };
-    return new SessionManager(this.url, pingOptions, { ca: this.#credentials.ca, maxSessionMemory: maxSessionMegabytes });
+    return new SessionManager(this.url, pingOptions, { ca: this.#credentials.ca, maxSessionMemory: maxSessionMegabytes, maxOutstandingPings });
   }
 }
 

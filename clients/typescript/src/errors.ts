@@ -1,7 +1,6 @@
 // The errors of docs/errors.md.
 
 import type { Error as ErrorDetail } from "./gen/fencetx/v1/error_pb.js";
-import { matchError } from "./operation.js";
 
 /** RetryClass tells a caller what it may repeat after an error. */
 export type RetryClass = "never" | "request" | "transaction" | "after_outcome_query";
@@ -59,7 +58,7 @@ export class FencetxError extends Error {
 
 /** isFencetxError reports whether error is a FencetxError with code and, if given, reason. */
 export function isFencetxError<Code extends ErrorCode>(error: unknown, code: Code, reason?: string): error is FencetxError & { code: Code } {
-  return error instanceof FencetxError && matchError(error, () => error.code === code && (reason === undefined || error.reason === reason));
+  return error instanceof FencetxError && error.code === code && (reason === undefined || error.reason === reason);
 }
 
 /** decodeDetail converts a node's error. A code that this version does not define proves no abort. */
@@ -81,6 +80,16 @@ export function hasRecordedOutcome(error: FencetxError): boolean {
 /** isTransientRefusal reports whether a node can answer with error while another copy of the request, from a proxy, takes effect. */
 export function isTransientRefusal(error: FencetxError): boolean {
   return ["unavailable", "overloaded", "canceled"].includes(error.code) && !hasRecordedOutcome(error);
+}
+
+/** getCopyError returns the error of the one copy that a node saw, if error is its unknown outcome for a request that a proxy may have repeated. */
+export function getCopyError(error: unknown): FencetxError | undefined {
+  if (!isFencetxError(error, "outcome_unknown")) {
+    return undefined;
+  }
+  const code = error.metadata.get("Fencetx-Copy-Code") ?? "";
+  const { message, reason, retryAfterMs } = error;
+  return Object.hasOwn(retryClasses, code) ? new FencetxError(code as ErrorCode, message, { reason, retryAfterMs, cause: error }) : undefined;
 }
 
 /** convertUnknownHandle returns the cause of a transaction's end, in a form that cannot pass for an absent record. */

@@ -13,6 +13,8 @@ export class Renewer {
   readonly #channel: Channel;
   readonly #listeners = new Map<string, (cause: FencetxError) => void>();
   #timer: NodeJS.Timeout | undefined;
+  /** The number of renewals that are pending on the connection of other requests. */
+  #pendingCount = 0;
 
   constructor(channel: Channel) {
     this.#channel = channel;
@@ -43,15 +45,20 @@ export class Renewer {
       clearInterval(this.#timer);
       this.#timer = undefined;
     }
+    // On a slow link, a renewal queues behind a large request or response.
+    const isDelayed = this.#pendingCount > 0;
     for (let offset = 0; offset < handles.length; offset += maxRenewalHandles) {
+      this.#pendingCount += Number(!isDelayed);
       // The next period repeats a renewal that fails, and learns of any transaction that has expired.
-      this.#renewHandles(handles.slice(offset, offset + maxRenewalHandles), deadlineMs).catch(() => undefined);
+      this.#renewHandles(handles.slice(offset, offset + maxRenewalHandles), deadlineMs, isDelayed)
+        .catch(() => undefined)
+        .finally(() => (this.#pendingCount -= Number(!isDelayed)));
     }
   }
 
-  async #renewHandles(handles: string[], timeoutMs: number): Promise<void> {
+  async #renewHandles(handles: string[], timeoutMs: number, usesSpareConnection: boolean): Promise<void> {
     const { message } = await runWithRetries({ effect: "none" }, { timeoutMs }, (attempt) =>
-      this.#channel.sendRequest(TransactionService.method.renew, { handles }, attempt),
+      this.#channel.sendRequest(TransactionService.method.renew, { handles }, { ...attempt, usesSpareConnection }),
     );
     for (const { handle, outcome, cause } of message.failures) {
       if (outcome !== Outcome.OPEN) {

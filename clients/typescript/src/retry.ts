@@ -4,7 +4,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Attempt } from "./endpoint.js";
-import { FencetxError, hasRecordedOutcome } from "./errors.js";
+import { FencetxError, getCopyError, hasRecordedOutcome } from "./errors.js";
 
 /** RetryOptions limit a request and its retries. */
 export interface RetryOptions {
@@ -24,7 +24,10 @@ export interface RetryPolicy {
   effect: "none" | "idempotent" | "non_idempotent";
   /** Selects the errors that end the attempts, and prove that no earlier attempt has committed. */
   isFinal?: (error: FencetxError) => boolean;
-  /** Selects the answers of a node that do not rule out a proxy's other copy of the request. If the last answer is one, the outcome is unknown. */
+  /**
+   * For a request with an ID, selects the answers of a node that do not rule out a proxy's other copy. If the last
+   * answer is one, the outcome is unknown.
+   */
   isUndecided?: (error: FencetxError) => boolean;
 }
 
@@ -53,6 +56,13 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
     } catch (error) {
       failure = error;
     }
+    const copyError = policy.isUndecided && getCopyError(failure);
+    if (copyError !== undefined) {
+      // The request has an ID, so the class of that copy's error decides whether it is repeated.
+      undecidedError = failure as FencetxError;
+      unknownError ??= undecidedError;
+      failure = copyError;
+    }
     if (failure instanceof FencetxError) {
       if (failure.metadata.has("Fencetx-Code")) {
         undecidedError = policy.isUndecided?.(failure) ? newUndecidedError(failure) : undefined;
@@ -74,7 +84,7 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
       // If the timeout ended this attempt, the previous error is the cause, and its class tells the caller what to do.
       failure = error.code === "canceled" && !signal?.aborted ? (retryableError ?? error) : error;
     }
-    if (unknownError !== undefined && failure !== unknownError) {
+    if (unknownError !== undefined && failure !== unknownError && copyError === undefined) {
       throw new FencetxError("outcome_unknown", `${unknownError.message}; attempt ${attemptCount} failed with ${String(failure)}`, { cause: failure });
     }
     throw undecidedError ?? failure;
@@ -88,6 +98,10 @@ function newUndecidedError(cause: FencetxError): FencetxError {
 
 /** convertLostResponse returns the definite error of a request whose effects can no longer commit. */
 export function convertLostResponse(error: FencetxError, signal: AbortSignal | undefined): FencetxError {
+  const copyError = getCopyError(error);
+  if (copyError !== undefined && copyError.code !== "canceled") {
+    return copyError;
+  }
   return new FencetxError(signal?.aborted ? "canceled" : "unavailable", error.message, { cause: error });
 }
 

@@ -5,8 +5,16 @@ import { Http2SessionManager } from "@connectrpc/connect-node";
 /** The streams of a session report its error to their requests. */
 function ignoreError(): void {}
 
-/** SessionManager corrects two faults of its base class, and knows which streams a GOAWAY has refused. */
+/** A node's client port advertises these HTTP/2 settings, in every release. A proxy advertises its own. */
+const nodeSettings = { maxConcurrentStreams: 4096, maxHeaderListSize: 65_856 };
+
+/** SessionManager corrects three faults of its base class, and knows its peer and the streams that a GOAWAY has refused. */
 export class SessionManager extends Http2SessionManager {
+  /** The latest session's peer is an HTTP proxy, and not a node. It is valid once identifyPeer has succeeded. */
+  isProxied = true;
+  /** When bytes last arrived beside a pending request, on the clock of performance.now. */
+  progressTime = -Infinity;
+  #identification: Promise<boolean> | undefined;
   readonly #progressIntervalMs: number;
   /** The last stream ID of each session's GOAWAY, or Infinity. */
   readonly #lastStreamIds = new WeakMap<Http2Session, number>();
@@ -18,14 +26,33 @@ export class SessionManager extends Http2SessionManager {
     this.#progressIntervalMs = pingOptions.pingIntervalMs! / 2;
   }
 
+  /** identifyPeer follows a successful connect, and returns false if the connection fails first. */
+  identifyPeer(): Promise<boolean> {
+    return (this.#identification ??= new Promise<boolean>((resolve) => {
+      // The base class has no accessor for its session. The peer's settings precede its answer to a ping.
+      const session = (this as unknown as { s: { conn: Http2Session } }).s.conn;
+      this.#trackSession(session);
+      session.ping((error) => {
+        this.#readSettings(session);
+        resolve(error === null);
+      });
+    }).catch(() => false));
+  }
+
+  #readSettings({ remoteSettings }: Http2Session): void {
+    this.isProxied = remoteSettings.maxConcurrentStreams !== nodeSettings.maxConcurrentStreams || remoteSettings.maxHeaderListSize !== nodeSettings.maxHeaderListSize;
+  }
+
   override async request(...parameters: Parameters<Http2SessionManager["request"]>): Promise<ClientHttp2Stream> {
     const stream = await super.request(...parameters);
-    this.#trackSession(stream, stream.session!);
+    this.#sessions.set(stream, stream.session!);
+    this.#trackSession(stream.session!);
     // On a slow link, a ping queues behind a large request. The node's window updates meanwhile show that it works.
     const getReceivedBytes = () => stream.session?.destroyed === false && stream.session.socket.bytesRead;
     let receivedBytes = getReceivedBytes();
     const timer = setInterval(() => {
       if (receivedBytes !== (receivedBytes = getReceivedBytes())) {
+        this.progressTime = performance.now();
         this.notifyResponseByteRead(stream);
       }
     }, this.#progressIntervalMs).unref();
@@ -37,13 +64,16 @@ export class SessionManager extends Http2SessionManager {
     return stream.id !== undefined && stream.id > this.#lastStreamIds.get(this.#sessions.get(stream)!)!;
   }
 
-  #trackSession(stream: ClientHttp2Stream, session: Http2Session): void {
-    this.#sessions.set(stream, session);
+  #trackSession(session: Http2Session): void {
     if (!this.#lastStreamIds.has(session)) {
       this.#lastStreamIds.set(session, Infinity);
+      session.on("remoteSettings", () => this.#readSettings(session));
       session.on("goaway", (_, lastStreamId: number) => this.#lastStreamIds.set(session, lastStreamId));
       // The base class removes its listener from a destroyed session, which emits its error later. That would end the process.
       session.on("error", ignoreError);
+      // The base class destroys a session whose ping is answered late, even if other bytes have arrived meanwhile. Its timer detects silence.
+      const sendPing = session.ping.bind(session);
+      Object.assign(session, { ping: (onAnswer: (error: Error | null, durationMs: number) => void) => sendPing((error) => onAnswer(error, 0)) });
     }
   }
 }

@@ -1,7 +1,7 @@
 // Invariant: a transaction whose content is no longer known, because the result of an operation or of
 // a child's commit or abort was lost, never sends a commit. That makes the lost result a definite failure.
 // Once its handle is shared, only an abort that the coordinator has confirmed does.
-// A transaction commits without a failed operation only if the application's code received that error.
+// A transaction commits without a failed operation only if the application's code has handled that error.
 
 import { randomBytes } from "node:crypto";
 
@@ -11,7 +11,7 @@ import type { Channel } from "./channel.js";
 import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
-import { Observation, ObservedPromise } from "./operation.js";
+import { hasContinuation, isErrorHandled, listDependents, observePromise } from "./operation.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import type { Range } from "./query.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
@@ -82,10 +82,9 @@ export class Transaction {
   readonly #renewer: Renewer;
   readonly #parent: Transaction | undefined;
   readonly #controller = new AbortController();
-  readonly #pendingOperations = new Map<Promise<unknown>, Observation>();
-  /** The errors of the failed operations. */
-  readonly #errors = new Map<Observation, unknown>();
-  #lastFailure: Observation | undefined;
+  readonly #pendingOperations = new Set<Promise<unknown>>();
+  /** The operations that have failed with each error, and the number of calls of markErrorHandled for it. */
+  readonly #failures = new Map<unknown, { operations: Promise<unknown>[]; markCount: number }>();
   #activeCommitCount = 0;
   /** A commit can overtake the failure of a child, like that of another holder. */
   #hasSentCommit = false;
@@ -236,26 +235,44 @@ export class Transaction {
   }
 
   /**
+   * markErrorHandled lets this transaction commit without the operation or child that has failed with error, as after
+   * Promise.allSettled. If several have failed with one value, call it for each. It ignores any other value.
+   */
+  markErrorHandled(error: unknown): void {
+    const failure = this.#failures.get(error);
+    if (failure !== undefined && failure.markCount < failure.operations.length) {
+      failure.markCount++;
+    }
+  }
+
+  /**
    * commit waits for pending operations, and returns the commit timestamp, which is 0 for a subtransaction. If a
    * response is lost, it asks again, for 10 s by default. After "outcome_unknown", call it again.
    *
-   * It aborts instead if the application has not received an operation's error, or if other code still waits for one.
+   * It aborts instead if the application has not handled an operation's error, or if other code still waits for one.
    */
-  async commit(options: RetryOptions = {}): Promise<bigint> {
-    this.#lastFailure?.recordSuccessor();
+  commit(options: RetryOptions = {}): Promise<bigint> {
+    const commit: Promise<bigint> = observePromise(this.#checkAndCommit(options, () => listDependents(commit)));
+    return commit;
+  }
+
+  async #checkAndCommit(options: RetryOptions, listCommitters: () => Set<Promise<unknown>>): Promise<bigint> {
     // An await attaches its continuation one microtask later.
     await Promise.resolve();
-    if ([...this.#pendingOperations.values()].some(({ hasContinuation }) => hasContinuation) && this.#activeCommitCount === 0) {
+    if ([...this.#pendingOperations].some(hasContinuation) && this.#activeCommitCount === 0) {
       this.#recordEnd(new FencetxError("invalid_argument", "the commit began while other code was waiting for an operation; await that code first"));
     }
     this.#activeCommitCount++;
     try {
-      await Promise.allSettled(this.#pendingOperations.keys());
-      for (const [{ isErrorReceived }, error] of this.#errors) {
-        if (!isErrorReceived) {
+      await Promise.allSettled(this.#pendingOperations);
+      const committers = listCommitters();
+      for (const [error, { operations, markCount }] of this.#failures) {
+        if (markCount < operations.length && !operations.every((operation) => isErrorHandled(operation, committers))) {
           this.#recordEnd(error);
         }
       }
+      // Other code may repeat the commit.
+      this.#failures.clear();
       return await this.#sendCommit(options);
     } finally {
       this.#activeCommitCount--;
@@ -397,22 +414,23 @@ export class Transaction {
     if (this.#activeCommitCount > 0) {
       return Promise.reject(new FencetxError("invalid_argument", "the operation began after the commit of its transaction"));
     }
-    this.#lastFailure?.recordSuccessor();
-    const observation = new Observation();
-    // Any later pending operation is already marked.
-    const [oldestPending] = this.#pendingOperations.values();
-    if (oldestPending !== undefined) {
-      oldestPending.isConcurrent = observation.isConcurrent = true;
-    }
-    const operation: Promise<Result> = runOperation()
-      .catch((error: unknown) => {
-        this.#errors.set(observation, error);
-        this.#lastFailure = observation;
-        return observation.deliverError(error);
-      })
-      .finally(() => this.#pendingOperations.delete(operation));
-    this.#pendingOperations.set(operation, observation);
-    return new ObservedPromise(operation, observation).suppressUnhandledRejection();
+    const operation: Promise<Result> = runOperation().then(
+      (result) => {
+        this.#pendingOperations.delete(operation);
+        return result;
+      },
+      (error: unknown) => {
+        this.#pendingOperations.delete(operation);
+        const failure = this.#failures.get(error) ?? { operations: [], markCount: 0 };
+        failure.operations.push(operation);
+        this.#failures.set(error, failure);
+        throw error;
+      },
+    );
+    // The commit reports an unhandled error.
+    operation.catch(() => undefined);
+    this.#pendingOperations.add(operation);
+    return observePromise(operation);
   }
 
   #recordLostResult(error: FencetxError, signal: AbortSignal | undefined): Promise<FencetxError> {

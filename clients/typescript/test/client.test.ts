@@ -1,6 +1,7 @@
 // Procedures and interactive transactions, against `dev` of examples/scheduler.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { constants } from "node:http2";
 import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -13,7 +14,7 @@ import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema, Tr
 import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, isFencetxError, type Key, type Transaction } from "../src/index.js";
 import { SessionManager } from "../src/session.js";
 import { Cluster, findFreePorts, sites, waitUntil } from "./cluster.js";
-import { FaultProxy } from "./proxy.js";
+import { FaultProxy, startSlowLink } from "./proxy.js";
 
 interface Resources {
   cpuCount: number;
@@ -29,22 +30,16 @@ const cluster = new Cluster();
 before(() => cluster.startDev("./examples/scheduler"));
 after(() => cluster.stopCluster());
 
-function createClient(t: TestContext, urls = cluster.urls): Client {
-  const client = new Client({ urls, token: "unused-token" });
+function createClient(t: TestContext, urls = cluster.urls, proxyMayRepeat?: boolean): Client {
+  const client = new Client({ urls, token: "unused-token", proxyMayRepeat });
   t.after(() => client.close());
   return client;
 }
 
-async function createProxiedClient(t: TestContext): Promise<{ client: Client; proxy: FaultProxy }> {
+async function createProxiedClient(t: TestContext, proxyMayRepeat?: boolean): Promise<{ client: Client; proxy: FaultProxy }> {
   const proxy = new FaultProxy();
   t.after(() => proxy.stopProxy());
-  return { client: createClient(t, [await proxy.startProxy(cluster.urls[0]!)]), proxy };
-}
-
-/** expectFailure fails unless checkBehavior throws. issue is the label of a known issue in README.md. */
-function expectFailure(t: TestContext, issue: string, checkBehavior: () => void): void {
-  assert.throws(checkBehavior, assert.AssertionError, `known issue ${issue} no longer shows: make this an ordinary test, and remove the issue from README.md`);
-  t.diagnostic(`expected failure, known issue ${issue}`);
+  return { client: createClient(t, [await proxy.startProxy(cluster.urls[0]!)], proxyMayRepeat), proxy };
 }
 
 /** createCounter returns the key of a new counter at 0, and a function that reads its committed value. */
@@ -144,10 +139,11 @@ test("conflicting transactions are retried until each commits once", async (t) =
 });
 
 test("a run that conflicts keeps its age and ends with a known outcome", async (t) => {
-  const { client, proxy } = await createProxiedClient(t);
+  const { client, proxy } = await createProxiedClient(t, false);
   const holder = await client.beginTransaction();
   await holder.callProcedure(finishJob, "locked-job");
   await assert.rejects(client.runProcedure(finishJob, "locked-job", { maxAttempts: 3 }), { code: "conflict" });
+  await assert.rejects(createClient(t).runProcedure(finishJob, "locked-job", { maxAttempts: 1, idempotencyKey: t.name }), { code: "conflict" });
   const [first, second, third] = proxy.getBodies("Run").map((body) => fromBinary(RunRequestSchema, body).age);
   assert.ok(first === 0n && second !== 0n && second === third, `ages are ${[first, second, third]}`);
   await assert.rejects(client.runProcedure(finishJob, "locked-job", { timeoutMs: 1000 }), { retryClass: "transaction" });
@@ -303,7 +299,11 @@ test("an error that a promise combinator drops prevents the commit", async (t) =
       const combined = new Promise<void>((resolve) => (startDebit = resolve));
       const debit = transaction.runChild((child) => combined.then(() => child.addToCounter(key, -100n)));
       const settled = new Promise<void>((resolve) => void Promise.allSettled([debit]).then(() => setTimeout(resolve)));
-      await combine(() => transaction.addToCounter({ name: "test/absent" }, 1n), debit);
+      const markAndRethrow = (error: unknown) => {
+        transaction.markErrorHandled(error);
+        throw error;
+      };
+      await combine(() => transaction.addToCounter({ name: "test/absent" }, 1n).catch(markAndRethrow), debit);
       startDebit();
       await settled;
       await transaction.addToCounter(key, 1n);
@@ -313,12 +313,13 @@ test("an error that a promise combinator drops prevents the commit", async (t) =
   assert.equal(await readCounter(), 0n);
 });
 
-test("a transaction commits after an error that its code has read, handled or directly followed", async (t) => {
+test("a transaction commits after an error that its code has marked, handled or caught", async (t) => {
   const { key, readCounter } = await createCounter(t);
   await createClient(t).runTransaction(async (transaction) => {
     const overdraw = () => transaction.addToCounter(key, -100n);
     for (const result of await Promise.allSettled([overdraw(), overdraw()])) {
       assert.ok(result.status === "rejected" && result.reason.code === "out_of_bounds");
+      transaction.markErrorHandled(result.reason);
     }
     await Promise.all([overdraw().catch(() => undefined), overdraw().catch(() => undefined)]);
     try {
@@ -365,7 +366,64 @@ test("a dropped error that passed a finally block prevents the commit", async (t
       await transaction.getCounter(key);
     }
   });
-  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.equal(outcome, "out_of_bounds"));
+  assert.equal(outcome, "out_of_bounds");
+});
+
+test("a dropped error that code has examined and thrown again prevents the commit", async (t) => {
+  const { key } = await createCounter(t);
+  const rethrowers: ((error: FencetxError) => Promise<never>)[] = [
+    (error) => Promise.reject(error.code && error),
+    (error) => Promise.reject(isFencetxError(error, "out_of_bounds") ? new Error("no funds") : error),
+    (error) => sleep(1).then(() => Promise.reject(new Error(error.message))),
+  ];
+  for (const rethrowError of rethrowers) {
+    const runHelper = async (transaction: Transaction) => {
+      try {
+        await transaction.addToCounter(key, -1n);
+      } catch (error) {
+        await rethrowError(error as FencetxError);
+      }
+    };
+    for (const helper of [runHelper, async (transaction: Transaction) => await runHelper(transaction), (transaction: Transaction) => transaction.addToCounter(key, -1n).catch(rethrowError)]) {
+      assert.equal(await runWithDroppedError(t, helper), "out_of_bounds");
+    }
+  }
+});
+
+test("an error whose catch block has not ended prevents the commit", async (t) => {
+  const { key } = await createCounter(t);
+  const runHelper = async (transaction: Transaction, onError: (code: string) => void) => {
+    try {
+      await transaction.addToCounter(key, -1n);
+    } catch (error) {
+      await new Promise(() => onError((error as FencetxError).code));
+    }
+  };
+  await assert.rejects(createClient(t).runTransaction((transaction) => new Promise((resolve) => void runHelper(transaction, resolve))), { code: "out_of_bounds" });
+});
+
+test("a function that has caught the errors of its operations and helpers commits", async (t) => {
+  const { key } = await createCounter(t);
+  const transaction = await createClient(t).beginTransaction();
+  const debitAccount = async () => await transaction.addToCounter(key, -1n);
+  const sharedError: unknown = AbortSignal.abort().reason;
+  await Promise.all([1, 2].map(() => assert.rejects(transaction.runChild(() => Promise.reject(sharedError)))));
+  for (const runStep of [() => transaction.addToCounter(key, -1n), debitAccount, async () => await debitAccount().finally(Date.now)]) {
+    try {
+      await runStep();
+    } catch {
+      await sleep(1);
+    }
+  }
+  assert.equal(await transaction.commit(), (await Promise.all([transaction.commit()]))[0]);
+});
+
+test("one mark does not cover two children that throw one value", async (t) => {
+  const run = createClient(t).runTransaction(async (transaction) => {
+    await Promise.allSettled([1, 2].map(() => transaction.runChild(() => Promise.reject("sold out"))));
+    transaction.markErrorHandled("sold out");
+  });
+  await assert.rejects(run, /sold out/);
 });
 
 test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
@@ -378,7 +436,7 @@ test("a read of a signal's reason is no receipt of a child's dropped error", asy
   await assert.rejects(run, { name: "AbortError" });
 });
 
-test("a read of a thrown object's own property counts as receipt, and leaves it unchanged", async (t) => {
+test("a thrown object can be marked as handled, and stays unchanged", async (t) => {
   const errors: [object, (error: never) => boolean][] = [
     [{ code: "sold_out" }, (error: { code: string }) => error.code === "sold_out"],
     [new FencetxError("application", "text"), (error) => isFencetxError(error, "not_found") || isFencetxError(error, "application")],
@@ -389,6 +447,7 @@ test("a read of a thrown object's own property counts as receipt, and leaves it 
       const [result] = await Promise.allSettled([transaction.runChild(() => Promise.reject(error))]);
       await sleep(1);
       assert.ok(result.status === "rejected" && isExpected(result.reason as never));
+      transaction.markErrorHandled(result.reason);
     });
     assert.deepEqual(Object.getOwnPropertyDescriptors(error), properties);
   }
@@ -404,7 +463,7 @@ test("a transaction commits after a catch block that ignores its error and waits
     }
   });
   const outcome = await run.then(() => "committed", (error: FencetxError) => error.code);
-  expectFailure(t, "typescript-unread-error-aborts", () => assert.notEqual(outcome, "out_of_bounds"));
+  assert.equal(outcome, "committed");
 });
 
 test("a lost result of a shared handle is definite only after its abort", async (t) => {
@@ -428,6 +487,44 @@ test("an operation that a proxy repeats without a mark takes effect once", async
   proxy.repeatedMethods.add("Add");
   await client.runTransaction((transaction) => transaction.addToCounter(key, 1n));
   assert.equal(await readCounter(), 1n);
+});
+
+test("a run without a key that a proxy repeats takes effect once", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  proxy.repeatedMethods.add("Run");
+  proxy.onRepeat = () => createClient(t).runProcedure(finishJob, "repeated-job");
+  const readPool = () => createClient(t).runProcedure(getPool, "site-03");
+  const initialPool = await readPool();
+  await client.runProcedure(submitJob, { id: "repeated-job", sites: ["site-03"], cpuCount: 1, gpuCount: 0 });
+  assert.deepEqual(await readPool(), initialPool);
+});
+
+test("behind a proxy, a run that conflicts has an unknown outcome until a retry resolves it", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  const holder = await createClient(t).beginTransaction();
+  await holder.callProcedure(finishJob, "conflicting-job");
+  const runJob = (maxAttempts?: number) => client.runProcedure(finishJob, "conflicting-job", { maxAttempts });
+  await assert.rejects(runJob(2), { code: "outcome_unknown", message: /another copy/ });
+  assert.equal(new Set(proxy.getBodies("Run").map((body) => fromBinary(RunRequestSchema, body).idempotencyKey)).size, 1);
+  assert.equal(proxy.getBodies("Run").length, 2);
+  proxy.onAnswer = () => void holder.abort().catch(() => undefined);
+  await runJob();
+});
+
+test("behind a proxy, a missing procedure is definite only after an abort, and is not retried", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  const absent = { ...finishJob, name: "absent" };
+  await assert.rejects(client.runProcedure(absent, "", { idempotencyKey: t.name }), { code: "outcome_unknown", reason: "unknown_procedure" });
+  await assert.rejects(client.runProcedure(absent, "", { snapshot: true }), { code: "unimplemented" });
+  await assert.rejects(client.runTransaction((transaction) => transaction.callProcedure(absent, "").catch(() => undefined)), { code: "unimplemented" });
+  assert.deepEqual([proxy.getBodies("Run").length, proxy.getBodies("Call").length], [2, 1]);
+});
+
+test("a large value crosses a link on which it takes longer than a deadline", async (t) => {
+  const client = createClient(t, [await startSlowLink(cluster.urls[0]!)]);
+  const [key, options] = [{ name: "test/large" }, { maxAttempts: 4, timeoutMs: 120_000 }];
+  await client.runTransaction((transaction) => transaction.putBytes(key, new Uint8Array(randomBytes(1 << 20))), options);
+  assert.equal((await client.runTransaction((transaction) => transaction.getBytes(key), options))?.length, 1 << 20);
 });
 
 test("a write whose repeat another node refuses cannot commit", async (t) => {

@@ -1,8 +1,9 @@
 import { once } from "node:events";
 import { constants, createServer, type Http2ServerRequest, type Http2ServerResponse } from "node:http2";
-import type { AddressInfo } from "node:net";
+import { connect, createServer as createTcpServer, type AddressInfo, type Socket } from "node:net";
 import { basename } from "node:path";
 import { buffer } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Code, ConnectError } from "@connectrpc/connect";
 import { setTrailerStatus } from "@connectrpc/connect/protocol-grpc";
@@ -24,6 +25,8 @@ export class FaultProxy {
   readonly truncatedLengths = new Map<string, number[]>();
   /** The methods whose next request is forwarded twice. */
   readonly repeatedMethods = new Set<string>();
+  /** Runs between the two copies of a repeated request. */
+  onRepeat = async () => {};
   /** The error codes that replace the node's answers, by method name, as if a second node had refused a repeat. */
   readonly refusalCodes = new Map<string, string>();
   /** How the next streams are refused without being forwarded. */
@@ -66,6 +69,7 @@ export class FaultProxy {
     const sendRequest = () => fetch(this.#targetUrl + request.url, { method: "POST", headers, body });
     if (this.repeatedMethods.delete(methodName)) {
       await (await sendRequest()).arrayBuffer();
+      await this.onRepeat();
     }
     const answer = await sendRequest();
     const answerBody = Buffer.from(await answer.arrayBuffer());
@@ -87,4 +91,21 @@ export class FaultProxy {
     response.writeHead(answer.status, Object.fromEntries([...answer.headers].filter(([name]) => /^(content-type|fencetx-|grpc-)/.test(name))));
     response.end(answerBody.subarray(0, length));
   }
+}
+
+/** startSlowLink returns the URL of a TCP proxy that needs at least 5 s for 1 MiB, in each direction of each connection. */
+export async function startSlowLink(targetUrl: string): Promise<string> {
+  const copySlowly = async (source: Socket, destination: Socket) => {
+    for await (const chunk of source as AsyncIterable<Buffer>) {
+      await sleep((5000 * chunk.length) / 2 ** 20);
+      destination.write(chunk);
+    }
+  };
+  const server = createTcpServer((client) => {
+    const node = connect(Number(new URL(targetUrl).port), "127.0.0.1");
+    const closeSockets = () => [client.destroy(), node.destroy()];
+    Promise.race([copySlowly(client, node), copySlowly(node, client)]).then(closeSockets, closeSockets);
+  });
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }

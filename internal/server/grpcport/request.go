@@ -78,7 +78,7 @@ func (c *call) newRequest() *http.Request {
 			}
 		}
 	}
-	if connecterror.HasRetryMark(request.Header) {
+	if connecterror.MayHaveCopy(request.Header) {
 		c.body.retryHeader = request.Header.Clone()
 	}
 	c.fields, c.url.Path, request.URL = nil, request.RequestURI, &c.url

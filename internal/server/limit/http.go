@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +52,17 @@ func setWriteDeadline(writer http.ResponseWriter, deadline time.Time) {
 // WriteError answers request with err, in the Connect or gRPC protocol that it uses, and otherwise in JSON.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
 	setShortDeadline(writer)
-	_ = connect.NewErrorWriter().Write(writer, request, connecterror.EncodeRefusal(request.Header, err)) // A failure means that the client has gone.
+	var header http.Header
+	if mayRunTransaction(request) || connecterror.HasRetryMark(request.Header) {
+		header = request.Header
+	}
+	_ = connect.NewErrorWriter().Write(writer, request, connecterror.EncodeRefusal(header, err)) // A failure means that the client has gone.
+}
+
+// mayRunTransaction is false for pages, the Go client's handshake, and the admin, health and reflection services.
+func mayRunTransaction(request *http.Request) bool {
+	return request.Method != http.MethodGet && request.Method != http.MethodHead &&
+		!strings.HasPrefix(request.RequestURI, "/fencetx.admin.") && !strings.HasPrefix(request.RequestURI, "/grpc.")
 }
 
 // ServeHTTP implements http.Handler.

@@ -18,7 +18,7 @@ import (
 func (s *Service) interceptRetry(ctx context.Context, message proto.Message, invoke func(context.Context) error) error {
 	if !connecterror.IsTransportRetry(ctx) {
 		announceStart(ctx, message)
-		return convertUndelivered(message, invoke(ctx))
+		return convertUndelivered(ctx, message, invoke(ctx))
 	}
 	switch message := message.(type) {
 	case *rpc.RunRequest:
@@ -35,25 +35,26 @@ func (s *Service) interceptRetry(ctx context.Context, message proto.Message, inv
 
 func isRepeatable(run *rpc.RunRequest) bool { return run.IdempotencyKey != "" || run.Snapshot != nil }
 
-// isUndecided reports whether an earlier attempt may commit although a request of kind has failed with outcome.
-func isUndecided(kind protocol.RequestKind, outcome protocol.Outcome) bool {
-	return kind == protocol.RequestRun && outcome != protocol.OutcomeRecorded ||
-		kind == protocol.RequestCommit && outcome != protocol.OutcomeAborted
+// isUndecided reports whether another copy of an idempotent request may commit although this one has failed with outcome.
+func isUndecided(request *protocol.Request, outcome protocol.Outcome) bool {
+	return request.Kind == protocol.RequestRun && request.Procedure == protocol.KeyedRunProcedure && outcome != protocol.OutcomeRecorded ||
+		request.Kind == protocol.RequestCommit && outcome != protocol.OutcomeAborted
 }
 
-// convertUndelivered returns an unknown outcome if an operation with an ID failed with err on its way to the
-// transaction, which alone knows its other copies. Otherwise it returns err.
-func convertUndelivered(message proto.Message, err error) error {
+// convertUndelivered treats err as undecided if an operation with an ID failed on its way to the transaction, which
+// alone knows its other copies, or if the transaction has forgotten the ID after Overloaded. Otherwise it returns err.
+func convertUndelivered(ctx context.Context, message proto.Message, err error) error {
 	encoded, isEncoded := errors.AsType[*connect.Error](err)
 	operation, isOperation := message.(interface{ GetOperationId() uint64 })
-	if !isEncoded || !isOperation || operation.GetOperationId() == 0 || encoded.Meta().Get(headerAge) != "" || encoded.Meta().Get(headerOutcome) != "" {
+	if !isEncoded || !isOperation || operation.GetOperationId() == 0 || encoded.Meta().Get(headerOutcome) != "" {
 		return err
 	}
-	if code := encoded.Code(); code != connect.CodeUnavailable && code != connect.CodeCanceled {
+	// Every copy has the same fields and the same handle.
+	code := encoded.Code()
+	if code == connect.CodeInvalidArgument || code == connect.CodeNotFound || code != connect.CodeResourceExhausted && encoded.Meta().Get(headerAge) != "" {
 		return err
 	}
-	return connecterror.Encode(txerror.New(txerror.OutcomeUnknown,
-		"another copy of operation %d may have run; abort its handle: %s", operation.GetOperationId(), encoded.Message()))
+	return connecterror.EncodeUndecided(ctx, connecterror.Decode(err, true))
 }
 
 // refuseRetry answers a transport's retry of an operation that writes. The earlier attempt may have run, or may yet
@@ -64,10 +65,11 @@ func (s *Service) refuseRetry(ctx context.Context, encodedHandle string) error {
 		return connecterror.EncodeUndecided(ctx, err)
 	}
 	const problem = "the transport repeated an operation that may already have run"
-	response := s.dispatchRequest(ctx, protocol.Request{Kind: protocol.RequestAbort, Handle: handle})
+	abort := protocol.Request{Kind: protocol.RequestAbort, Handle: handle}
+	response := s.dispatchRequest(ctx, abort)
 	if response.Outcome != protocol.OutcomeAborted {
 		return connecterror.Encode(txerror.New(txerror.OutcomeUnknown, "%s; abort its handle", problem))
 	}
 	response.Err = txerror.New(txerror.Aborted, "%s, so its handle was aborted", problem)
-	return encodeFailure(ctx, protocol.RequestAbort, response)
+	return encodeFailure(ctx, &abort, response)
 }

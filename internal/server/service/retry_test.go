@@ -13,7 +13,6 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
@@ -106,24 +105,63 @@ func TestUndeliveredRepeatIsDefinite(t *testing.T) {
 	if code := waitForText(2, "Delete", operation, noLeader); code != "outcome_unknown" {
 		t.Errorf("Delete with an operationId returned %s, expected outcome_unknown", code)
 	}
-	var violation error
 	if code := waitForText(2, "Run", run, noLeader); code != "outcome_unknown" {
-		violation = fmt.Errorf("the repeat of a committed Run returned %s", code)
+		t.Errorf("the repeat of a committed Run returned %s, expected outcome_unknown", code)
 	}
-	knownbug.ExpectFailure(t, "unmarked-repeat-refused", violation)
+	if code := waitForText(2, "Commit", fmt.Sprintf(`{"handle": %q}`, fields["handle"]), noLeader); code != "outcome_unknown" {
+		t.Errorf("Commit returned %s, expected outcome_unknown", code)
+	}
 }
 
-func TestUnmarkedRepeatWithoutIDRunsOnce(t *testing.T) {
+func TestProxiedRepeatIsDefinite(t *testing.T) {
+	url := startCluster(t).GetURL(0)
+	for _, testCase := range []struct{ method, fields, expectedDirect, expectedProxied string }{
+		{"Run", `"procedure": "missing", "idempotencyKey": "k"`, "unimplemented", "outcome_unknown unimplemented"},
+		{"Run", `"procedure": "missing"`, "unimplemented", "unimplemented"},
+		{"Run", `"procedure": "missing", "snapshot": {}`, "unimplemented", "unimplemented"},
+		{"Call", `"handle": "HANDLE", "procedure": "missing", "operationId": 1`, "unimplemented", "outcome_unknown unimplemented"},
+		{"Add", `"handle": "HANDLE", "key": {"name": "absent"}, "operationId": 1`, "not_found", "not_found"},
+		{"Missing", ``, "", "outcome_unknown unimplemented"},
+	} {
+		for header, expected := range map[*http.Header]string{
+			{}:                                 testCase.expectedDirect,
+			{"Via": {"1.1 gateway"}}:           testCase.expectedProxied,
+			{"X-Forwarded-For": {"192.0.2.1"}}: testCase.expectedProxied,
+			{"Fencetx-May-Repeat": {"true"}}:   testCase.expectedProxied,
+			{"Via": {"1.1 gateway"}, "Fencetx-May-Repeat": {"false"}}: testCase.expectedDirect,
+			{"Via": {"1.1 gateway"}, "X-Envoy-Attempt-Count": {"1"}}:  testCase.expectedDirect,
+		} {
+			_, opened := postJSON(t, url, "Begin", `{}`)
+			body := "{" + strings.Replace(testCase.fields, "HANDLE", fmt.Sprint(opened["handle"]), 1) + "}"
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/"+rpc.TransactionServiceName+"/"+testCase.method, strings.NewReader(body))
+			if err != nil {
+				t.Fatal(err)
+			}
+			request.Header = header.Clone()
+			request.Header.Set("Content-Type", "application/json")
+			request.Header.Set("Connect-Protocol-Version", "1")
+			response, err := http.DefaultClient.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_ = response.Body.Close() // Only the headers matter.
+			if actual := strings.TrimSpace(response.Header.Get(connecterror.HeaderCode) + " " + response.Header.Get("Fencetx-Copy-Code")); actual != expected {
+				t.Errorf("%s %s with %v has the codes %q, expected %q", testCase.method, testCase.fields, *header, actual, expected)
+			}
+			postJSON(t, url, "Abort", fmt.Sprintf(`{"handle": %q}`, opened["handle"]))
+		}
+	}
+}
+
+// A proxy's repeat has the same bytes as these deliberate requests.
+func TestEqualRequestsWithoutIDBothRun(t *testing.T) {
 	url := startCluster(t).GetURL(0)
 	checkRepeat := func(method, body string) {
-		violation := fmt.Errorf("both copies of %s ran", method)
 		for range 2 {
 			if headers, _ := postJSON(t, url, method, body); headers.Get(connecterror.HeaderCode) != "" {
-				t.Logf("%s has the headers %v", method, headers)
-				violation = nil
+				t.Errorf("%s has the headers %v", method, headers)
 			}
 		}
-		knownbug.ExpectFailure(t, "unmarked-repeat-without-id", violation)
 	}
 	checkRepeat("Run", `{"procedure": "echo", "arguments": "aGk="}`)
 	_, fields := postJSON(t, url, "Begin", `{}`)

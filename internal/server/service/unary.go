@@ -56,13 +56,13 @@ func executeRequest[Message any](ctx context.Context, s *Service, request protoc
 	if response.Err == nil || request.Kind == protocol.RequestGetOutcome && response.Err.Code == txerror.OutcomeUnknown {
 		return connect.NewResponse(convert(response)), nil
 	}
-	return nil, encodeFailure(ctx, request.Kind, response)
+	return nil, encodeFailure(ctx, &request, response)
 }
 
-// encodeFailure returns the error of response, which answers a request of kind, with its headers.
-func encodeFailure(ctx context.Context, kind protocol.RequestKind, response protocol.Response) error {
+// encodeFailure returns the error of response, which answers request, with its headers.
+func encodeFailure(ctx context.Context, request *protocol.Request, response protocol.Response) error {
 	err := connecterror.Encode(response.Err)
-	if isUndecided(kind, response.Outcome) {
+	if isUndecided(request, response.Outcome) {
 		err = connecterror.EncodeUndecided(ctx, response.Err)
 	}
 	if encoded, ok := errors.AsType[*connect.Error](err); ok {

@@ -1,0 +1,25 @@
+# TypeScript committed past a rethrown error, and aborted after a caught one
+
+**Found by** the model-labelled tester of the clients' fixes. These are the remainders of [bug 22](bug-22-dropped-error-in-typescript.md).
+
+**How it showed.** A combinator dropped the error of a helper that had read it and thrown again, or that had a `finally` block, and the transaction committed without that operation.
+A `catch` block that ignored its error and then waited made the transaction abort.
+
+**Cause.** The rule asked whether code had run because of the error. That says nothing about how the code ends.
+
+**Fix.** The rule now asks how it ends: the `async` function or handler that the error was thrown into must have returned normally, or must await the commit. If it threw, the same applies to its own consumers.
+An `await` reads the promise's `constructor`, and V8 then creates a wrapper whose parent, in `v8.promiseHooks`, is the promise of the awaiting function. A hook that lasts for that one promise finds it.
+A combinator's wrapper has no parent, so it is no consumer. If V8 stops reporting the parent, transactions abort, and none commits wrongly. Node.js 20 and 24 report it.
+
+**Attempts.** Counting only a match of `isFencetxError`, a handler or an explicit mark failed 9 of 54 tests, because it aborts the plain `try { await a } catch { await b }`. It also still committed if a helper threw after a match.
+Asynchronous stack traces were not built, because they show no `Promise.race`. The first entry dismissed promise hooks, but considered only the order of settlements.
+
+**Why no rule is exact.** Compare `catch (error) { log(error) }` with `catch (error) { reject(error) }`, where `reject` belongs to a promise that a timer has already resolved. Both call a function and return,
+and no promise changes state. The first handles the error, and the second drops it in a handwritten race. The client counts both as handled, since the application's own code got the error and ended normally.
+Likewise, code that reads the results of `Promise.allSettled` may or may not act on them, and no promise rejects either way. There the client refuses, and `markErrorHandled` states the intent.
+
+**Cost.** A program that handles an error after a combinator, or from a helper whose first `await` is no operation, now aborts until it calls `markErrorHandled`. The promise of a function that awaits an operation gets another prototype.
+An awaited operation takes about 1 µs more. The first hook turns off a V8 optimization in the whole process: one run of an empty `await` went from 52 to 80 ns on Node.js 20, and from 68 to 79 ns on 24.
+
+**Test.** In `client.test.ts`, those from "a dropped error that passed a finally block prevents the commit" to "a transaction commits after a catch block that ignores its error and waits".
+Three earlier tests handled an error after a combinator, and now mark it.
