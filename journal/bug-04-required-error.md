@@ -21,6 +21,7 @@ commit: the parent knows that the whole child is undone, and a lost activity can
 **Fix.** A called procedure gets the error only after the root has acknowledged it (`activity/requiredreport.go`). The report passes through each caller, so an alternative keeps
 its own failure. The results of calls and batches wait likewise. A failure that no code has seen still counts as an interrupted operation.
 
-**Cost.** Two messages of cluster version 6, and one round trip to the root after the first required failure in a called procedure. Earlier cluster versions keep the bug.
+**Cost.** Two messages of cluster version 6, and one round trip to the root after the first required failure in a called procedure. Earlier cluster versions keep the bug, as the expected failure `required-failure-lost-before-finalize`.
+Their nodes have no message that a running callee could wait for. By reasoning, a root could only refuse every commit after a cancelled or lost call, which breaks P36 and P38 during each upgrade.
 
 **Tests.** `TestCommitAfterRequiredFailureInCanceledCall` and `TestRequiredErrorPrecedesAcknowledgement`, each with a mutant.

@@ -9,9 +9,8 @@ session aborted, not one that had given out its handle.
 
 **Fix.** (1) A selector passes the failure on whenever it has no winner. (3) Any shared session aborts.
 
-(2) is **open**. A message to the caller at the moment of the failure would only narrow the race. Waiting for the reply contradicts the promise that a commit
-never waits for a cancelled call. What remains to try is that the callee withholds the error until the root has acknowledged the failure, which takes two new
+(2) was [fixed later](bug-04-required-error.md#a-cancelled-call-hid-the-failure). A message to the caller at the moment of the failure would only narrow the race. Waiting for the reply contradicts the promise that a commit
+never waits for a cancelled call. So the callee withholds the error until the root has acknowledged the failure, which takes two new
 messages and a round trip.
 
 **Tests.** `TestInterruptedSelectorDropsRequiredFailure` and `TestRequiredErrorOfResumedSession` fail without the fix.
-`TestCommitAfterRequiredFailureInCanceledCall` is expected to fail.

@@ -79,7 +79,7 @@ func newSampleMessages() []Message {
 		&SkipAnswer{SkipQuery: SkipQuery{Owner: ActivityID{Transaction: sampleID}, Shard: 3, ShardTerm: 4, Number: 5}, IsHeld: true},
 		&WallClockQuery{Round: 3, ExecutorIndex: 4},
 		&WallClock{WallClockQuery: WallClockQuery{Round: 3, ExecutorIndex: 4}, Reading: 5},
-		&RequiredFailure{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}},
+		&RequiredFailure{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Status: RequiredUndecided},
 		&RequiredFailureAck{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}},
 	}
 	for _, request := range newSampleRequests() {

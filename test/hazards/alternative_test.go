@@ -197,3 +197,37 @@ func TestInterruptedSelectorDropsRequiredFailure(t *testing.T) {
 		root.requireRequiredFailure()
 	})
 }
+
+// runWithFailedAlternative runs test after a required failure in one alternative of a selector two calls below the root.
+func runWithFailedAlternative(t *testing.T, test func(s *scenario, root, outer, other *actor)) {
+	for name, shard := range map[string]ident.GroupID{"remote": shardY, "local": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.createCounters(0, y)
+			root := s.beginRoot(nodeA)
+			outer := root.callShard(shardZ)
+			alternatives := outer.callShard(shardY).startAlternatives(shard, shardX)
+			s.requireSetup(alternatives[0].isOutOfBounds(y), "the decrement of y is not out of bounds")
+			root.writeRecords(1, x)
+			test(s, root, outer, alternatives[1])
+		})
+	}
+}
+
+func TestCanceledCallHidesFailedAlternative(t *testing.T) {
+	runWithFailedAlternative(t, func(s *scenario, root, outer, _ *actor) {
+		s.holdLinks(nodeA, nodeZ)
+		outer.child.Cancel()
+		root.requireRequiredFailure()
+	})
+}
+
+func TestFailedAlternativeOutlastsWinner(t *testing.T) {
+	runWithFailedAlternative(t, func(s *scenario, root, outer, winner *actor) {
+		winner.returnFromBody(nil)
+		s.requireSetup(winner.receiveReply() == nil, "the selector has no winner")
+		s.holdLinks(nodeA, nodeZ)
+		outer.child.Cancel()
+		root.requireCommit()
+	})
+}

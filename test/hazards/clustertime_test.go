@@ -117,3 +117,43 @@ func TestCommitAfterDeadline(t *testing.T) {
 	}
 	(&consumer{s: s}).requireKeys("before", "after")
 }
+
+// The clocks are read before the deadline, and their answers reach the coordinator after it.
+func TestCommitAfterSlowTimeReading(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	for name, isPaused := range map[string]bool{"links": false, "pause": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, withFixedPlacement)
+			handle := s.openWithDeadline(nil)
+			s.runFor(time.Second - delay)
+			releaseLinks := s.holdLinks(nodeA, nodeB, nodeY, nodeZ, nodeQ)
+			commit := s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+			s.runFor(deliveryDelay)
+			if isPaused {
+				s.cluster.GetNode(nodeA).Pause()
+			}
+			s.requireSetup(!s.runUntil(delay, commit.IsDone), "the commit did not wait for the clocks")
+			releaseLinks()
+			s.cluster.GetNode(nodeA).Resume()
+			if err := s.waitForResponse(commit).Err; err == nil || err.Code != txerror.Expired {
+				t.Fatalf("the decision after the deadline has the error %v, expected expired", err)
+			}
+		})
+	}
+}
+
+func TestCommitDeadlinePassesThroughEveryAncestor(t *testing.T) {
+	s := newScenario(t)
+	root := s.beginRoot(nodeA)
+	local := root.callShard(0)
+	callee := local.callShard(shardX)
+	winner := callee.startAlternatives(shardY, shardZ)[0]
+	leaf := winner.callShard(0)
+	s.requireSetup(leaf.activity.SetCommitDeadline(s.getTrueTime().Milliseconds()) == nil, "the deadline was refused")
+	for _, a := range []*actor{leaf, winner, callee, local} {
+		a.returnFromBody(nil)
+	}
+	if err := root.tryCommit().Err; err == nil || err.Code != txerror.Expired {
+		t.Fatalf("the commit has the error %v, expected expired", err)
+	}
+}

@@ -92,3 +92,26 @@ func TestSiblingDeadlock(t *testing.T) {
 		t.Fatalf("two siblings still wait for each other after %s", progressTimeout)
 	}
 }
+
+// The only write at X is undone, so X has no lock when the root asks its next leader for a vote.
+func TestVoteAfterUndoneWriteSurvivesLeaderChange(t *testing.T) {
+	for name, changeLeader := range map[string]func(*scenario){"crash": func(s *scenario) { s.crashNode(nodeX) }, "handover": (*scenario).handOverShardX} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			root := s.beginRoot(nodeA)
+			s.runFor(2 * cohortPeriod)
+			callee := root.callShard(shardX)
+			child := callee.callShard(0)
+			child.writeRecords(1, x)
+			child.returnFromBody(errApplication)
+			s.requireSetup(child.receiveReply() != nil, "the child did not fail")
+			callee.returnFromBody(nil)
+			root.writeRecords(1, y)
+			changeLeader(s)
+			s.runFor(deadline)
+			root.requireCommit()
+			s.requireCommittedValue(0, x)
+			s.requireCommittedValue(1, y)
+		})
+	}
+}

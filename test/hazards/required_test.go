@@ -2,13 +2,17 @@ package hazards
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -218,7 +222,21 @@ func TestRefusalHidesRequiredFailure(t *testing.T) {
 
 // The root revokes the call, and so never gets the reply that has the failure.
 func TestCommitAfterRequiredFailureInCanceledCall(t *testing.T) {
-	s := newScenario(t)
+	if err := newScenario(t).checkFailureInCanceledCall(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRequiredFailureInCanceledCallBeforeFinalize(t *testing.T) {
+	knownbug.ExpectFailure(t, "required-failure-lost-before-finalize", newScenario(t, withClusterVersion5).checkFailureInCanceledCall())
+}
+
+func withClusterVersion5(config *harness.Config) {
+	config.GetClusterVersion = func() version.Number { return version.V5 }
+}
+
+// checkFailureInCanceledCall returns an error if a root commits after it has cancelled a call with a required failure.
+func (s *scenario) checkFailureInCanceledCall() error {
 	s.createCounters(0, y)
 	root := s.beginRoot(nodeA)
 	callee := root.callShard(shardY)
@@ -227,8 +245,9 @@ func TestCommitAfterRequiredFailureInCanceledCall(t *testing.T) {
 	s.holdLinks(nodeA, nodeY)
 	callee.child.Cancel()
 	if root.tryCommit().Err == nil {
-		t.Fatal("the write of x committed after a required operation had failed")
+		return errors.New("the write of x committed after a required operation had failed")
 	}
+	return nil
 }
 
 // The root could cancel the outer call and commit, so the outer call must not acknowledge the failure by itself.

@@ -16,6 +16,8 @@ func listTransactionMutants() []mutant {
 		newMutant("required-failure-without-winner-is-forgotten", replaceText("engine/activity/alternative.go", "a.markRequiredFailure()", "")),
 		newMutant("commit-after-required-failure-in-canceled-call", replaceText("engine/activity/access.go", "a.parkForFailureAck()", "")),
 		newMutant("required-error-precedes-acknowledgement", replaceText("engine/activity/requiredreport.go", "c.ensureExtra().needsFailureAck = true", "c.sendFailureAck()")),
+		newMutant("canceled-call-hides-failed-alternative", replaceText("engine/activity/outcome.go", "c.resolveUndecidedFailure()", "c.setUndecidedFailure(false)")),
+		newMutant("failed-alternative-outlasts-winner", replaceText("engine/activity/requiredreport.go", "message.Status == protocol.RequiredUndecided", "true")),
 		newMutant("lost-long-call-holds-extension", replaceText("engine/activity/longcall.go", "delete(counts, c.shard)", "")),
 		newMutant("failed-callee-holds-extension", replaceText("engine/activity/longcall.go", "t.residency.RemoveCallee(c.shard)", "")),
 		newMutant("failed-call-drops-callee-in-view", replaceText("engine/activity/reply.go", "c.keepCallee()", "")),

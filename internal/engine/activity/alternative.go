@@ -41,6 +41,7 @@ func (c *Child) passParticipant(reported protocol.Participant) *participant {
 
 // settleAlternatives follows the end of all alternatives of the selector a. Without a winner, its error depends on each.
 func (a *Activity) settleAlternatives() {
+	a.self.setUndecidedFailure(false)
 	winnerIndex := slices.IndexFunc(a.children, func(c *Child) bool { return c.outcome.IsAccepted() })
 	for _, c := range a.children {
 		passesData := c.outcome.IsAccepted() || winnerIndex < 0 && !a.isFenced

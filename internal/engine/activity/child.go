@@ -34,6 +34,8 @@ type Child struct {
 	isDecoding bool
 	// hasWrites is Activity.hasWrites of a finished child.
 	hasWrites bool
+	// hasUndecidedFailure marks a running selector with a required failure in an alternative, and a call that contains one.
+	hasUndecidedFailure bool
 	call
 }
 

@@ -16,9 +16,20 @@ import (
 
 // commitDeadline is the state of a root's check of its commit deadline.
 type commitDeadline struct {
-	// milliseconds is the earliest deadline in Unix time. It is 0 without one, and once the check has passed.
+	// milliseconds is the earliest deadline in Unix time. It is 0 without one.
 	milliseconds int64
-	isReading    bool
+	// reading is nil until the last vote has arrived.
+	reading *commitTimeReading
+}
+
+// commitTimeReading is a reading of cluster time for a commit deadline.
+type commitTimeReading struct {
+	// startMonotonic and startElapsed are the local clocks at its start. Only the former counts a pause in full, and only
+	// the latter never steps back.
+	startMonotonic, startElapsed time.Duration
+	// latest bounds the cluster time at that start, if isDone.
+	latest time.Duration
+	isDone bool
 }
 
 // SetCommitDeadline lets the work of a commit only before the cluster time milliseconds, which is positive.
@@ -49,28 +60,35 @@ func (t *root) extractCommitDeadline() {
 	}
 }
 
-// checkCommitDeadline follows the last vote, so that no client and no shard can delay the decision after it. Unless
-// it reports true, a reading of cluster time resumes or aborts the root.
+// checkCommitDeadline follows the last vote, and is repeated in the step of the decision. Unless it reports true, it has
+// aborted the root, or a reading of cluster time resumes or aborts it.
 func (t *root) checkCommitDeadline() (isMet bool) {
 	if t.deadline.milliseconds == 0 || t.isDiscardingWrites() {
 		return true
 	}
-	if !t.deadline.isReading {
-		t.deadline.isReading = true
+	env, reading := t.runtime.env, t.deadline.reading
+	if reading == nil {
+		t.deadline.reading = &commitTimeReading{startMonotonic: env.ReadMonotonicClock(), startElapsed: env.Clock.GetElapsed()}
 		t.runtime.readClusterTime(t.handleCommitTime)
+		return false
 	}
-	return false
+	if !reading.isDone {
+		return false
+	}
+	readingAge := max(env.ReadMonotonicClock()-reading.startMonotonic, env.Clock.GetElapsed()-reading.startElapsed)
+	if (reading.latest + readingAge).Milliseconds() >= t.deadline.milliseconds {
+		t.fenceTree(txerror.New(txerror.Expired, "transaction %s may have passed its commit deadline %s", t.id,
+			time.UnixMilli(t.deadline.milliseconds).UTC().Format(time.RFC3339Nano)))
+		return false
+	}
+	return true
 }
 
 func (t *root) handleCommitTime(now walltime.Interval, err *txerror.Error) {
-	if err == nil && now.Latest.Milliseconds() >= t.deadline.milliseconds {
-		err = txerror.New(txerror.Expired, "transaction %s may have passed its commit deadline %s", t.id,
-			time.UnixMilli(t.deadline.milliseconds).UTC().Format(time.RFC3339Nano))
-	}
 	if err != nil {
 		t.fenceTree(err)
 		return
 	}
-	t.deadline = commitDeadline{}
+	t.deadline.reading.latest, t.deadline.reading.isDone = now.Latest, true
 	t.top.scheduleFinish()
 }

@@ -65,6 +65,7 @@ func (a *Activity) RunChildContext(ctx context.Context, body Body) ([]byte, erro
 		c.bindContext(caller.ctx)
 		r.runUnlocked(c.local.runBody)
 		a.parkForChildren(&callerContext{}, c.getRange())
+		a.parkForFailureAck()
 		a.blockedCount--
 	}
 	result, err := c.reportResult()

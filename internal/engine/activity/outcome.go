@@ -28,6 +28,7 @@ func (c *Child) stopChild() {
 		}
 	}
 	c.stopExtension()
+	c.resolveUndecidedFailure()
 	parent.tree.unlockSerial(c)
 	parent.runningCount--
 	if parent.runningCount >= narrowFanOut {

@@ -46,6 +46,10 @@ func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
 
 func (c *Child) applyReply(reply *protocol.Reply) {
 	t := c.parent.tree
+	if reply.Status != protocol.ReplyAborted {
+		// HandleQuiesce sends that status also in place of a lost reply.
+		c.setUndecidedFailure(false)
+	}
 	for _, reported := range reply.Participants {
 		c.addReportedParticipant(reported)
 	}
@@ -105,7 +109,9 @@ func (c *Child) addReportedParticipant(reported protocol.Participant) {
 // inheritRequiredFailure records a required failure that the callee of c has reported.
 func (c *Child) inheritRequiredFailure() {
 	c.flags |= protocol.CallRequiredFailed
-	if !c.parent.isSelector {
+	if c.parent.isSelector {
+		c.parent.self.setUndecidedFailure(true)
+	} else {
 		c.parent.markRequiredFailure()
 	}
 }

@@ -42,6 +42,7 @@ func (a *Activity) markRequiredFailure() {
 	flags, scope := &a.tree.flags, &a.tree.top
 	if alternative := a.self.findAlternative(); alternative != nil {
 		flags, scope = &alternative.flags, alternative.local
+		alternative.parent.self.setUndecidedFailure(true)
 	}
 	if *flags&protocol.CallRequiredFailed == 0 {
 		*flags |= protocol.CallRequiredFailed

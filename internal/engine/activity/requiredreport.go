@@ -7,16 +7,50 @@ import (
 )
 
 // The reply of a call that is cancelled, times out or is lost may never arrive. So the code of a called procedure
-// learns of a required failure only after each caller up to the root, or up to an alternative, has recorded it.
+// learns of a required failure only after each caller up to the root has recorded it. A failure in an alternative is
+// recorded as undecided. It prevents the commit if the call ends without a reply, unless a winner has been reported.
 
-func (t *tree) hasUnacknowledgedFailure() bool {
-	return t.flags&protocol.CallRequiredFailed != 0 && t.root == nil && !t.isFailureAcknowledged && t.runtime.env.HasVersion(version.V6)
+func (t *tree) getRequiredStatus() protocol.RequiredStatus {
+	switch {
+	case t.flags&protocol.CallRequiredFailed != 0:
+		return protocol.RequiredFailed
+	case t.undecidedFailureCount > 0:
+		return protocol.RequiredUndecided
+	default:
+		return protocol.RequiredMet
+	}
 }
 
+// hasUnacknowledgedFailure reports that a caller may have another status of the tree than the current one.
+func (t *tree) hasUnacknowledgedFailure() bool {
+	return (t.isFailureReportPending || t.getRequiredStatus() != t.reportedStatus) && t.root == nil && t.runtime.env.HasVersion(version.V6)
+}
+
+// reportRequiredFailure keeps at most one report in flight, so an acknowledgement refers to t.reportedStatus.
 func (t *tree) reportRequiredFailure() {
-	if !t.isFailureReported {
-		t.isFailureReported = true
-		t.runtime.env.Links.Send(t.caller, &protocol.RequiredFailure{Activity: t.top.getID()})
+	if !t.isFailureReportPending {
+		t.isFailureReportPending, t.reportedStatus = true, t.getRequiredStatus()
+		t.runtime.env.Links.Send(t.caller, &protocol.RequiredFailure{Activity: t.top.getID(), Status: t.reportedStatus})
+	}
+}
+
+func (c *Child) setUndecidedFailure(hasFailure bool) {
+	switch t := c.parent.tree; {
+	case hasFailure == c.hasUndecidedFailure:
+	case hasFailure:
+		t.undecidedFailureCount++
+	default:
+		t.undecidedFailureCount--
+	}
+	c.hasUndecidedFailure = hasFailure
+}
+
+// resolveUndecidedFailure follows the end of c. A reply or the end of a selector has cleared the failure before, so one
+// that remains has no known winner.
+func (c *Child) resolveUndecidedFailure() {
+	if c.hasUndecidedFailure {
+		c.setUndecidedFailure(false)
+		c.inheritRequiredFailure()
 	}
 }
 
@@ -46,7 +80,10 @@ func (r *Runtime) HandleRequiredFailure(from ident.NodeID, message *protocol.Req
 	if c == nil || c.isQuiescing() {
 		return
 	}
-	c.inheritRequiredFailure()
+	c.setUndecidedFailure(message.Status == protocol.RequiredUndecided)
+	if message.Status == protocol.RequiredFailed {
+		c.inheritRequiredFailure()
+	}
 	if t := c.parent.tree; t.hasUnacknowledgedFailure() {
 		c.ensureExtra().needsFailureAck = true
 		t.reportRequiredFailure()
@@ -61,8 +98,14 @@ func (c *Child) sendFailureAck() {
 
 // HandleRequiredFailureAck ignores a call that has been answered.
 func (r *Runtime) HandleRequiredFailureAck(message *protocol.RequiredFailureAck) {
-	if a := r.activities.findActivity(message.Activity); a != nil {
-		a.tree.isFailureAcknowledged = true
+	a := r.activities.findActivity(message.Activity)
+	if a == nil {
+		return
+	}
+	a.tree.isFailureReportPending = false
+	if a.tree.hasUnacknowledgedFailure() {
+		a.tree.reportRequiredFailure()
+	} else {
 		a.forwardFailureAck()
 	}
 }
@@ -77,6 +120,7 @@ func (a *Activity) forwardFailureAck() {
 		case c.local != nil:
 			c.local.forwardFailureAck()
 		case c.getExtra().needsFailureAck:
+			c.extra.needsFailureAck = false
 			c.sendFailureAck()
 		}
 	}

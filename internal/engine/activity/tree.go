@@ -73,8 +73,11 @@ type tree struct {
 	isReplyPending          bool
 	// isRecyclable marks a call whose tree no user code can reach.
 	isRecyclable bool
-	// isFailureReported and isFailureAcknowledged are the state of the protocol.RequiredFailure to the caller.
-	isFailureReported, isFailureAcknowledged bool
+	// reportedStatus is that of the last protocol.RequiredFailure, which is unacknowledged if isFailureReportPending.
+	reportedStatus         protocol.RequiredStatus
+	isFailureReportPending bool
+	// undecidedFailureCount counts the children with hasUndecidedFailure.
+	undecidedFailureCount int32
 	// sequenceResult has the results of the finished steps of a sequence.
 	sequenceResult []byte
 	// resultBuffer fits the result of an operation that reads a counter.

@@ -45,6 +45,8 @@ type Environment struct {
 	GetClusterVersion func() version.Number
 	// ReadWallClock returns a new reading of the time since the Unix epoch. Clock has only an earlier one.
 	ReadWallClock func() time.Duration
+	// ReadMonotonicClock returns a new reading that, unlike those of Clock, counts a pause in full.
+	ReadMonotonicClock func() time.Duration
 	// Propose appends data to the log of a group that this node leads.
 	Propose func(group ident.GroupID, data []byte)
 	// DrainDeadline is the Clock.GetElapsed at which a draining node stops waiting for interactive transactions, or 0.
