@@ -12,4 +12,4 @@
 
 **Cost.** A decision that precedes the deadline by less than the reading's duration may be refused.
 
-**Tests.** `TestCommitAfterSlowTimeReading`, with its mutant. `TestCommitDeadlinePassesThroughEveryAncestor` refutes another lead of that review: a child's deadline does reach the root.
+**Tests.** `TestCommitAfterSlowTimeReading`, with its mutant. `TestCommitDeadlineStaysWithChild` refutes another lead of that review: a child's deadline does reach the root.

@@ -16,4 +16,4 @@
 
 **Tests.** `TestCanceledCallHidesFailedAlternative` and `TestFailedAlternativeOutlastsWinner`, each with a mutant.
 
-**A refuted lead of the same review.** A shard whose only write was undone still votes after a crash or a handover (`TestVoteAfterUndoneWriteSurvivesLeaderChange`).
+**A refuted lead of the same review.** A shard whose only write was undone still votes after a crash or a handover (`TestNewLeaderForgetsUndoneWrite`).

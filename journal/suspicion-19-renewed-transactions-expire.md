@@ -2,7 +2,7 @@
 
 **Found by** a model-labelled audit of the manual and the journal.
 
-**Verdict.** One cause is fixed, one is open, and one did not reproduce.
+**Verdict.** Two causes are fixed, and one did not reproduce.
 
 ## During a restoration: fixed
 
@@ -15,13 +15,23 @@ and the failures in a round are applied after those locks. Raising only the coho
 
 **Tests.** `TestRestorationExpiresRenewedTransaction` and `internal/engine/shard/restore_test.go`, each with a mutant. 500 fresh simulator seeds passed. The bug was not shown on real processes.
 
-## After a late call: open
+## After a late call: fixed
 
 With eight nodes on one core, 23 of 19,819 and 90 of 5,124 holds expired at their quiesce times. In the first run's sampled log lines all were under 5 s old.
 
 The root learns of a nested call's locks from the reply. If that comes late, the first round has only the rest of the deadline, whatever the client renews.
-`TestRenewedTransactionOutlastsItsLateCall` shows that mechanism, as the expected failure `late-call-expires-transaction`. That it caused the losses above is an inference from their ages.
-The client gets `expired`, and no commit is lost. No fix was tried. A long-running call is extended while it runs, at the cost of more log records.
+That this caused the losses above is an inference from their ages. That run was not repeated.
+
+**Fix.** An interactive root enrols at the shards of a slow call while it runs, and the callee reports those of its nested calls (`activity/latecall.go`, `callstatus.go`). That cannot cover a nested call just before the reply.
+So a reply after half the deadline waits for its shards' acknowledgements, and otherwise only the call times out.
+
+**Rejected, by reasoning.** Marking these calls as tracked, like long-running ones. A handover fails tracked calls, so rolling restarts would abort holds again, and each round would list every hold.
+
+**A hazard of the fix.** Such a shard does not hold the quiesce time back, so it can drop the member and then acknowledge delayed rounds. The root therefore enrols again once the acknowledged release time has passed.
+
+**Cost.** One message of cluster version 6. A late reply may wait for one more round trip and 0.1 s. A one-shot root can still expire after a late call, and is then retried.
+
+**Tests.** `TestRenewedTransactionOutlastsItsLateCall`, and with mutants `TestLateReplyExpiresRenewedTransaction` and `TestExpiredEarlyMembershipCounts`.
 
 ## Near the limit of open transactions: not reproduced
 

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
@@ -12,7 +14,7 @@ import (
 )
 
 // messages has one message of each kind that a messageRun lacks, indexed by kind, into which frames are decoded.
-type messages [protocol.MessageRequiredFailureAck + 1]protocol.Message
+type messages [protocol.MessageCallStatus + 1]protocol.Message
 
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
@@ -20,7 +22,7 @@ func newMessages() (all messages) {
 		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.CounterWait{}, &protocol.CreditProbe{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
 		&protocol.LastCommitQuery{}, &protocol.LastCommit{}, &protocol.SkipQuery{}, &protocol.SkipAnswer{},
-		&protocol.WallClockQuery{}, &protocol.WallClock{}, &protocol.RequiredFailure{}, &protocol.RequiredFailureAck{}} {
+		&protocol.WallClockQuery{}, &protocol.WallClock{}, &protocol.RequiredFailure{}, &protocol.RequiredFailureAck{}, &protocol.CallStatus{}} {
 		all[message.GetKind()] = message
 	}
 	return all
@@ -75,6 +77,8 @@ func (e *Executor) isValid(message protocol.Message) bool {
 			}
 		}
 		return m.Err != nil || (m.Status != protocol.ReplyFailed && m.Status != protocol.ReplyAborted)
+	case *protocol.CallStatus:
+		return !slices.ContainsFunc(m.Shards, func(group ident.GroupID) bool { return !env.HasRole(group, topology.RoleShard) })
 	case *protocol.RouteQuery:
 		return env.Topology.GetGroup(m.Group) != nil
 	case *protocol.RouteInfo:
@@ -111,6 +115,8 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.runtime.HandleRequiredFailure(from, m)
 	case *protocol.RequiredFailureAck:
 		e.runtime.HandleRequiredFailureAck(m)
+	case *protocol.CallStatus:
+		e.runtime.HandleCallStatus(from, m)
 	case *protocol.CounterWait:
 		e.runtime.HandleCounterWait(m)
 	case *protocol.AncestorQuery:

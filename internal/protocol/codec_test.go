@@ -81,6 +81,7 @@ func newSampleMessages() []Message {
 		&WallClock{WallClockQuery: WallClockQuery{Round: 3, ExecutorIndex: 4}, Reading: 5},
 		&RequiredFailure{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Status: RequiredUndecided},
 		&RequiredFailureAck{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}},
+		&CallStatus{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Shards: []ident.GroupID{2, 3}, Wait: "record"},
 	}
 	for _, request := range newSampleRequests() {
 		messages = append(messages, &Forward{ID: 1, Coordinator: 2, Request: request})

@@ -39,6 +39,7 @@ const (
 	MessageWallClock
 	MessageRequiredFailure
 	MessageRequiredFailureAck
+	MessageCallStatus
 )
 
 // Message is one message between nodes.

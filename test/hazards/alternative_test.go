@@ -231,3 +231,42 @@ func TestFailedAlternativeOutlastsWinner(t *testing.T) {
 		root.requireCommit()
 	})
 }
+
+// interruptLocalAlternative runs a successful call at X, whose only write there is that of a cancelled alternative.
+func (a *actor) interruptLocalAlternative() {
+	a.s.t.Helper()
+	callee := a.callShard(shardX)
+	alternative := callee.startAlternatives(0)[0]
+	insert := x2.newPut(1)
+	insert.Kind = protocol.OperationInsert
+	alternative.executeAccess(x2, insert)
+	alternative.readRecord(z)
+	alternative.child.Cancel()
+	callee.returnFromBody(nil)
+	a.s.requireSetup(callee.receiveReply() == nil, "the call failed")
+}
+
+func TestInterruptedAlternativeEndsParticipation(t *testing.T) {
+	s := newScenario(t)
+	root := s.beginRoot(nodeA)
+	s.runFor(cohortPeriod + deliveryDelay)
+	root.interruptLocalAlternative()
+	root.requireCommit()
+}
+
+// The first call votes at X. The later write there does not, and X hears of the commit only after the release time.
+func TestForgottenVoteCoversLaterWrite(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withReplicas(shardX, nodeX, nodeY, nodeZ))
+	root := s.beginRoot(nodeA)
+	root.interruptLocalAlternative()
+	s.runFor(cohortPeriod)
+	root.writeRecords(1, x, y)
+	releaseLinks := s.holdLinks(nodeA, nodeY)
+	root.returnFromBody(nil)
+	s.partitionNode(nodeX, nodeA, nodeP, nodeQ)
+	releaseLinks()
+	s.requireSetup(s.waitForResponse(root.request).Err == nil, "the commit failed")
+	s.runFor(2 * deadline)
+	s.restoreLinks()
+	s.requireCommittedValue(1, x, y)
+}

@@ -142,7 +142,7 @@ func TestCommitAfterSlowTimeReading(t *testing.T) {
 	}
 }
 
-func TestCommitDeadlinePassesThroughEveryAncestor(t *testing.T) {
+func TestCommitDeadlineStaysWithChild(t *testing.T) {
 	s := newScenario(t)
 	root := s.beginRoot(nodeA)
 	local := root.callShard(0)

@@ -94,7 +94,7 @@ func TestSiblingDeadlock(t *testing.T) {
 }
 
 // The only write at X is undone, so X has no lock when the root asks its next leader for a vote.
-func TestVoteAfterUndoneWriteSurvivesLeaderChange(t *testing.T) {
+func TestNewLeaderForgetsUndoneWrite(t *testing.T) {
 	for name, changeLeader := range map[string]func(*scenario){"crash": func(s *scenario) { s.crashNode(nodeX) }, "handover": (*scenario).handOverShardX} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)

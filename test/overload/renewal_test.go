@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
-// The root learns of a nested call's lock only from the reply, and an overload delays the first round past its release time.
+// A round that the root sent only after the reply would reach the nested call's shard after the release time of its lock.
 func TestRenewedTransactionOutlastsItsLateCall(t *testing.T) {
 	const callDuration, roundDelay, renewalInterval = 2200 * time.Millisecond, time.Second, 500 * time.Millisecond
 	f := startFixture(t, 6, false, func(config *harness.Config) { config.Settings.IsPlacementFixed = true })
@@ -38,5 +37,7 @@ func TestRenewedTransactionOutlastsItsLateCall(t *testing.T) {
 	if !f.RunUntil(time.Minute, client.IsDone) {
 		t.Fatal("a request has no response")
 	}
-	knownbug.ExpectFailure(t, "late-call-expires-transaction", violation)
+	if violation != nil {
+		t.Fatalf("the renewed transaction has ended: %v", violation)
+	}
 }

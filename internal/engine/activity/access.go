@@ -144,6 +144,7 @@ func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
 	// A sequence continues after the timeout of a required operation. A second timeout would outlast its call.
 	wait.SharesTimeout = a.tree.flags&protocol.CallSequence != 0 && a.hasRequiredFailure()
 	a.tree.residency.Wait(&wait.Wait, a.tree.age)
+	a.tree.scheduleStatus()
 	if a.tree.isTraced() {
 		a.tree.runtime.tracer.AddEvent(a.getID(), "wait began", wait.describeWait())
 	}
@@ -168,6 +169,7 @@ func (w *accessWait) applyEffect() {
 	}
 	r := a.tree.runtime
 	a.waits.accesses = slices.Delete(a.waits.accesses, index, index+1)
+	a.tree.scheduleStatus()
 	a.recordResult(&w.Access)
 	if a.tree.isTraced() {
 		r.tracer.AddEvent(a.getID(), "wait ended", describeRecord(w.Operation.Key))

@@ -31,7 +31,7 @@ func (c *Child) passParticipant(reported protocol.Participant) *participant {
 	}
 	p, extra := t.addParticipant(reported.Shard, protocol.ParticipantInView), alternative.ensureExtra()
 	if known := alternative.findParticipant(reported.Shard); known != nil {
-		known.Flags |= reported.Flags
+		known.Flags = mergeFlags(known.Flags, reported.Flags)
 		return p
 	}
 	extra.participants = append(extra.participants, reported)
@@ -55,7 +55,7 @@ func (a *Activity) settleAlternatives() {
 			}
 			a.tree.addParticipant(reported.Shard, 0).removeAlternative()
 		}
-		if !passesData && len(participants) > 0 && (winnerIndex < 0 || !c.sharesShard(a.children[winnerIndex])) {
+		if !passesData && len(participants) > 0 && !c.mayAccessInPlace() && (winnerIndex < 0 || !c.sharesShard(a.children[winnerIndex])) {
 			a.tree.addFacts(nesting.NewFact(nesting.Aborted, c.getPath()))
 		}
 		if (passesData || winnerIndex < 0) && c.flags&protocol.CallRequiredFailed != 0 {
@@ -64,9 +64,13 @@ func (a *Activity) settleAlternatives() {
 	}
 }
 
+// mayAccessInPlace reports a local child of a called activity. The reply reports its writes whatever its outcome, so it
+// is never aborted: the shard would forget the transaction and its vote.
+func (c *Child) mayAccessInPlace() bool { return c.parent.tree.root == nil && c.local != nil }
+
 // sharesShard reports whether one of two alternatives may have used a lock of the other.
 func (c *Child) sharesShard(other *Child) bool {
-	if c.parent.tree.root == nil && (c.local != nil || other.local != nil) {
+	if c.mayAccessInPlace() || other.mayAccessInPlace() {
 		return true
 	}
 	return slices.ContainsFunc(c.getExtra().participants, func(p protocol.Participant) bool { return other.findParticipant(p.Shard) != nil })

@@ -167,6 +167,7 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 		c.routeCall()
 		return
 	}
+	t.scheduleStatus()
 	if t.flags&protocol.CallTracked == 0 && t.isVoting() {
 		// The vote shares the entry that the call waits for, so that the reply needs none of its own.
 		t.residency.Prepare()

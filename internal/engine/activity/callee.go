@@ -103,6 +103,10 @@ func (t *tree) prepareReply() {
 	if !t.isFresh() {
 		t.busyTime += t.runtime.env.Clock.GetElapsed()
 	}
+	if t.hasWritten && t.residency.HasVoted() {
+		// The vote of an earlier call covers these writes too.
+		t.flags |= protocol.CallPrepare
+	}
 	isDirect := t.tryDirectReply()
 	switch {
 	case isDirect:
@@ -147,6 +151,9 @@ func (t *tree) unregisterCallee() {
 	t.isReplyPending = false
 	t.releaseOutputBytes(t.outputBytes)
 	t.timer.Stop()
+	if t.reporter != nil {
+		t.reporter.timer.Stop()
+	}
 	t.runtime.activities.removeActivity(&t.top)
 }
 

@@ -54,6 +54,11 @@ type childExtra struct {
 	participants []protocol.Participant
 	// events are those of a tentative call.
 	events []byte
+	// calleeShards and calleeWait are those of the last protocol.CallStatus, or describe deferredReply.
+	calleeShards []ident.GroupID
+	calleeWait   string
+	// deferredReply is nil unless a late reply waits for the extension of its shards.
+	deferredReply *protocol.Reply
 	// isExemptFromSerialOrder reports that the child has lost its serialLock.
 	isExemptFromSerialOrder bool
 	// needsFailureAck reports that the callee waits for a protocol.RequiredFailureAck.

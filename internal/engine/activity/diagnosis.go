@@ -57,8 +57,16 @@ func (c *Child) describeWait() string {
 		// The call waits for the serial lock, and has not been dispatched.
 		return ""
 	default:
-		return c.describeTarget() + " at shard " + c.getShardName()
+		return c.describeTarget() + " at shard " + c.getShardName() + c.describeCalleeWait()
 	}
+}
+
+// describeCalleeWait returns a suffix with the last wait that the callee has reported, or "".
+func (c *Child) describeCalleeWait() string {
+	if wait := c.getExtra().calleeWait; wait != "" {
+		return ", which waited for " + wait
+	}
+	return ""
 }
 
 // describeTarget names the procedure or the records of a running call.

@@ -45,6 +45,13 @@ func (t *root) extendDeadline() (isUrgent bool) {
 	if now >= t.quiesce {
 		return false
 	}
+	if t.reportsShards() {
+		t.applyDeferredReplies()
+		if t.state == rootAborting {
+			return false
+		}
+		t.expectSlowCalls()
+	}
 	// Rounding lets many members share one value in a round.
 	safeQuiesce := now.Add(env.Policy.Deadline)
 	safeQuiesce = min(safeQuiesce-safeQuiesce%clock.Timestamp(env.Settings.CohortPeriod/urgentDivisor), t.timeoutAt)
@@ -110,9 +117,12 @@ func (c *Child) newExtensionError() *txerror.Error {
 }
 
 func (p *participant) stopUnusedExtension() {
-	if !p.needsExtension() {
+	if p.needsExtension() {
+		return
+	}
+	p.release = 0
+	if !p.isExpected || p.memberUntil == 0 {
 		p.leaveCohort()
-		p.release = 0
 	}
 }
 
@@ -125,6 +135,6 @@ func (t *root) leaveCohorts() {
 func (p *participant) leaveCohort() {
 	if p.membership != nil {
 		p.membership.Leave()
-		p.membership = nil
+		p.membership, p.memberUntil = nil, 0
 	}
 }

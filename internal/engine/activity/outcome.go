@@ -30,6 +30,7 @@ func (c *Child) stopChild() {
 	c.stopExtension()
 	c.resolveUndecidedFailure()
 	parent.tree.unlockSerial(c)
+	parent.tree.scheduleStatus()
 	parent.runningCount--
 	if parent.runningCount >= narrowFanOut {
 		parent.tree.runtime.wideChildCount--

@@ -31,6 +31,10 @@ func (c *Child) cancelCall(cause *txerror.Error) {
 		c.abandonCall(cause)
 		return
 	}
+	if c.extra.deferredReply != nil {
+		c.applyDeferredReply()
+		return
+	}
 	c.sendQuiesce()
 	if c.parent.IsSnapshot() {
 		// A snapshot holds no lock whose release would have to wait.
@@ -73,7 +77,7 @@ func (c *Child) newTimeoutError() *txerror.Error {
 	if c.hasContextTimeout {
 		code = txerror.Canceled
 	}
-	return appendWait(txerror.NewTimeout(code, "call %s to shard %s timed out", c.getID(), c.getShardName()), c.describeTarget())
+	return appendWait(txerror.NewTimeout(code, "call %s to shard %s timed out", c.getID(), c.getShardName()), c.describeTarget()+c.describeCalleeWait())
 }
 
 func (c *Child) newLossError() *txerror.Error {
@@ -95,6 +99,8 @@ func (c *Child) handleTimer() {
 	switch isQuiesced := c.parent.tree.runtime.env.Clock.GetNow() >= c.quiesce; {
 	case isQuiesced && c.isQuiescing():
 		c.abandonCall(c.extra.cause)
+	case isQuiesced && c.extra.deferredReply != nil:
+		c.cancelCall(c.newTimeoutError())
 	case isQuiesced:
 		c.abandonCall(c.newTimeoutError())
 	case c.mayRevoke():

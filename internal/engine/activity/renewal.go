@@ -29,6 +29,7 @@ func (t *root) getMaxRelease() clock.Timestamp {
 func (t *root) suspendExtension() {
 	t.isExtensionSuspended = true
 	t.leaveCohorts()
+	t.applyDeferredReplies()
 }
 
 // renewDeadline handles a request of an interactive transaction's client.

@@ -39,8 +39,10 @@ func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
 	default:
 		c.observeDelay(reply)
 		c.observeLastReply(reply)
-		c.applyReply(reply)
-		c.freeIfUnused()
+		if isDeferred := c.deferLateReply(reply); !isDeferred {
+			c.applyReply(reply)
+			c.freeIfUnused()
+		}
 	}
 }
 
@@ -98,7 +100,7 @@ func (c *Child) addReportedParticipant(reported protocol.Participant) {
 	case !c.defersAcceptance:
 		passed = reported
 	case reported.Shard == c.shard:
-		c.shardFlags |= reported.Flags
+		c.shardFlags = mergeFlags(c.shardFlags, reported.Flags)
 	default:
 		c.ensureExtra().participants = append(c.getExtra().participants, reported)
 	}

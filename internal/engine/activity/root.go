@@ -163,7 +163,7 @@ func (t *root) finishPreparing() (isFinished bool) {
 			t.demoteWriters()
 		}
 		for _, p := range t.participants {
-			if p.Flags&(protocol.ParticipantHasWrites|protocol.ParticipantPrepared) == protocol.ParticipantHasWrites {
+			if needsVote(p.Flags) {
 				c := &Child{}
 				t.top.appendChild(c)
 				c.dispatchCall(&Call{Shard: p.Shard}, protocol.CallPrepareOnly)

@@ -21,6 +21,8 @@ type participant struct {
 	protocol.Participant
 	// isCallee reports that a running long-running call may have locks at the shard.
 	isCallee bool
+	// isExpected reports that the reply of a slow call may bring the shard into the view of an interactive root.
+	isExpected bool
 	// The shard is in the tree's view for good if isInFinalView, and otherwise while alternativeCount unsettled
 	// alternatives have used it.
 	isInFinalView    bool
@@ -28,6 +30,8 @@ type participant struct {
 	// release and membership are used by a root. release is a lower bound of the shard's release time.
 	release    clock.Timestamp
 	membership *coordinator.Membership
+	// memberUntil is 0 unless membership began while isExpected. The shard keeps the member at least until then.
+	memberUntil clock.Timestamp
 }
 
 // limitRelease accounts for locks that were taken with release. The highest release time of the calls
@@ -78,6 +82,8 @@ type tree struct {
 	isFailureReportPending bool
 	// undecidedFailureCount counts the children with hasUndecidedFailure.
 	undecidedFailureCount int32
+	// reporter is nil until a protocol.CallStatus is scheduled.
+	reporter *statusReporter
 	// sequenceResult has the results of the finished steps of a sequence.
 	sequenceResult []byte
 	// resultBuffer fits the result of an operation that reads a counter.
@@ -182,8 +188,20 @@ func (t *tree) addParticipant(group ident.GroupID, flags protocol.ParticipantFla
 		index, t.participants = len(t.participants), append(t.participants, participant{Participant: protocol.Participant{Shard: group}})
 	}
 	p := &t.participants[index]
-	p.Flags |= flags
+	p.Flags = mergeFlags(p.Flags, flags)
 	return p
+}
+
+// mergeFlags counts a vote only if each reply with writes has reported it. Otherwise the shard may have forgotten it.
+func mergeFlags(left, right protocol.ParticipantFlags) protocol.ParticipantFlags {
+	if needsVote(left) || needsVote(right) {
+		return (left | right) &^ protocol.ParticipantPrepared
+	}
+	return left | right
+}
+
+func needsVote(flags protocol.ParticipantFlags) bool {
+	return flags&(protocol.ParticipantHasWrites|protocol.ParticipantPrepared) == protocol.ParticipantHasWrites
 }
 
 // addFacts adds facts, which list failures first, to the knowledge of the tree and of its shard.

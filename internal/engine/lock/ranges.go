@@ -82,7 +82,7 @@ func (r *Record) MayBlockRead() bool {
 // findBlockingRead returns a shared lock of h that excludes a write by access, or nil. A sweep may not have reached h.
 func (h *holder) findBlockingRead(access *Access) *entry {
 	t := h.transaction
-	if t.isReleased || t.isInDoubt || t.isInstalling {
+	if t.isReleased || t.hasLostObservations() || t.isInstalling {
 		return nil
 	}
 	for e := range h.entries.iterateEntries("", traitShared) {

@@ -63,7 +63,7 @@ func (table *Table) reconcileHolder(h *holder) (hasFailure bool) {
 	} else {
 		hasFailure = h.applyFacts()
 	}
-	if t.isInDoubt {
+	if t.hasLostObservations() {
 		h.entries.dropObservations()
 	}
 	table.updateHolder(h)

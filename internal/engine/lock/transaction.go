@@ -27,6 +27,8 @@ type Transaction struct {
 	IsInteractive                       bool
 	isPrepared, isInDoubt, hasNewGrants bool
 	isCountedAsHolder, isCountedInDoubt bool
+	// keepsObservations reports that the activities of an in-doubt transaction may still run.
+	keepsObservations bool
 	// urgency is that with which a waiter last asked about the transaction, at questionedAt.
 	urgency protocol.Urgency
 	// failureCount stops at maxUnindexedFailures.
@@ -165,10 +167,19 @@ func (table *Table) Prepare(t *Transaction, now clock.Timestamp) {
 // SetInDoubt turns the locks of t into in-doubt intents, which nobody waits for and which protect no
 // observation, or turns the intents back into locks. It may start a sweep.
 func (table *Table) SetInDoubt(t *Transaction, isInDoubt bool) {
-	t.isInDoubt = isInDoubt
+	t.isInDoubt, t.keepsObservations = isInDoubt, false
 	t.updateCounts()
 	table.reconcileHolders(t)
 }
+
+// SetUnreachable is SetInDoubt for a transaction without a release time, whose observations stay protected.
+func (table *Table) SetUnreachable(t *Transaction) {
+	t.isInDoubt, t.keepsObservations = true, true
+	t.updateCounts()
+	table.reconcileHolders(t)
+}
+
+func (t *Transaction) hasLostObservations() bool { return t.isInDoubt && !t.keepsObservations }
 
 // Release removes every lock of t, which must have no waiting request, and resets t. If that exceeds the budget it
 // starts a sweep instead, and t must never be reused.

@@ -110,7 +110,7 @@ func (l *Leader) tryDirectLock(from ident.NodeID, call *protocol.Call, access *l
 	if access.HasWritten {
 		flags |= protocol.ParticipantHasWrites
 	}
-	if access.HasWritten && call.Flags&protocol.CallPrepare != 0 {
+	if access.HasWritten && (call.Flags&protocol.CallPrepare != 0 || t.IsPrepared()) {
 		flags |= protocol.ParticipantPrepared
 		l.prepareTransaction(t)
 		invariant.Check(!t.IsSweeping(), "every lock shows the vote of a direct call")

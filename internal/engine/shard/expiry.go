@@ -7,7 +7,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
-	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -123,8 +122,7 @@ func (t *transaction) HandleTimer() {
 	switch {
 	case t.isCommitting:
 	case !l.env.Policy.ExpiresLocks:
-		o.queueQuestion(t.ID, protocol.UrgencyIdle)
-		t.setTimer()
+		t.askForOutcome()
 	case !t.hasExpired():
 		t.setTimer()
 	case !t.IsPrepared() || o.hasMissedCommit(t):

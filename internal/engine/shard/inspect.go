@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -90,9 +91,11 @@ func (l *Leader) AppendOrphans(holders *[]inspection.Holder, isOrphaned func(coo
 		for count := 0; count <= limit && o.slots.transactionCount > 0 && isOrphaned(o.coordinator, o.slots.term); count++ {
 			o.promoteOldest()
 		}
-		for t := range o.inDoubt.Iterate() {
-			if !inspection.AppendBounded(holders, l.describeHolder(t.ID), limit) {
-				return
+		for _, list := range [...]*container.List[*transaction]{&o.inDoubt, &o.unconfirmed} {
+			for t := range list.Iterate() {
+				if t.IsInDoubt() && !inspection.AppendBounded(holders, l.describeHolder(t.ID), limit) {
+					return
+				}
 			}
 		}
 	}

@@ -41,6 +41,9 @@ type origin struct {
 	commits           container.List[*pendingCommit]
 	hasFinishedCommit bool
 
+	// unconfirmed has the prepared transactions without a release time that were asked about since closed last rose.
+	unconfirmed container.List[*transaction]
+
 	inDoubt container.List[*transaction]
 	reads   snapshotReads
 	cohort  cohort
@@ -137,6 +140,9 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 	}
 	prefetch.Slice(o.reads.waiting)
 	o.applyCommits(message.Commits)
+	if message.Closed > o.closed {
+		o.confirmTransactions()
+	}
 	o.closed, o.hasGap = max(o.closed, message.Closed), false
 	o.updateProgress()
 	if len(message.Commits) > 0 {
@@ -296,7 +302,7 @@ func (o *origin) hasAckProgress() bool {
 }
 
 func (o *origin) needsInquiry() bool {
-	if o.hasGap || len(o.questions) > 0 || o.inDoubt.GetLength() > 0 {
+	if o.hasGap || len(o.questions) > 0 || o.inDoubt.GetLength() > 0 || o.unconfirmed.GetLength() > 0 {
 		return true
 	}
 	return len(o.reads.waiting) > 0 && o.leader.env.Clock.GetNow().Sub(o.reads.waiting[0].timestamp) > closedDelay

@@ -126,6 +126,11 @@ func (r *Residency) Learn(facts ...nesting.Fact) {
 // CanVote reports whether the shard still has what the transaction did there.
 func (r *Residency) CanVote() bool { return r.transaction != nil && r.transaction.IsParticipant() }
 
+// HasVoted reports whether the shard has a vote of the transaction.
+func (r *Residency) HasVoted() bool {
+	return r.transaction != nil && !r.isRemote && r.transaction.IsPrepared()
+}
+
 // GetRelease returns the transaction's release time at the shard.
 func (r *Residency) GetRelease() clock.Timestamp { return r.transaction.getRelease() }
 

@@ -46,6 +46,7 @@ type longState struct {
 	callees                 []ident.GroupID
 	calleeCounts            map[ident.GroupID]int
 	memberLink, inDoubtLink container.Link[*transaction]
+	unconfirmedLink         container.Link[*transaction]
 	// isUnnamed reports that memberLink is in cohort.unnamed.
 	isUnnamed bool
 	// hasIncompleteLocks reports that a restoration has yet to add locks. Only that ends the transaction or starts its timer.
@@ -173,6 +174,7 @@ func (l *Leader) freeTransaction(t *transaction) {
 		long.timer.Stop()
 		long.memberLink.Remove()
 		long.inDoubtLink.Remove()
+		long.unconfirmedLink.Remove()
 		*long = longState{}
 		l.longPool.Put(long)
 	}

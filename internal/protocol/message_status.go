@@ -1,0 +1,30 @@
+package protocol
+
+import (
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+)
+
+// CallStatus tells the caller of a slow procedure what its reply would tell too late. It is a hint, and needs cluster version 6.
+type CallStatus struct {
+	Activity ActivityID
+	// Shards has the other shards at which the call of an interactive transaction may have locks.
+	Shards []ident.GroupID
+	// Wait describes what a call that is close to its timeout waits for. It may be empty.
+	Wait string
+}
+
+// GetKind implements Message.
+func (*CallStatus) GetKind() MessageKind { return MessageCallStatus }
+
+// Encode implements Message.
+func (m *CallStatus) Encode(w *wire.Writer) {
+	putActivityID(w, m.Activity)
+	wire.PutList(w, m.Shards, PutGroup)
+	w.PutString(m.Wait)
+}
+
+// Decode implements Message.
+func (m *CallStatus) Decode(r *wire.Reader) {
+	*m = CallStatus{Activity: getActivityID(r), Shards: wire.GetList(r, GetGroup), Wait: r.GetString()}
+}

@@ -1,0 +1,14 @@
+# `lazy` waited for an intent whose coordinator was unreachable
+
+**Found by** a model-labelled review, and reproduced in the deterministic harness.
+
+**Symptom.** Long after a shard had lost its links to the coordinator, a read of the prepared record still waited. In `hybrid` it gets `conflict` at once.
+
+**Cause.** A shard marked an intent as in doubt only at its release time, and `lazy` has none.
+
+**Fix.** It does so when the coordinator's stream has not advanced for a third of the deadline after its periodic question (`shard/unconfirmed.go`). The transaction may still run, so its activities and read locks stay.
+The mark goes when the stream advances.
+
+**Cost.** Inquiries every 50 ms to such a coordinator, as in `hybrid`.
+
+**Tests.** `TestLazyWaitsForIntent` and `TestLazyIntentDropsReadLock`, each with a mutant.

@@ -1,0 +1,73 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// renewFor renews the transaction of handle at A for duration, and returns the cause of its end or nil.
+func (s *scenario) renewFor(handle protocol.Handle, duration time.Duration) *txerror.Error {
+	s.t.Helper()
+	for end := s.cluster.GetTime() + duration; s.cluster.GetTime() < end; s.runFor(deliveryDelay) {
+		if ended := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestRenew, Handles: []protocol.Handle{handle}}).Ended; len(ended) > 0 {
+			return ended[0].Cause
+		}
+	}
+	return nil
+}
+
+// A slow call ends with a nested call to Y, which gets no round before the release time of that lock.
+func TestLateReplyExpiresRenewedTransaction(t *testing.T) {
+	for name, options := range map[string][]option{"current": nil, "version 5": {withClusterVersion5}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, append(options, withFixedPlacement)...)
+			handle := s.openHold()
+			for _, isDelayed := range []bool{true, false} {
+				callee := s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardX}).waitUntilStarted()
+				s.requireSetup(s.renewFor(handle, deadline-2*cohortPeriod) == nil, "the transaction ended during its call")
+				releaseLinks := func() {}
+				if isDelayed {
+					releaseLinks = s.holdLinks(nodeY, nodeA)
+				}
+				callee.writeRecords(1, y)
+				callee.returnFromBody(nil)
+				if cause := s.renewFor(handle, deadline); cause != nil {
+					t.Fatalf("the renewed transaction has ended: %v", cause)
+				}
+				if err := s.waitForResponse(callee.request).Err; (err != nil) != isDelayed {
+					t.Fatalf("the call has the error %v with isDelayed=%t", err, isDelayed)
+				}
+				releaseLinks()
+			}
+			s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+			s.requireCommittedValue(1, x, y)
+		})
+	}
+}
+
+// Overlapping slow calls keep the transaction enrolled at Y, which drops it while the rounds are delayed.
+func TestExpiredEarlyMembershipCounts(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	handle := s.openHold()
+	for range deadline / cohortPeriod {
+		s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardZ, Timeout: 4 * cohortPeriod}).
+			waitUntilStarted().readRecord(y)
+		s.requireSetup(s.renewFor(handle, cohortPeriod) == nil, "the transaction ended during its calls")
+	}
+	releaseLinks := s.holdLinks(nodeY, nodeA)
+	for range (deadline + cohortPeriod) / cohortPeriod {
+		s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: shardY, Operation: y.newGet(), Timeout: 4 * cohortPeriod})
+		s.requireSetup(s.renewFor(handle, cohortPeriod) == nil, "the transaction ended while Y was silent")
+	}
+	reader := s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardZ}).waitUntilStarted()
+	reader.readRecord(y)
+	reader.returnFromBody(nil)
+	releaseLinks()
+	s.requireSetup(s.renewFor(handle, deadline+cohortPeriod) == nil, "the transaction ended after its read")
+	if s.tryWriter(0, 1, y).Err == nil {
+		t.Fatal("a writer of y committed while an open transaction had read it")
+	}
+}
