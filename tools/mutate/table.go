@@ -207,7 +207,7 @@ func listCommitMutants() []mutant {
 			replaceText("engine/shard/outcomes.go", "o.leader.replica.closed[o.coordinator] > o.acked", "o.closed > o.acked")),
 		// The root counts a vote that the shard no longer honors after a later write.
 		newMutant("unprepared-later-write", insertBefore("engine/lock/table.go", "h.entries.insertEntry(",
-			"h.transaction.isPrepared = h.transaction.isPrepared && !granted.isMutation(); ")),
+			"h.transaction.isPrepared = h.transaction.isPrepared && !granted.isMutation(); "), countEarlierVote()),
 		newMutant("late-commit-overwrites", insertBefore("engine/lock/access.go", "var granted entry",
 			"if access.Operation.Kind == protocol.OperationPut && e.others.inDoubt == e.others.holders { e.others = totals{} }; ")),
 	}

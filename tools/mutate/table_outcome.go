@@ -8,7 +8,7 @@ func listOutcomeMutants() []mutant {
 		newMutant("failed-child-goes-unnoticed", replaceText(ruleFile, "return childErr", "return nil")),
 		newMutant("undecodable-output-commits", replaceText(outcomeFile, "c.rejectOutput(decodeErr)", "return nil, decodeErr")),
 		newMutant("pending-operation-commits", disableCondition("engine/activity/activity.go", "a.hasPendingOperation()")),
-		newMutant("vote-of-cancelled-call-counts", replaceText(replyFile, "case !c.defersAcceptance:", "case true:")),
+		newMutant("vote-of-cancelled-call-counts", replaceText(replyFile, "case !c.defersAcceptance:", "case true:"), countEarlierVote()),
 		newMutant("reply-of-cancelled-call-is-data", replaceText(replyFile, "case c.isQuiescing():", "case c.isQuiescing() && reply.Err != nil:")),
 		newMutant("extension-prolongs-failed-descendant", replaceText("engine/activity/raise.go", "t.forwardFailures()", "")),
 		newMutant("late-call-expires-early", replaceText("engine/activity/raise.go", "!isComplete", "!isComplete && c.isLongRunning()")),

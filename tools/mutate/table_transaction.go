@@ -18,7 +18,7 @@ func listTransactionMutants() []mutant {
 		newMutant("required-error-precedes-acknowledgement", replaceText("engine/activity/requiredreport.go", "c.ensureExtra().needsFailureAck = true", "c.sendFailureAck()")),
 		newMutant("interrupted-alternative-ends-participation", replaceText("engine/activity/alternative.go", "&& !c.mayAccessInPlace()", "")),
 		newMutant("forgotten-vote-covers-later-write", replaceText("engine/activity/alternative.go", "&& !c.mayAccessInPlace()", ""),
-			replaceText("engine/activity/tree.go", "needsVote(left) || needsVote(right)", "false")),
+			countEarlierVote()),
 		newMutant("new-leader-forgets-undone-write", replaceText("engine/lock/changes.go", "table.applyFailure(t, fact)", "table.applyFailure(t, fact); t.hasUndoneWrites = false")),
 		newMutant("commit-deadline-stays-with-child", replaceText("engine/activity/event.go", "events = &c.local.events", "return")),
 		newMutant("call-timeout-omits-record", replaceText("engine/activity/quiesce.go", "+c.describeCalleeWait()", "")),
@@ -46,4 +46,9 @@ func listTransactionMutants() []mutant {
 			withTestDirectory("internal/engine/activity"),
 		newMutant("interrupted-selector-drops-required-failure", replaceText("engine/activity/alternative.go", "(passesData || winnerIndex < 0)", "passesData")),
 	}
+}
+
+// countEarlierVote removes the check that makes a forgotten vote harmless.
+func countEarlierVote() edit {
+	return replaceText("engine/activity/tree.go", "needsVote(left) || needsVote(right)", "false")
 }
