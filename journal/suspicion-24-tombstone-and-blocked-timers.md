@@ -7,6 +7,11 @@
 **1,024 blocked timers delayed all others.** All attempts shared one rate and 1,024 slots, and each pass began with the timers that had failed. So timers that always block or fail took the node's whole capacity for ever.
 Retries now have a queue and a pacer of their own. `TestBlockedRetriesDelayNewTimer` shows it.
 
-**What remains.** 1,024 first attempts that all block still delay later ones once, by at most their 30 s. Without a bound they would take the transactions that clients need.
+**Blocked first attempts** still delayed later ones by 30 s for each 1,024: the last of 5,120 started after 124 s, where the rate allows 20 s. Now 512 further first attempts run with a timeout of 2 s,
+which sustains the initial rate. `TestBlockedAttemptsDelayNewTimer` shows it.
 
-**Cost.** A node may run twice as many timer transactions. Both pacers slow down under load.
+**Rejected.** No bound: timers would take the transactions that clients need. Cancelling a blocked attempt: it may be a slow one that is about to commit. Short timeouts for retries: a slow timer might never get a long one.
+
+**Limit.** A timer whose own attempt has failed shares the 1,024 slots of the retries, so it waits behind a backlog of blocked ones.
+
+**Cost.** A node may run 2,560 timer transactions. Both pacers slow down under load. Beside 1,024 running first attempts, a procedure that needs over 2 s loses one attempt.

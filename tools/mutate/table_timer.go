@@ -22,6 +22,8 @@ func listTimerMutants() []mutant {
 		newMutant("rescheduled-timer-is-forgotten", insertAfter("server/timerservice/fire.go", "acquired.releaseSlot(false)", "; if isRunning { return true }")).
 			withTestDirectory("internal/server/timerservice"),
 		newMutant("timer-retry-loses-age", replaceText("server/timerservice/fire.go", ", Age: age}", "}")).withTestDirectory("internal/server/timerservice"),
+		newMutant("blocked-attempts-delay-new-timer", replaceText("server/timerservice/service.go", "newPacer(maxOverflowCount)", "newPacer(0)")).
+			withTestDirectory("internal/server/timerservice"),
 		newMutant("blocked-retries-delay-new-timer", disableCondition("server/timerservice/service.go", "!p.isRetry()")).
 			withTestDirectory("internal/server/timerservice"),
 		newMutant("claim-expires-between-slow-attempts", replaceText("engine/lock/claim.go", "c.getTimeout(now)", "claimTimeout")).withTestDirectory("internal/engine/lock"),

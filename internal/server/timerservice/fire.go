@@ -78,8 +78,15 @@ func (s *Service) waitForConflictRetry() (isAcquired bool) {
 // the youngest transaction, which any stream of others can starve.
 func (s *Service) runAttempt(recordName string, acquired *pacer) *txerror.Error {
 	age := s.failures.getAge(recordName)
+	timeout, isLong := overflowTimeout, acquired.longSlots.TryAcquire(1)
+	if isLong {
+		timeout = requestTimeout
+	}
 	response := s.config.Dispatcher.Dispatch(s.ctx, protocol.Request{Kind: protocol.RequestRun, Procedure: timers.FireProcedure,
-		Arguments: []byte(recordName), Timeout: requestTimeout, Age: age})
+		Arguments: []byte(recordName), Timeout: timeout, Age: age})
+	if isLong {
+		acquired.longSlots.Release(1)
+	}
 	err := response.Err
 	acquired.releaseSlot(err != nil && err.Code == txerror.Overloaded)
 	switch {

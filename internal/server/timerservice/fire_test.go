@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,4 +117,29 @@ func TestUnreadableTimeShowsInStatistics(t *testing.T) {
 	if actual := s.GetStatistics(); actual.FailureCount != 1 || actual.Lag < time.Minute {
 		t.Errorf("the statistics are %+v, expected one failure and a lag of about an hour", actual)
 	}
+}
+
+func TestBlockedAttemptsDelayNewTimer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var runningCount atomic.Int64
+		s := newService(t, func(request protocol.Request) protocol.Response {
+			if count := runningCount.Add(1); count > 2*maxRunningCount {
+				t.Errorf("%d first attempts run at once", count)
+			}
+			defer runningCount.Add(-1)
+			time.Sleep(request.Timeout)
+			return protocol.Response{Age: 7, Err: txerror.New(txerror.Expired, "the procedure has blocked")}
+		})
+		const timerCount = 5 * maxRunningCount
+		start, untried := time.Now(), pass{queue: newQueue(), retries: newQueue(), pacer: s.pacer}
+		for index := range timerCount {
+			if err := s.startTimer(t.Context(), untried, protocol.NewTimerKey(1, fmt.Sprint(index)).Name); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if elapsed, limit := time.Since(start), timerCount*time.Second/initialRate; elapsed > limit {
+			t.Errorf("the last timer has started after %s, expected at most the %s that the rate allows", elapsed, limit)
+		}
+		s.goroutines.Wait()
+	})
 }

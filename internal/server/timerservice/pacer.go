@@ -19,18 +19,23 @@ const (
 	maxQueueingDelay = 50 * time.Millisecond
 	maxBurst         = 16
 	maxRunningCount  = 1024
+	// Beyond maxRunningCount, maxOverflowCount first attempts run with overflowTimeout. That sustains initialRate if all block.
+	maxOverflowCount = 512
+	overflowTimeout  = 2 * time.Second
 )
 
 // pacer limits a node's timer transactions to the capacity that its clients leave.
 type pacer struct {
 	limiter *rate.Limiter
-	slots   *semaphore.Weighted
+	// A transaction has one of slots, and one of longSlots if its timeout is requestTimeout.
+	slots, longSlots *semaphore.Weighted
 	// isLimited and isRefused describe the time since the last adjustRate.
 	isLimited, isRefused atomic.Bool
 }
 
-func newPacer() *pacer {
-	return &pacer{limiter: rate.NewLimiter(initialRate, maxBurst), slots: semaphore.NewWeighted(maxRunningCount)}
+func newPacer(overflowCount int64) *pacer {
+	return &pacer{limiter: rate.NewLimiter(initialRate, maxBurst),
+		slots: semaphore.NewWeighted(maxRunningCount + overflowCount), longSlots: semaphore.NewWeighted(maxRunningCount)}
 }
 
 func (p *pacer) acquireSlot(ctx context.Context) error {

@@ -77,7 +77,7 @@ type shardQueues struct{ untried, retries *queue }
 
 // New returns a Service that has not started.
 func New(config Config) *Service {
-	return &Service{config: config, pacer: newPacer(), retryPacer: newPacer(), conflictSlots: semaphore.NewWeighted(maxConflictCount),
+	return &Service{config: config, pacer: newPacer(maxOverflowCount), retryPacer: newPacer(0), conflictSlots: semaphore.NewWeighted(maxConflictCount),
 		queues: map[ident.GroupID]shardQueues{}, clockWarning: rate.Sometimes{Interval: time.Minute}}
 }
 

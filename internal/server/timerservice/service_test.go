@@ -25,7 +25,7 @@ func countStarts(t *testing.T, p *pacer, duration, queueingDelay time.Duration, 
 
 func TestPacerFollowsSpareCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newPacer()
+		p := newPacer(maxOverflowCount)
 		for _, phase := range []struct {
 			duration, queueingDelay time.Duration
 			isRefused               bool
