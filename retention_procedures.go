@@ -165,9 +165,15 @@ func checkCutoff(ctx context.Context, tx *Tx, criteria *rpc.RetentionCriteria) e
 }
 
 func raiseFloorAtShard(ctx context.Context, tx *Tx, change floorChange) (struct{}, error) {
+	var conflict error
 	for _, partition := range change.Partitions {
 		key := idfloor.GetKey(partition)
 		stored, err := tx.accessLocalKey(ctx, "", protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: key})
+		// Each refusal leaves a claim, so one retry finds every floor free of its interactive readers.
+		if errors.Is(err, ErrConflict) {
+			conflict = err
+			continue
+		}
 		raised := idfloor.Floors(stored.Bytes).Raise(change.Prefix, change.Floor)
 		if err == nil && !bytes.Equal(raised, stored.Bytes) {
 			err = tx.putLocalKey(ctx, "", key, protocol.Value{Kind: protocol.ValueBytes, Bytes: raised})
@@ -176,7 +182,7 @@ func raiseFloorAtShard(ctx context.Context, tx *Tx, change floorChange) (struct{
 			return struct{}{}, err
 		}
 	}
-	return struct{}{}, nil
+	return struct{}{}, conflict
 }
 
 // accessLocalKey is accessRecord for a key of any space.

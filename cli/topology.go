@@ -247,11 +247,11 @@ func (t *topologyCommands) addNode(command *cobra.Command, change topology.Chang
 	if err != nil {
 		return err
 	}
-	if _, file.Changes, err = t.remote.fetchChanges(ctx); err != nil {
-		return err
+	if _, file.Changes, err = t.remote.fetchChanges(ctx); err == nil {
+		result.Directory, err = provision.AddNode(ctx, directory, file, change.Node)
 	}
-	if result.Directory, err = provision.AddNode(ctx, directory, file, change.Node); err != nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("%w; node %s is added, so repeat the command to write its directory", err, change.Node)
 	}
 	return PrintResult(command, result, fmt.Sprintf("Copy %s to its host, and run there: %s node --config %s",
 		result.Directory, command.Root().Name(), filepath.Join("DIRECTORY", "node.toml")))

@@ -1,6 +1,7 @@
 package freight_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -205,5 +206,32 @@ func TestFreedWindowIsSoldAgain(t *testing.T) {
 	page, err := f.client.FindFreeWindows(f.ctx, freight.WindowQuery{Site: siteB, Berth: windows[0].Berth, EndWindow: 5})
 	if err != nil || !slices.Equal(page.Windows, []int64{4}) {
 		t.Errorf("the free windows are %v with error %v, expected [4]", page.Windows, err)
+	}
+}
+
+func TestOpenSessionBlocksRetention(t *testing.T) {
+	f := newArchiveFixture(t)
+	client := f.cluster.GetClient(0)
+	booking := f.newBooking("", withNewID, withSlots(f.createVoyage(siteA, "V", 1), 1))
+	absentID := fencetx.NewID()
+	f.commitBooking(booking)
+	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, booking.ID))
+	beginLookup := func(id string) *fencetx.Session {
+		session, err := client.Begin(f.ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := freight.GetBookingProcedure.Call(f.ctx, session.Tx, fencetx.Key{}, id); !errors.Is(err, fencetx.ErrNotFound) {
+			t.Fatalf("the lookup of %s returned %v, expected not_found", id, err)
+		}
+		return session
+	}
+	reader, unrelated := beginLookup(absentID), beginLookup("plain")
+	f.archiveBookings(freight.Horizon{}, 1)
+	if _, err := reader.Commit(f.ctx); err == nil {
+		t.Error("a session has committed after its absent ID expired")
+	}
+	if _, err := unrelated.Commit(f.ctx); err != nil {
+		t.Errorf("the commit of a session that has read no floor returned %v", err)
 	}
 }

@@ -6,12 +6,19 @@
 
 **Cause.** The lookup read its partition's floor under a shared lock, and a run first needs the exclusive lock of every floor.
 
-**Open, after a failed attempt.** An interactive transaction read the committed floor and kept no lock, as its writes always did. A floor only rises, so an answer of "expired" stays true.
+**A failed attempt.** An interactive transaction read the committed floor and kept no lock, as its writes always did. A floor only rises, so an answer of "expired" stays true.
 Skipping the locked partition was rejected: the floor would then not cover every ID before the cutoff.
 
 **Twins.** `prune-keys`, every rule with IDs, the composed procedures and `Tx.FindExpiredIDs` use the same records and the same read.
 
 **Why it was undone.** The model-labelled tester of that fix had one session get `not_found` and then `id_expired` for one ID, and commit. No serial order gives both,
-and a wrong view is worse than a refused run. What remains to try is that a raise aborts the interactive readers of a floor.
+and a wrong view is worse than a refused run.
 
-**Test.** `TestOpenTransactionLocksFloor` is expected to fail.
+**Fix.** The reader keeps its lock. A refused raise claims the floor, and the shard asks the coordinators of its interactive readers to abort them, once the reader or the raise is 5 s old.
+Short transactions so finish first. A raise goes on to its other floors after a conflict; otherwise each locked partition would cost a retry.
+
+**Wrong guess.** The existing preemption does not suffice: one-shot work never waits for an open transaction, and a coordinator preempts none that is idle. So the question has a new urgency.
+
+**Cost.** Such a transaction gets `conflict`, also from a configured rule or one for another prefix. Younger ones wait behind the claim. A coordinator of an earlier release aborts nothing.
+
+**Tests.** `TestOpenSessionBlocksRetention` in `freight`. `TestOpenTransactionLocksFloor` required a write beside the open reader, which was the failed attempt, and now requires the abort.

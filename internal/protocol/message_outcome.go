@@ -151,6 +151,9 @@ const (
 	UrgencyBlocking
 	// UrgencyPreempt also asks to abort it, because the other one is older.
 	UrgencyPreempt
+	// UrgencyFloor asks to abort it even if it is idle, because it has read a floor that must rise. Earlier releases
+	// take it for UrgencyBlocking.
+	UrgencyFloor
 )
 
 // Question asks whether a transaction has ended.

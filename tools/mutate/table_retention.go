@@ -9,6 +9,7 @@ func listRetentionMutants() []mutant {
 		inRootPackage("leader-keeps-cached-floor", replaceText("engine/shard/store.go", "s.floors = nil", "")),
 		inRootPackage("floor-falls", replaceText("protocol/idfloor/idfloor.go", "max(current, floor)", "max(0*current, floor)")),
 		inRootPackage("deletion-precedes-floor", disableCondition("../retention_procedures.go", "!isExpired[index]")),
+		newMutant("open-transaction-locks-floor", replaceText("engine/lock/wait.go", "table.abortFloorReaders(now, inquirer)", "")).withTestDirectory("internal/engine/lock"),
 		inRootPackage("plain-key-loses-tombstone",
 			replaceText("../retention_procedures.go", "Kind: protocol.ValueBytes, Bytes: bytes.Clone(candidate.Tombstone)", "")),
 		inRootPackage("free-ignores-changed-document", replaceText("archivefile/archivefile.go", "sha256.Sum256(document)", "sha256.Sum256(nil)")),

@@ -147,3 +147,13 @@ func (r *Runtime) AbortTransaction(id ident.TransactionID) *txerror.Error {
 		return nil
 	}
 }
+
+// HandleFloorRaise implements coordinator.Root.
+func (t *root) HandleFloorRaise() {
+	t.runtime.queueFunction(func() {
+		if t.state == rootRunning {
+			t.runtime.env.Counters.Preemptions++
+			t.fenceTree(txerror.New(txerror.Conflict, "transaction %s was preempted by a retention run, because an absent ID that it has looked up may expire", t.id))
+		}
+	})
+}

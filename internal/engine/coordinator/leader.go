@@ -34,6 +34,8 @@ type Root interface {
 	HandleStepDown(cause *txerror.Error)
 	// HandleQuestion reports that a shard has asked about the transaction.
 	HandleQuestion(urgency protocol.Urgency)
+	// HandleFloorRaise asks to abort the transaction unless it is committing (rule N6).
+	HandleFloorRaise()
 	// HandleCallees reports the shards that the tracked activities at caller still need. It does not keep callees.
 	HandleCallees(caller ident.GroupID, callees []ident.GroupID)
 	// GetFailures returns the failed activities that the root knows.

@@ -91,6 +91,9 @@ func (l *Leader) handleInquiry(inquiry *protocol.Inquiry) {
 		}
 		if entry := l.entries[question.Sequence]; entry != nil {
 			entry.root.HandleQuestion(question.Urgency)
+			if question.Urgency == protocol.UrgencyFloor {
+				entry.root.HandleFloorRaise()
+			}
 		} else {
 			s.queueRelease(question.Sequence)
 		}

@@ -37,11 +37,12 @@ type claimSet struct {
 	all, withRange container.List[*claim]
 }
 
-// claimRecord follows the refusal of access. It does nothing unless a younger transaction has overtaken it.
+// claimRecord follows the refusal of access. It does nothing unless a younger transaction has overtaken it, or it raises a floor.
 func (table *Table) claimRecord(access *Access) {
 	record, age := access.Record, access.Transaction.Age
 	holders := record.locks.others
-	if access.Operation.NoWait || holders.first == nil || holders.first.previous.transaction.Age <= age {
+	if access.Operation.NoWait || holders.first == nil ||
+		holders.first.previous.transaction.Age <= age && !isFloorWrite(record, classifyOperation(&access.Operation)) {
 		return
 	}
 	c := table.claims.byRecord[record]

@@ -147,6 +147,7 @@ func (table *Table) Advance() {
 // Inspect ends the waits that have reached their deadline and asks about the holders of the others.
 func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 	table.expireClaims(now)
+	table.abortFloorReaders(now, inquirer)
 	table.repeatSkipQueries(now)
 	table.dropImpliedLocks()
 	for locks := range table.contended.Iterate() {
