@@ -17,7 +17,7 @@ func listRetentionMutants() []mutant {
 		inRootPackage("missing-receipt-drops-document", replaceText("../retention.go", "batches, receiptReopened", "batches, receiptUnused")),
 		inRootPackage("overlapping-runs-archive-twice", replaceText("../retention_procedures.go", "case isOnlyAttempt || ", "case ")),
 		inRootPackage("resumed-run-ignores-its-criteria", replaceText("../retention_procedures.go", "&& isSelected &&", "&& (isSelected || true) &&")),
-		inRootPackage("open-transaction-stops-retention", disableCondition("../retention_procedures.go", "errors.Is(err, ErrConflict)")),
+		inRootPackage("open-transaction-stops-retention", replaceText("../retention_procedures.go", "isLocked := errors.Is(err, ErrConflict)", "isLocked := false")),
 		inRootPackage("rebuilt-cluster-finishes-file", replaceText("../retention.go", "|| isContinued", "|| isContinued || true")),
 		inRootPackage("batch-ignores-record-bytes", replaceText("../retention.go", "append(l.batches, batch)", "[]archivefile.Batch{slices.Concat(append(l.batches, batch)...)}")),
 		inRootPackage("free-accepts-future-cutoff", disableCondition("../retention_procedures.go", "before.Sub(now.Latest) > maxClusterTimeError")),
