@@ -62,6 +62,9 @@ type Config struct {
 	// exchanged a message. SaveInstance returns when the ID is durable.
 	Instance     instance.ID
 	SaveInstance func(instance.ID) error
+	// AdoptPeerVersion, if not nil, raises the cluster version to that of a peer of the same instance. The engine calls it
+	// before it accepts a message of that peer's process.
+	AdoptPeerVersion func(ident.NodeID) error
 	// GetClusterVersion is Environment.GetClusterVersion.
 	GetClusterVersion func() version.Number
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
@@ -121,10 +124,11 @@ type Engine struct {
 	// followerEnv is for the shard replicas that the loop runs. It has no links, routes or timers.
 	followerEnv environment.Environment
 
-	instance      instance.Resolver
-	saveInstance  func(instance.ID) error
-	knowsAllPeers func() bool
-	progress      *progress.Tracker
+	instance         instance.Resolver
+	saveInstance     func(instance.ID) error
+	adoptPeerVersion func(ident.NodeID) error
+	knowsAllPeers    func() bool
+	progress         *progress.Tracker
 
 	health      *health.Monitor
 	offload     health.Offload
@@ -173,7 +177,7 @@ func New(config Config) (*Engine, error) {
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed, MaySendWithdrawal: hasVersion5})
-	e.instance.Own, e.saveInstance = config.Instance, config.SaveInstance
+	e.instance.Own, e.saveInstance, e.adoptPeerVersion = config.Instance, config.SaveInstance, config.AdoptPeerVersion
 	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5})

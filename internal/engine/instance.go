@@ -33,6 +33,9 @@ func (e *Engine) isInstanceCreator() bool { return e.self == e.topology.ListMemb
 func (e *Engine) handleInstance(peer ident.NodeID, id instance.ID) {
 	isNewConflict := e.instance.RecordAnnouncement(peer, id, e.clock.GetElapsed())
 	e.links.SetInstance(e.instance.GetAnnouncement())
+	if id.IsValid() && id == e.instance.Own && e.adoptPeerVersion != nil {
+		e.reportFailure(e.adoptPeerVersion(peer))
+	}
 	if isNewConflict {
 		e.logger.Warn("a peer's data directory belongs to another instance of the cluster, so the peer is ignored",
 			"peer", e.topology.GetNode(peer).Name, "peer_instance", id.String(), "instance", e.instance.Own.String())

@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 const (
@@ -51,6 +52,15 @@ func (s *Server) saveInstance(id instance.ID) error {
 	return s.raiseVersions(id.GetInitialVersion(), 0)
 }
 
+// adoptPeerVersion is engine.Config.AdoptPeerVersion. A node whose disk was replaced would otherwise serve without the
+// rules of the versions after the cluster's initial one.
+func (s *Server) adoptPeerVersion(peer ident.NodeID) error {
+	if peerVersion := s.transport.GetPeerMinVersion(peer); peerVersion > s.versions.GetActive() {
+		return s.raiseVersions(peerVersion, 0)
+	}
+	return nil
+}
+
 // commitVersion raises the committed version to at least minVersion, and adopts the result.
 func (s *Server) commitVersion(ctx context.Context, minVersion version.Number) error {
 	request, responses := upgrade.NewRequest(minVersion), make(chan protocol.Response, 1)
@@ -67,7 +77,7 @@ func (s *Server) commitVersion(ctx context.Context, minVersion version.Number) e
 	}
 }
 
-// followVersion lets a node learn a version whose announcement it has missed, as after the loss of its disk. It also
+// followVersion lets a node learn a version whose announcement it has missed. It also
 // finishes a finalization that has failed after it ended the node's rollback.
 func (s *Server) followVersion(ctx context.Context) {
 	for s.versions.GetActive() < version.Supported.Max {

@@ -42,11 +42,18 @@ func (t *Transport) SetMinVersion(minVersion version.Number) {
 }
 
 // GetPeerTimers returns the timers of a connected peer, or else zeros. Only the loop may call it, also from a Handler.
-func (t *Transport) GetPeerTimers(peer ident.NodeID) RaftTimers {
+func (t *Transport) GetPeerTimers(peer ident.NodeID) RaftTimers { return t.getPeerHello(peer).Timers }
+
+// GetPeerMinVersion is GetPeerTimers for the cluster version that the peer had when it connected.
+func (t *Transport) GetPeerMinVersion(peer ident.NodeID) version.Number {
+	return t.getPeerHello(peer).MinVersion
+}
+
+func (t *Transport) getPeerHello(peer ident.NodeID) helloBody {
 	if l := t.links[peer]; l != nil && l.connection != nil {
-		return l.connection.peerHello.Timers
+		return l.connection.peerHello
 	}
-	return RaftTimers{}
+	return helloBody{}
 }
 
 // runHandshake authenticates the peer and calls exchangeHellos, which keeps the connection by detaching

@@ -2,6 +2,7 @@ package deployment_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -50,6 +51,44 @@ func TestClusterVersionRisesOnlyAfterEveryNodeIsUpgraded(t *testing.T) {
 	l.checkState(d.dialNode(2, "application"))
 }
 
+func TestReplacedDiskKeepsClusterVersion(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, "", 0)
+	for index := range d.nodes {
+		d.restartNode(index, "2")
+	}
+	client := admin.NewClientWith(d.newPeerClient(0), d.getURL(2))
+	checkVersion := func() error { return checkClusterVersion(t, client, uint32(version.Supported.Max+1)) }
+	waitUntil(t, func() error {
+		d.runAsOperator(0, "finalize-upgrade")
+		return errors.Join(checkVersion(), checkClusterVersion(t, admin.NewClientWith(d.newPeerClient(2), d.getURL(0)), uint32(version.Supported.Max+1)))
+	})
+	replaceDisk := func() {
+		d.stopNode(2)
+		checkNoError(t, os.RemoveAll(filepath.Join(d.nodes[2].directory, "data")))
+		d.startNode(2, "2")
+	}
+
+	replaceDisk()
+	d.waitForStatus(2, "/readyz", http.StatusOK)
+	if err := checkVersion(); err != nil {
+		t.Errorf("the node is ready, but %v", err)
+	}
+
+	// Without a quorum, the node cannot read the committed version.
+	d.stopNode(1)
+	replaceDisk()
+	waitUntil(t, checkVersion)
+}
+
+func checkClusterVersion(t *testing.T, client *admin.Client, expected uint32) error {
+	status, err := client.GetNodeStatus(t.Context())
+	if err == nil && status.ClusterVersion != expected {
+		return fmt.Errorf("the cluster version is %d, expected %d", status.ClusterVersion, expected)
+	}
+	return err
+}
+
 func TestFailedFinalizationKeepsTheRollbackOrFinishes(t *testing.T) {
 	t.Parallel()
 	newVersion := uint32(version.Supported.Max + 1)
@@ -69,13 +108,7 @@ func TestFailedFinalizationKeepsTheRollbackOrFinishes(t *testing.T) {
 	checkNoError(t, client.StoreVersion(t.Context(), &adminv1.StoreVersionRequest{Target: &adminv1.Target{ClusterId: "test", Node: "node-0"}, Required: newVersion}))
 	checkContains(t, d.runAsOperator(0, "status"), fmt.Sprint("rising to ", newVersion))
 	d.startNode(2, "2")
-	waitUntil(t, func() error {
-		status, err := client.GetNodeStatus(t.Context())
-		if err == nil && status.ClusterVersion != newVersion {
-			return fmt.Errorf("the cluster version is %d, expected %d", status.ClusterVersion, newVersion)
-		}
-		return err
-	})
+	waitUntil(t, func() error { return checkClusterVersion(t, client, newVersion) })
 }
 
 // newPeerClient returns a client with the certificate of the node with the given index.
