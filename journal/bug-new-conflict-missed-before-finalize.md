@@ -32,8 +32,7 @@ The engine's cached wall clock, which is read ten times a second, looked like a 
 
 7 bytes in each log record, four clock readings for each record with entries, and 700 ms for each 16 groups of a `recover`.
 A replica conflicts without need if an earlier release has forced the recovery at version 4, or if its node was down during the recovery and returns with an upgraded binary.
-The rule needs a clock for the time during which a node is down: one that gains more in that time than the majority has served after the recovery, plus 500 ms, hides the conflict.
-No message or disk distinguishes that run from one in which the majority stopped before the recovery.
+The rule needs a clock for the time during which a node is down; see bug-new-clock-step-hides-conflict.
 
 ## Tests
 

@@ -83,7 +83,8 @@ func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 		if r.hasData() && !replicas.isRedundantCopy(r) {
 			nodes = append(nodes, r.node)
 			// A binary without cluster version 5 reports no term.
-			hasConflict = hasConflict || r.IsConflicting || (r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0) && compareReplicas(r, best) < 0
+			mayDiffer := r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0 || r.Role == roleRemoved && best.Loss != nil
+			hasConflict = hasConflict || r.IsConflicting || mayDiffer && compareReplicas(r, best) < 0
 		}
 	}
 	if !hasConflict {

@@ -43,6 +43,8 @@ type Config struct {
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again
 	// after damage. It may be nil.
 	ListNodeWrites func() []storage.Write
+	// ChecksDemotions makes a former voter keep its replica until Host.ConfirmDescriptor.
+	ChecksDemotions bool
 	// HedgesAppends makes an append urgent for every follower, and not only for the fastest quorum.
 	HedgesAppends bool
 	// Send copies payload and delivers it to Host.Step on the node to. It may lose, duplicate and

@@ -14,14 +14,20 @@ type confirmation struct {
 	// authority is the last argument of ConfirmDescriptor.
 	authority     ident.NodeID
 	nextRequestAt time.Duration
+	// nextQueryAt paces queryVoters.
+	nextQueryAt time.Duration
 	// confirmedUntil is the end of the validity of the last answer.
 	confirmedUntil time.Duration
 }
 
-// ConfirmDescriptor reports that the node authority, which may be this one, has the current descriptor of a group.
-// The caller repeats the call.
+// ConfirmDescriptor reports that the node authority, which may be this one, has the current descriptor of a group,
+// and every commit of which this node has evidence. The caller repeats the call.
 func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 	e := h.directory.findEntry(id)
+	if e != nil && e.isDemotionUnchecked {
+		e.isDemotionUnchecked = false
+		h.markUnsettled(e)
+	}
 	if e == nil || !e.isGenerationUnknown && !e.isConflicting() {
 		return
 	}
@@ -31,6 +37,26 @@ func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 	} else if h.now >= e.confirmation.nextRequestAt {
 		e.confirmation.nextRequestAt = h.now + h.config.ElectionTimeout
 		h.requestDescriptor(authority, id)
+	}
+}
+
+func (e *directoryEntry) awaitsDemotionCheck() bool {
+	return e.isDemotionUnchecked && e.superseded == nil
+}
+
+// queryVoters serves a replica that waits for its deletion. The answers have the age of a recovery, without the delay
+// of a third node, and the leader's causes a ConfirmDescriptor.
+func (g *group) queryVoters() {
+	h, e := g.host, g.directoryEntry
+	isWaiting := g.needsRecoveryTime() || e.awaitsDemotionCheck() && !g.isMember()
+	if !isWaiting || h.now < e.confirmation.nextQueryAt {
+		return
+	}
+	e.confirmation.nextQueryAt = h.now + h.config.ElectionTimeout
+	for _, voter := range g.descriptor.Voters {
+		if voter != h.config.Self {
+			h.requestDescriptor(voter, g.id)
+		}
 	}
 }
 

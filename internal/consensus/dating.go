@@ -66,6 +66,24 @@ func (h *Host) followClockStep() {
 	}
 }
 
+// checkStoredDates bounds the last entry by the replay if the log has no valid date. A date in the future shows that the
+// clock has stepped back, by an unknown amount, so the node no longer knows the age of any recovery.
+func (h *Host) checkStoredDates(groups []*group) {
+	now, hasSteppedBack := h.getWallTime(), false
+	for _, g := range groups {
+		hasSteppedBack = hasSteppedBack || g.appendedAt > now
+		if g.hasUnloggedDate || g.appendedAt > now || g.lastPosition == 0 && g.manifest.last.index > 0 {
+			g.appendedAt, g.hasUnloggedDate = now, g.lastPosition != 0
+		}
+	}
+	for _, e := range h.directory.entries {
+		if e != nil && e.forcedAt != 0 && (hasSteppedBack || e.forcedAt > now) {
+			e.forcedAt = 0
+			h.saveEntry(e)
+		}
+	}
+}
+
 // dateEntries precedes the record of entries. One of an earlier term was dated by the quorum of that term, or else
 // commits only before a served entry of this one.
 func (g *group) dateEntries(entries []*raftpb.Entry) {

@@ -45,6 +45,9 @@ type directoryEntry struct {
 	// isGenerationUnknown reports that the replica's descriptor was lost, so that descriptor may precede the replica.
 	// ConfirmDescriptor ends that.
 	isGenerationUnknown bool
+	// isDemotionUnchecked reports that the group may have lost the replica's commits before it demoted the replica.
+	// ConfirmDescriptor ends that. It is not stored, so a restart sets it again.
+	isDemotionUnchecked bool
 	confirmation        confirmation
 	// superseded is nil unless the replica belongs to another generation than descriptor.
 	superseded *supersession
@@ -152,6 +155,9 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 	case next.GetVersion() <= e.descriptor.GetVersion() || e.forced != nil:
 		return
 	default:
+		if e.hasReplica && e.descriptor.HasVoter(h.config.Self) && !next.HasVoter(h.config.Self) {
+			e.isDemotionUnchecked = h.config.ChecksDemotions && g != nil && g.appendedAt != 0
+		}
 		h.classifyReplica(e, &next)
 		if g != nil && g.leader == h.config.Self {
 			// Another leader committed next, so this one's quorums may be several entries out of date.
@@ -183,7 +189,8 @@ func (h *Host) saveEntry(e *directoryEntry, deleteRanges ...storage.KeyRange) {
 // needsReplica keeps the data of a removed replica until its replacement votes.
 func (h *Host) needsReplica(e *directoryEntry) bool {
 	d := &e.descriptor
-	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown || e.mayHaveNeededCommits() || h.isRecoveryPending(e))
+	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown ||
+		e.mayHaveNeededCommits() || e.awaitsDemotionCheck() || h.isRecoveryPending(e))
 }
 
 func (h *Host) isEntrySettled(e *directoryEntry) bool {

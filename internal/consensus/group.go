@@ -191,7 +191,7 @@ func (g *group) runTimers() {
 	if g.isSuperseded() && g.descriptor.HasMember(g.host.config.Self) {
 		g.requestDueReports()
 	}
-	g.requestRecoveryTime()
+	g.queryVoters()
 	g.logChangedDate()
 	g.expireInboundSnapshot()
 	switch {

@@ -53,6 +53,7 @@ func (h *Host) loadLateGroup(e *directoryEntry) {
 
 func (h *Host) restoreReplicas(groups ...*group) {
 	h.checkReplayedLogs(groups)
+	h.checkStoredDates(groups)
 	for _, g := range groups {
 		g.loadCheckpoint()
 		g.adoptLoggedDescriptors()
@@ -80,6 +81,7 @@ func (h *Host) loadEntry(e *directoryEntry) error {
 	}
 	if e.hasReplica {
 		e.isGenerationUnknown = e.isGenerationUnknown || e.readError != nil
+		e.isDemotionUnchecked = h.config.ChecksDemotions && !e.descriptor.HasVoter(h.config.Self)
 		h.addGroup(e)
 	}
 	return nil

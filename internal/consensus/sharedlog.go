@@ -173,12 +173,8 @@ func (r groupRecord) startsReplica() bool { return r.term == 0 }
 func (g *group) replayRecord(record groupRecord) {
 	position, commitIndex, previous, entries := record.position, record.commitIndex, record.previous, record.entries
 	g.lastPosition, g.term = position, record.term
-	isNewReplica, now := record.startsReplica(), g.host.getWallTime()
-	g.provenance, g.hasUnloggedDate = record.provenance, !record.hasProvenance && !isNewReplica || record.appendedAt > now
-	if g.hasUnloggedDate {
-		// The replay is the only known bound, without a date or after a backward step of the clock.
-		g.appendedAt = now
-	}
+	isNewReplica := record.startsReplica()
+	g.provenance, g.hasUnloggedDate = record.provenance, !record.hasProvenance && !isNewReplica
 	if isNewReplica {
 		g.detached = nil
 	} else if g.followsLostRecords(previous) {

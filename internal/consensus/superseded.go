@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -23,8 +22,7 @@ type supersession struct {
 	// isConflicting reports that the replica may have commits whose loss no operator has accepted.
 	isConflicting bool
 	// isGivenUp reports that an operator has accepted the loss of all of them. Neither it nor a later field is stored.
-	isGivenUp     bool
-	nextRequestAt time.Duration
+	isGivenUp bool
 	// undatedAnswerCount is the number of descriptors from voters while the time of the recovery was unknown.
 	undatedAnswerCount int
 }
@@ -110,20 +108,6 @@ func (g *group) hasAppendedAfterRecovery() bool {
 
 func (g *group) needsRecoveryTime() bool {
 	return g.directoryEntry.mayHaveNeededCommits() && !g.directoryEntry.isConflicting()
-}
-
-// requestRecoveryTime asks the voters, because an age from another node lacks the time for which a partition has delayed it.
-func (g *group) requestRecoveryTime() {
-	h, state := g.host, g.directoryEntry.superseded
-	if !g.needsRecoveryTime() || h.now < state.nextRequestAt {
-		return
-	}
-	state.nextRequestAt = h.now + h.config.ElectionTimeout
-	for _, voter := range g.descriptor.Voters {
-		if voter != h.config.Self {
-			h.requestDescriptor(voter, g.id)
-		}
-	}
 }
 
 // resolveSupersession requires that a voter has just sent a descriptor of the group's generation.

@@ -93,26 +93,38 @@ func testDisksOfAllFormerMembers(t *testing.T, newDisk func(*harness.Node) *memd
 	s.GetNode(1).GetEngine().RequestPlacement(consensus.PlacementRequest{Group: group.ID, Previous: group.Replicas, Next: []ident.NodeID{added.GetID(), 1, 2}})
 	s.RunFor(time.Second)
 	s.waitForDescriptors("the move of all replicas", (*topology.Descriptor).IsPlaced)
+	var cutLinks []*harness.Link
 	for _, id := range group.Replicas {
 		s.GetNode(id).Crash(true)
 		s.GetNode(id).ReplaceDisk(backups[id])
 		for _, other := range s.topology.Nodes {
 			if !slices.Contains(group.Replicas, other.ID) && (id != 5 || other.ID != siteCount) {
 				s.GetLink(other.ID, id).Cut()
+				cutLinks = append(cutLinks, s.GetLink(other.ID, id))
 			}
 		}
 	}
 	for _, id := range group.Replicas {
 		s.GetNode(id).Start()
 	}
-	s.waitUntil("the deletion of the old replica", func() bool {
+	getRole := func() consensus.Role {
 		groups := s.GetNode(4).GetEngine().GetStatus().Groups
 		index := slices.IndexFunc(groups, func(status consensus.GroupStatus) bool { return status.Group == group.ID })
-		if index >= 0 && groups[index].Term > storedTerm {
+		if index < 0 {
+			return ""
+		}
+		if groups[index].Term > storedTerm {
 			t.Fatalf("the former members have held an election: %+v", groups[index])
 		}
-		return index < 0
-	})
+		return groups[index].Role
+	}
+	// A replica with data stays until its node hears a leader.
+	s.waitUntil("the removal of the old replica", func() bool { return getRole() == "" || storedTerm > 0 && getRole() == consensus.RoleRemoved })
+	s.RunFor(3 * time.Second)
+	for _, link := range cutLinks {
+		link.Restore()
+	}
+	s.waitUntil("the deletion of the old replica", func() bool { return getRole() == "" })
 }
 
 func TestReadyBeforeReplicasAreKnown(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
@@ -191,4 +192,65 @@ func TestLargeClusterWaivesWitness(t *testing.T) {
 	}
 	s.restoreLinks()
 	s.requireLossReported(shardX)
+}
+
+// Only X has the commit and its evidence. The others return to old disks, and replace X after a false declaration.
+func TestRemovalDeletesLastCopy(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, lossMembers...), func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
+	others := append([]ident.NodeID{nodeY, nodeZ}, lossWitnesses...)
+	s.runFor(time.Second)
+	rollBack := s.cloneDisks(others...)
+	s.commitWriter(x)
+	s.runFor(evidenceDelay)
+	s.crashNode(nodeX)
+	rollBack()
+	s.runFor(stepTimeout)
+	s.declareCurrent(nodeY, nodeZ)
+	s.runFor(progressTimeout)
+	s.requireSetup(!s.getStatus(nodeY).Topology.GetGroup(shardX).Descriptor.HasMember(nodeX), "X is still a member")
+	s.restartNode(nodeX)
+	s.runFor(progressTimeout)
+	if plan := s.planRecovery("X"); plan.IsEmpty {
+		t.Fatal("X has deleted the only replica with the commit")
+	}
+	if plan := s.planRecovery(""); plan.Node != "X" && len(plan.ConflictingNodes) == 0 {
+		t.Fatalf("the plan is {%v}, expected a choice that includes X", plan)
+	}
+}
+
+func (s *scenario) restartWithClockStep(step time.Duration, nodes ...ident.NodeID) {
+	for _, node := range nodes {
+		s.crashNode(node)
+		s.cluster.GetNode(node).GetClock().StepWall(step)
+		s.restartNode(node)
+	}
+}
+
+func TestBackwardStepHidesServingMajority(t *testing.T) {
+	for name, stepClock := range map[string]func(*scenario){
+		"running source":   func(s *scenario) { s.cluster.GetNode(nodeZ).GetClock().StepWall(-time.Minute) },
+		"stopped source":   func(s *scenario) { s.restartWithClockStep(-time.Minute, nodeZ) },
+		"stopped majority": func(s *scenario) { s.restartWithClockStep(-time.Minute, nodeX, nodeY) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t)
+			s.recoverAlone(nodeZ)
+			s.commitWriter(x)
+			stepClock(s)
+			s.restartNode(nodeX)
+			s.restartNode(nodeY)
+			s.requireChoice(nodeX, nodeY, nodeZ)
+			s.requireCommittedValue(1, x)
+		})
+	}
+}
+
+func TestClockGainWhileDownHidesServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.restartWithClockStep(time.Minute, nodeX, nodeY)
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	knownbug.ExpectFailure(t, "clock-change-while-down-hides-conflict", s.findStaleRead())
 }
