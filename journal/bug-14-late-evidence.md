@@ -28,7 +28,7 @@ The test of the paused leader failed twice with the fix. The first guess was tha
 ## Cost
 
 Availability. After two or three replicas of a group restart together, as in a power failure, the group serves nothing while any node of the cluster is silent, until an operator acts. Before, it served after at most 3 s.
-The voters' statements are two new messages of cluster version 5. At version 4, a leader that has itself restarted hands over instead. Above 128 nodes, a start of the whole cluster now links each leader's node to every node, with at most 128 queries per leader in 100 ms. That was not measured on real machines.
+The voters' statements are two new messages of cluster version 5. At version 4, a leader that has itself restarted hands over instead. Above 128 nodes, a start of the whole cluster now links each leader's node to every node, with at most 128 queries per leader in 100 ms. 400 simulated nodes with relays were ready after 1.8 s instead of 1.2 s; real machines were not measured.
 
 ## Tests
 
