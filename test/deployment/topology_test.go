@@ -30,15 +30,22 @@ func (d *deployment) runAddCommand(expectedCode, index int, n *node, arguments .
 		"--peer-address", n.peerAddress, "--client-address", n.address)...)
 }
 
-// addNode runs add-node or add-site, starts the node and returns its index.
-func (d *deployment) addNode(arguments ...string) int {
+// newAddedNode reserves the addresses of node-INDEX.
+func (d *deployment) newAddedNode(index int) *node {
 	d.t.Helper()
 	ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: d.t.TempDir(), SiteCount: len(sites)})
 	checkNoError(d.t, err)
 	d.t.Cleanup(func() { checkNoError(d.t, ports.Close()) })
-	index, member := len(d.nodes), ports.Config.Sites[0].Nodes[0]
+	member := ports.Config.Sites[0].Nodes[0]
 	// The directory must outlive the process, which the deployment's cleanup ends.
-	n := &node{address: member.ClientAddress, peerAddress: member.PeerAddress, directory: filepath.Join(d.directory, "..", fmt.Sprint("host-", index))}
+	return &node{address: member.ClientAddress, peerAddress: member.PeerAddress, directory: filepath.Join(d.directory, "..", fmt.Sprint("host-", index))}
+}
+
+// addNode runs add-node or add-site, starts the node and returns its index.
+func (d *deployment) addNode(arguments ...string) int {
+	d.t.Helper()
+	index := len(d.nodes)
+	n := d.newAddedNode(index)
 	d.runAddCommand(0, index, n, arguments...)
 	checkNoError(d.t, os.CopyFS(n.directory, os.DirFS(filepath.Join(d.directory, "nodes", fmt.Sprint("node-", index)))))
 	d.nodes = append(d.nodes, n)
@@ -195,4 +202,15 @@ func TestNodeThatNeverStartedItsSiteIsRemovable(t *testing.T) {
 			d.runAsOperator(0, "backup", filepath.Join(t.TempDir(), "cluster.backup"))
 		})
 	}
+}
+
+func TestAddNodeIsRepeatedAfterFailedWrite(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, "", 0)
+	n, path := d.newAddedNode(3), filepath.Join(d.directory, "nodes", "node-3")
+	checkNoError(t, os.WriteFile(path, nil, 0o600))
+	checkContains(t, d.runAddCommand(1, 3, n, "add-node", "--site", sites[0]), "node-3 is added, so repeat the command")
+	checkNoError(t, os.Remove(path))
+	d.runAddCommand(0, 3, n, "add-node", "--site", sites[0])
+	checkContains(t, readFile(t, filepath.Join(path, "cluster.toml")), "node-3")
 }

@@ -85,6 +85,8 @@ func TestBlockedRetriesDelayNewTimer(t *testing.T) {
 		s := newService(t, func(request protocol.Request) protocol.Response {
 			if request.Age != 0 {
 				<-unblock
+			} else if request.Timeout != requestTimeout {
+				t.Errorf("a first attempt has the timeout %s, because retries have its slots", request.Timeout)
 			}
 			return protocol.Response{Age: 7, Err: txerror.New(txerror.Unavailable, "the shard has no leader")}
 		})
