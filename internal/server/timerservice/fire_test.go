@@ -105,6 +105,7 @@ func TestBlockedRetriesDelayNewTimer(t *testing.T) {
 		if err := s.startTimer(ctx, untried, protocol.NewTimerKey(2, "new").Name); err != nil {
 			t.Fatalf("a new timer has not started beside %d blocked retries: %v", maxRunningCount, err)
 		}
+		synctest.Wait()
 	})
 }
 
