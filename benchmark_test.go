@@ -58,7 +58,7 @@ func (c *engineCluster) GetMonotonic() time.Duration { return time.Duration(c.ti
 
 func (c *engineCluster) GetWall() time.Duration { return c.GetMonotonic() }
 
-func startEngineCluster(b *testing.B, sites []string) *engineCluster {
+func startEngineCluster(b testing.TB, sites []string) *engineCluster {
 	specs := make([]topology.SiteSpec, len(sites))
 	for index, site := range sites {
 		specs[index] = topology.SiteSpec{Name: site, Nodes: []string{site}}
@@ -102,7 +102,7 @@ func startEngineCluster(b *testing.B, sites []string) *engineCluster {
 }
 
 // runUntil runs ticks until isDone, which it calls before each, returns true.
-func (c *engineCluster) runUntil(b *testing.B, isDone func() bool) {
+func (c *engineCluster) runUntil(b testing.TB, isDone func() bool) {
 	for ; !isDone(); c.tickCount++ {
 		for _, node := range c.nodes {
 			frames := &node.arrivals[c.tickCount%len(node.arrivals)]

@@ -52,7 +52,7 @@ const (
 type scarceRun struct {
 	scarceWorkload
 	*engineCluster
-	b        *testing.B
+	b        testing.TB
 	random   *rand.Rand
 	sites    []string
 	recorder requestRecorder
@@ -61,9 +61,9 @@ type scarceRun struct {
 	// pendingCount counts the events and the requests without a response.
 	pendingCount int
 	// The maps are indexed by the class of a request.
-	committed   map[string][]string
-	latencies   map[string][]time.Duration
-	abortCounts map[string]int
+	committed                 map[string][]string
+	latencies                 map[string][]time.Duration
+	abortCounts, commitCounts map[string]int
 }
 
 func (r *scarceRun) scheduleEvent(delay time.Duration, event func()) {
@@ -147,6 +147,7 @@ func (r *scarceRun) submitRequest(class string, onCommit func()) {
 		node.engine.Submit(new(request), func(response protocol.Response) {
 			r.pendingCount--
 			if response.Err == nil {
+				r.commitCounts[class]++
 				onCommit()
 			} else if response.Err.GetRetryClass() != txerror.RetryNever {
 				if firstFailure == 0 {
@@ -201,7 +202,16 @@ func (r *scarceRun) openHold(duration time.Duration) {
 	})
 }
 
-func (r *scarceRun) runWorkload(duration time.Duration) {
+func (r *scarceRun) runEvents() {
+	r.runUntil(r.b, func() bool {
+		for ; r.events.HasKeyUpTo(r.GetMonotonic()); r.pendingCount-- {
+			r.events.Pop()()
+		}
+		return r.pendingCount == 0
+	})
+}
+
+func (r *scarceRun) runWorkload(b *testing.B, duration time.Duration) {
 	r.runClient(r.createInventory)
 	if r.hasHold {
 		r.openHold(duration)
@@ -210,19 +220,14 @@ func (r *scarceRun) runWorkload(duration time.Duration) {
 	r.scheduleClass("voyages", r.voyageRate, duration, func() freight.Booking {
 		return r.drawBooking(r.accountRate > 0 && r.random.IntN(5) == 0, true)
 	})
-	r.runUntil(r.b, func() bool {
-		for ; r.events.HasKeyUpTo(r.GetMonotonic()); r.pendingCount-- {
-			r.events.Pop()()
-		}
-		return r.pendingCount == 0
-	})
+	r.runEvents()
 	for _, class := range slices.Sorted(maps.Keys(r.latencies)) {
 		samples := r.latencies[class]
 		slices.Sort(samples)
 		for _, percentile := range []int{50, 99} {
-			r.b.ReportMetric(samples[len(samples)*percentile/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", class, percentile))
+			b.ReportMetric(samples[len(samples)*percentile/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", class, percentile))
 		}
-		r.b.ReportMetric(100*float64(r.abortCounts[class])/float64(len(samples)), class+"-abort-%")
+		b.ReportMetric(100*float64(r.abortCounts[class])/float64(len(samples)), class+"-abort-%")
 	}
 }
 
@@ -231,14 +236,19 @@ func (r *scarceRun) runWorkload(duration time.Duration) {
 func BenchmarkScarceCounters(b *testing.B) {
 	for _, workload := range scarceWorkloads {
 		b.Run(workload.name, func(b *testing.B) {
-			r := &scarceRun{scarceWorkload: workload, b: b, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
-				committed: map[string][]string{}, latencies: map[string][]time.Duration{}, abortCounts: map[string]int{}}
-			for index := range scarceSiteCount {
-				r.sites = append(r.sites, fmt.Sprintf("site-%02d", index+1))
-			}
-			r.engineCluster = startEngineCluster(b, r.sites)
-			r.encoder = freight.NewClient(newDispatcherClient(&r.recorder, r.layout))
-			r.runWorkload(time.Duration(b.N) * time.Second)
+			r := startScarceRun(b, workload, rand.Uint64())
+			r.runWorkload(b, time.Duration(b.N)*time.Second)
 		})
 	}
+}
+
+func startScarceRun(b testing.TB, workload scarceWorkload, seed uint64) *scarceRun {
+	r := &scarceRun{scarceWorkload: workload, b: b, random: rand.New(rand.NewPCG(seed, 0)),
+		committed: map[string][]string{}, latencies: map[string][]time.Duration{}, abortCounts: map[string]int{}, commitCounts: map[string]int{}}
+	for index := range scarceSiteCount {
+		r.sites = append(r.sites, fmt.Sprintf("site-%02d", index+1))
+	}
+	r.engineCluster = startEngineCluster(b, r.sites)
+	r.encoder = freight.NewClient(newDispatcherClient(&r.recorder, r.layout))
+	return r
 }

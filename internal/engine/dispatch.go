@@ -14,7 +14,7 @@ import (
 )
 
 // messages has one message of each kind that a messageRun lacks, indexed by kind, into which frames are decoded.
-type messages [protocol.MessageCallStatus + 1]protocol.Message
+type messages [protocol.MessageSilentShards + 1]protocol.Message
 
 func newMessages() (all messages) {
 	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
@@ -22,7 +22,8 @@ func newMessages() (all messages) {
 		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.CounterWait{}, &protocol.CreditProbe{},
 		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
 		&protocol.LastCommitQuery{}, &protocol.LastCommit{}, &protocol.SkipQuery{}, &protocol.SkipAnswer{},
-		&protocol.WallClockQuery{}, &protocol.WallClock{}, &protocol.RequiredFailure{}, &protocol.RequiredFailureAck{}, &protocol.CallStatus{}} {
+		&protocol.WallClockQuery{}, &protocol.WallClock{}, &protocol.RequiredFailure{}, &protocol.RequiredFailureAck{},
+		&protocol.CallStatus{}, &protocol.SilentShards{}} {
 		all[message.GetKind()] = message
 	}
 	return all
@@ -117,6 +118,8 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.runtime.HandleRequiredFailureAck(m)
 	case *protocol.CallStatus:
 		e.runtime.HandleCallStatus(from, m)
+	case *protocol.SilentShards:
+		e.runtime.HandleSilentShards(m)
 	case *protocol.CounterWait:
 		e.runtime.HandleCounterWait(m)
 	case *protocol.AncestorQuery:

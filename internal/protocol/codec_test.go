@@ -82,6 +82,7 @@ func newSampleMessages() []Message {
 		&RequiredFailure{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Status: RequiredUndecided},
 		&RequiredFailureAck{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}},
 		&CallStatus{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Shards: []ident.GroupID{2, 3}, Wait: "record"},
+		&SilentShards{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Shards: []ident.GroupID{2, 3}, MayFail: true},
 	}
 	for _, request := range newSampleRequests() {
 		messages = append(messages, &Forward{ID: 1, Coordinator: 2, Request: request})

@@ -40,6 +40,7 @@ const (
 	MessageRequiredFailure
 	MessageRequiredFailureAck
 	MessageCallStatus
+	MessageSilentShards
 )
 
 // Message is one message between nodes.

@@ -28,3 +28,28 @@ func (m *CallStatus) Encode(w *wire.Writer) {
 func (m *CallStatus) Decode(r *wire.Reader) {
 	*m = CallStatus{Activity: getActivityID(r), Shards: wire.GetList(r, GetGroup), Wait: r.GetString()}
 }
+
+// SilentShards tells a tracked call which shards keep its root from being extended. It needs cluster version 6.
+type SilentShards struct {
+	// Shard is that of the call. It is only in the message's address.
+	Shard    ident.GroupID
+	Activity ActivityID
+	Shards   []ident.GroupID
+	// MayFail reports that a called ancestor outlives the loss of the call.
+	MayFail bool
+}
+
+// GetKind implements Message.
+func (*SilentShards) GetKind() MessageKind { return MessageSilentShards }
+
+// Encode implements Message.
+func (m *SilentShards) Encode(w *wire.Writer) {
+	putActivityID(w, m.Activity)
+	wire.PutList(w, m.Shards, PutGroup)
+	w.PutBool(m.MayFail)
+}
+
+// Decode implements Message.
+func (m *SilentShards) Decode(r *wire.Reader) {
+	*m = SilentShards{Activity: getActivityID(r), Shards: wire.GetList(r, GetGroup), MayFail: r.GetBool()}
+}

@@ -270,3 +270,45 @@ func TestForgottenVoteCoversLaterWrite(t *testing.T) {
 	s.restoreLinks()
 	s.requireCommittedValue(1, x, y)
 }
+
+func TestLoserOfLongCallHoldsExtension(t *testing.T) {
+	s := newScenario(t, withSeparateY)
+	root := s.beginRoot(nodeA)
+	callee := root.callLongRunning(shardX)
+	alternatives := callee.startAlternatives(shardY, shardZ)
+	alternatives[0].returnFromBody(errApplication)
+	alternatives[1].writeRecords(1, z)
+	alternatives[1].returnFromBody(nil)
+	s.loseShardY()
+	s.runFor(2 * deadline)
+	callee.returnFromBody(nil)
+	root.requireCommit()
+}
+
+func TestSilentShardOfNestedCallAbortsRoot(t *testing.T) {
+	for name, useShardY := range map[string]func(optional *actor){
+		"called":  nil,
+		"nested":  func(optional *actor) { optional.callLongRunning(shardY) },
+		"in view": func(optional *actor) { optional.readRecord(y) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, withFixedPlacement, withSeparateY)
+			root := s.beginRoot(nodeA)
+			callee := root.callLongRunning(shardX)
+			call := activity.Call{Shard: shardY, IsLongRunning: true, Timeout: 3 * deadline}
+			if useShardY != nil {
+				call.Shard = shardZ
+			}
+			optional := callee.startCall(call).waitUntilStarted()
+			if useShardY != nil {
+				useShardY(optional)
+			}
+			s.cluster.GetNode(nodeY).Pause()
+			s.cluster.GetNode(nodeB).Pause()
+			s.runFor(2 * deadline)
+			s.requireSetup(optional.receiveReply() != nil, "the call succeeded")
+			callee.returnFromBody(nil)
+			root.requireCommit()
+		})
+	}
+}

@@ -244,6 +244,9 @@ func (a *Activity) failActivity(err, childCause *txerror.Error) {
 		case child.mayBeKnownToClient():
 			// A running sibling may have started after it. The failure of a undoes it, once that sibling is quiesced.
 			child.acceptChild()
+		case child.outcome.IsTentative() && len(a.tree.knowledge) > maxKnownFailures:
+			// The failure of a undoes it too. A failure of its own would move all those facts.
+			child.acceptChild()
 		default:
 			child.discardChild(childCause)
 		}

@@ -45,6 +45,7 @@ func (a *Activity) settleAlternatives() {
 	winnerIndex := slices.IndexFunc(a.children, func(c *Child) bool { return c.outcome.IsAccepted() })
 	for _, c := range a.children {
 		passesData := c.outcome.IsAccepted() || winnerIndex < 0 && !a.isFenced
+		c.settleCallees(passesData)
 		participants := c.getExtra().participants
 		for _, reported := range participants {
 			if !c.outcome.IsAccepted() {

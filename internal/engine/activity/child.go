@@ -52,6 +52,8 @@ type childExtra struct {
 	questions *questions
 	// participants has the shards of a tentative call's subtree, except the called one, or all those of an alternative.
 	participants []protocol.Participant
+	// keptCallees has the shard of each tracked call of an alternative that has passed data.
+	keptCallees []ident.GroupID
 	// events are those of a tentative call.
 	events []byte
 	// calleeShards and calleeWait are those of the last protocol.CallStatus, or describe deferredReply.

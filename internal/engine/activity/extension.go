@@ -68,6 +68,7 @@ func (t *root) extendDeadline() (isUrgent bool) {
 	}
 	t.quiesce = max(t.quiesce, safeQuiesce)
 	t.raiseCalls()
+	t.reportSilentShards()
 	isUrgent = t.quiesce < t.timeoutAt && t.quiesce.Sub(now) < env.Policy.Deadline/2
 	for _, p := range t.participants {
 		if p.membership != nil && isUrgent {

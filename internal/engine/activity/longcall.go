@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // longCalls is what a root knows of the shards at which its long-running calls may have locks (rule F8).
@@ -68,7 +69,30 @@ func (c *Child) stopExtension() {
 
 // keepCallee precedes the use of the reply to c. The view of a called activity reaches the root only with its own
 // reply, so its shard goes on naming the callee.
-func (c *Child) keepCallee() { c.isExtended = c.isExtended && c.parent.tree.root != nil }
+func (c *Child) keepCallee() {
+	if c.isExtended && c.parent.tree.root == nil {
+		c.isExtended = false
+		c.passCallees(c.shard)
+	}
+}
+
+// passCallees leaves kept callees with the alternative that is c or contains it, until its selector has finished.
+func (c *Child) passCallees(shards ...ident.GroupID) {
+	if alternative := c.findAlternative(); alternative != nil && len(shards) > 0 {
+		alternative.ensureExtra().keptCallees = append(alternative.getExtra().keptCallees, shards...)
+	}
+}
+
+// settleCallees follows the end of the selector of the alternative c.
+func (c *Child) settleCallees(passesData bool) {
+	if passesData {
+		c.parent.self.passCallees(c.getExtra().keptCallees...)
+		return
+	}
+	for _, shard := range c.getExtra().keptCallees {
+		c.parent.tree.residency.RemoveCallee(shard)
+	}
+}
 
 // HandleCallees implements coordinator.Root.
 func (t *root) HandleCallees(caller ident.GroupID, callees []ident.GroupID) {
@@ -108,7 +132,7 @@ func (t *root) addCallee(p *participant) {
 	env, group := t.runtime.env, p.Shard
 	p.limitRelease(t.quiesce)
 	wasExtended := p.needsExtension()
-	p.isCallee = true
+	p.isCallee, p.calleeSince = true, env.Clock.GetNow()
 	// A root that is already being extended has no period to spare for each level of calls.
 	if !wasExtended && env.Policy.ExpiresLocks && env.Clock.GetNow().Sub(t.age) > env.Settings.CohortPeriod {
 		t.runtime.queueFunction(func() { t.enrolCallee(group) })
@@ -129,5 +153,50 @@ func (t *root) hasAcknowledged(shard ident.GroupID, release clock.Timestamp) boo
 	t.longCalls.addReachable(reachable, shard)
 	return !slices.ContainsFunc(t.participants, func(p participant) bool {
 		return reachable[p.Shard] && (p.membership == nil || p.membership.GetRelease() < release)
+	})
+}
+
+// reportSilentShards lets the long-running calls give up their own calls, early enough for another round.
+func (t *root) reportSilentShards() {
+	env := t.runtime.env
+	now, margin := env.Clock.GetNow(), env.Policy.Deadline/3
+	if t.longCalls == nil || !env.Policy.ExpiresLocks || t.quiesce >= min(now.Add(margin), t.timeoutAt) {
+		return
+	}
+	var shards []ident.GroupID
+	for _, p := range t.participants {
+		if p.isCallee && p.membership != nil && now.Sub(p.calleeSince) > margin && max(p.release, p.membership.GetRelease()) < now.Add(margin) {
+			shards = append(shards, p.Shard)
+		}
+	}
+	t.top.visitCalls(func(c *Child) {
+		if c.isLongRunning() && len(shards) > 0 {
+			c.sendToCallee(&protocol.SilentShards{Shard: c.shard, Activity: c.getID(), Shards: shards})
+		}
+	})
+}
+
+// HandleSilentShards fails the innermost call that may fail alone and needs one of the shards.
+func (r *Runtime) HandleSilentShards(message *protocol.SilentShards) {
+	a := r.activities.findActivity(message.Activity)
+	if a == nil {
+		return
+	}
+	for _, p := range a.tree.participants {
+		if message.MayFail && p.isInFinalView && slices.Contains(message.Shards, p.Shard) {
+			cause := txerror.New(txerror.Unavailable, "shard %s does not extend the locks of call %s", r.env.Topology.GetGroup(p.Shard).Name, a.getID())
+			a.tree.fenceTree(cause)
+			a.tree.handleStall(cause)
+			return
+		}
+	}
+	a.visitCalls(func(c *Child) {
+		switch mayFail := message.MayFail || c.mayFail; {
+		case c.isQuiescing():
+		case !slices.Contains(message.Shards, c.shard):
+			c.sendToCallee(&protocol.SilentShards{Shard: c.shard, Activity: c.getID(), Shards: message.Shards, MayFail: mayFail})
+		case mayFail:
+			c.handleLoss(nil)
+		}
 	})
 }

@@ -30,6 +30,8 @@ type participant struct {
 	// release and membership are used by a root. release is a lower bound of the shard's release time.
 	release    clock.Timestamp
 	membership *coordinator.Membership
+	// calleeSince is when isCallee was last set.
+	calleeSince clock.Timestamp
 	// memberUntil is 0 unless membership began while isExpected. The shard keeps the member at least until then.
 	memberUntil clock.Timestamp
 }

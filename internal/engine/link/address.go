@@ -94,6 +94,8 @@ func getAddressedGroup(message protocol.Message) ident.GroupID {
 		return m.Shard
 	case *protocol.RequiredFailureAck:
 		return m.Shard
+	case *protocol.SilentShards:
+		return m.Shard
 	case *protocol.ReleaseQuery:
 		return m.Shard
 	case *protocol.ReleaseAck:

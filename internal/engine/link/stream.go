@@ -40,6 +40,8 @@ func getStream(message protocol.Message) (stream streamID, expiry clock.Timestam
 		id = m.Activity.Transaction
 	case *protocol.CallStatus:
 		id = m.Activity.Transaction
+	case *protocol.SilentShards:
+		id = m.Activity.Transaction
 	case *protocol.AncestorQuery:
 		id = m.Ancestor.Transaction
 	case *protocol.Facts:

@@ -81,7 +81,7 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	}
 	table.applyPendingFacts(t.findHolder(record))
 	e := evaluation{access: access, locks: record.locks, own: &emptySummary, view: &unlockedView, older: older, value: record.Value,
-		netsInheritedDeltas: table.NetsInheritedDeltas}
+		netsInheritedDeltas: table.NetsInheritedDeltas, addsBelowExclusive: table.AddsBelowExclusive}
 	if e.locks == nil {
 		e.locks = &unlockedRecord
 	}
@@ -149,6 +149,7 @@ type evaluation struct {
 	view                *entryView
 	value               protocol.Value
 	netsInheritedDeltas bool
+	addsBelowExclusive  bool
 }
 
 // repeatsPendingInsert reports whether the access inserts the value that another holder has written. That holder is

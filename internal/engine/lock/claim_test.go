@@ -88,3 +88,22 @@ func TestClaimExpiresBetweenSlowAttempts(t *testing.T) {
 	f.table.expireClaims(now.Add(maxClaimTimeout))
 	f.requireResult(read, succeeded)
 }
+
+func TestClaimExpiresInEveryLongRetryCycle(t *testing.T) {
+	const cycle = 3 * maxClaimTimeout
+	f, now := newFixture(t, 1), clock.Timestamp(100*maxClaimTimeout)
+	read := f.refuseWriter()
+	f.table.expireClaims(now)
+	now = now.Add(cycle)
+	f.table.expireClaims(now)
+	f.requireResult(read, succeeded)
+	f.commitTransaction(read.Transaction)
+
+	f.table.SetTime(now)
+	read = f.refuseWriter()
+	f.table.expireClaims(now)
+	f.table.expireClaims(now.Add(cycle))
+	f.requireWaiting(read)
+	f.table.expireClaims(now.Add(2 * cycle))
+	f.requireResult(read, succeeded)
+}

@@ -12,7 +12,11 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	access := e.access
 	operation := &access.Operation
 	delta, floor, ceiling := newWide(operation.Delta), newWide(operation.Floor), newWide(operation.Ceiling)
-	if e.own.writers > 0 {
+	// The value before this transaction is in before.
+	before, isBelowExclusive := e.findExclusiveBase()
+	if e.own.writers == 0 {
+		before = e.others.getValueRange(access.Record.Value.Counter)
+	} else if !isBelowExclusive {
 		*granted = newExclusiveEntry(access)
 		if result := newWide(e.value.Counter).addWide(delta); result.isBelow(floor) || ceiling.isBelow(result) {
 			access.Err = newOutOfBounds(operation, result.isBelow(floor))
@@ -24,8 +28,6 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	if e.older.hasAny(classShared | classExclusive) {
 		return false
 	}
-	// The value before this transaction is in [lowest, highest].
-	before := e.others.getValueRange(access.Record.Value.Counter)
 	lowest, highest := before.low, before.high
 	_, concurrent := e.view.summarizeConcurrent()
 	total := concurrent.addOffset(e.view.getInheritedDelta().addWide(delta))
@@ -63,8 +65,20 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 		}
 		granted.delta = operation.Delta
 		granted.low, granted.high = success.clampToInt64()
-		return operation.Delta == 0 || (e.others.readers == 0 && e.admitsEffect(before, effect))
+		return operation.Delta == 0 || isBelowExclusive || (e.others.readers == 0 && e.admitsEffect(before, effect))
 	}
+}
+
+// findExclusiveBase reports whether an Add has inherited an exclusive lock, and may still commute with those of its
+// relatives. base then replaces the value before the transaction: with the inherited deltas it gives the current one.
+func (e *evaluation) findExclusiveBase() (base interval, exists bool) {
+	if e.own.writers == 0 || !e.addsBelowExclusive || e.holder.entries.hasOnly && e.holder.entries.only.owner == e.access.Path {
+		return interval{}, false
+	}
+	traits, _ := e.view.summarizeConcurrent()
+	effect, _ := e.view.simulateAdd(newWide(e.access.Operation.Delta))
+	value := newWide(e.value.Counter).subtractWide(e.view.getInheritedDelta())
+	return interval{value, value}, traits&traitExclusive == 0 && value.isNarrow() && effect.isNarrow()
 }
 
 func (e *evaluation) getReservationLimit() int64 {

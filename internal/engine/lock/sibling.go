@@ -28,8 +28,11 @@ func (e *evaluation) mustWaitForSibling() bool {
 		return false
 	case e.access.Operation.Kind != protocol.OperationAdd || e.value.Kind != protocol.ValueCounter:
 		return true
-	case e.own.writers > 0 || traits&traitShared != 0:
+	case traits&traitShared != 0:
 		return true
+	case e.own.writers > 0:
+		_, isBelowExclusive := e.findExclusiveBase()
+		return !isBelowExclusive || !e.canDecideAdd()
 	case e.canDecideAdd():
 		return false
 	}

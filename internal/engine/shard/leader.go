@@ -248,6 +248,7 @@ func (l *Leader) notifyDurableWaiters() {
 // whether work remains. Rounds, sweeps, pending commits and the messages until the next call each have a budget.
 func (l *Leader) Advance() (hasMore bool) {
 	l.table.NetsInheritedDeltas = l.env.HasVersion(clusterversion.V5)
+	l.table.AddsBelowExclusive = l.env.HasVersion(clusterversion.V6)
 	l.roundBudget.Renew()
 	l.advanceRounds()
 	l.table.Budget.Renew()

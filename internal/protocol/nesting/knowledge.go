@@ -70,6 +70,9 @@ func (k Knowledge) ContainsFact(fact Fact) bool {
 	return position < len(k) && k[position].Status == fact.Status && k[position].Parent == fact.Parent && k[position].First <= fact.First
 }
 
+// Before more than maxMovedFacts facts, a merge moves the shorter side of the slice.
+const maxMovedFacts = 64
+
 // Add inserts fact and reports whether it was new.
 func (k *Knowledge) Add(fact Fact) bool {
 	if k.ContainsFact(fact) {
@@ -80,6 +83,12 @@ func (k *Knowledge) Add(fact Fact) bool {
 	end := start
 	for ; end < len(facts) && facts[end].Status == fact.Status && facts[end].Parent == fact.Parent && facts[end].First <= fact.Last+1; end++ {
 		fact.First, fact.Last = min(fact.First, facts[end].First), max(fact.Last, facts[end].Last)
+	}
+	if removedCount := end - start - 1; removedCount > 0 && len(facts)-end > max(start, maxMovedFacts) {
+		// Otherwise the acceptance of all remaining children, in order, would move every later range for each.
+		copy(facts[removedCount:], facts[:start])
+		facts[end-1], *k = fact, facts[removedCount:]
+		return true
 	}
 	*k = slices.Replace(facts, start, end, fact)
 	return true

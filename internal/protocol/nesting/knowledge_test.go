@@ -111,3 +111,26 @@ func TestSelectFactsOmitsSettledCousins(t *testing.T) {
 		t.Errorf("the selected facts are %v, expected %v", actual, expected)
 	}
 }
+
+func TestMergesInOrderDoNotMoveLaterRanges(t *testing.T) {
+	const childCount = 20_000
+	failure := Fact{Status: Undone, First: 3, Last: 3}
+	k := Knowledge{failure}
+	for index := uint32(0); index <= childCount; index += 2 {
+		k.Add(Fact{Status: Settled, First: index, Last: index})
+	}
+	moveCount := 0
+	for index := uint32(1); index < childCount; index += 2 {
+		last := &k[len(k)-1]
+		k.Add(Fact{Status: Settled, First: index, Last: index})
+		if last != &k[len(k)-1] {
+			moveCount++
+		}
+	}
+	if len(k) != 2 || k[0] != failure || k[1] != (Fact{Status: Settled, Last: childCount}) {
+		t.Fatalf("the knowledge is %v, expected the failure and one range", k)
+	}
+	if moveCount > maxMovedFacts+1 {
+		t.Fatalf("%d merges moved the last range, expected at most %d", moveCount, maxMovedFacts+1)
+	}
+}
