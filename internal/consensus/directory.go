@@ -190,7 +190,14 @@ func (h *Host) saveEntry(e *directoryEntry, deleteRanges ...storage.KeyRange) {
 func (h *Host) needsReplica(e *directoryEntry) bool {
 	d := &e.descriptor
 	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown ||
-		e.mayHaveNeededCommits() || e.awaitsDemotionCheck() || h.isRecoveryPending(e))
+		e.mayHaveNeededCommits() || e.awaitsDemotionCheck() || h.awaitsLoggedDescriptor(e) || h.isRecoveryPending(e))
+}
+
+// awaitsLoggedDescriptor keeps a replica with entries in epoch 0. The topology records voters without their generation,
+// so only the logged descriptor that they come from shows whether the replica conflicts.
+func (h *Host) awaitsLoggedDescriptor(e *directoryEntry) bool {
+	g := h.groupsByID[e.id]
+	return e.descriptor.Epoch == 0 && g != nil && g.log.getLastIndex() > 0
 }
 
 func (h *Host) isEntrySettled(e *directoryEntry) bool {

@@ -42,3 +42,20 @@ func TestKeysOfAnUnloadedReplicaAreDeleted(t *testing.T) {
 		})
 	}
 }
+
+// The topology's recorded voters reach node 3 before the descriptor that they come from, which may be of another generation.
+func TestRecordedVotersDeleteReplica(t *testing.T) {
+	c := newClusterWithSpare(t, smallLimits)
+	c.runLoad(2 * time.Second)
+	c.isolateNode(3)
+	host, recorded := c.getNode(3).host, topology.NewDescriptor(1, 2, 4)
+	recorded.Origin = 1
+	host.SetDescriptor(1, recorded)
+	c.runFor(time.Second)
+	requireEqual(t, "node 3 has keys in epoch 0", host.hasStoredKeys(1), true)
+
+	recorded.Epoch, recorded.Origin = 4, 0
+	host.SetDescriptor(1, recorded)
+	c.runFor(time.Second)
+	requireEqual(t, "node 3 has keys after a logged removal", host.hasStoredKeys(1), false)
+}

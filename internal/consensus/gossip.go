@@ -221,8 +221,11 @@ func (h *Host) sendDigests(to ident.NodeID) {
 // AnswerDirectoryPull is Step for a node that may only read the descriptors. It ignores any other payload.
 func (h *Host) AnswerDirectoryPull(from ident.NodeID, payload []byte) {
 	r := wire.Reader{Data: payload}
-	if r.GetByte() == messageVersion && messageKind(r.GetByte()) == kindDirectoryDigests {
-		h.handleDirectoryDigests(from, &r)
+	if r.GetByte() != messageVersion {
+		return
+	}
+	if kind := messageKind(r.GetByte()); kind == kindDirectoryDigests || kind == kindDescriptorRequest {
+		h.Step(from, payload)
 	}
 }
 

@@ -214,3 +214,23 @@ func TestAddNodeIsRepeatedAfterFailedWrite(t *testing.T) {
 	d.runAddCommand(0, 3, n, "add-node", "--site", sites[0])
 	checkContains(t, readFile(t, filepath.Join(path, "cluster.toml")), "node-3")
 }
+
+// After the restart every group waits for the evidence of the added node, which cannot start without its files.
+func TestRepeatedAdditionNeedsNoTransaction(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, "", 0)
+	arguments := []string{"add-node", "--site", "hamburg"}
+	added := d.addNode(arguments...)
+	d.waitUntilHealthy(0, 4)
+	for index := range d.nodes {
+		d.crashNode(index)
+	}
+	directory := filepath.Join(d.directory, "nodes", fmt.Sprint("node-", added))
+	checkNoError(t, os.RemoveAll(directory))
+	for index := range sites {
+		d.startNode(index, "1")
+	}
+	d.waitForStatusText(fmt.Sprint("waiting for node-", added))
+	d.runAddCommand(0, added, d.nodes[added], arguments...)
+	readFile(t, filepath.Join(directory, "node.toml"))
+}

@@ -23,6 +23,7 @@ func listMembershipMutants() []mutant {
 		newMutant("removed-replica-keeps-no-tombstone", replaceText(directoryFile, "e.hasReplica = r.GetBool()",
 			"if !r.GetBool() { return nil }; e.hasReplica = true")),
 		newMutant("data-deleted-before-replacement-votes", disableCondition(directoryFile, "len(d.Voters) < len(d.Placement)")),
+		newMutant("recorded-voters-delete-replica", disableCondition(directoryFile, "h.awaitsLoggedDescriptor(e)")),
 		newMutant("log-of-removed-replica", disableCondition("consensus/sharedlog.go", "r.term == 0")),
 		newMutant("replica-before-it-is-durable", disableCondition(directoryFile, "e.ticket > h.durableTicket")),
 		newMutant("acknowledgement-of-deleted-replica", replaceText("consensus/host.go", " && version >= m.firstVersion", "")),

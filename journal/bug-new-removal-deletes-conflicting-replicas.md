@@ -1,0 +1,26 @@
+# A `remove-node` after `recover` deleted the other side's conflicting replicas
+
+## Found
+
+By the model-labelled operator tester. After `recover` and `remove-node` on one side of a partition, the other side acknowledged 9 bookings, and deleted their only copies when the sides met.
+
+## Cause
+
+A removal records each group's voters in the topology, as a descriptor of epoch 0 and generation 0. It arrived before the recovery's descriptor, and passed as an ordinary move.
+
+## Fix
+
+No descriptor of epoch 0 deletes a replica with entries. The logged descriptor always follows, and shows the generation.
+
+## Twins
+
+A node that was itself removed now keeps its conflicting replicas too, and logs that. It does not stop the group, because its peers must not act on a removed node's messages.
+They now answer its request for one descriptor, from which it learns the recovery's age.
+
+## Cost
+
+None.
+
+## Tests
+
+`TestRecordedVotersDeleteReplica` in internal/consensus, with a mutant.
