@@ -1,0 +1,33 @@
+package fencetx_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
+)
+
+// Half of the bookings need one of two sold-out voyages, and half need both. Cancels refund a part of the demand.
+func TestBookingOfTwoScarceVoyagesCommits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 40 engines")
+	}
+	const rate, duration = 100, 10 * time.Second
+	r := startScarceRun(t, scarceWorkload{voyageRate: 2 * rate, cancelRatio: 0.2}, 1)
+	r.runClient(r.createInventory)
+	for singleVoyageRatio, class := range []string{"both", "one"} {
+		r.scheduleClass(class, rate, duration, func() freight.Booking {
+			r.singleVoyageRatio = float64(singleVoyageRatio)
+			return r.drawBooking(false, true)
+		})
+	}
+	r.scheduleEvent(3*time.Second, func() { clear(r.commitCounts) })
+	r.runEvents()
+	var violation error
+	if 3*r.commitCounts["both"] < r.commitCounts["one"] {
+		violation = fmt.Errorf("%d bookings of both voyages committed, and %d of one", r.commitCounts["both"], r.commitCounts["one"])
+	}
+	knownbug.ExpectFailure(t, "several-scarce-records-rarely-commit", violation)
+}
