@@ -138,8 +138,18 @@ func (*inquiries) AskToSkip(protocol.ActivityID, uint64) {}
 // listEntries describes the entries of h, with their bounds.
 func listEntries(h *holder) (lines []string) {
 	for e := range h.entries.iterateEntries("", traitAny) {
-		lines = append(lines, fmt.Sprintf("%s mode=%d value=%+v delta=%d", e.owner, e.mode, e.value, e.delta))
+		lines = append(lines, fmt.Sprintf("%s mode=%d value=%+v delta=%d low=%d high=%d", e.owner, e.mode, e.value, e.delta, e.low, e.high))
 	}
 	low, high := h.entries.getTotals().bounds.clampToInt64()
 	return append(lines, fmt.Sprintf("low=%d high=%d", low, high))
+}
+
+// hasPendingFailure reports whether a known failure would change an entry of h. Only settlements may wait for an access.
+func hasPendingFailure(h *holder) bool {
+	for e := range h.entries.iterateEntries("", traitAny) {
+		if _, exists := e.findPendingFailure(h.transaction.knowledge); exists {
+			return true
+		}
+	}
+	return false
 }

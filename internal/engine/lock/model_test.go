@@ -25,6 +25,39 @@ type modelActivity struct {
 	children uint32
 	hasEnded bool
 	status   nesting.Status
+	// steps has the activity's operations and children, in the order in which they ended.
+	steps []modelStep
+}
+
+// modelStep has either an operation or a child.
+type modelStep struct {
+	operation *modelOperation
+	child     *modelActivity
+}
+
+// replaySteps runs a on state, one step at a time, and returns the next state. Unlike replayHistory, it
+// requires that a single serial order gives every result, and it uses neither visible nor concurrent.
+func (a *modelActivity) replaySteps(state modelState) (modelState, error) {
+	state = maps.Clone(state)
+	for _, step := range a.steps {
+		if o := step.operation; o != nil {
+			value, code, next := o.executeOperation(state[o.Key.Name])
+			if code != o.code || !isEqualValue(value, o.value) {
+				return nil, fmt.Errorf("%+v of %s returned (%v, %s), and in the order of completion its result is (%v, %s)",
+					o.Operation, a.path, o.value, o.code, value, code)
+			}
+			state[o.Key.Name] = next
+		} else if step.child.status != nesting.Aborted {
+			next, err := step.child.replaySteps(state)
+			if err != nil {
+				return nil, err
+			}
+			if step.child.status == nesting.Settled {
+				state = next
+			}
+		}
+	}
+	return state, nil
 }
 
 // hasAncestor reports whether a or one of its ancestors satisfies isSelected.

@@ -218,6 +218,7 @@ func (m *machine) recordResult(wait *testWait) {
 		}
 	}
 	t.history = append(t.history, operation)
+	wait.owner.steps = append(wait.owner.steps, modelStep{operation: operation})
 }
 
 func (m *machine) startChild(t *testTransaction) {
@@ -262,6 +263,7 @@ func (m *machine) endActivity(t *testTransaction, a *modelActivity) {
 	}
 	m.Logf("transaction %s%s ends with status %d", t.locks.ID, a.path, status)
 	a.hasEnded, a.status = true, status
+	a.parent.steps = append(a.parent.steps, modelStep{child: a})
 	if status != nesting.Settled {
 		t.failures = append(t.failures, nesting.NewFact(status, a.path))
 		t.undelivered = append(t.undelivered, nesting.NewFact(status, a.path))
@@ -321,19 +323,31 @@ func (m *machine) injectEvent(t *testTransaction) {
 	}
 }
 
-// failOver continues with a table that is restored from the logged changes.
+// failOver continues with a table that is restored from the logged changes. The comparison applies the pending
+// settlements, which a new leader does not, so it uses a table of its own.
 func (m *machine) failOver() {
 	m.Logf("failover")
 	m.cancelWaits(func(*testWait) bool { return true })
+	for _, t := range m.open {
+		t.log = append(t.log, t.locks.GetChanges()...)
+	}
 	m.applyPendingFacts()
 	expected := m.describeTable()
+	m.restoreTable()
+	m.applyPendingFacts()
+	if actual := m.describeTable(); actual != expected {
+		m.Fatalf("the restored table is\n%s\nexpected\n%s", actual, expected)
+	}
+	m.restoreTable()
+}
+
+func (m *machine) restoreTable() {
 	m.table = &Table{NetsInheritedDeltas: rapid.Bool().Draw(m.T, "nets"), AddsBelowExclusive: rapid.Bool().Draw(m.T, "addsBelowExclusive")}
 	for name, record := range m.records {
 		m.records[name] = &Record{Key: record.Key, Value: record.Value}
 	}
 	for _, t := range m.open {
 		previous := t.locks
-		t.log = append(t.log, previous.GetChanges()...)
 		t.locks = &Transaction{ID: previous.ID, Age: previous.Age, IsInteractive: previous.IsInteractive}
 		if previous.IsPrepared() {
 			m.table.Prepare(t.locks, 0)
@@ -345,16 +359,15 @@ func (m *machine) failOver() {
 			m.table.SetInDoubt(t.locks, true)
 		}
 	}
-	m.applyPendingFacts()
-	if actual := m.describeTable(); actual != expected {
-		m.Fatalf("the restored table is\n%s\nexpected\n%s", actual, expected)
-	}
 }
 
 // applyPendingFacts does what the next access to each record would. An access that waits does so without being logged.
 func (m *machine) applyPendingFacts() {
 	for _, t := range m.open {
 		for _, h := range slices.Clone(t.locks.holders) {
+			if hasPendingFailure(h) {
+				m.Fatalf("the lock of %s on %s lacks a known failure\n%s", t.locks.ID, h.record.Key.Name, m.describeTable())
+			}
 			m.table.applyPendingFacts(h)
 		}
 	}
@@ -379,6 +392,9 @@ func (m *machine) describeTable() string {
 func (m *machine) replayTransaction(t *testTransaction) modelState {
 	next, err := replayHistory(m.serial, t.history)
 	if err != nil {
+		m.Fatalf("transaction %s: %v\n%s", t.locks.ID, err, m.describeTable())
+	}
+	if _, err := t.activities[0].replaySteps(m.serial); err != nil {
 		m.Fatalf("transaction %s: %v\n%s", t.locks.ID, err, m.describeTable())
 	}
 	return next

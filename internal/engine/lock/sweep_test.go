@@ -44,6 +44,10 @@ func TestSweepsMatchImmediateApplication(t *testing.T) {
 				}
 				for index := range v.records {
 					if h := v.transaction.findHolder(&v.records[index]); h != nil && isCompared {
+						if hasPendingFailure(h) {
+							t.Fatalf("seed %d, step %d: record %d lacks a known failure after the sweep: %q", seed, step, index, listEntries(h))
+						}
+						state = append(state, h.locks.totals)
 						v.table.applyPendingFacts(h)
 						state = append(state, index, listEntries(h), h.locks.totals)
 					}
