@@ -193,7 +193,7 @@ func (s *lifecycleSearch) findOrder(finished uint64, state lifecycleState) bool 
 		if step.Operation == history.OperationQuote && !step.isQuoteStart {
 			added |= added << 1 // Its start is the next element of steps, and cannot follow it.
 		}
-		if isPossible && s.findOrder(finished|added, next) {
+		if isPossible && s.findOrder(finished|added, next.withAccessesSince(state)) {
 			return true
 		}
 	}
@@ -204,7 +204,7 @@ func (s *lifecycleSearch) findOrder(finished uint64, state lifecycleState) bool 
 		}
 		next := state.cloneState()
 		next.setStatus(bookingID, history.StatusExpired)
-		if s.findOrder(finished, next) {
+		if s.findOrder(finished, next.withAccessesSince(state)) {
 			return true
 		}
 	}
@@ -214,7 +214,7 @@ func (s *lifecycleSearch) findOrder(finished uint64, state lifecycleState) bool 
 func (s *lifecycleSearch) applyStep(step lifecycleStep, state lifecycleState, depth int) (_ lifecycleState, isPossible bool) {
 	next, target := state.cloneState(), state.bookings[step.BookingID]
 	if step.isQuoteStart {
-		next.quoteLine, next.quotedBookings = step.line, state.bookings
+		next.quoteLine, next.quotedBookings, next.quotedAccesses = step.line, state.bookings, nil
 		return next, true
 	}
 	if step.Operation == history.OperationConfirm && target.status == history.StatusReserved && step.Start > target.maxDeadline+s.lateTolerance {
@@ -228,7 +228,7 @@ func (s *lifecycleSearch) applyStep(step lifecycleStep, state lifecycleState, de
 		s.applyArchiving(step, &expected)
 	}
 	if step.Operation == history.OperationQuote {
-		next.quoteLine, next.quotedBookings = 0, nil
+		next.quoteLine, next.quotedBookings, next.quotedAccesses = 0, nil, nil
 	}
 	expected.Timestamp = next.applyTimestamp(step)
 	if matchesResponse(*step.Response, expected) || state.quoteLine == step.line && state.matchesEarlierBooking(step.Entry, s.items) {

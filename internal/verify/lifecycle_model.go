@@ -20,6 +20,15 @@ type lifecycleState struct {
 	// quotedBookings is an earlier value of bookings during the quote at quoteLine, unless that is 0.
 	quoteLine      int
 	quotedBookings map[string]modelBooking
+	// quotedAccesses has the accesses since quotedBookings, in order.
+	quotedAccesses []windowAccess
+}
+
+// windowAccess says that a change of a booking has taken or freed a window, or else has found it taken.
+type windowAccess struct {
+	bookingID string
+	window    history.Window
+	isWrite   bool
 }
 
 type modelBooking struct {
@@ -196,7 +205,10 @@ func (s lifecycleState) answerQuote(query *history.Query, items []history.Item) 
 // matchesEarlierBooking reports whether quote omits only changes of one booking that it overlaps, and that have no conflict
 // with the later changes which it shows (rule N1).
 func (s lifecycleState) matchesEarlierBooking(quote *history.Entry, items []history.Item) bool {
-	for omittedID := range s.bookings {
+	for omittedID, omitted := range s.bookings {
+		if omitted.timestamp != s.quotedBookings[omittedID].timestamp && omitted.timestamp <= quote.Response.Timestamp {
+			continue
+		}
 		view := s.cloneState()
 		view.bookings[omittedID] = s.quotedBookings[omittedID]
 		expected := view.answerQuote(quote.Query, items)
@@ -209,24 +221,45 @@ func (s lifecycleState) matchesEarlierBooking(quote *history.Entry, items []hist
 	return false
 }
 
-// hasWindowConflict reports whether, since quotedBookings, the booking omittedID has taken or freed a window that another
-// has then taken or skipped.
+// hasWindowConflict reports whether, since quotedBookings, an access of the booking omittedID precedes a conflicting one of another.
 func (s lifecycleState) hasWindowConflict(omittedID string) bool {
-	isChanged := func(window history.Window) bool {
-		return slices.Contains(s.bookings[omittedID].berths, window) != slices.Contains(s.quotedBookings[omittedID].berths, window)
-	}
-	for id, shown := range s.bookings {
-		if id == omittedID || shown.content == s.quotedBookings[id].content {
-			continue
-		}
-		for index, window := range shown.berths {
-			choices := shown.content.Berths[index].Choices
-			if slices.ContainsFunc(choices[:slices.Index(choices, window)+1], isChanged) {
-				return true
-			}
+	for index, earlier := range s.quotedAccesses {
+		if earlier.bookingID == omittedID && slices.ContainsFunc(s.quotedAccesses[index:], func(later windowAccess) bool {
+			return later.bookingID != omittedID && later.window == earlier.window && (earlier.isWrite || later.isWrite)
+		}) {
+			return true
 		}
 	}
 	return false
+}
+
+// withAccessesSince returns s with the accesses of the step that followed previous, if a quote has started.
+func (s lifecycleState) withAccessesSince(previous lifecycleState) lifecycleState {
+	if s.quoteLine != 0 {
+		for id, after := range s.bookings {
+			s.quotedAccesses = slices.Concat(s.quotedAccesses, listWindowAccesses(id, previous.bookings[id], after))
+		}
+	}
+	return s
+}
+
+// listWindowAccesses returns the accesses of the change from before to after.
+func listWindowAccesses(bookingID string, before, after modelBooking) (accesses []windowAccess) {
+	for _, window := range slices.Concat(before.berths, after.berths) {
+		if slices.Contains(before.berths, window) != slices.Contains(after.berths, window) {
+			accesses = append(accesses, windowAccess{bookingID, window, true})
+		}
+	}
+	if after.content == before.content {
+		return accesses
+	}
+	for index, window := range after.berths {
+		choices := after.content.Berths[index].Choices
+		for _, skipped := range choices[:slices.Index(choices, window)] {
+			accesses = append(accesses, windowAccess{bookingID, skipped, false})
+		}
+	}
+	return accesses
 }
 
 // matchesResponse ignores the fields that the model lacks.

@@ -135,6 +135,17 @@ func TestRacingQuoteAnomalies(t *testing.T) {
 		{"later commit has skipped the omitted window", func(f *fixture) {
 			f.named["other"].Booking = newBooking("o", 1, 1, 2)
 		}, KindSerializability, "the quote has"},
+		{"later commit has freed the window that the omitted one skipped", func(f *fixture) {
+			f.named["other"].Booking = newBooking("o", 1, 1, 2)
+			f.named["quote"].Start, f.named["quote"].End = 3*time.Second, 8*time.Second
+			f.named["quote"].Response = newQuote(history.OperationQuote, 1, 5, "", "").Response
+			f.named["final"].Response.Status, f.named["final"].Response.Berths = history.StatusCancelled, nil
+			f.addEntry("cancel", 6, 7, history.Entry{Operation: history.OperationCancel, Group: 1, BookingID: "r",
+				Response: &history.Response{Status: history.StatusCancelled}})
+		}, KindSerializability, "the quote has"},
+		{"omitted commit is not above the quote's timestamp", func(f *fixture) {
+			f.named["reserve"].Response.Timestamp = f.named["quote"].Response.Timestamp
+		}, KindSerializability, "the quote has"},
 		{"part of a commit", func(f *fixture) { f.named["quote"].Response.Holders[0] = "r" }, KindSerializability, "the quote has"},
 	})
 }
