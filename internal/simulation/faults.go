@@ -115,8 +115,8 @@ type injector struct {
 	nodes         map[*harness.Node]*nodeFaults
 	pausedCount   int
 	lastResume    time.Duration
-	// effectsEndAt is the time of the last restart that an ended fault has scheduled.
-	effectsEndAt time.Duration
+	// stoppedNode is the node that an outage keeps stopped, or nil.
+	stoppedNode *harness.Node
 }
 
 type nodeFaults struct {
@@ -142,14 +142,6 @@ func (i *injector) startFaults() {
 		i.scheduleRandomFault()
 	}
 }
-
-// extendEffects records that an ended fault acts for another delay.
-func (i *injector) extendEffects(delay time.Duration) {
-	i.effectsEndAt = max(i.effectsEndAt, i.cluster.GetTime()+delay)
-}
-
-// waitForEffects runs the cluster until the ended faults have no restart outstanding.
-func (i *injector) waitForEffects() { i.cluster.RunFor(max(i.effectsEndAt-i.cluster.GetTime(), 0)) }
 
 // stopFaults ends every fault. Clock offsets remain.
 func (i *injector) stopFaults() {

@@ -36,8 +36,11 @@ func (i *injector) crashCluster(faultTarget) func() {
 	return func() {
 		for _, node := range i.cluster.GetNodes() {
 			startDelay := delay + i.drawDuration(time.Millisecond, time.Second)
-			i.cluster.Schedule(startDelay, func() { i.startNode(node) })
-			i.extendEffects(startDelay)
+			i.cluster.Schedule(startDelay, func() {
+				if node != i.stoppedNode {
+					i.startNode(node)
+				}
+			})
 		}
 	}
 }
@@ -133,10 +136,20 @@ func (i *injector) newRestart(target faultTarget) func() {
 func (i *injector) startOutage(target *harness.Node) (end func()) {
 	i.counts["outage"]++
 	if i.drawBool(0.5) && !target.IsStopped() {
-		return i.crashNode(faultTarget{Node: target})
+		return i.stopNode(target)
 	}
 	i.cluster.Tracef("node %d is isolated", target.GetID())
 	return i.blockLinks(slices.Concat(i.getBoundaryLinks([]ident.NodeID{target.GetID()})))
+}
+
+// stopNode crashes target, which runs. No restart that an earlier crash of the cluster has scheduled starts it.
+func (i *injector) stopNode(target *harness.Node) (end func()) {
+	i.stoppedNode = target
+	restart := i.crashNode(faultTarget{Node: target})
+	return func() {
+		i.stoppedNode = nil
+		restart()
+	}
 }
 
 func (i *injector) pauseNode(target faultTarget) func() {

@@ -20,9 +20,11 @@ func TestEndedClusterCrashDoesNotRestartAbsentNode(t *testing.T) {
 	t.Parallel()
 	s := startSimulation(t)
 	s.runEvent(s.faults.crashCluster(faultTarget{}))
-	s.faults.waitForEffects()
 	absent := s.cluster.GetNode(1)
-	absent.Crash(false)
+	s.cluster.RunUntil(maxPowerLossDelay, absent.IsStopped)
+	// The end of another fault starts the node before its scheduled restart.
+	s.faults.startNode(absent)
+	s.faults.stopNode(absent)
 	s.cluster.RunFor(maxFaultDuration)
 	if !absent.IsStopped() {
 		t.Error("node 1 has restarted, expected it to stay absent")

@@ -15,6 +15,7 @@ const firstProbability = 0.4
 
 // drawAlternatives records the start of parallel calls, and returns their encoding.
 func (s *scope) drawAlternatives() (children []*scope, arguments []byte) {
+	s.transaction.hasAlternatives = true
 	var alternatives []protocol.Alternative
 	for range s.drawInt(2, 4) {
 		call := s.drawCall()

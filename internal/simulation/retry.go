@@ -20,6 +20,8 @@ type attempt struct {
 	hasDeadlock bool
 	// hasUnexplainedDeadlock reports one for which the engine has named no sibling outside the serial order.
 	hasUnexplainedDeadlock bool
+	// mayHaveTimedOut reports that a timeout in a serial retry of this age may have narrowed the serial order.
+	mayHaveTimedOut bool
 }
 
 // recordError handles the error of a response, which may be nil.
@@ -38,13 +40,24 @@ func (w *workload) drawRetryNode(previous attempt) *harness.Node {
 	return w.drawNode()
 }
 
+// mayTimeOut reports whether t has a timeout, or a fence clock may have advanced by half a deadline since its start.
+func (w *workload) mayTimeOut(t *transaction) bool {
+	return t.mayExpire || w.faults.config.HasClockFaults || w.cluster.GetTime()-t.startTime >= w.settings.Deadline/2
+}
+
 // finishAttempt checks that a serial retry had no deadlock, and returns what the next transaction keeps of current.
 func (w *workload) finishAttempt(previous, current attempt) attempt {
 	id := current.transaction.id
+	if previous.age == current.age {
+		previous.mayHaveTimedOut = previous.mayHaveTimedOut || w.mayTimeOut(current.transaction)
+		current.mayHaveTimedOut = previous.mayHaveTimedOut
+	}
 	if previous.hasDeadlock && previous.age == current.age &&
 		previous.transaction.id.Coordinator == id.Coordinator && previous.transaction.id.Term == id.Term {
 		w.countChildEvent("serial_retry")
-		if current.hasUnexplainedDeadlock {
+		// The engine's explanation counts only if the workload has given it a cause.
+		mayRunConcurrently := current.mayHaveTimedOut || current.transaction.hasAlternatives
+		if current.hasUnexplainedDeadlock || current.hasDeadlock && !mayRunConcurrently {
 			w.cluster.Failf("siblings deadlocked in the serial retry %s", current.transaction)
 		}
 		// Deadlocks are rare, so each is followed by several serial transactions.

@@ -128,10 +128,6 @@ func (s *simulation) runPhases() error {
 		s.waitUntil("a topology goal", func() bool { return changes.reachedCount > count })
 	}
 
-	if s.config.HasOutage && s.config.Settings.ReplacementDelay == shortReplacementDelay {
-		// A restart that a crash of the cluster has scheduled would end the outage.
-		s.faults.waitForEffects()
-	}
 	s.waitUntilSettled()
 	nodes, endOutage := cluster.GetNodes(), func() {}
 	if s.config.HasOutage {

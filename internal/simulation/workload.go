@@ -149,6 +149,8 @@ type transaction struct {
 	usesScans bool
 	// usesQueries lets the transaction read through ranges and, in a snapshot, through the index.
 	usesQueries bool
+	// hasAlternatives reports a CallFirst, whose alternatives run concurrently in a serial retry too.
+	hasAlternatives bool
 }
 
 // span is an interval of simulated time. end is 0 while it lasts.
