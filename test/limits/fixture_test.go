@@ -115,18 +115,9 @@ func (f *fixture) dialClient() *fencetx.Client {
 
 // retryTransaction repeats an idempotent attempt that a failover has failed.
 func (f *fixture) retryTransaction(runAttempt func() error) error {
-	if !f.hasFailover {
-		return runAttempt()
-	}
-	return f.retryRefusal(runAttempt)
-}
-
-// retryRefusal is retryTransaction for requests that together exceed a limit of the node, so it also repeats an overload.
-func (f *fixture) retryRefusal(runAttempt func() error) error {
 	for {
 		err := runAttempt()
-		isRetryable := errors.Is(err, fencetx.ErrOverloaded) || f.hasFailover && fencetx.GetRetryClass(err) != fencetx.RetryNever
-		if !isRetryable || f.ctx.Err() != nil {
+		if err == nil || !f.hasFailover || fencetx.GetRetryClass(err) == fencetx.RetryNever || f.ctx.Err() != nil {
 			return err
 		}
 		time.Sleep(retryDelay)

@@ -285,7 +285,7 @@ func checkFreightRequests(f *fixture) {
 		return err
 	}))
 	f.requireNoError(runInParallel(scaleCount(300), 300, func(int) error {
-		return f.retryRefusal(func() error {
+		return f.retryTransaction(func() error {
 			quote, err := client.Quote(f.ctx, query)
 			if err == nil && (quote.Voyages[maxSlots-1] != 1 || quote.Voyages[maxSlots] != 2) {
 				return fmt.Errorf("the last booked voyage and the next have %v slots, expected 1 and 2", quote.Voyages[maxSlots-1:][:2])

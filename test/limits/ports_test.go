@@ -24,19 +24,24 @@ func TestClientPortsAtTheirLimits(t *testing.T) {
 	})
 }
 
-// checkConnections fills the client port with connections that have each sent a header of the maximum size.
-// The request is no health check, because an anonymous connection would give way to the next.
+// checkConnections fills the client port twice. At the limit, a health check's connection gives way to a new one, and any other stays.
 func checkConnections(f *fixture) {
+	f.startFailover()
+	fillClientPort(f, "GET /livez", false)
+	fillClientPort(f, "HEAD /dashboard/", *isFull)
+}
+
+// fillClientPort opens one connection more than the limit. Each sends a header of the maximum size.
+func fillClientPort(f *fixture, requestLine string, expectsRefusal bool) {
 	const maxConnections, maxHeaderBytes, fixtureConnections = 16_384, 64 << 10, 16
 	address := strings.TrimPrefix(f.cluster.Nodes[clientIndex].URL, "http://")
-	request := fmt.Appendf(nil, "HEAD /dashboard/ HTTP/1.1\r\nHost: %s\r\nPadding: %s\r\n\r\n", address, strings.Repeat("x", maxHeaderBytes-100))
+	request := fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: %s\r\nPadding: %s\r\n\r\n", requestLine, address, strings.Repeat("x", maxHeaderBytes-100))
 	var connections []net.Conn
 	defer func() {
 		for _, connection := range connections {
 			_ = connection.Close() // The node may have closed it.
 		}
 	}()
-	f.startFailover()
 	var err error
 	for err == nil && len(connections) <= scaleCount(maxConnections) {
 		// One source address may have too few ephemeral ports.
@@ -45,11 +50,13 @@ func checkConnections(f *fixture) {
 		f.requireNoError(dialErr)
 		connections = append(connections, connection)
 		_, writeErr := connection.Write(request)
-		_, readErr := bufio.NewReader(connection).ReadString('\n')
-		err = errors.Join(writeErr, readErr)
+		statusLine, readErr := bufio.NewReader(connection).ReadString('\n')
+		if err = errors.Join(writeErr, readErr); err == nil && !strings.HasPrefix(statusLine, "HTTP/1.1 200 ") {
+			f.Fatalf("%s: connection %d got the response %q", requestLine, len(connections), statusLine)
+		}
 	}
-	if *isFull != (err != nil) || len(connections) < scaleCount(maxConnections)-fixtureConnections {
-		f.Errorf("connection %d got the error %v, and the limit is %d", len(connections), err, maxConnections)
+	if expectsRefusal != (err != nil) || len(connections) < scaleCount(maxConnections)-fixtureConnections {
+		f.Errorf("%s: connection %d got the error %v, and the limit is %d", requestLine, len(connections), err, maxConnections)
 	}
 }
 
@@ -68,7 +75,7 @@ func checkStreams(f *fixture) {
 	input := make([]byte, scaleCount(fencetx.MaxPayloadBytes))
 	f.startFailover()
 	f.requireNoError(runInParallel(len(clients), 256, func(index int) error {
-		return f.retryRefusal(func() error {
+		return f.retryTransaction(func() error {
 			_, err := resizePayload.Run(f.ctx, clients[index], input, fencetx.WithIdempotent())
 			return err
 		})
