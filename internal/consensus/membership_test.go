@@ -157,16 +157,50 @@ func TestSingleVoterRemains(t *testing.T) {
 	c.requireRefusal(c.proposeState(1, 2, learner), "below the minimum 2")
 }
 
+// A learner may do without the report of one of three voters, and of no other member.
 func TestPromotionBeforeRecovery(t *testing.T) {
-	c := newClusterWithSpare(t, Config{})
-	c.blockLink(2, 4)
-	c.blockLink(3, 4)
-	c.changeMember(1, 4, learner)
-	c.runFor(3 * time.Second)
-	requireEqual(t, "WaitingFor is nodes 2 and 3", slices.Equal(c.getStatus(4).WaitingFor, []ident.NodeID{2, 3}), true)
-	c.requireRefusal(c.proposeState(1, 4, voter), "learner 4 has not recovered")
-	c.healLinks()
-	c.changeMember(1, 4, voter)
+	for _, test := range []struct {
+		thirdMemberStates []topology.MemberState
+		silentNodes       []ident.NodeID
+	}{
+		{nil, []ident.NodeID{2, 3}},
+		{[]topology.MemberState{learner}, []ident.NodeID{3}},
+		{[]topology.MemberState{learner, absent}, []ident.NodeID{2}},
+	} {
+		c := newClusterWithSpare(t, Config{})
+		c.changeMember(1, 3, test.thirdMemberStates...)
+		for _, id := range test.silentNodes {
+			c.blockLink(id, 4)
+		}
+		c.changeMember(1, 4, learner)
+		c.runFor(3 * time.Second)
+		requireEqual(t, "WaitingFor", fmt.Sprint(c.getStatus(4).WaitingFor), fmt.Sprint(test.silentNodes))
+		c.requireRefusal(c.proposeState(1, 4, voter), "learner 4 has not recovered")
+		c.healLinks()
+		c.changeMember(1, 4, voter)
+	}
+}
+
+// Node 4 was promoted without the report of node 2, and then loses its disk.
+func TestVoterNeedsEveryReport(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		c := newClusterWithSpare(t, Config{})
+		c.blockLink(2, 4)
+		c.changeMember(1, 4, learner)
+		c.waitForRecovery(4)
+		disk := c.getNode(4).disk.Clone()
+		if isEmpty {
+			disk = memdisk.New()
+		}
+		c.changeMember(1, 4, voter)
+		c.commitProposals(1, 1)
+		c.restartNode(4, disk)
+		c.runFor(3 * time.Second)
+		requireEqual(t, "IsRecovered", c.getStatus(4).IsRecovered, false)
+		requireEqual(t, "WaitingFor is node 2", slices.Equal(c.getStatus(4).WaitingFor, []ident.NodeID{2}), true)
+		c.healLinks()
+		c.waitForRecovery(4)
+	}
 }
 
 // Node 3 is a voter again and commits with node 1, while node 2 takes it for a learner.
