@@ -15,6 +15,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/galloway-freight/fencetx/internal/server/grpcport"
+
+	"github.com/galloway-freight/fencetx/internal/server/limit"
 )
 
 // frameScript encodes a client's frames, which may be invalid, into buffer.
@@ -184,6 +186,19 @@ func TestFramesGetTheirAnswers(t *testing.T) {
 			client.readUntil(testCase.expected)
 		})
 	}
+}
+
+// The request takes longer than ioTimeout, and each limit.ProgressBytes of it a tenth of that.
+func TestRequestOutlastsTimeoutWhileItMakesProgress(t *testing.T) {
+	const ioTimeout, frameBytes = 5 * time.Second, limit.ProgressBytes / 4
+	client := startPort(t, ioTimeout).dialFrames(t)
+	client.sendFrames(func(s *frameScript) { s.openStream(1, echoMethod) })
+	for data := range slices.Chunk(encodeRequest(12*limit.ProgressBytes), frameBytes) {
+		time.Sleep(ioTimeout / 40)
+		client.sendFrames(func(s *frameScript) { _ = s.WriteData(1, false, data) })
+	}
+	client.sendFrames(func(s *frameScript) { _ = s.WriteData(1, true, nil) })
+	client.readUntil("1 DATA 16384")
 }
 
 func TestIncompleteRequestsAreUnbounded(t *testing.T) {
