@@ -120,12 +120,15 @@ func (s *scenario) deliverReplyAfterCancel(delay time.Duration) {
 
 // Only the aborted call knew that Z has a lock.
 func TestExtensionProlongsFailedDescendant(t *testing.T) {
-	t.Run("Z leaves the cohort", func(t *testing.T) { checkFailedDescendant(t) })
-	t.Run("Z stays in the view", func(t *testing.T) { checkFailedDescendant(t, record{shardZ, "z2"}) })
+	t.Run("Z leaves the cohort", func(t *testing.T) {
+		runAtTimerOffsets(t, func(s *scenario) { checkFailedDescendant(s, deadline) })
+	})
+	t.Run("Z stays in the view", func(t *testing.T) {
+		runAtTimerOffsets(t, func(s *scenario) { checkFailedDescendant(s, 4*cohortPeriod, record{shardZ, "z2"}) })
+	})
 }
 
-func checkFailedDescendant(t *testing.T, parentReads ...record) {
-	s := newScenario(t)
+func checkFailedDescendant(s *scenario, bound time.Duration, parentReads ...record) {
 	parent := s.beginRoot(nodeA).callLongRunning(shardX)
 	for _, r := range parentReads {
 		parent.readRecord(r)
@@ -133,7 +136,11 @@ func checkFailedDescendant(t *testing.T, parentReads ...record) {
 	parent.callWithTimeout(shardY, cohortPeriod).writeRecords(1, z)
 	// Z can then learn of the failure only from the root.
 	s.partitionNode(nodeZ, nodeX, nodeY)
-	s.requireReleasedWithin(deadline, z)
+	// A single attempt starts at the bound. The last of repeated ones could start before it.
+	s.runFor(bound)
+	if err := s.tryWriter(0, 1, z).Err; err != nil {
+		s.t.Fatalf("z is not writable after %s: %v", bound, err)
+	}
 	parent.readRecord(x)
 }
 

@@ -93,6 +93,8 @@ func TestRevocationEvictedAtCap(t *testing.T) {
 	s.requireSetup(isFull, "node Y has %d revocations, expected %d", s.getStatus(nodeY).Revocations, revocationCap)
 	s.runFor(2 * deliveryDelay)
 	requireCallFenced()
+	// The bodies of longCall must return before the cluster closes.
+	s.runFor(deadline)
 }
 
 func TestRevocationExpiresAtOldQuiesce(t *testing.T) {
