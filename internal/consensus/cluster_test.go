@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -58,6 +59,8 @@ type testNode struct {
 	// machines is indexed by group ID minus 1.
 	machines                     []*testMachine
 	isLogStalled, isStoreStalled bool
+	// expectedErr is nil, or an error of Advance that only stops the node.
+	expectedErr error
 }
 
 // testCluster starts every group on the first voterCount nodes. Group n prefers node n, then the following nodes.
@@ -222,7 +225,10 @@ func (c *testCluster) proposeData(node *testNode, groupIndex int, data []byte) {
 
 func (c *testCluster) advanceNode(node *testNode, elapsed time.Duration) {
 	if err := node.host.Advance(elapsed); err != nil {
-		c.t.Fatalf("Advance on node %d at %v: %v", node.id, c.now, err)
+		if !errors.Is(err, node.expectedErr) {
+			c.t.Fatalf("Advance on node %d at %v: %v", node.id, c.now, err)
+		}
+		c.crashNode(node.id)
 	}
 }
 

@@ -181,6 +181,16 @@ func TestPromotionBeforeRecovery(t *testing.T) {
 	}
 }
 
+func TestLearnerNeedsReportOfOtherLearner(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.addSpares(2)
+	c.changeMember(1, 5, learner)
+	c.blockLink(5, 4)
+	c.changeMember(1, 4, learner)
+	c.runFor(3 * time.Second)
+	c.requireRefusal(c.proposeState(1, 4, voter), "learner 4 has not recovered")
+}
+
 // Node 4 was promoted without the report of node 2, and then loses its disk.
 func TestVoterNeedsEveryReport(t *testing.T) {
 	for _, isEmpty := range []bool{false, true} {

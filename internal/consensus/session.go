@@ -1,12 +1,20 @@
 package consensus
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
+
+// maxReplacedIncarnations bounds peer.replaced.
+const maxReplacedIncarnations = 1024
+
+// errReplaced stops a process that lacks the votes and acknowledgements of a second one. A restart recovers them.
+var errReplaced = errors.New("duplicate node identity: a second process has run as this node; stop that one, and restart this one")
 
 // peer is the session with another node. A session joins one incarnation of each side, and every
 // group message carries its tag. Once a node has accepted a new incarnation, it never again acts on
@@ -19,8 +27,12 @@ type peer struct {
 	// incarnation is 0 until the first handshake.
 	incarnation uint64
 	challenge   uint64
-	needsHello  bool
-	nextHelloAt time.Duration
+	// replaced has the earlier values of incarnation. One that still runs has had a clone.
+	replaced []uint64
+	// otherSessionIncarnation is an incarnation, not yet accepted, that has had a session with another process of this node.
+	otherSessionIncarnation uint64
+	needsHello              bool
+	nextHelloAt             time.Duration
 	// answeredAt is the time of the last response to an append or a heartbeat.
 	answeredAt time.Duration
 }
@@ -78,6 +90,8 @@ func (h *Host) sendHello(p *peer, echoedChallenge uint64) {
 	w.PutFixed(p.challenge)
 	w.PutFixed(p.incarnation)
 	w.PutFixed(echoedChallenge)
+	// Earlier releases neither send nor read this checksum.
+	w.PutFixed(h.incarnation + p.challenge + p.incarnation + echoedChallenge)
 	h.config.Send(p.id, w.Data, false)
 }
 
@@ -86,7 +100,29 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	if p == nil || r.Err != nil || incarnation == 0 {
 		return
 	}
-	if incarnation != p.incarnation && echoedChallenge == p.challenge {
+	// Only an intact hello may stop a process.
+	hasChecksum := len(r.Data) > 0
+	if hasChecksum && r.GetFixed() != incarnation+challenge+acceptedIncarnation+echoedChallenge {
+		return
+	}
+	if hasChecksum && incarnation != p.incarnation && acceptedIncarnation != 0 && acceptedIncarnation != h.incarnation {
+		p.otherSessionIncarnation = incarnation
+	}
+	isNew := incarnation != p.incarnation && echoedChallenge == p.challenge
+	if isNew && hasChecksum && slices.Contains(p.replaced, incarnation) {
+		// The complement of a nonce is even, so it is no echo.
+		h.sendHello(p, ^challenge)
+		return
+	}
+	// A successor of an accepted incarnation has started after this process, so it has met none of this one's predecessors.
+	if echoedChallenge == ^p.challenge || isNew && p.isConnected() && incarnation == p.otherSessionIncarnation {
+		h.reportFailure(fmt.Errorf("session with node %d: %w", p.id, errReplaced))
+		return
+	}
+	if isNew {
+		if p.isConnected() && hasChecksum {
+			p.replaced = append(p.replaced[max(len(p.replaced)+1-maxReplacedIncarnations, 0):], p.incarnation)
+		}
 		for _, g := range h.groups {
 			if m := g.findMember(uint64(p.id)); m != nil {
 				g.endSession(m)

@@ -8,6 +8,10 @@ func listProcessMutants() []mutant {
 			disableCondition("builtin/upgrade/state.go", "content.Required > supported.Max")).withTestDirectory("internal/builtin/upgrade"),
 		newMutant("old-binary-stays-connected",
 			disableCondition("transport/keepalive.go", "c.wireVersion < minVersion")).withTestDirectory("internal/transport"),
+		newMutant("replaced-process-votes-again", replaceText("consensus/session.go", "slices.Contains(p.replaced, incarnation)", "false")).
+			withTestDirectory("internal/consensus"),
+		newMutant("replaced-process-joins-restarted-peer", replaceText("consensus/session.go", "incarnation == p.otherSessionIncarnation", "false")).
+			withTestDirectory("internal/consensus"),
 		newMutant("cloned-node-takes-link",
 			insertBefore("transport/duplicate.go", "listeningID == 0 ||", "true || ")).withTestDirectory("internal/transport"),
 	}
