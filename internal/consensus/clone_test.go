@@ -23,7 +23,7 @@ func checkReplacedProcessStops(t *testing.T, restartsPeer bool) {
 	c.isolateNode(2)
 	c.commitProposals(1, 1)
 	c.crashNode(3)
-	c.nodes[2], c.packets, original.expectedErr = original, nil, errReplaced
+	c.nodes[2], c.packets, original.expectedErr = original, nil, ErrReplaced
 	c.healLinks()
 	c.isolateNode(1)
 	c.runFor(10 * time.Second)

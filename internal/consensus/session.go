@@ -13,8 +13,8 @@ import (
 // maxReplacedIncarnations bounds peer.replaced.
 const maxReplacedIncarnations = 1024
 
-// errReplaced stops a process that lacks the votes and acknowledgements of a second one. A restart recovers them.
-var errReplaced = errors.New("duplicate node identity: a second process has run as this node; stop that one, and restart this one")
+// ErrReplaced stops a process that lacks the votes and acknowledgements of a second one. A restart recovers them.
+var ErrReplaced = errors.New("duplicate node identity: a second process has run as this node; stop that one, and restart this one")
 
 // peer is the session with another node. A session joins one incarnation of each side, and every
 // group message carries its tag. Once a node has accepted a new incarnation, it never again acts on
@@ -101,7 +101,7 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 		return
 	}
 	// Only an intact hello may stop a process.
-	hasChecksum := len(r.Data) > 0
+	hasChecksum := r.HasMore()
 	if hasChecksum && r.GetFixed() != incarnation+challenge+acceptedIncarnation+echoedChallenge {
 		return
 	}
@@ -116,7 +116,7 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	}
 	// A successor of an accepted incarnation has started after this process, so it has met none of this one's predecessors.
 	if echoedChallenge == ^p.challenge || isNew && p.isConnected() && incarnation == p.otherSessionIncarnation {
-		h.reportFailure(fmt.Errorf("session with node %d: %w", p.id, errReplaced))
+		h.reportFailure(fmt.Errorf("session with node %d: %w", p.id, ErrReplaced))
 		return
 	}
 	if isNew {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 )
 
@@ -68,7 +69,7 @@ func (l *loop) runIteration(runExecutors func(now time.Duration) (timeout time.D
 	executorTimeout := runExecutors(pollEnd)
 	executorsEnd := time.Since(l.origin)
 	timeout, err := l.engine.Flush()
-	if errors.Is(err, instance.ErrSuperseded) {
+	if errors.Is(err, instance.ErrSuperseded) || errors.Is(err, consensus.ErrReplaced) {
 		return 0, fmt.Errorf("%s: %w", l.config.DataDirectory, err)
 	}
 	if err != nil {
