@@ -23,4 +23,4 @@ a deposed leader's stale lock is not confirmed. A `Hold` whose result and abort 
 - An unreachable coordinator gives a conflict after 1.5 s.
 - Two messages of cluster version 5. Until the upgrade is finalized, a held record is a conflict.
 
-**Tests.** `test/hazards/skipquery_test.go`, with a mutant for each clause. The tests of `WaitForRelease` in `skip_test.go` looked for a skip, which no longer shows a remaining lock. They now look for its conflict.
+**Tests.** `TestSkipOfEndedHolder` and the others in `test/hazards/skipquery_test.go`, with a mutant for each clause. The tests of `WaitForRelease` in `skip_test.go` looked for a skip, which no longer shows a remaining lock. They now look for its conflict.

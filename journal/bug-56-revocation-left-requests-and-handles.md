@@ -17,4 +17,4 @@ committed, or a reset if the response had begun. From cluster version 5, a princ
 
 **Cost.** A context and a registration for each authenticated HTTP request, a hash for each request on a handle, and 13 bytes for each forwarded request. I did not measure them.
 
-**Test.** `TestAuthenticatedCluster/RevocationEndsRequestsAndHandles` and `TestHandleKeepsItsPrincipalAcrossTheUpgrade`.
+**Test.** `TestAuthenticatedCluster/RevocationEndsRequestsAndHandles` and `TestHandleKeepsItsPrincipalAcrossTheUpgrade`. The first fails without the wrapper, and without the fingerprint.

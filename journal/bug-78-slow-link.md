@@ -22,3 +22,6 @@ included its wait behind 63 others.
 **Cost.** A client can keep a request pending for as long as it sends 64 KiB in each timeout. Under memory pressure, the search for stalled connections closes it as before.
 
 **Test.** `TestLargeValueCrossesASlowLink`, `TestProgressRestartsBothTimeouts` and `TestRequestWaitsWhileOthersMakeProgress`; in `client.test.ts`, "a large value crosses a link on which it takes longer than a deadline".
+
+A later check undid nine clauses of the Go fix in turn, and its tests failed for six. The stream's two timeouts and that of the gRPC port had no test, and now fail
+`TestFrameOutlastsTimeoutWhileItMakesProgress` and `TestRequestOutlastsTimeoutWhileItMakesProgress`.

@@ -13,6 +13,6 @@ is also given up when one of its own callees is silent.
 Marking every failed loser as aborted was the first plan. A winner may have passed a loser's lock at a shard that they share, and no proof was at hand that it
 always has an entry of its own, so such a loser keeps its locks until the transaction ends.
 
-**Tests.** `test/hazards/alternative_test.go` has a test and a mutant for each clause, among them two against dropping a shard that is still in a view.
+**Tests.** `TestLoserStaysInView`. `test/hazards/alternative_test.go` has a test and a mutant for each clause, among them two against dropping a shard that is still in a view.
 
 **Cost.** None on the wire. The first long-running call of a root allocates two maps.

@@ -13,4 +13,4 @@ a reset, and a malformed one `INTERNAL`.
 
 **Cost.** None.
 
-**Test.** Five cases of `TestFramesGetTheirAnswers`. Three of them had expected the former answers.
+**Test.** Five cases of `TestFramesGetTheirAnswers`. Three of them had expected the former answers. It fails for each of the four former answers.

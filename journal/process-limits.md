@@ -54,7 +54,7 @@ within 12 s; before, there was none in 90 s.
 
 Keeping the newer connection lets a clone displace the original. Keeping the older one delays a restart after a power loss, and keeps a clone that came first.
 The acceptor instead dials the configured address, and only when the process ID differs from that of an open connection. A peer without a connection
-still accepts a clone, until the first refusal by any other peer stops it.
+still accepts a clone, until the first refusal by any other peer stops it. That [lost a commit](suspicion-07-cloned-node.md).
 
 ## Mixed Raft timers
 

@@ -1,13 +1,17 @@
 # Restored checks
 
 A model-labelled audit read the changes to tests between 4d098ff and 9e281f6, and listed 26 checks that had been loosened or had a gap from the start.
-This entry has those of the checkers and of the tests in real time, under the audit's numbers. No restored check has shown a wrong answer or a lost commit.
+This entry has them under the audit's numbers. No restored check has shown a wrong answer or a lost commit.
 
 ## Checks of safety
 
 | item | gap | now | shown to fail by |
 | --- | --- | --- | --- |
+| 1 | The simulated operator avoided a second source for a recovery. | It runs the selection and the refusals of `recover` itself. | No random seed was tried. [Scripted tests](bug-13-recover-on-both-sides.md) force the race. |
+| 2 | Emptied nodes got the current cluster file. | They start with their own, and get the current one only after the reads. | No random seed was tried. [Its bug](bug-12-new-instance-beside-data.md) has scripted tests. |
+| 3 | Nothing was read after a forced recovery, which repeated every 5 s. | A group with a current survivor must keep its counter, and one recovery must suffice. If all groups have one, every record is read. The share of seeds is still 25%. | Seeds 7401602 and 7402986, below |
 | 4 | Any late answer could lack its windows and revision, and windows were unchecked after archiving. | Only a booking with a document may. The competing booking is read, and is a tombstone exactly if it has a document. Each window is quoted and asked for again. | Four wrong histories in `TestArchiveAnomalies` |
+| 5 | After any lost disk, descriptors and divergences were unchecked. | Only a group that lost two members' disks may diverge, and its known descriptors are forgotten once. Divergences outlast a restart. | [Memberships that diverge](suspicion-04-memberships-diverge.md) |
 | 6 | A deadline's tolerance summed every clock step of the run. | It counts the faults that overlap the group, and the residual error of earlier ones until the node's restart. | Three in `TestLifecycleAnomalies` |
 | 7 | A trimmed feed could lack any prefix, and any cursor could expire. | Only up to the last change that is beyond the retention's age or bytes. | `TestCheckFeedFindsOmittedChanges`, `TestChangeExpiresOnlyBeyondRetention`. An engine with half the age failed seeds 5, 18 and 26, and one with a quarter of the bytes seed 67. |
 | 8 | The final read of the feed could lack a late commit. | It needs every commit of the history. | `TestCheckFeedFindsOmittedChanges` |
@@ -26,15 +30,46 @@ The changed engines were temporary, and are not in tools/mutate.
 | --- | --- | --- |
 | 13 | The upgrade, both topology changes and the faulty clock have the default election timeout in the strict mode. | Pass |
 | 14 | So have the failover tests and three of the benchmark's tests, with adaptive placement. | Pass |
-| 16 | The outage no longer waits for delayed frames. It still waits for scheduled restarts, which would end it. | [The cause is fixed](bug-75-two-voters-during-replacement.md). A variant that begins every outage amid frames delayed by 1 to 4 s passed 746 seeds. |
+| 15 | The limits cases share one cluster. CI runs all tests of the library with the timeouts of one minute. | Pass. The leaders' delay stops growing at about 32 s. |
+| 16 | The outage waits for no earlier fault. A scheduled restart skips the stopped node. | [The cause is fixed](bug-75-two-voters-during-replacement.md). A variant that begins every outage amid frames delayed by 1 to 4 s passed 746 seeds. |
+| 17 | A second deadlock needs both the engine's report of a concurrent sibling and a cause that the workload knows: alternatives, a timeout, half a deadline or a faulty clock. | 1,200 seeds with 1,289 serial retries pass. |
 | 18 | The scripted interleavings run a second time with adaptive placement, and all their assertions. | 18 failed, none on a view: each cuts or holds a link, which a detour bypasses. They and the other users of `newLossScenario` keep the fixed placement. |
+| 20 | Without a failover the limits cases repeat nothing, and CI runs them. `connections` fills the port with health checks and with other requests, and requires the status 200. An open transaction must write and commit while the heap is full. | Pass. The first write of a transaction at a shard may still be refused. |
 | 21 | Single attempts in the strict mode | Pass |
 | 22 | The cut link has 1.5 s again, and every neighbour at most a fifth of the load. | Pass. The delayed node's limit of no transaction is [an expected failure](bug-new-delayed-node-keeps-transactions.md). |
 | 23 | `NodeSlow` and `LinkCut` must be absent in the strict mode. | Pass |
 | 24 | `test/faults/run` adds a service run with the default replacement delay. | 9,593 rounds under 74 faults pass. |
 | 26 | CI runs 1,000 seeds of test/nesting with restarts. | Pass, in 14 s |
 
-The strict mode in real time is a CI stage of its own, of 2.5 minutes. The tolerant forms remain for the parallel stages and the race detector.
+The strict mode in real time is a CI stage of its own, of about 3 minutes. The tolerant forms remain for the parallel stages and the race detector.
+
+## Other known gaps
+
+| gap | now |
+| --- | --- |
+| Three limits of `test/overload` were lowered. | [Expected failures](suspicion-18-collapse-under-load.md) at full strictness |
+| One cleanup bound was measured on the fence clock. | CI also measures it in real time. |
+| Nothing showed on processes that a stale table is caught. | `TestTableWithStaleContentIsNeverServed` |
+| CI does not run `test/limits -full`. | Unchanged. It takes over 5 minutes alone, and [failed three cases](suspicion-17-elections-at-the-limits.md) on a busy machine. |
+| Timers and ID floors are not in the random simulator. | Unchanged |
+
+## Tests that the fixes had loosened
+
+Model-labelled testers judged these less strict than at 9e281f6.
+
+| test | gap | now |
+| --- | --- | --- |
+| The lock table's model | It considered fewer orders of siblings, because the earlier ones included impossible orders. | It also replays each transaction in one serial order, that of completion. 100,000 cases pass. |
+| Its sweep test | It applied pending facts before the comparison, which hid a holder that a sweep had missed. | No failure may be pending, and the totals are compared first. It fails without a sweep's second pass. It still draws no failure within a settled activity. |
+| Its failover | The same, and the test went on with that repaired table. The bounds of single entries were not compared. | No failure may be pending, the bounds are compared, and it goes on with an untouched restoration. |
+| `TestPromotionBeforeRecovery` | It cut two voters, so nothing bounded the one report that a learner may omit. | A voter, a group of two voters and a silent learner each have a case, which fails without its clause. |
+| A racing quote | It could omit a booking that had skipped a window, and show the later release of that window. Timestamps were unused. | Every access counts in order, and an omitted commit must be above the quote's timestamp. Both new wrong histories passed the earlier checker. |
+
+The six edits of de48ca3 and bdd6d90 that unmasked mutants had a second check. Four add cases to their tests and keep the earlier one, and one widens its mutant.
+`revoked-direct-call-runs` now removes three clauses. Its test passes without the revocation's clause alone, and without the other two alone, so these are redundant defences.
+
+Two hazard tests failed on other seeds and timer phases, both by their own fault. `TestRevocationEvictedAtCap` closed its cluster while bodies slept.
+`TestExtensionProlongsFailedDescendant` polled, and its last attempt could start before the bound, just ahead of the release. It now makes one attempt at the bound, at 22 phases. Both pass on 40 random seeds.
 
 ## Runs
 

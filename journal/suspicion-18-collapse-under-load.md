@@ -14,5 +14,5 @@ Each row is one run on 8 sites, with 12 shared cores for the nodes and 4 others 
 | `uneven` at 10,000 beside 15,000 holds | `coordinator-crash --fault kill` | The last lock goes in 0.32 s, and recovery takes 0.65 s. |
 | `overload --few-voyages --rate 3000` | All nodes on two cores | No booking fails at 9,000 a second, so this was no overload. |
 
-**Missed targets.** Three limits of `test/overload` had been lowered or held only for some seeds. `target_test.go` has them at full strictness, as the expected failure `overload-misses-targets`.
+**Missed targets.** Three limits of `test/overload` had been lowered or held only for some seeds. `TestJitterKeepsTheServiceLevel` and the two others of `target_test.go` have them at full strictness, as the expected failure `overload-misses-targets`.
 No fix was tried, because only speed would pass them.
