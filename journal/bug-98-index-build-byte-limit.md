@@ -9,3 +9,5 @@ Even at 5 GB/s that takes 55 s, and a snapshot has one deadline, 3 s. In a build
 A higher limit would pass the tester's case and move the same threshold. These figures are arithmetic, not measurements.
 
 The manual now states both limits. The refusal is retryable, and no answer is wrong.
+
+**Test.** `TestReadIsRefusedOnlyAboveTheByteLimitOfABuild` requires the stated limits, and the refusal above a smaller one.

@@ -13,7 +13,7 @@ Counting one read for both was considered and not built: a combinator may have d
 
 **Cost.** None.
 
-**Test.** "a read of any thrown object counts as receipt, and leaves it unchanged" in `client.test.ts`, and the expected failure after it.
+**Test.** "a function that has caught the errors of its operations and helpers commits" in `client.test.ts`.
 
 ## Inherited properties, undone
 

@@ -18,6 +18,7 @@ And the refusal of a runaway procedure needed a second of saturation, during whi
 
 **Not reproduced.** `streams` passed three times, once with a failover, and the 300 largest quotes twice, all before the fix. Fewer cores and large range pages were not tried.
 
-**An outdated test.** The case `connections` used health checks, whose connections now give way to new ones. It uses the dashboard instead, and has since run only without `-full`.
+**Stricter tests.** The cases share one cluster again, and without a failover they repeat nothing. `connections` also requires that health checks give way at the limit.
 
-**Stricter tests.** The cases share one cluster again. Without a failover they repeat nothing, except an overload of requests that together exceed `max-pending-bytes`.
+**A later run** of `-full`, at a load average of about 30 on 32 cores, exceeded the count of elections in `fan-out` and in two cases with a failover. The logs show handovers of a node that
+had declared itself slow, and their return. Every request had its expected result. It was not repeated on an idle machine.

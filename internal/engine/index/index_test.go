@@ -133,6 +133,26 @@ func TestIndexIsCompleteAcrossChangesOfRecordsAndDefinitions(t *testing.T) {
 	}
 }
 
+func TestReadIsRefusedOnlyAboveTheByteLimitOfABuild(t *testing.T) {
+	if defaultBudget != (scanBudget{keyCount: 262_144, byteCount: 128 << 20}) {
+		t.Errorf("the limits %+v are not those of the manual", defaultBudget)
+	}
+	for valueBytes, expected := range map[int]error{50: nil, 1000: ErrBuilding} {
+		f, set := newFixture(t, defaultBudget.keyCount), newTestSet("a")
+		defaultBudget.byteCount = 10_000
+		f.writeCheckpoint(newTestSet(), generateChanges(100, "x"+strings.Repeat("-", valueBytes)))
+		if _, err := f.checkTerm(set.FindIndex("a"), "x"); !errors.Is(err, expected) {
+			t.Errorf("with values of %d bytes the error is %v, expected %v", valueBytes, err, expected)
+		}
+		for range 20 {
+			f.writeCheckpoint(set, nil)
+		}
+		if _, err := f.checkTerm(set.FindIndex("a"), "x"); err != nil {
+			t.Errorf("with values of %d bytes the error after the build is %v", valueBytes, err)
+		}
+	}
+}
+
 func TestUnregisteredIndexStaysComplete(t *testing.T) {
 	f, set := newFixture(t, 10), newTestSet("a")
 	f.writeCheckpoint(set, generateChanges(100, "y"))
