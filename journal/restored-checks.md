@@ -59,7 +59,7 @@ Model-labelled testers judged these less strict than at 9e281f6.
 
 | test | gap | now |
 | --- | --- | --- |
-| The lock table's model | It considered fewer orders of siblings, because the earlier ones included impossible orders. | It also replays each transaction in one serial order, that of completion. 100,000 cases pass. |
+| The lock table's model | It considered fewer orders of siblings, because the earlier ones included impossible orders. | It also replays each transaction in one serial order, that of completion. One of 300,000 cases failed on another impossible order: a child's `Add` without one that its parent had inherited since. The model now omits that. |
 | Its sweep test | It applied pending facts before the comparison, which hid a holder that a sweep had missed. | No failure may be pending, and the totals are compared first. It fails without a sweep's second pass. It still draws no failure within a settled activity. |
 | Its failover | The same, and the test went on with that repaired table. The bounds of single entries were not compared. | No failure may be pending, the bounds are compared, and it goes on with an untouched restoration. |
 | `TestPromotionBeforeRecovery` | It cut two voters, so nothing bounded the one report that a learner may omit. | A voter, a group of two voters and a silent learner each have a case, which fails without its clause. |

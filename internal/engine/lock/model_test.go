@@ -102,7 +102,7 @@ func (o *modelOperation) isEscrow() bool {
 // operations that certainly precede it leave record. The Adds of one activity have one outcome.
 func (o *modelOperation) listInputs(record protocol.Value) (inputs []protocol.Value) {
 	var owners []*modelActivity
-	ownerBits := map[*modelOperation]int{}
+	ownerBits, holders := map[*modelOperation]int{}, map[*modelOperation]*modelActivity{}
 	for _, other := range o.concurrent {
 		if owner := other.owner; !owner.hasFailed() {
 			for owner.hasEnded && !o.owner.isWithin(owner.parent) {
@@ -111,7 +111,7 @@ func (o *modelOperation) listInputs(record protocol.Value) (inputs []protocol.Va
 			if !slices.Contains(owners, owner) {
 				owners = append(owners, owner)
 			}
-			ownerBits[other] = 1 << slices.Index(owners, owner)
+			ownerBits[other], holders[other] = 1<<slices.Index(owners, owner), owner
 		}
 	}
 	for subset := range 1 << len(owners) {
@@ -122,7 +122,7 @@ func (o *modelOperation) listInputs(record protocol.Value) (inputs []protocol.Va
 			}
 			input = newCounter(input.Counter + other.Delta)
 			for required, requiredBit := range ownerBits {
-				isPossible = isPossible && (subset&requiredBit != 0 || !other.dependsOn(required, o.owner))
+				isPossible = isPossible && (subset&requiredBit != 0 || !other.dependsOn(required, holders[required], o.owner))
 			}
 		}
 		if isPossible {
@@ -132,9 +132,9 @@ func (o *modelOperation) listInputs(record protocol.Value) (inputs []protocol.Va
 	return inputs
 }
 
-// dependsOn reports whether o can precede observer only together with other.
-func (o *modelOperation) dependsOn(other *modelOperation, observer *modelActivity) bool {
-	return slices.Contains(o.visible, other) || o.owner.isWithin(other.owner) && !observer.isWithin(other.owner)
+// dependsOn reports whether o can precede observer only together with other, which holder has made or inherited.
+func (o *modelOperation) dependsOn(other *modelOperation, holder, observer *modelActivity) bool {
+	return slices.Contains(o.visible, other) || o.owner.isWithin(holder) && !observer.isWithin(holder)
 }
 
 // addSuccessor records that successor has used the lock of o. Its whole branch then follows o in the serial order.
