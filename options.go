@@ -28,7 +28,8 @@ func NoWait() LockOption {
 // SkipLocked makes an operation fail with ErrSkipped if an open interactive transaction has written the record
 // or read it with ForUpdate, in an operation or call that has succeeded. That transaction's coordinator confirms each skip,
 // in one round trip. Any other holder has the effect that it has without this option. An insert does not skip a holder that
-// has written the same value, so a request that inserts its own ID never skips an earlier attempt of itself.
+// has deleted the record. Nor does it skip one that has written the same value, so a request that inserts its own ID never
+// skips an earlier attempt of itself.
 func SkipLocked() LockOption {
 	return func(s lockSettings) lockSettings { s.skipsLocked = true; return s }
 }

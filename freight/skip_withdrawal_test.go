@@ -27,3 +27,28 @@ func TestWithdrawnSkipKeepsRejection(t *testing.T) {
 		f.expectStatus(freight.StatusRejected)(f.client.Book(f.ctx, booking))
 	}
 }
+
+// The window is free whether the open transaction commits or aborts.
+func TestSkipOfWindowFreedInSession(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, fencetxtest.Options{Deadline: testTimeout, StableLeaders: true}))
+	windows := f.createWindows(siteB, siteB, siteB)
+	amended, cancelled := f.newBooking("amended", withBerth(windows[0])), f.newBooking("cancelled", withBerth(windows[1]))
+	session, err := f.cluster.GetClient(0).Begin(f.ctx)
+	requireSuccess := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	requireSuccess(session, err)
+	requireSuccess(freight.BookProcedure.Call(f.ctx, session.Tx, fencetx.Key{}, amended))
+	requireSuccess(freight.BookProcedure.Call(f.ctx, session.Tx, fencetx.Key{}, cancelled))
+	requireSuccess(freight.AmendProcedure.Call(f.ctx, session.Tx, fencetx.Key{},
+		freight.Amendment{ID: "amendment", Booking: f.newBooking("amended", withBerth(windows[2]))}))
+	requireSuccess(freight.CancelProcedure.Call(f.ctx, session.Tx, fencetx.Key{}, cancelled.ID))
+	for index, window := range windows[:2] {
+		f.expectError(fencetx.ErrConflict)(f.client.Book(f.ctx, f.newBooking(fmt.Sprint("late-", index), withBerth(window), withSkipLocked)))
+	}
+	f.expectRejection(f.newBooking("skipping", withBerth(windows[2]), withSkipLocked))
+}

@@ -107,3 +107,37 @@ func TestSkipBeforeFinalizedUpgrade(t *testing.T) {
 		t.Fatalf("the read has the error %v at cluster version 4, expected a conflict", err)
 	}
 }
+
+// openDeletingHold returns an interactive transaction at A that has written x and then deleted it.
+func (s *scenario) openDeletingHold() protocol.Handle {
+	handle := s.openHold()
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: x.newOperation(protocol.OperationPut)})
+	return handle
+}
+
+func (s *scenario) checkInsertSkip(expectsSkip bool) {
+	s.t.Helper()
+	insert := x.newOperation(protocol.OperationInsert)
+	insert.SkipsLocked, insert.Value = true, protocol.Value{Kind: protocol.ValueBytes, Bytes: []byte("ID")}
+	if err := s.waitForResult(s.beginRoot(nodeB).startAccess(x, insert)).err; err == nil || isSkipped(err) != expectsSkip {
+		s.t.Fatalf("the insert of x has the error %v, expected a conflict with isSkipped=%t", err, expectsSkip)
+	}
+}
+
+func TestSkipOfDeletedRecord(t *testing.T) {
+	s := newScenario(t)
+	s.openDeletingHold()
+	s.checkInsertSkip(false)
+	s.beginRoot(nodeB).requireSkip()
+}
+
+// The request that took the lock has succeeded, but the one that created x again may still fail.
+func TestSkipOfRunningRewrite(t *testing.T) {
+	s := newScenario(t)
+	callee, call := s.startRequestCall(s.openDeletingHold(), shardX)
+	callee.writeRecords(2, x)
+	s.checkInsertSkip(false)
+	callee.returnFromBody(nil)
+	s.waitForResponse(call)
+	s.checkInsertSkip(true)
+}

@@ -17,6 +17,8 @@ func listSkipMutants() []mutant {
 	return []mutant{
 		newMutant("skip-of-prepared-holder", replaceText("engine/lock/access.go", "skip == skipConfirmed", "access.Operation.SkipsLocked")),
 		newMutant("skip-of-earlier-attempt", replaceText("engine/lock/skip.go", " || e.repeatsPendingInsert()", "")),
+		newMutant("skip-of-deleted-record", replaceText("engine/lock/skip.go", "!isDeleted", "!isDeleted || true")),
+		newMutant("skip-of-running-rewrite", replaceText("engine/lock/skip.go", "last = e", `last = &entry{owner: h.entries.findEntry("", traitExclusive).owner, value: e.value}`)),
 		newMutant("skip-of-in-doubt-intent", insertAfter("engine/lock/access.go", `whose coordinator is unreachable")`, "; access.Err.Reason = protocol.ReasonSkipped")),
 		newMutant("skip-by-deposed-leader", insertAfter("engine/lock/skip.go", "range table.skipQueries.all.Iterate() {",
 			" if query.status == skipPending { table.HandleSkipAnswer(query.owner, query.number, true) };")),

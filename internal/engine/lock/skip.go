@@ -1,6 +1,8 @@
 package lock
 
 import (
+	"cmp"
+
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -39,6 +41,7 @@ type skipQuerySet struct {
 }
 
 // findSkippableOwner returns the activity of another, unprepared interactive transaction that has the record's exclusive lock.
+// For an insert it is the activity that wrote the record last, and there is none if that deleted the record.
 func (a *Access) findSkippableOwner() (owner protocol.ActivityID, exists bool) {
 	locks := a.Record.locks
 	if locks == nil || locks.totals.idle == 0 || locks.totals.writers == 0 {
@@ -49,10 +52,25 @@ func (a *Access) findSkippableOwner() (owner protocol.ActivityID, exists bool) {
 			continue
 		}
 		if e := h.entries.findEntry("", traitExclusive); e != nil {
-			return protocol.ActivityID{Transaction: h.transaction.ID, Path: e.owner}, true
+			isDeleted := false
+			if a.Operation.Kind == protocol.OperationInsert {
+				e = cmp.Or(h.findLastWrite(), e)
+				isDeleted = e.value != nil && e.value.Kind == protocol.ValueAbsent
+			}
+			return protocol.ActivityID{Transaction: h.transaction.ID, Path: e.owner}, !isDeleted
 		}
 	}
 	return owner, false
+}
+
+// findLastWrite returns the entry with the holder's tentative value, or nil.
+func (h *holder) findLastWrite() (last *entry) {
+	for e := range h.entries.iterateEntries("", traitExclusive) {
+		if e.mode&modeValue != 0 {
+			last = e
+		}
+	}
+	return last
 }
 
 func (e *evaluation) getSkipStatus() skipStatus {
