@@ -66,10 +66,11 @@ func amendBooking(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 	return state, id.finishRequest("amendmentId", request.id, callErr)
 }
 
-// getAmendmentOptions makes the call of amendAtShard long-running if one of its own calls must be.
+// getAmendmentOptions makes the call of amendAtShard long-running if a berth request has a fallback. Fallbacks,
+// overlapping requests and keepHeldWindows take their round trips in turn.
 func getAmendmentOptions(booking *Booking) []fencetx.CallOption {
-	for index := range booking.Berths {
-		if newBerthClaim(booking, index).needsLongRunningCall() {
+	for _, request := range booking.Berths {
+		if len(request.Choices) > 1 {
 			return []fencetx.CallOption{fencetx.WithLongRunning()}
 		}
 	}

@@ -77,12 +77,22 @@ func (f *fanOut) queueClaim(op *operation) (hasFallback bool) {
 	return hasFallback
 }
 
-// maxSkipsPerDeadline is how many skips, of two wide-area round trips each, a call makes unless it is long-running.
+// maxSkipsPerDeadline is how many choices, of two wide-area round trips each, a call tries unless it is long-running.
 const maxSkipsPerDeadline = 3
 
-// needsLongRunningCall reports whether the skips of c may exceed the deadline.
-func (c berthClaim) needsLongRunningCall() bool {
-	return c.skipLocked && len(c.choices) > maxSkipsPerDeadline
+// needsLongRunningCall reports whether the skips of c, or its accesses of other shards, may exceed the deadline.
+func (c berthClaim) needsLongRunningCall(tx *fencetx.Tx) bool {
+	return len(c.choices) > maxSkipsPerDeadline && (c.skipLocked || c.spansShards(tx))
+}
+
+// spansShards reports whether a choice or the fallback record of c has another shard than the first choice.
+func (c berthClaim) spansShards(tx *fencetx.Tx) bool {
+	// The access of a key reports the error of its Locate.
+	fallbackShard, _ := tx.Locate(getFallbackKey(c.bookingID, c.requestIndex, c.choices))
+	return slices.ContainsFunc(c.choices, func(choice BerthWindow) bool {
+		shard, _ := tx.Locate(GetWindowKey(choice))
+		return shard != fallbackShard
+	})
 }
 
 // mayBeLongRunningRefusal reports whether err has the code with which a caller that is not long-running is refused a
@@ -102,7 +112,7 @@ func runLongClaims(ctx context.Context, tx *fencetx.Tx, calls ...fencetx.Call[be
 
 // hasLongFallback reports whether op is a claim whose fallback runLongFallbacks calls, because a sequence cannot be long-running.
 func (f *fanOut) hasLongFallback(op *operation) bool {
-	return op.kind == operationClaim && newBerthClaim(&f.id.booking, int(op.entryIndex)).needsLongRunningCall()
+	return op.kind == operationClaim && newBerthClaim(&f.id.booking, int(op.entryIndex)).needsLongRunningCall(f.tx)
 }
 
 // runLongFallbacks replaces the outcome of each such claim whose first choice was refused.
@@ -111,7 +121,9 @@ func (f *fanOut) runLongFallbacks(ctx context.Context, tx *fencetx.Tx, outcomes 
 	var refused []*outcome
 	for index, result := range outcomes {
 		if op := &f.operations[result.index]; result.status == outcomeRefused && f.hasLongFallback(op) {
-			calls = append(calls, fencetx.Call[berthClaim]{At: op.key, Input: newBerthClaim(&f.id.booking, int(op.entryIndex))})
+			claim := newBerthClaim(&f.id.booking, int(op.entryIndex))
+			claim.isRequired = f.id.isRequired
+			calls = append(calls, fencetx.Call[berthClaim]{At: op.key, Input: claim})
 			refused = append(refused, &outcomes[index])
 		}
 	}
@@ -119,6 +131,9 @@ func (f *fanOut) runLongFallbacks(ctx context.Context, tx *fencetx.Tx, outcomes 
 		return nil
 	}
 	for index, result := range runLongClaims(ctx, tx, calls...) {
+		if errors.Is(result.Err, fencetx.ErrWithdrawn) {
+			result.Output, result.Err = outcome{status: outcomeWithdrawn}, nil
+		}
 		refused[index].status, refused[index].number = result.Output.status, result.Output.number
 		err = selectError(err, result.Err)
 	}
@@ -158,7 +173,7 @@ func classifyInsertion(insertion fencetx.Insertion, err error, bookingID string)
 // overlapping claim, from that one on.
 func claimWindow(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome, error) {
 	for index, choice := range claim.choices {
-		if index == 0 && !claim.isOverlapping {
+		if index == 0 && !claim.isOverlapping || slices.Contains(claim.choices[:index], choice) {
 			continue
 		}
 		// The booking record is written in parallel with this call, so the fallback record says which choice was
@@ -196,6 +211,7 @@ func claimIfOverlapping(ctx context.Context, tx *fencetx.Tx, booking *Booking, i
 	}
 	claim := newBerthClaim(booking, index)
 	claim.isOverlapping = true
+	claim.choices = mergeOwnChoices(claim.choices, selectWindows(booking.Berths, string(choices[:index])))
 	result, err := runClaim(ctx, tx, claim)
 	if err != nil {
 		return err
@@ -207,10 +223,23 @@ func claimIfOverlapping(ctx context.Context, tx *fencetx.Tx, booking *Booking, i
 	return nil
 }
 
+// mergeOwnChoices returns choices with each window of own, which the booking has taken, replaced by the first such.
+// claimWindow tries no window twice, so they cost one access in all, and the other choices keep their indexes.
+func mergeOwnChoices(choices, own []BerthWindow) []BerthWindow {
+	isOwn := func(choice BerthWindow) bool { return slices.Contains(own, choice) }
+	merged, firstIndex := slices.Clone(choices), slices.IndexFunc(choices, isOwn)
+	for index, choice := range choices {
+		if isOwn(choice) {
+			merged[index] = choices[firstIndex]
+		}
+	}
+	return merged
+}
+
 // runClaim calls claimWindow at the shard of the first choice.
 func runClaim(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome, error) {
 	key := GetWindowKey(claim.choices[0])
-	if !claim.needsLongRunningCall() {
+	if !claim.needsLongRunningCall(tx) {
 		return claimProcedure.Call(ctx, tx, key, claim)
 	}
 	result := runLongClaims(ctx, tx, fencetx.Call[berthClaim]{At: key, Input: claim})[0]
@@ -229,7 +258,8 @@ func appendReleases(operations []operation, booking *Booking) []operation {
 func newReleaseOperation(booking *Booking, requestIndex int) operation {
 	claim := newBerthClaim(booking, requestIndex)
 	data, _ := claim.AppendBinary(make([]byte, 0, 128))
-	return operation{kind: operationRelease, entryIndex: int32(requestIndex), key: GetWindowKey(claim.choices[0]), data: string(data)}
+	return operation{kind: operationRelease, entryIndex: int32(requestIndex), key: GetWindowKey(claim.choices[0]), data: string(data),
+		mayAccessOtherShards: len(claim.choices) > 1}
 }
 
 // releaseWindow touches no choice but the one that was taken, because a hold may have locked the others.

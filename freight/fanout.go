@@ -44,6 +44,8 @@ const (
 // operation is one step that a procedure sends to the shard of key.
 type operation struct {
 	kind operationKind
+	// mayAccessOtherShards makes the operation the last of its call, whose deadline would not cover many such in turn.
+	mayAccessOtherShards bool
 	// entryIndex and choiceIndex identify the request's field for an error message. They are not sent.
 	choiceIndex uint8
 	entryIndex  int32
@@ -84,8 +86,8 @@ func (o *outcome) isUnknownRecord() bool {
 }
 
 // executeOperations runs operations with one call for each shard, all in parallel; a shard runs its
-// operations in order. It returns the outcomes by ascending index. With an error, which is that of the
-// first call that failed, it still returns the outcomes of the other calls.
+// operations in order, except that those after one with mayAccessOtherShards get another call. It returns the outcomes
+// by ascending index. With an error, which is that of the first call that failed, it still returns the outcomes of the other calls.
 func executeOperations(ctx context.Context, tx *fencetx.Tx, operations []operation) ([]outcome, error) {
 	return executeWithID(ctx, tx, operations, nil, nil)
 }
@@ -108,10 +110,10 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 	f := fanOutPool.Get().(*fanOut)
 	defer func() {
 		f.batch.Reset(nil)
-		f.operations, f.id, f.claim = nil, nil, berthClaim{}
+		f.tx, f.operations, f.id, f.claim = nil, nil, nil, berthClaim{}
 		fanOutPool.Put(f)
 	}()
-	f.id = id
+	f.tx, f.id = tx, id
 	if failedIndex, err := f.queueSteps(tx, operations); isUnknownSite(err) {
 		return []outcome{{index: failedIndex, status: outcomeUnknownSite}}, nil
 	} else if err != nil {
@@ -153,6 +155,7 @@ func readValues(ctx context.Context, tx *fencetx.Tx, reads []operation) ([]outco
 
 // fanOut is the reusable memory of executeOperations.
 type fanOut struct {
+	tx    *fencetx.Tx
 	batch fencetx.Batch
 	steps []step
 	// stepCount also counts the fallbacks.
@@ -223,6 +226,9 @@ func (f *fanOut) queueShard(entries []uint64, needsProcedure bool) {
 			added.hasFallback = f.queueClaim(op)
 		case needsProcedure:
 			f.inputIndexes = append(f.inputIndexes, int32(entry))
+			if op.mayAccessOtherShards {
+				f.queuePendingCall()
+			}
 			continue
 		default:
 			queueOperation(&f.batch, op)
@@ -230,9 +236,15 @@ func (f *fanOut) queueShard(entries []uint64, needsProcedure bool) {
 		f.addStep(added)
 		isSequenceOpen = op.kind != operationClaim
 	}
+	f.queuePendingCall()
+}
+
+// queuePendingCall adds a call of executeProcedure for the operations at inputIndexes, if there are any.
+func (f *fanOut) queuePendingCall() {
 	if len(f.inputIndexes) > 0 {
 		executeProcedure.Queue(&f.batch, f.operations[f.inputIndexes[0]].key, &f.input)
 		f.addStep(step{})
+		f.inputIndexes = f.inputIndexes[:0]
 	}
 }
 

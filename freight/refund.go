@@ -1,6 +1,7 @@
 package freight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,9 @@ type deferredRefund struct {
 
 // deferOverflowingRefunds schedules each refund among operations that has overflowed, and returns the other outcomes.
 // No caller could act on the error of an expiry, so the reservation would keep its slots and windows.
-func deferOverflowingRefunds(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, operations []operation, outcomes []outcome) (others []outcome, _ error) {
+func deferOverflowingRefunds(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, operations []operation, outcomes []outcome) (others []outcome, err error) {
+	// Each timer may have another shard, so scheduling them in turn could exceed the deadline.
+	var timers []*fencetx.Future[struct{}]
 	for _, result := range outcomes {
 		op := &operations[result.index]
 		if op.kind != operationAdd || result.status != outcomeRefused {
@@ -32,11 +35,15 @@ func deferOverflowingRefunds(ctx context.Context, tx *fencetx.Tx, stored *Stored
 		}
 		refund := deferredRefund{TimerName: fmt.Sprintf("freight.refund/%s/%d", stored.Booking.ID, result.index),
 			Site: op.key.Site, Record: op.key.Name, Quantity: op.number}
-		if err := refund.scheduleTimer(ctx, tx, stored.ExpiresAt); err != nil {
-			return nil, err
-		}
+		timers = append(timers, tx.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+			return refund.scheduleTimer(ctx, tx, stored.ExpiresAt)
+		}))
 	}
-	return others, nil
+	for _, timer := range timers {
+		_, timerErr := timer.Wait(ctx)
+		err = cmp.Or(err, timerErr)
+	}
+	return others, err
 }
 
 func (r deferredRefund) scheduleTimer(ctx context.Context, tx *fencetx.Tx, dueAt time.Time) error {
