@@ -147,17 +147,24 @@ func (b *Batch) Run(ctx context.Context) {
 		prefetch.Slice(calls)
 		b.splitResults()
 	}
+	unknownErr := b.recordRequiredError(ctx)
 	for index := range b.results {
-		if b.err != nil {
-			b.results[index].Err = b.err
-		}
-		if err := b.results[index].Err; err != nil {
+		if err := cmp.Or(b.err, b.results[index].Err); err != nil {
+			err = cmp.Or(unknownErr, err)
+			b.results[index].Err = err
 			b.addFailure(index, err)
-			if b.steps[index].isRequired {
-				b.tx.recordRequiredError(ctx, err)
-			}
 		}
 	}
+}
+
+// recordRequiredError returns the result of FailRequirement if the error of a required step needs that.
+func (b *Batch) recordRequiredError(ctx context.Context) error {
+	for index := range b.results {
+		if b.steps[index].isRequired && needsFailRequirement(cmp.Or(b.err, b.results[index].Err)) {
+			return b.tx.executor.FailRequirement(ctx)
+		}
+	}
+	return nil
 }
 
 func (b *Batch) addFailure(index int, err error) {

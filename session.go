@@ -50,10 +50,15 @@ type Session struct {
 	blockedCount atomic.Int32
 	// hasBegunCommit is set before Commit reads failure.
 	hasBegunCommit atomic.Bool
-	// hasRequiredFailure keeps a Session without a parent from committing.
+	// hasRequiredFailure keeps a Session without a parent from committing. It is set under mutex.
 	hasRequiredFailure atomic.Bool
-	// isShared means that another Session may have the handle. It does not change once hasUnknownContent is set.
+	// isShared means that another Session may have the handle. It does not change once hasUnknownContent or
+	// hasRequiredFailure is set.
 	isShared atomic.Bool
+	// needsReceiptFlush means that another Session may have the handle, or that of a child.
+	needsReceiptFlush atomic.Bool
+	// pendingCommitCount counts the calls of Commit that wait for the coordinator.
+	pendingCommitCount atomic.Int32
 	// renewalLink belongs to the renewer of client.
 	renewalLink container.Link[*Session]
 	receipts    receiptList
@@ -70,6 +75,8 @@ type Session struct {
 	timestamp Timestamp
 	// children are those whose outcome the caller's code does not know.
 	children []*sessionChild
+	// receiptCaller started the child that was last added to receipts.
+	receiptCaller *auth.Caller
 }
 
 // Begin opens a top-level transaction. ctx limits only this call. The Client renews the transaction
@@ -128,6 +135,7 @@ func (c *Client) Resume(handle Handle) (*Session, error) {
 	}
 	s := c.newSession(parsed, nil)
 	s.isShared.Store(true)
+	s.needsReceiptFlush.Store(true)
 	return s, nil
 }
 
@@ -151,11 +159,18 @@ func (s *Session) getPrincipal(ctx context.Context) string {
 	return auth.GetCaller(ctx).GetPrincipal()
 }
 
-// GetHandle returns the handle that Client.Resume and the transaction service accept. If its first call follows
-// a lost result, it aborts s first, and returns an empty Handle unless that succeeds.
+// GetHandle returns the handle that Client.Resume and the transaction service accept. Its first call may send
+// a request, which makes the coordinator accept the calls that have returned. If that fails for 10 seconds, or after a lost
+// result or the error of a required operation, it aborts s first, and returns an empty Handle unless that succeeds.
 func (s *Session) GetHandle() Handle {
+	for _, session := range []*Session{s.parent, s} {
+		if session != nil && !session.isShared.Load() {
+			session.needsReceiptFlush.Store(true)
+			_ = session.flushReceipts(s.ctx) // An error has prevented the commit of session.
+		}
+	}
 	s.mutex.Lock()
-	isShared := s.isShared.Load() || !s.hasUnknownContent
+	isShared := s.isShared.Load() || !s.hasUnknownContent && !s.hasRequiredFailure.Load()
 	s.isShared.Store(isShared)
 	s.mutex.Unlock()
 	if !isShared && s.confirmAbort(s.ctx) != nil {
@@ -208,7 +223,10 @@ func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 	if failure != nil && (commitErr == nil || outcome == protocol.OutcomeAborted) {
 		return 0, s.refuseCommit(ctx, failure)
 	}
-	response, err := s.sendUntilDecided(ctx, protocol.RequestCommit, commitTimeout, commitErr)
+	s.pendingCommitCount.Add(1)
+	defer s.pendingCommitCount.Add(-1)
+	request := protocol.Request{Kind: protocol.RequestCommit, ReceivedIDs: s.listCommitReceipts()}
+	response, err := s.sendUntilDecided(ctx, request, commitTimeout, commitErr)
 	if response.Outcome != protocol.OutcomeOpen {
 		s.client.renewer.removeSession(s)
 	}
@@ -240,7 +258,7 @@ func (s *Session) Abort(ctx context.Context) error {
 	if outcome == protocol.OutcomeOpen {
 		cause := &Error{Code: CodeAborted, Message: "Session.Abort was called"}
 		s.recordFailure(cause)
-		response, err := s.sendUntilDecided(context.WithoutCancel(ctx), protocol.RequestAbort, abortTimeout, nil)
+		response, err := s.sendUntilDecided(context.WithoutCancel(ctx), protocol.Request{Kind: protocol.RequestAbort}, abortTimeout, nil)
 		if err != nil && s.parent != nil {
 			return s.parent.failAfterLostResult(ctx, err)
 		} else if err != nil {
@@ -255,16 +273,13 @@ func (s *Session) Abort(ctx context.Context) error {
 	return nil
 }
 
-// sendUntilDecided repeats a commit or abort, which are idempotent, until the coordinator reports an
+// sendUntilDecided repeats an idempotent request on the handle of s until the coordinator reports an
 // outcome or a permanent error. unknownErr is the unknown outcome of an earlier call, or nil.
-func (s *Session) sendUntilDecided(ctx context.Context, kind protocol.RequestKind, timeout time.Duration, unknownErr error) (protocol.Response, error) {
+func (s *Session) sendUntilDecided(ctx context.Context, request protocol.Request, timeout time.Duration, unknownErr error) (protocol.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	retries := retrier{isIdempotent: true, unknownErr: unknownErr}
-	request := protocol.Request{Kind: kind, Handle: s.handle, Principal: s.getPrincipal(ctx)}
-	if kind == protocol.RequestCommit {
-		request.ReceivedIDs = s.listCommitReceipts()
-	}
+	request.Handle, request.Principal = s.handle, s.getPrincipal(ctx)
 	for {
 		response := s.client.dispatcher.Dispatch(ctx, request)
 		if response.Err == nil || response.Outcome == protocol.OutcomeAborted {

@@ -139,6 +139,7 @@ func (s *Session) forgetChild(c *sessionChild) {
 	if index := slices.Index(s.children, c); index >= 0 {
 		s.children = slices.Delete(s.children, index, index+1)
 		s.receipts.addID(c.id)
+		s.receiptCaller = cmp.Or(c.caller, s.receiptCaller)
 	}
 }
 
@@ -147,6 +148,21 @@ func (c *sessionChild) Wait(ctx context.Context) ([]byte, error) { return c.Wait
 
 // WaitAndDecode implements hosting.Child.
 func (c *sessionChild) WaitAndDecode(ctx context.Context, decoder hosting.Decoder) ([]byte, error) {
+	result, err := c.receiveResult(ctx, decoder)
+	if err != nil {
+		return result, err
+	}
+	if err = c.parent.flushReceipts(ctx); err != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.err = err
+		return nil, err
+	}
+	return result, nil
+}
+
+// receiveResult is WaitAndDecode without Session.flushReceipts.
+func (c *sessionChild) receiveResult(ctx context.Context, decoder hosting.Decoder) ([]byte, error) {
 	c.mutex.Lock()
 	c.waiterCount++
 	c.mutex.Unlock()

@@ -74,7 +74,12 @@ func (e sessionExecutor) RunCalls(ctx context.Context, calls []hosting.Call, res
 		children[index] = e.StartCall(ctx, call)
 	}
 	for index, child := range children {
-		results[index].Output, results[index].Err = child.WaitAndDecode(ctx, calls[index].Decoder)
+		results[index].Output, results[index].Err = child.(*sessionChild).receiveResult(ctx, calls[index].Decoder)
+	}
+	if err := e.session.flushReceipts(ctx); err != nil {
+		for index := range children {
+			results[index].Output, results[index].Err = nil, err
+		}
 	}
 }
 
@@ -106,17 +111,22 @@ func (e sessionExecutor) AddFailedChild(err error) hosting.Child {
 	return c
 }
 
-// FailRequirement aborts a shared session, because another holder of its handle would not learn of the failure.
-func (e sessionExecutor) FailRequirement(ctx context.Context) {
+// FailRequirement aborts a transaction that another Session can commit, because that would not learn of the failure.
+func (e sessionExecutor) FailRequirement(ctx context.Context) error {
 	top := e.session
 	for top.parent != nil {
 		top = top.parent
 	}
+	top.mutex.Lock()
 	top.hasRequiredFailure.Store(true)
-	if top.isShared.Load() {
-		// If the abort is lost too, this Session still cannot commit.
-		_ = top.Abort(ctx)
+	top.mutex.Unlock()
+	if !top.isShared.Load() {
+		return nil
 	}
+	if err := top.abortTopLevel(ctx); err != nil {
+		return txerror.New(CodeOutcomeUnknown, "a required operation has failed, but another holder of a handle may commit, because the abort failed: %v", err)
+	}
+	return nil
 }
 
 func (e sessionExecutor) EmitEvent(ctx context.Context, event []byte) error {

@@ -8,7 +8,10 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-var errLateFailure = txerror.New(CodeOutcomeUnknown, "the parent began to commit before it could undo the operation")
+var (
+	errLateFailure   = txerror.New(CodeOutcomeUnknown, "the parent began to commit before it could undo the operation")
+	errRequiredAbort = txerror.New(CodeAborted, "the transaction was aborted, because a required operation failed")
+)
 
 // failAfterLostResult prevents the commit of s, which turns an unknown result into a definite failure.
 func (s *Session) failAfterLostResult(ctx context.Context, err error) error {
@@ -44,6 +47,29 @@ func (s *Session) confirmAbort(ctx context.Context) error {
 	if s.parent != nil && !errors.Is(err, ErrAlreadyCommitted) && !errors.Is(err, ErrOutcomeUnknown) {
 		// Abort has succeeded, or has prevented the commit of an ancestor.
 		return nil
+	}
+	return err
+}
+
+// abortTopLevel aborts the transaction of s, which has no parent but may be a resumed subtransaction. It returns nil
+// once that transaction has ended.
+func (s *Session) abortTopLevel(ctx context.Context) error {
+	if s.principal != nil {
+		if err := s.Abort(ctx); !errors.Is(err, ErrAlreadyCommitted) {
+			return err
+		}
+		return nil
+	}
+	s.recordFailure(errRequiredAbort)
+	ctx = context.WithoutCancel(ctx)
+	abort := protocol.Request{Kind: protocol.RequestAbort, Arguments: []byte(protocol.AbortTopLevel)}
+	if _, err := s.sendUntilDecided(ctx, abort, abortTimeout, nil); err != nil {
+		return err
+	}
+	// A coordinator that ignores AbortTopLevel gives the same response.
+	response, err := s.sendUntilDecided(ctx, protocol.Request{Kind: protocol.RequestGetOutcome}, abortTimeout, nil)
+	if err == nil && response.Outcome == protocol.OutcomeOpen {
+		return txerror.New(CodeUnavailable, "the coordinator of transaction %s has aborted only the subtransaction", s.handle.Transaction)
 	}
 	return err
 }

@@ -1,8 +1,13 @@
 package fencetx
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
 // receiptList has the IDs of the children whose outcomes a Session's code has learned, in that order, until the
@@ -50,4 +55,41 @@ func (s *Session) listCommitReceipts() []uint64 {
 		ids = append(ids, parentIDs...)
 	}
 	return ids
+}
+
+// flushReceipts sends the receipts at once if the next event of s may come from another Session, which lacks them. After
+// an error s can only abort. A commit carries the receipts itself.
+func (s *Session) flushReceipts(ctx context.Context) error {
+	if !s.needsReceiptFlush.Load() || s.pendingCommitCount.Load() > 0 || s.ctx.Err() != nil {
+		return nil
+	}
+	s.mutex.Lock()
+	caller, commitErr := s.receiptCaller, s.commitErr
+	ids, endIndex := s.receipts.listIDs(false)
+	s.mutex.Unlock()
+	if len(ids) == 0 || caller == nil || commitErr != nil {
+		return nil
+	}
+	flushContext, cancel := context.WithTimeout(auth.WithCaller(s.ctx, caller), commitTimeout)
+	defer cancel()
+	// A child that has succeeded returns its output also after ctx has ended.
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortTimeout, cancel) })()
+	if err := s.sendReceipts(flushContext, ids); err == nil {
+		s.receipts.confirmIDs(endIndex)
+	} else if s.ctx.Err() == nil {
+		return s.failAfterLostResult(auth.WithCaller(ctx, caller), err)
+	}
+	return nil
+}
+
+// sendReceipts returns nil once the coordinator has ids, or the transaction has ended.
+func (s *Session) sendReceipts(ctx context.Context, ids []uint64) error {
+	request := protocol.Request{Kind: protocol.RequestCancelChild, Handle: s.handle, Principal: s.getPrincipal(ctx), ReceivedIDs: ids}
+	if s.client.dispatcher.Dispatch(ctx, request).Err == nil {
+		return nil
+	}
+	// This kind waits for a read index, but it also succeeds if another holder has ended s.
+	request.Kind = protocol.RequestGetOutcome
+	_, err := s.sendUntilDecided(ctx, request, commitTimeout, nil)
+	return err
 }

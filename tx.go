@@ -2,6 +2,7 @@ package fencetx
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -120,17 +121,16 @@ func (tx *Tx) accessRecord(ctx context.Context, key Key, operation protocol.Oper
 	if err == nil {
 		value, err = tx.executor.AccessRecord(ctx, shard, operation)
 	}
-	if operation.IsRequired {
-		tx.recordRequiredError(ctx, err)
+	if operation.IsRequired && needsFailRequirement(err) {
+		err = cmp.Or(tx.executor.FailRequirement(ctx), err)
 	}
 	return value, err
 }
 
-// recordRequiredError handles err, which may be nil, of a required operation. A shard records its own answers.
-func (tx *Tx) recordRequiredError(ctx context.Context, err error) {
-	if !protocol.IsStepResult(&protocol.Operation{IsRequired: true}, txerror.Convert(err)) {
-		tx.executor.FailRequirement(ctx)
-	}
+// needsFailRequirement reports whether the caller must record err, which may be nil, of a required operation. A shard
+// records its own answers.
+func needsFailRequirement(err error) bool {
+	return !protocol.IsStepResult(&protocol.Operation{IsRequired: true}, txerror.Convert(err))
 }
 
 // completeOperation validates operation, adds key and options to it, and returns its shard.

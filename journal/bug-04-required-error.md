@@ -25,3 +25,7 @@ its own failure. The results of calls and batches wait likewise. A failure that 
 Their nodes have no message that a running callee could wait for. By reasoning, a root could only refuse every commit after a cancelled or lost call, which breaks P36 and P38 during each upgrade.
 
 **Tests.** `TestCommitAfterRequiredFailureInCanceledCall` and `TestRequiredErrorPrecedesAcknowledgement`, each with a mutant.
+
+## A shared handle hid the failure
+
+See [the required error of a shared handle](bug-new-required-error-of-shared-handle.md).

@@ -98,8 +98,9 @@ func (e activityExecutor[R]) AddFailedChild(err error) hosting.Child {
 	return e.reference.PinActivity().AddFailedChild(err)
 }
 
-func (e activityExecutor[R]) FailRequirement(context.Context) {
+func (e activityExecutor[R]) FailRequirement(context.Context) error {
 	e.reference.PinActivity().FailRequirement()
+	return nil
 }
 
 func (e activityExecutor[R]) EmitEvent(ctx context.Context, event []byte) error {

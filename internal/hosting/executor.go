@@ -23,7 +23,8 @@ type Executor[Tx any] interface {
 	// AddFailedChild returns a child that has failed with err, which the transaction therefore cannot ignore.
 	AddFailedChild(err error) Child
 	// FailRequirement prevents the commit after a required operation has failed, perhaps before it reached a node.
-	FailRequirement(ctx context.Context)
+	// It returns an unknown outcome if the transaction may commit nevertheless.
+	FailRequirement(ctx context.Context) error
 	// EmitEvent does not retain event, a valid result of changefeed.PutEvent.
 	EmitEvent(ctx context.Context, event []byte) error
 }

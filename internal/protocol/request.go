@@ -37,6 +37,7 @@ const (
 	// release of the transaction's locks, or their release time has passed (rule N2).
 	RequestAwaitRelease
 	// RequestCancelChild undoes the child with ChildID. The Outcome is OutcomeCommitted if it has been accepted.
+	// With ChildID 0 it only delivers ReceivedIDs.
 	RequestCancelChild
 	// RequestEmit adds the event that Arguments encodes to Handle.
 	RequestEmit
@@ -53,6 +54,10 @@ const (
 
 // CancelUnread is the Arguments of a RequestCancelChild for a call whose output the client's code has not seen.
 const CancelUnread = "unread"
+
+// AbortTopLevel is the Arguments of a RequestAbort for the top-level transaction of Handle. A release without cluster
+// version 6 ignores it, and aborts only Handle.
+const AbortTopLevel = "top-level"
 
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and
 // ParseHandle convert it to and from text.

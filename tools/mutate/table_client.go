@@ -10,6 +10,8 @@ func listClientMutants() []mutant {
 			withTestDirectory("internal/server/limit"),
 		newMutant("polling-keeps-abandoned-locks", replaceText("engine/activity/interactive.go", "if request.Kind != protocol.RequestGetOutcome {", "{")).
 			withTestDirectory("internal/server/service"),
+		newMutant("other-holder-commits-after-required-error", replaceText("engine/activity/interactive.go", "a = &t.top", "")).withTestDirectory("."),
+		newMutant("other-holder-overtakes-receipt", replaceText("../session_receipt.go", "!s.needsReceiptFlush.Load()", "true")).withTestDirectory("."),
 		newMutant("other-holder-commits-lost-operation", replaceText("../session_failure.go", "if s.isShared.Load() {", "if false {")).withTestDirectory("."),
 		newMutant("unmarked-repeat-runs-twice", replaceText("engine/activity/interactive.go", "case s.operationIDs[id]:", "case false:")).
 			withTestDirectory("internal/server/service"),

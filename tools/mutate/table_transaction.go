@@ -37,7 +37,7 @@ func listTransactionMutants() []mutant {
 		newMutant("failed-call-drops-callee-in-view", replaceText("engine/activity/reply.go", "c.keepCallee()", "")),
 		newMutant("lost-callee-of-long-call-aborts-root", replaceText("engine/activity/longcall.go", "return reachable[p.Shard] &&", "return p.Shard == shard &&")),
 		newMutant("context-deadline-aborts-parent", disableCondition("engine/activity/fanout.go", "caller.getTimeout(t) > 0")),
-		newMutant("required-error-allows-commit", replaceText("../tx.go", "tx.executor.FailRequirement(ctx)", "")).withTestDirectory("."),
+		newMutant("required-error-allows-commit", replaceText("../tx.go", "tx.executor.FailRequirement(ctx)", "err")).withTestDirectory("."),
 		newMutant("key-forgets-permanent-abort", replaceText("engine/activity/keyed.go", "k.abortCause != nil ||", "true ||")).withTestDirectory("."),
 		newMutant("deposed-leader-describes-session", replaceText("engine/coordinator/confirmation.go", "(l.isEnded ||", "(true ||")),
 		newMutant("foreign-handle-counts-as-aborted", disableCondition("engine/activity/token.go", "r.env.HasVersion(version.V5)")),

@@ -160,6 +160,9 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	case protocol.RequestGetOutcome:
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
+		if request.Kind == protocol.RequestAbort && string(request.Arguments) == protocol.AbortTopLevel {
+			a = &t.top
+		}
 		a.commitOrAbort(request, respond)
 	}
 	return nil

@@ -1,0 +1,131 @@
+package fencetx_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+)
+
+func TestOtherHolderCommitsAfterRequiredError(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client, service := cluster.Dial(0), cluster.Dial(1)
+	operations := map[string]func(*fencetx.Tx) error{
+		"Add": func(tx *fencetx.Tx) error { return tx.Add(ctx, fencetx.Key{}, -1, 0, 1, fencetx.Required()) },
+		"batch of a child": func(tx *fencetx.Tx) error {
+			return tx.RunChild(ctx, runInvalidRequiredBatch)
+		},
+	}
+	for name, failRequirement := range operations {
+		t.Run(name+" in a resumed child", func(t *testing.T) {
+			key, _, _ := newKeys(t)
+			// On a busy machine the abort can miss its timeout, which correctly gives an unknown outcome.
+			for range 10 {
+				owner := beginWithWrite(ctx, t, client, key)
+				child, err := owner.BeginChild(ctx)
+				requireNoError(t, err)
+				err = failRequirement(resumeSession(t, service, child.GetHandle()).Tx)
+				_ = child.Abort(ctx)
+				if _, commitErr := owner.Commit(ctx); !errors.Is(err, fencetx.ErrOutcomeUnknown) {
+					checkError(t, err, fencetx.ErrInvalidArgument)
+					if commitErr == nil {
+						t.Error("the transaction committed after its required operation had failed")
+					}
+					return
+				}
+			}
+			t.Error("no required error had a confirmed abort")
+		})
+		t.Run(name+" before GetHandle", func(t *testing.T) {
+			key, _, _ := newKeys(t)
+			owner := beginWithWrite(ctx, t, client, key)
+			checkError(t, failRequirement(owner.Tx), fencetx.ErrInvalidArgument)
+			// The handle is empty if the abort misses its timeout.
+			if handle := owner.GetHandle(); handle != "" {
+				_, err := resumeSession(t, service, handle).Commit(ctx)
+				checkError(t, err, fencetx.ErrAborted)
+			}
+		})
+	}
+	t.Run("unconfirmed abort", func(t *testing.T) {
+		key, _, _ := newKeys(t)
+		p := startProxy(t, cluster.GetURL(0))
+		mutedClient := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: time.Minute})
+		resumed := resumeSession(t, mutedClient, beginWithWrite(ctx, t, client, key).GetHandle())
+		p.isMuted.Store(true)
+		checkError(t, operations["Add"](resumed.Tx), fencetx.ErrOutcomeUnknown)
+		checkError(t, runInvalidRequiredBatch(ctx, resumed.Tx), fencetx.ErrOutcomeUnknown)
+	})
+}
+
+func runInvalidRequiredBatch(ctx context.Context, tx *fencetx.Tx) error {
+	batch := tx.NewBatch()
+	batch.QueueAdd(fencetx.Key{}, -1, 0, 1, fencetx.Required())
+	batch.Run(ctx)
+	return batch.GetError(0)
+}
+
+func TestOtherHolderOvertakesReceipt(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client, service := cluster.Dial(0), cluster.Dial(1)
+	_, key, _ := newKeys(t)
+	resumeHandle := func(s *fencetx.Session) *fencetx.Session { return resumeSession(t, service, s.GetHandle()) }
+	emitSecond := func(s *fencetx.Session) { requireNoError(t, emitTexts("second")(ctx, s.Tx)) }
+	beginEmittingChild := func(s *fencetx.Session) *fencetx.Session {
+		child, err := s.BeginChild(ctx)
+		requireNoError(t, err)
+		emitSecond(child)
+		return child
+	}
+	programs := map[string]func(s *fencetx.Session, emitFirst func(*fencetx.Session)){
+		"resumed session calls": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
+			emitFirst(resumeHandle(s))
+			emitSecond(s)
+		},
+		"call after GetHandle": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
+			resumed := resumeHandle(s)
+			emitFirst(s)
+			emitSecond(resumed)
+		},
+		"call before GetHandle": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
+			emitFirst(s)
+			emitSecond(resumeHandle(s))
+		},
+		"call after GetHandle of a child": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
+			resumed := resumeHandle(beginEmittingChild(s))
+			emitFirst(s)
+			commitSession(ctx, t, resumed)
+		},
+		"call before GetHandle of a child": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
+			child := beginEmittingChild(s)
+			emitFirst(s)
+			commitSession(ctx, t, resumeHandle(child))
+		},
+	}
+	emitters := map[string]func(*fencetx.Session){
+		"Call": func(s *fencetx.Session) { requireNoError(t, callAt(ctx, s.Tx, key, emitTexts("first"))) },
+		"StartChild": func(s *fencetx.Session) {
+			_, err := s.StartChild(ctx, emitTexts("first")).Wait(ctx)
+			requireNoError(t, err)
+		},
+		"Batch": func(s *fencetx.Session) {
+			batch := s.NewBatch()
+			closureProcedure.Queue(batch, key, new(storeClosure(emitTexts("first"))))
+			batch.Run(ctx)
+			requireNoError(t, batch.GetError(0))
+		},
+	}
+	var request fencetx.FeedRequest
+	for programName, program := range programs {
+		for emitterName, emitFirst := range emitters {
+			session, err := client.Begin(ctx)
+			requireNoError(t, err)
+			program(session, emitFirst)
+			commitSession(ctx, t, session)
+			t.Run(programName+", "+emitterName, func(t *testing.T) { request.Cursor = checkTexts(ctx, t, client, request, "first second") })
+		}
+	}
+}
