@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -53,8 +55,26 @@ func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
 	}
 	pool, err := dispatch.Dial(ctx, dispatch.Config{URLs: config.URLs, HomeSite: config.HomeSite, DisableDiscovery: config.DisableDiscovery, FailureTimeout: config.FailureTimeout,
 		Credentials: auth.Credentials{Token: config.Token, TokenFile: config.TokenFile, CAFile: config.CAFile, TLS: config.TLS}})
+	if errors.Is(err, ErrInvalidArgument) && config.HomeSite != "" {
+		return nil, cmp.Or(confirmSitesAtNode(ctx, config), err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &Client{dispatcher: pool, getLayout: pool.GetTopology, getInstance: pool.GetInstance, copiesArguments: true, closeConnections: pool.Close}, nil
+}
+
+// confirmSitesAtNode fails if the node that lacks config.HomeSite may have missed the addition of a site.
+func confirmSitesAtNode(ctx context.Context, config ClientConfig) error {
+	site := config.HomeSite
+	config.HomeSite, config.DisableDiscovery = "", true
+	client, err := Dial(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }() // The caller reports another error.
+	if !client.getLayout().LacksSite(site) {
+		return txerror.New(CodeUnavailable, "HomeSite %q has just joined the cluster", site)
+	}
+	return topologyrecord.ConfirmSitesBySnapshot(ctx, client.dispatcher, client.getLayout())
 }

@@ -3,6 +3,7 @@ package fencetx_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -43,4 +44,22 @@ func TestKeyForgetsPermanentAbort(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestKeyedRunReachesTheSizeLimits(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	client, paddedIncrement := cluster.Dial(), fencetx.NewProcedure[[]byte, int64]("increment")
+	input := `{"Key": {"Name": "counter"}, "Delta": 1}`
+	input += strings.Repeat(" ", fencetx.MaxPayloadBytes-len(input))
+	const maxOutputBytes = 1<<20 - 40
+	for range 2 {
+		if sum, err := paddedIncrement.Run(ctx, client, []byte(input), fencetx.WithIdempotencyKey(strings.Repeat("k", 1024))); sum != 1 || err != nil {
+			t.Errorf("the longest input returned %d with the error %v, expected 1", sum, err)
+		}
+		if output, err := echoProcedure.Run(ctx, client, make([]byte, maxOutputBytes), fencetx.WithIdempotencyKey("longest")); len(output) != maxOutputBytes {
+			t.Errorf("the longest output has %d bytes and the error %v", len(output), err)
+		}
+		_, err := echoProcedure.Run(ctx, client, make([]byte, maxOutputBytes+1), fencetx.WithIdempotencyKey("oversized"))
+		checkError(t, err, fencetx.ErrInvalidArgument)
+	}
 }

@@ -16,7 +16,6 @@ import (
 	"io"
 	"net/http"
 	"reflect"
-	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -78,9 +77,8 @@ type handler struct {
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	unary := h.methods[request.URL.Path]
 	if unary == nil || !hasDirectHeaders(request) {
-		if unary != nil && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
-			request = request.WithContext(request.Context())
-			request.Body = &messageReader{ReadCloser: request.Body}
+		if unary != nil {
+			request = wrapGRPCBody(request)
 		}
 		h.fallback.ServeHTTP(writer, request)
 		return

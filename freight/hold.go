@@ -152,7 +152,15 @@ func (c *Client) CommitHold(ctx context.Context, holdID string) (Result, error) 
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Status: StatusCommitted, Timestamp: timestamp}, nil
+	return newCommittedResult(timestamp, false)
+}
+
+// newCommittedResult returns an error for the zero timestamp, which is that of a subtransaction's commit to its parent.
+func newCommittedResult(timestamp fencetx.Timestamp, isRepeat bool) (Result, error) {
+	if timestamp == 0 {
+		return Result{}, newUnknownOutcomeError("holdId is the handle of a subtransaction, which takes effect only if its top-level transaction commits")
+	}
+	return Result{Status: StatusCommitted, Timestamp: timestamp, IsRepeat: isRepeat}, nil
 }
 
 // AbortHold ends a hold through any node. It returns StatusAborted, also for a repeat or an expired hold,
@@ -167,7 +175,10 @@ func (c *Client) AbortHold(ctx context.Context, holdID string) (Result, error) {
 		return Result{Status: StatusAborted}, nil
 	case errors.Is(err, fencetx.ErrAlreadyCommitted):
 		_, timestamp, err := c.cluster.GetOutcome(ctx, session.GetHandle())
-		return Result{Status: StatusCommitted, Timestamp: timestamp, IsRepeat: true}, err
+		if err != nil {
+			return Result{}, err
+		}
+		return newCommittedResult(timestamp, true)
 	default:
 		return Result{}, err
 	}

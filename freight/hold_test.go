@@ -23,6 +23,7 @@ func TestHold(t *testing.T) {
 		"held_slots_conflict":   checkHeldSlotsConflict,
 		"skip_locked":           checkSkipLocked,
 		"malformed_hold_id":     checkMalformedHoldID,
+		"child_handle":          checkChildHandle,
 	})
 }
 
@@ -140,6 +141,19 @@ func checkSkipLocked(f *fixture) {
 	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, booking.ID))
 	f.expectStatus(freight.StatusCommitted)(f.client.CommitHold(f.ctx, holdID))
 	f.expectHolders(windows, f.qualifyName("hold"), "")
+}
+
+func checkChildHandle(f *fixture) {
+	parent, err := f.cluster.Dial().Begin(f.ctx)
+	if err != nil {
+		f.Fatal(err)
+	}
+	child, err := parent.BeginChild(f.ctx)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.expectError(fencetx.ErrOutcomeUnknown, "subtransaction")(f.client.CommitHold(f.ctx, string(child.GetHandle())))
+	f.expectError(fencetx.ErrOutcomeUnknown, "subtransaction")(f.client.AbortHold(f.ctx, string(child.GetHandle())))
 }
 
 func checkMalformedHoldID(f *fixture) {

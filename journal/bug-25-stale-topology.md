@@ -10,7 +10,8 @@ Freight took every error of `Locate` for an unknown site, and now passes a refus
 
 **Twins examined.** Ranges, indexes, scans, calls, retention, `freight.Client.Load`, and the commands `load`, `locks` and those on a transaction had the same mistake.
 `OpenSnapshot` and the topology commands already confirmed.
-The check before a restore, `HomeSite` and the dashboard's site faults still use the topology at hand.
+`Dial` with a `HomeSite` got the confirmation later.
+The check before a restore and the dashboard's site faults still use the topology at hand.
 
 **Rejected.** A mark on the transaction, checked at its root, needs a new field in replies, and lets the procedure act on the wrong answer first.
 

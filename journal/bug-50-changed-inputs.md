@@ -12,3 +12,8 @@ member that is not zero, and whose field is zero afterwards. Requiring an intege
 **Tests.** `TestValueArrivesUnchangedOrNamesItsField` and `TestReceiverRefusesTextThatItWouldChange` fail at 9e281f6.
 
 **Cost.** A program that relied on one of these conversions now gets an error. The changelog has the upgrade step.
+
+## Six further cases
+
+The model-labelled connectors tester found `null` for an element with an `UnmarshalJSON`, a quoted `"null"` under the option `string`, a value that its `IsZero` hides from `omitzero`, an embedded pointer with only omitted fields,
+and a `big.Float` above 64 bits. Each is now refused, and the same two tests have them. A type may give `null` a meaning, so it is refused only if it leaves a zero value that encodes as a number, as `false` or, in an element, as text.

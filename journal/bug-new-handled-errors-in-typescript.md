@@ -23,3 +23,9 @@ An awaited operation takes about 1 µs more. The first hook turns off a V8 optim
 
 **Test.** In `client.test.ts`, those from "a dropped error that passed a finally block prevents the commit" to "a transaction commits after a catch block that ignores its error and waits".
 Three earlier tests handled an error after a combinator, and now mark it.
+
+## Children from `beginChild`
+
+The model-labelled connectors tester found a twin. A helper ran `beginChild`, `try { add; commit } finally { abort }` under `Promise.all`, which dropped its error. Only the child knew of that failure, so the parent committed.
+A commit now also checks the failures of such children, including those of their commits. The test is "a dropped error in a child from beginChild prevents the commit, and a handled one does not".
+An error of the helper's own code is no failed operation, and the client does not see it.

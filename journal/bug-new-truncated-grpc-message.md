@@ -12,4 +12,5 @@
 
 **Test.** `TestTruncatedMessageIsAnInvalidArgument`.
 
-**Remainder.** The model-labelled tester of fixes still got `internal` from the admin service's `GetTopology` and from the health check.
+**Twins.** The model-labelled tester of fixes still got `internal` from the admin service and the health check. Those and reflection now use the same reader, which follows each message of a stream.
+The test is `TestTruncatedMessageOfABuiltInServiceIsAnInvalidArgument`. An application that mounts a plain Connect handler can wrap it in `directgrpc.ReportTruncation`.

@@ -6,6 +6,10 @@
 neither changes at a removal, so it cannot tell that node from a member. Stock gRPC clients check no revocation list. Certificates with short lives would fix it, but need the CA's key on a running
 machine. Replacing the CA is the remedy.
 
+A later attempt fixed the part that a client can know. The Go client kept a configured URL after it had learned of that node's removal, and sent its token there at each reconnection. It now drops the URL
+(`TestConfiguredURLOfARemovedNodeIsNotUsed`). For a new client no fix is possible without a change of its own configuration: a removed node that is cut off, or the holder of its key, sends the same handshake as before the removal,
+and the client has the same inputs. A removed node that closed its own port would pass the expected failure, and protect nobody from a stolen key, so that was not built.
+
 **Each Kubernetes pod mounts every node's key: fixed.** The cause was the single pod template of a StatefulSet. The designs that I rejected:
 
 - `subPathExpr` mounts only the pod's directory, but such a mount receives no updates, so a revoked token would stay valid until a restart.

@@ -68,6 +68,7 @@ func moveBooking(ctx context.Context, tx *fencetx.Tx, bookingID string, source, 
 		return err
 	}
 	booking := *current.Booking
+	source = resolveSpelling(&booking, source)
 	if !current.Status.IsActive() || !hasVoyage(&booking, source) {
 		return errNotOnVoyage
 	}
@@ -79,6 +80,17 @@ func moveBooking(ctx context.Context, tx *fencetx.Tx, bookingID string, source, 
 	amendment := freight.Amendment{ID: fmt.Sprintf("rollover/%s/%d", bookingID, current.Revision), Booking: booking}
 	_, err = freight.AmendProcedure.Call(ctx, tx, fencetx.Key{}, amendment)
 	return err
+}
+
+// resolveSpelling returns voyage as booking has stored it, which may differ from how a user has typed it.
+func resolveSpelling(booking *freight.Booking, voyage freight.Record) freight.Record {
+	index := slices.IndexFunc(booking.Slots, func(slot freight.SlotRequest) bool {
+		return slot.Site == voyage.Site && freight.NormalizeID(slot.Voyage) == freight.NormalizeID(voyage.ID)
+	})
+	if index < 0 || hasVoyage(booking, voyage) {
+		return voyage
+	}
+	return getVoyage(booking.Slots[index])
 }
 
 func getVoyage(slot freight.SlotRequest) freight.Record {

@@ -31,7 +31,7 @@ func TestRolloverMovesTheBookingsThatFit(t *testing.T) {
 	requireSuccess(nil, err)
 	requireSuccess(client.Cancel(ctx, bookingIDs[0]))
 
-	report, err := rollOverInBatches(ctx, cluster, Rollover{source, target, bookingIDs})
+	report, err := rollOverInBatches(ctx, cluster, Rollover{freight.Record{Site: source.Site, ID: " V1"}, target, bookingIDs})
 	if err != nil || len(report.MovedIDs) != targetSlotCount || len(report.RejectedIDs) != bookingCount-targetSlotCount-1 {
 		t.Fatalf("report is %+v with error %v, expected %d moved bookings and one skipped", report, err, targetSlotCount)
 	}

@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -25,6 +27,8 @@ type clusterView struct {
 	layout      *topology.Topology
 	// homeSite is Config.HomeSite, or else the site of the first node that answered.
 	homeSite string
+	// memberURLs has the URL of each node that this or an earlier description has listed, by its name.
+	memberURLs map[string]string
 	// endpoints is in order of preference.
 	endpoints []*endpoint
 	// firstRemoteIndex, unless 0, is that of the first endpoint that is neither at the home site nor preferred by Config.URLs.
@@ -66,7 +70,7 @@ func (p *Pool) updateView(description *rpc.DescribeClusterResponse) error {
 	if err != nil {
 		return txerror.New(txerror.Internal, "description of cluster %q is invalid: %v", description.ClusterId, err)
 	}
-	next := &clusterView{description: description, layout: layout, homeSite: previous.homeSite, endpoints: previous.endpoints}
+	next := &clusterView{description: description, layout: layout, homeSite: previous.homeSite, endpoints: previous.endpoints, memberURLs: previous.memberURLs}
 	if !p.config.DisableDiscovery {
 		if err := p.discoverEndpoints(next); err != nil {
 			return err
@@ -92,11 +96,12 @@ func (p *Pool) discoverEndpoints(view *clusterView) (err error) {
 	homeIndex = max(homeIndex, 0)
 	view.homeSite = cluster.Sites[homeIndex].Name
 	// With a HomeSite, one of Config.URLs comes last unless it is near that site.
-	urls := slices.Concat(listNearestURLs(cluster, homeIndex), p.config.URLs)
+	configuredURLs := view.excludeRemovedNodes(p.config.URLs)
+	urls := slices.Concat(listNearestURLs(cluster, homeIndex), configuredURLs)
 	preferredCount := min(len(cluster.Sites[homeIndex].Nodes), maxNodesPerSite)
 	if p.config.HomeSite == "" {
-		urls = slices.Concat(p.config.URLs, urls)
-		preferredCount += len(p.config.URLs)
+		urls = slices.Concat(configuredURLs, urls)
+		preferredCount += len(configuredURLs)
 	}
 	view.endpoints, err = p.newEndpoints(urls, view.endpoints)
 	if err != nil {
@@ -105,6 +110,26 @@ func (p *Pool) discoverEndpoints(view *clusterView) (err error) {
 	preferred, err := p.newEndpoints(urls[:preferredCount], view.endpoints)
 	view.firstRemoteIndex = len(preferred)
 	return err
+}
+
+// excludeRemovedNodes updates v.memberURLs, and returns urls without those of former members. Their certificates
+// stay valid, so a connection would send them the token.
+func (v *clusterView) excludeRemovedNodes(urls []string) []string {
+	formerURLs, currentURLs := maps.Clone(v.memberURLs), map[string]bool{}
+	v.memberURLs = maps.Collect(maps.All(formerURLs))
+	for _, site := range v.description.Sites {
+		for _, node := range site.Nodes {
+			delete(formerURLs, node.Name)
+			v.memberURLs[node.Name], currentURLs[node.Url] = node.Url, true
+		}
+	}
+	urls = slices.Clone(urls)
+	for _, former := range formerURLs {
+		urls = slices.DeleteFunc(urls, func(url string) bool {
+			return !currentURLs[former] && strings.EqualFold(strings.TrimRight(url, "/"), former)
+		})
+	}
+	return urls
 }
 
 // newEndpoints returns an endpoint for each distinct URL, taken from existing if it is there.

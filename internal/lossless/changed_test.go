@@ -2,6 +2,7 @@ package lossless
 
 import (
 	"encoding/json"
+	"math/big"
 	"net/netip"
 	"reflect"
 	"strings"
@@ -31,7 +32,25 @@ func (r *rawText) UnmarshalText(text []byte) error {
 	return nil
 }
 
+type money struct {
+	Units    int64
+	Currency string
+}
+
+func (m money) IsZero() bool { return m.Units == 0 }
+
+type OptionalLimit struct {
+	Maximum int `json:",omitempty"`
+}
+
 type variedInput struct {
+	*OptionalLimit
+	Price     money              `json:",omitzero"`
+	Quoted    int64              `json:",omitzero,string"`
+	Integers  []big.Int          `json:",omitzero"`
+	Precise   *big.Float         `json:",omitzero"`
+	Times     []time.Time        `json:",omitzero"`
+	Documents []json.RawMessage  `json:",omitzero"`
 	Payment   *defaultedPayment  `json:",omitzero"`
 	Name      rawText            `json:",omitzero"`
 	Time      time.Time          `json:",omitzero"`
@@ -58,6 +77,10 @@ func TestValueArrivesUnchangedOrNamesItsField(t *testing.T) {
 		{variedInput{Untyped: []byte("abc")}, "Untyped"},
 		{variedInput{Untyped: []any{time.Unix(0, 0).UTC()}}, "Untyped[0]"},
 		{variedInput{Patch: new(*int)}, "Patch"},
+		{variedInput{Price: money{0, "EUR"}}, "Price"},
+		{variedInput{OptionalLimit: &OptionalLimit{}}, "Maximum"},
+		{variedInput{Precise: new(big.Float).SetPrec(100).Quo(big.NewFloat(1), big.NewFloat(3))}, "Precise"},
+		{variedInput{OptionalLimit: &OptionalLimit{1}, Price: money{1, "EUR"}, Quoted: 5}, ""},
 		{variedInput{Payment: &defaultedPayment{CurrencyDefaults{"USD"}, 0}, Name: rawText{"Müller"}, Time: time.Unix(0, 0).UTC(),
 			Untyped: "abc", Patch: new(new(0)), Weight: 1.2345678901234567e20, Fractions: []float32{1e10 + 1024}}, ""},
 	} {
@@ -78,15 +101,19 @@ func TestValueArrivesUnchangedOrNamesItsField(t *testing.T) {
 
 func TestReceiverRefusesTextThatItWouldChange(t *testing.T) {
 	for text, refusedField := range map[string]string{
-		`{"Amount":null}`:                "Amount",
-		`{"Amounts":[5,null,7]}`:         "Amounts[1]",
-		`{"Fractions":[null]}`:           "Fractions[0]",
-		`{"Prices":{"7":null}}`:          "Prices.7",
-		`{"Prices":{"7":1,"07":2}}`:      "Prices.07",
-		`{"Hosts":{"::1":1,"0:0::1":2}}`: "Hosts.0:0::1",
-		`{"Size":[12,2]}`:                "Size",
-		`{"Weight":9007199254740993}`:    "Weight",
-		`{"Fractions":[16777217]}`:       "Fractions[0]",
+		`{"Integers":[1,null]}`:            "Integers[1]",
+		`{"Times":[null]}`:                 "Times[0]",
+		`{"Quoted":"null"}`:                "Quoted",
+		`{"Documents":[null],"Time":null}`: "",
+		`{"Amount":null}`:                  "Amount",
+		`{"Amounts":[5,null,7]}`:           "Amounts[1]",
+		`{"Fractions":[null]}`:             "Fractions[0]",
+		`{"Prices":{"7":null}}`:            "Prices.7",
+		`{"Prices":{"7":1,"07":2}}`:        "Prices.07",
+		`{"Hosts":{"::1":1,"0:0::1":2}}`:   "Hosts.0:0::1",
+		`{"Size":[12,2]}`:                  "Size",
+		`{"Weight":9007199254740993}`:      "Weight",
+		`{"Fractions":[16777217]}`:         "Fractions[0]",
 		`{"Weight": 1152921504606846976, "Fractions":[0.1,16777216],"Patch":null,"Amounts":null,"Prices":{"7":1,"8":2}}`: "",
 	} {
 		err := NewJSONCodec[variedInput]().UnmarshalValue([]byte(text), new(variedInput))

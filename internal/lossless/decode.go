@@ -33,6 +33,9 @@ func unmarshalGeneral(data []byte, value any) error {
 	}
 	valueType := reflect.TypeOf(value).Elem()
 	if getTypeInfo(valueType).hasUnmarshaler {
+		if string(bytes.TrimSpace(data)) == "null" {
+			return checkDecodedNull(valueType, false)
+		}
 		return checkPromotedUnmarshaler(data, valueType)
 	}
 	if data[0] == '"' {
@@ -59,6 +62,9 @@ func checkNextValue(decoder *json.Decoder, valueType reflect.Type, isElement boo
 	if getTypeInfo(valueType).hasUnmarshaler {
 		var data json.RawMessage
 		err := decoder.Decode(&data)
+		if string(data) == "null" && !isPointer {
+			return checkDecodedNull(valueType, isElement)
+		}
 		return cmp.Or(err, checkPromotedUnmarshaler(data, valueType))
 	}
 	token, err := decoder.Token()
@@ -152,7 +158,7 @@ func checkMembers(decoder *json.Decoder, objectType reflect.Type) error {
 			err = checkNextValue(decoder, getElementType(objectType), true)
 		case field != nil:
 			name = field.memberName
-			err = checkNextValue(decoder, field.Type, false)
+			err = checkNextField(decoder, field)
 		default:
 			err = checkUnknownMember(decoder)
 		}
@@ -166,6 +172,18 @@ func checkMembers(decoder *json.Decoder, objectType reflect.Type) error {
 		isPresent[key] = true
 	}
 	return nil
+}
+
+// checkNextField is checkNextValue for field. With the option "string", encoding/json takes a quoted null for null.
+func checkNextField(decoder *json.Decoder, field *jsonField) error {
+	if kind := field.Type.Kind(); kind > reflect.Float64 || !field.hasOption("string") || getTypeInfo(field.Type).hasUnmarshaler {
+		return checkNextValue(decoder, field.Type, false)
+	}
+	token, err := decoder.Token()
+	if token == "null" {
+		token = nil
+	}
+	return cmp.Or(err, checkScalar(token, field.Type, false))
 }
 
 // decodeKey returns the map key that name decodes to, which several spellings may share, or else name.

@@ -184,13 +184,18 @@ func checkJSONList(list reflect.Value, isUntyped bool) error {
 }
 
 func checkJSONStruct(value reflect.Value, info *typeInfo, isUntyped bool) error {
+	var embeddedPointer string
 	for _, field := range info.fields {
 		fieldValue, err := value.FieldByIndexErr(field.Index)
 		switch {
 		case err != nil:
 			continue // The field belongs to an embedded pointer that is nil.
 		case field.omission == "":
-			err = checkJSONValue(fieldValue, isUntyped)
+			err = cmp.Or(checkJSONValue(fieldValue, isUntyped), checkOmittedZero(field, fieldValue))
+			if field.embeddedPointer != embeddedPointer {
+				embeddedPointer = field.embeddedPointer
+				err = cmp.Or(err, checkEmbeddedPointer(value, info, embeddedPointer))
+			}
 		case !fieldValue.IsZero():
 			err = &fieldError{problem: field.omission + `, so JSON omits it; rename it or tag it json:"-"`}
 		}

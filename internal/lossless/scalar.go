@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"reflect"
 	"strconv"
 	"strings"
@@ -40,6 +41,21 @@ func checkScalar(token json.Token, valueType reflect.Type, isElement bool) error
 	return nil
 }
 
+// checkDecodedNull is checkScalar for a null that the method UnmarshalJSON of valueType has accepted. It passes if
+// the result encodes as null again, or if the method has set a value for it.
+func checkDecodedNull(valueType reflect.Type, isElement bool) error {
+	value := reflect.New(valueType)
+	_ = json.Unmarshal([]byte("null"), value.Interface()) // The same call has succeeded before.
+	encoded, _ := json.Marshal(value.Interface())         // After an error encoded is nil, and so is tree.
+	tree, _ := parseTree(encoded)
+	_, isNumber := tree.(json.Number)
+	_, isText := tree.(string)
+	if value.Elem().IsZero() && (isNumber || tree == false || isElement && isText) {
+		return &fieldError{problem: fmt.Sprintf("is missing: null is not a value of %s", valueType)}
+	}
+	return nil
+}
+
 // checkMarshaler is checkJSONValue for a value with an encoding method.
 func checkMarshaler(value reflect.Value, isUntyped bool) error {
 	pointer := getAddress(value).Interface()
@@ -50,6 +66,11 @@ func checkMarshaler(value reflect.Value, isUntyped bool) error {
 	case *time.Time:
 		if _, offset := marshaler.Zone(); offset%60 != 0 {
 			return &fieldError{problem: fmt.Sprintf("has the zone offset %d s, whose seconds JSON omits; convert it to UTC", offset)}
+		}
+	case *big.Float:
+		text := marshaler.Text('g', -1)
+		if received, isValid := new(big.Float).SetString(text); isValid && received.Text('g', -1) != text && received.Cmp(marshaler) != 0 && marshaler.Prec() > received.Prec() {
+			return &fieldError{problem: fmt.Sprintf("has the precision %d, which its receiver rounds to %d bits", marshaler.Prec(), received.Prec())}
 		}
 	case json.Marshaler:
 	case encoding.TextMarshaler:

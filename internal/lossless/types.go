@@ -24,11 +24,14 @@ type jsonField struct {
 	reflect.StructField
 	memberName string
 	isTagged   bool
+	options    []string
 	// omission is why encoding/json omits the field, or empty.
 	omission string
 	// embeddedPointer, unless empty, identifies the innermost embedded pointer that decoding the field allocates.
 	embeddedPointer string
 }
+
+func (f *jsonField) hasOption(name string) bool { return slices.Contains(f.options, name) }
 
 // typeInfos maps a reflect.Type to its *typeInfo.
 var typeInfos sync.Map
@@ -95,8 +98,9 @@ func (t *typeInfo) addFields(structType reflect.Type, indexPrefix []int, outerTy
 			continue
 		}
 		field.Index = slices.Concat(indexPrefix, field.Index)
-		tagName, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		added := &jsonField{StructField: field, memberName: cmp.Or(tagName, field.Name), isTagged: tagName != "", embeddedPointer: embeddedPointer}
+		tagName, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+		added := &jsonField{StructField: field, memberName: cmp.Or(tagName, field.Name), isTagged: tagName != "", embeddedPointer: embeddedPointer,
+			options: strings.Split(options, ",")}
 		elementType := dereferenceType(field.Type)
 		isEmbeddedStruct := field.Anonymous && elementType.Kind() == reflect.Struct
 		isFlattened := isEmbeddedStruct && !added.isTagged

@@ -14,3 +14,16 @@ func (r *Request) GetProcedureName() string {
 	arguments.GetBytes()
 	return arguments.GetString()
 }
+
+// GetInputLength returns the length of Arguments, without the key and the name that wrap those of a keyed run.
+func (r *Request) GetInputLength() int {
+	if r.Procedure != KeyedRunProcedure {
+		return len(r.Arguments)
+	}
+	arguments := wire.Reader{Data: r.Arguments}
+	key, name, input := arguments.GetBytes(), arguments.GetBytes(), arguments.GetBytes()
+	if arguments.Err != nil || arguments.HasMore() || max(len(key), len(name)) > MaxKeyBytes {
+		return len(r.Arguments)
+	}
+	return len(input)
+}

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/galloway-freight/fencetx/directgrpc"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/resource"
@@ -140,7 +141,7 @@ func (s *Server) Serve(handler http.Handler) error {
 		mux.Handle("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
 	}
 	mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
-	mux.Handle(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec()))
+	mux.Handle(directgrpc.ReportTruncation(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
 	s.mountServiceDescriptions(mux, handler)
 	s.httpServer.Handler = s.checkHost(s.propagateTraceParent(s.authorizeRequests(mux, handler)))
 	go func() {

@@ -12,6 +12,8 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/galloway-freight/fencetx/directgrpc"
 )
 
 const (
@@ -32,10 +34,10 @@ func (s *Server) mountServiceDescriptions(mux *http.ServeMux, application http.H
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	sizeLimit := connect.WithReadMaxBytes(maxServiceQueryBytes)
 	_, healthHandler := grpchealth.NewHandler(healthChecker{s, names}, sizeLimit, connect.WithCompressMinBytes(maxServiceQueryBytes))
-	mux.Handle(healthCheckPattern, healthHandler)
+	mux.Handle(directgrpc.ReportTruncation(healthCheckPattern, healthHandler))
 	reflector := grpcreflect.NewStaticReflector(names...)
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, sizeLimit))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, sizeLimit))
+	mux.Handle(directgrpc.ReportTruncation(grpcreflect.NewHandlerV1(reflector, sizeLimit)))
+	mux.Handle(directgrpc.ReportTruncation(grpcreflect.NewHandlerV1Alpha(reflector, sizeLimit)))
 }
 
 // listServices returns the protobuf services in this binary that have a route in mux. A ServeMux cannot

@@ -86,6 +86,11 @@ func TestNodeThatMissedAnAddedSiteCallsItUnknown(t *testing.T) {
 	if _, err := session.Locate(fencetx.Key{Site: site}); !errors.Is(err, fencetx.ErrUnavailable) {
 		t.Errorf("session: error = %v, expected a refusal", err)
 	}
+	_, err = fencetx.Dial(newWaitContext(t), fencetx.ClientConfig{URLs: []string{d.getURL(staleIndex)}, HomeSite: site,
+		CAFile: d.getCAFile(), TokenFile: d.getTokenFile("application")})
+	if !errors.Is(err, fencetx.ErrUnavailable) {
+		t.Errorf("HomeSite: error = %v, expected a refusal", err)
+	}
 	path := filepath.Join(t.TempDir(), "inventory.csv")
 	writeFile(t, path, "kind,site,id,quantity\nvoyage,bremen,V1,1\n")
 	checkContains(t, runAtStaleNode(cli.ExitUnreachable, "application", "load", path), "joined the cluster")

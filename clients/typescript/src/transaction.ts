@@ -60,6 +60,12 @@ export interface Alternative<Input> extends Pick<CallOptions, "at" | "callTimeou
   input: Input;
 }
 
+/** Failure has the operations that have failed with one error, and the number of calls of markErrorHandled for it. */
+interface Failure {
+  operations: Promise<unknown>[];
+  markCount: number;
+}
+
 const { method } = TransactionService;
 const commitTimeoutMs = 10_000;
 const abortTimeoutMs = 1000;
@@ -83,8 +89,9 @@ export class Transaction {
   readonly #parent: Transaction | undefined;
   readonly #controller = new AbortController();
   readonly #pendingOperations = new Set<Promise<unknown>>();
-  /** The operations that have failed with each error, and the number of calls of markErrorHandled for it. */
-  readonly #failures = new Map<unknown, { operations: Promise<unknown>[]; markCount: number }>();
+  readonly #failures = new Map<unknown, Failure>();
+  /** The results of beginChild. No promise of this transaction reports their failures. */
+  readonly #children = new Set<Transaction>();
   #activeCommitCount = 0;
   /** A commit can overtake the failure of a child, like that of another holder. */
   #hasSentCommit = false;
@@ -221,7 +228,11 @@ export class Transaction {
 
   /** beginChild opens a subtransaction, which must end before this transaction commits. */
   beginChild(options: RetryOptions = {}): Promise<Transaction> {
-    return this.#trackOperation(() => this.#sendBeginChild(options));
+    return this.#trackOperation(async () => {
+      const child = await this.#sendBeginChild(options);
+      this.#children.add(child);
+      return child;
+    });
   }
 
   async #sendBeginChild(options: RetryOptions): Promise<Transaction> {
@@ -242,7 +253,27 @@ export class Transaction {
     const failure = this.#failures.get(error);
     if (failure !== undefined && failure.markCount < failure.operations.length) {
       failure.markCount++;
+      return;
     }
+    const child = [...this.#children].find((child) => child.#listUnmarkedFailures().some(([cause]) => Object.is(cause, error)));
+    if (child?.signal.aborted) {
+      // The child's other errors no longer matter.
+      this.#children.delete(child);
+    } else {
+      child?.markErrorHandled(error);
+    }
+  }
+
+  /** #listUnmarkedFailures includes those of the results of beginChild. */
+  #listUnmarkedFailures(): [error: unknown, Failure][] {
+    const own = [...this.#failures].filter(([, { operations, markCount }]) => markCount < operations.length);
+    return [...own, ...[...this.#children].flatMap((child) => child.#listUnmarkedFailures())];
+  }
+
+  #recordFailure(operation: Promise<unknown>, error: unknown): void {
+    const failure = this.#failures.get(error) ?? { operations: [], markCount: 0 };
+    failure.operations.push(operation);
+    this.#failures.set(error, failure);
   }
 
   /**
@@ -252,8 +283,13 @@ export class Transaction {
    * It aborts instead if the application has not handled an operation's error, or if other code still waits for one.
    */
   commit(options: RetryOptions = {}): Promise<bigint> {
-    const commit: Promise<bigint> = observePromise(this.#checkAndCommit(options, () => listDependents(commit)));
-    return commit;
+    const commit: Promise<bigint> = this.#checkAndCommit(options, () => listDependents(commit)).catch((error: unknown) => {
+      if (this.#parent !== undefined && this.signal.aborted) {
+        this.#recordFailure(commit, error);
+      }
+      throw error;
+    });
+    return observePromise(commit);
   }
 
   async #checkAndCommit(options: RetryOptions, listCommitters: () => Set<Promise<unknown>>): Promise<bigint> {
@@ -266,8 +302,8 @@ export class Transaction {
     try {
       await Promise.allSettled(this.#pendingOperations);
       const committers = listCommitters();
-      for (const [error, { operations, markCount }] of this.#failures) {
-        if (markCount < operations.length && !operations.every((operation) => isErrorHandled(operation, committers))) {
+      for (const [error, { operations }] of this.#listUnmarkedFailures()) {
+        if (!operations.every((operation) => isErrorHandled(operation, committers))) {
           this.#recordEnd(error);
         }
       }
@@ -421,9 +457,7 @@ export class Transaction {
       },
       (error: unknown) => {
         this.#pendingOperations.delete(operation);
-        const failure = this.#failures.get(error) ?? { operations: [], markCount: 0 };
-        failure.operations.push(operation);
-        this.#failures.set(error, failure);
+        this.#recordFailure(operation, error);
         throw error;
       },
     );

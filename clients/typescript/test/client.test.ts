@@ -418,6 +418,28 @@ test("a function that has caught the errors of its operations and helpers commit
   assert.equal(await transaction.commit(), (await Promise.all([transaction.commit()]))[0]);
 });
 
+test("a dropped error in a child from beginChild prevents the commit, and a handled one does not", async (t) => {
+  const { key } = await createCounter(t);
+  const bodies: ((child: Transaction) => Promise<unknown>)[] = [
+    (child) => child.addToCounter(key, -1n),
+    (child) => Promise.all([child.addToCounter(key, -1n), child.addToCounter(key, -1n)]),
+    async (child) => void child.addToCounter(key, -1n),
+  ];
+  for (const [index, runBody] of bodies.entries()) {
+    const runHelper = async (transaction: Transaction) => {
+      const child = await transaction.beginChild();
+      try {
+        await runBody(child);
+        await child.commit();
+      } finally {
+        await child.abort().catch(() => undefined);
+      }
+    };
+    assert.equal(await runWithDroppedError(t, runHelper), "out_of_bounds");
+    await createClient(t).runTransaction((transaction) => runHelper(transaction).catch((error) => index === 1 && transaction.markErrorHandled(error)));
+  }
+});
+
 test("one mark does not cover two children that throw one value", async (t) => {
   const run = createClient(t).runTransaction(async (transaction) => {
     await Promise.allSettled([1, 2].map(() => transaction.runChild(() => Promise.reject("sold out"))));

@@ -80,8 +80,8 @@ func (g *Gateway) validateRequest(request *protocol.Request) *txerror.Error {
 		return txerror.New(txerror.InvalidArgument, "request kind %d is unknown", request.Kind)
 	case len(request.Procedure) > protocol.MaxKeyBytes:
 		return txerror.New(txerror.InvalidArgument, "procedure name has %d bytes, above the limit %d", len(request.Procedure), protocol.MaxKeyBytes)
-	case len(request.Arguments) > protocol.MaxPayloadBytes:
-		return txerror.New(txerror.InvalidArgument, "arguments have %d bytes, above the limit %d", len(request.Arguments), protocol.MaxPayloadBytes)
+	case len(request.Arguments) > protocol.MaxPayloadBytes && request.GetInputLength() > protocol.MaxPayloadBytes:
+		return txerror.New(txerror.InvalidArgument, "arguments have %d bytes, above the limit %d", request.GetInputLength(), protocol.MaxPayloadBytes)
 	case request.Timeout < 0 || request.MaxStaleness < 0:
 		return txerror.New(txerror.InvalidArgument, "timeout %s or maximum staleness %s is negative", request.Timeout, request.MaxStaleness)
 	case len(request.Handles) > maxRenewHandles:
