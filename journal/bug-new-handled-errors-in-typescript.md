@@ -15,7 +15,7 @@ A combinator's wrapper has no parent, so it is no consumer. If V8 stops reportin
 Asynchronous stack traces were not built, because they show no `Promise.race`. The first entry dismissed promise hooks, but considered only the order of settlements.
 
 **Why no rule is exact.** Compare `catch (error) { log(error) }` with `catch (error) { reject(error) }`, where `reject` belongs to a promise that a timer has already resolved. Both call a function and return,
-and no promise changes state. The first handles the error, and the second drops it in a handwritten race. The client counts both as handled, since the application's own code got the error and ended normally.
+and no promise changes state. The first handles the error, and the second drops it in a handwritten race. If other code awaits that function, the client counts both as handled.
 Likewise, code that reads the results of `Promise.allSettled` may or may not act on them, and no promise rejects either way. There the client refuses, and `markErrorHandled` states the intent.
 
 **Cost.** A program that handles an error after a combinator, or from a helper whose first `await` is no operation, now aborts until it calls `markErrorHandled`. The promise of a function that awaits an operation gets another prototype.
@@ -29,3 +29,18 @@ Three earlier tests handled an error after a combinator, and now mark it.
 The model-labelled connectors tester found a twin. A helper ran `beginChild`, `try { add; commit } finally { abort }` under `Promise.all`, which dropped its error. Only the child knew of that failure, so the parent committed.
 A commit now also checks the failures of such children, including those of their commits. The test is "a dropped error in a child from beginChild prevents the commit, and a handled one does not".
 An error of the helper's own code is no failed operation, and the client does not see it.
+
+## A regression: forwarded errors
+
+The model-labelled connectors tester showed that the first version committed past `new Promise(async (resolve, reject) => { try { resolve(await task()) } catch (error) { reject(error) } })` under `Promise.all`, which the earlier rule had aborted.
+I had wrongly taken that wrapper for rare. Two conditions now exclude it. No existing promise outside the followed ones may reject in the task that delivers the error, which covers a task queue.
+And some code must use the catching function's result, which covers a wrapper whose timeout has already fired. The client misses the `await` of a helper that first waits for something else, so a match of `isFencetxError` replaces the second condition.
+The test is "a dropped error that a wrapper has passed to another promise prevents the commit".
+
+## Three related leads
+
+A model-labelled tester read these from the code, and a test in `client.test.ts` reproduces each.
+
+- Two concurrent writes of one record ran in either order. They now run in the order of their calls, at one round trip each. Reads, and `Add`s of one sign, stay concurrent.
+- `resumeTransaction("")` read ranges from a snapshot without a lock. It now fails.
+- The recorded error of a keyed run inside a body passed for the answer to that transaction's earlier, unknown commit. It now counts only for a request that has an ID itself.

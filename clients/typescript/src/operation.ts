@@ -1,6 +1,8 @@
 // Invariant: an error counts as handled only if code that it was thrown into has returned normally, or awaits the commit.
 // Receiving it proves nothing, because that code may throw again, into a Promise.all, race or any that drops the error.
+// Nor does the return of a wrapper, which passes the error to another promise, or whose own result no code uses.
 
+import { setImmediate } from "node:timers";
 import { inspect } from "node:util";
 import { promiseHooks } from "node:v8";
 
@@ -14,7 +16,14 @@ interface Consumer {
 
 const consumers = new WeakMap<object, Consumer[]>();
 const continuedPromises = new WeakSet<object>();
+/** An await, a combinator or runBody uses the results of these promises. */
+const usedPromises = new WeakSet<object>();
+/** The existing promises that have settled as a direct consequence of each operation's error. */
+const settledPromises = new WeakMap<object, Promise<unknown>[]>();
+/** matchedErrors has the errors for which the application's isFencetxError has returned true. */
+export const matchedErrors = new WeakSet<object>();
 let isInsideThen = false;
+let isInsideFinally = false;
 
 function addConsumer(promise: object, consumer: Consumer): void {
   consumers.get(promise)?.push(consumer);
@@ -42,13 +51,17 @@ class ObservedPromise<Value> extends Promise<Value> {
     isInsideThen = false;
     if (!isBuiltinHandler(onRejected)) {
       addConsumer(this, { input: this, output });
+    } else if (!isInsideFinally) {
+      usedPromises.add(this);
     }
     return output;
   }
 
   /** The inherited method passes built-in handlers to then. */
   override finally(onSettled?: (() => void) | null): Promise<Value> {
+    isInsideFinally = true;
     const output = super.finally(onSettled);
+    isInsideFinally = false;
     addConsumer(this, { input: this, output });
     return output;
   }
@@ -83,6 +96,28 @@ export function hasContinuation(promise: Promise<unknown>): boolean {
   return continuedPromises.has(promise);
 }
 
+/** markUsed is for the promise of a body, which may be awaited before it is observed. */
+export function markUsed<Value>(promise: Promise<Value>): Promise<Value> {
+  usedPromises.add(Object(promise));
+  return promise;
+}
+
+/** deliverError calls rejectOperation in a task of its own, so that whatever settles in that task is a consequence. */
+export function deliverError(operation: Promise<unknown>, error: unknown, rejectOperation: () => void): void {
+  setImmediate(() => {
+    const [created, settled] = [new WeakSet<object>(), [] as Promise<unknown>[]];
+    settledPromises.set(operation, settled);
+    matchedErrors.delete(error as object);
+    const stopHook = promiseHooks.createHook({
+      init: (promise) => void created.add(promise),
+      settled: (promise) => void (created.has(promise) || settled.push(promise)),
+    });
+    // A tick that a microtask schedules follows all microtasks.
+    queueMicrotask(() => process.nextTick(stopHook));
+    rejectOperation();
+  });
+}
+
 /** getState attaches no handler, which would hide an unhandled rejection of the application. */
 function getState(promise: Promise<unknown>): string {
   const text = inspect(promise, { depth: 0, colors: false, customInspect: false, maxStringLength: 0 });
@@ -99,14 +134,19 @@ export function listDependents(promise: Promise<unknown>): Set<Promise<unknown>>
 }
 
 /** isErrorHandled applies the invariant to a failed operation. committers are the dependents of the commit. */
-export function isErrorHandled(operation: Promise<unknown>, committers: Set<Promise<unknown>>): boolean {
+export function isErrorHandled(operation: Promise<unknown>, error: unknown, committers: Set<Promise<unknown>>): boolean {
+  const followed = new Set([...listDependents(operation)].flatMap((promise) => [promise, ...(consumers.get(promise) ?? []).map(({ input }) => input)]));
+  if (settledPromises.get(operation)?.some((promise) => !followed.has(promise) && getState(promise) === "rejected")) {
+    return false;
+  }
+  const isUsed = (output: Promise<unknown>) => matchedErrors.has(error as object) || [...listDependents(output)].some((promise) => usedPromises.has(promise));
   const rejected = new Set([operation]);
   for (const promise of rejected) {
     for (const { output } of consumers.get(promise)?.filter(({ input }) => getState(input) === "rejected") ?? []) {
       const state = getState(output);
       if (state === "rejected") {
         rejected.add(output);
-      } else if (state === "fulfilled" || committers.has(output)) {
+      } else if (state === "fulfilled" ? isUsed(output) : committers.has(output)) {
         return true;
       }
     }

@@ -67,7 +67,8 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
       if (failure.metadata.has("Fencetx-Code")) {
         undecidedError = policy.isUndecided?.(failure) ? newUndecidedError(failure) : undefined;
       }
-      if (hasRecordedOutcome(failure) || policy.isFinal?.(failure)) {
+      // Without an ID, a recorded error belongs to another request, which a transaction's body has sent.
+      if ((policy.isUndecided && hasRecordedOutcome(failure)) || policy.isFinal?.(failure)) {
         throw undecidedError ?? failure;
       }
       const error = policy.effect === "none" && failure.code === "outcome_unknown" ? convertLostResponse(failure, signal) : failure;

@@ -11,7 +11,8 @@ import type { Channel } from "./channel.js";
 import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
-import { hasContinuation, isErrorHandled, listDependents, observePromise } from "./operation.js";
+import { deliverError, hasContinuation, isErrorHandled, listDependents, markUsed, observePromise } from "./operation.js";
+import { KeyOrder } from "./order.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import type { Range } from "./query.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
@@ -89,6 +90,7 @@ export class Transaction {
   readonly #parent: Transaction | undefined;
   readonly #controller = new AbortController();
   readonly #pendingOperations = new Set<Promise<unknown>>();
+  readonly #keyOrder = new KeyOrder();
   readonly #failures = new Map<unknown, Failure>();
   /** The results of beginChild. No promise of this transaction reports their failures. */
   readonly #children = new Set<Transaction>();
@@ -303,7 +305,7 @@ export class Transaction {
       await Promise.allSettled(this.#pendingOperations);
       const committers = listCommitters();
       for (const [error, { operations }] of this.#listUnmarkedFailures()) {
-        if (!operations.every((operation) => isErrorHandled(operation, committers))) {
+        if (!operations.every((operation) => isErrorHandled(operation, error, committers))) {
           this.#recordEnd(error);
         }
       }
@@ -421,7 +423,26 @@ export class Transaction {
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
     checkOptionNames(options, ["noWait", "forUpdate", "floor", "ceiling", "at", "callTimeoutMs", "longRunning"]);
+    if (!this.#handle) {
+      // A node would read a range from a snapshot, without a lock.
+      throw new FencetxError("invalid_argument", "the handle of the resumed transaction is empty");
+    }
     const request = copyRequest(operation.input, input);
+    const { key, event, delta } = request as { key?: Key; event?: { key: string }; delta?: bigint };
+    const send = () => this.#sendRequest(operation, request, options);
+    if (key === undefined && event === undefined) {
+      return send();
+    }
+    const kind = operation.localName === "get" ? "read" : delta === undefined ? undefined : delta < 0n ? "decrement" : "increment";
+    return this.#keyOrder.runInOrder(JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]), kind, send);
+  }
+
+  async #sendRequest<I extends DescMessage, O extends DescMessage>(
+    operation: DescMethodUnary<I, O>,
+    request: MessageShape<I>,
+    options: RetryOptions,
+  ): Promise<MessageShape<O>> {
+    this.signal.throwIfAborted();
     let policy = operationPolicy;
     if ("operationId" in request) {
       policy = writePolicy;
@@ -450,17 +471,20 @@ export class Transaction {
     if (this.#activeCommitCount > 0) {
       return Promise.reject(new FencetxError("invalid_argument", "the operation began after the commit of its transaction"));
     }
-    const operation: Promise<Result> = runOperation().then(
-      (result) => {
-        this.#pendingOperations.delete(operation);
-        return result;
-      },
-      (error: unknown) => {
-        this.#pendingOperations.delete(operation);
-        this.#recordFailure(operation, error);
-        throw error;
-      },
-    );
+    const operation: Promise<Result> = new Promise((resolve, reject) => {
+      runOperation().then(
+        (result) => {
+          this.#pendingOperations.delete(operation);
+          resolve(result);
+        },
+        (error: unknown) =>
+          deliverError(operation, error, () => {
+            this.#pendingOperations.delete(operation);
+            this.#recordFailure(operation, error);
+            reject(error);
+          }),
+      );
+    });
     // The commit reports an unhandled error.
     operation.catch(() => undefined);
     this.#pendingOperations.add(operation);
@@ -505,7 +529,7 @@ function newSharedHandleError(cause: FencetxError): FencetxError {
 /** runBody commits transaction if body returns, and aborts it if body or the commit throws. */
 export async function runBody<Result>(transaction: Transaction, body: (transaction: Transaction) => Promise<Result>, signal?: AbortSignal): Promise<Result> {
   try {
-    const result = await body(transaction);
+    const result = await markUsed(body(transaction));
     await transaction.commit({ signal });
     return result;
   } catch (error) {

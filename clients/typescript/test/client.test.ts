@@ -440,6 +440,67 @@ test("a dropped error in a child from beginChild prevents the commit, and a hand
   }
 });
 
+test("a dropped error that a wrapper has passed to another promise prevents the commit", async (t) => {
+  const { key } = await createCounter(t);
+  const forwardError = async (operation: Promise<void>, reject: (error: unknown) => void) => {
+    try {
+      await operation;
+    } catch (error) {
+      reject(error);
+    }
+  };
+  const wrappers: ((operation: Promise<void>, onEnd: () => void) => Promise<void>)[] = [
+    (operation, onEnd) => new Promise((_, reject) => void Promise.all([forwardError(operation, reject)]).finally(onEnd)),
+    // The timeouts of these two have already resolved the promise.
+    (operation, onEnd) => new Promise((resolve, reject) => resolve(void forwardError(operation, reject).finally(onEnd))),
+    (operation, onEnd) => new Promise((resolve, reject) => resolve(void operation.catch((error) => reject(error)).finally(onEnd))),
+  ];
+  for (const wrapOperation of wrappers) {
+    const runHelper = (transaction: Transaction) => new Promise<void>((onEnd) => void Promise.race(["other", wrapOperation(transaction.addToCounter(key, -1n), onEnd)]));
+    assert.equal(await runWithDroppedError(t, runHelper), "out_of_bounds");
+  }
+});
+
+test("a body, and a helper with isFencetxError, handle an error after another await", async (t) => {
+  const { key } = await createCounter(t);
+  const runHelper = async (transaction: Transaction, checkError: (error: unknown) => boolean) => {
+    await sleep(1);
+    try {
+      await transaction.addToCounter(key, -1n);
+    } catch (error) {
+      assert.ok(checkError(error));
+    }
+  };
+  await createClient(t).runTransaction((transaction) => runHelper(transaction, () => true));
+  await createClient(t).runTransaction(async (transaction) => await runHelper(transaction, (error) => isFencetxError(error, "out_of_bounds")));
+});
+
+test("concurrent operations on one record run in the order of their calls", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  await client.runTransaction(async (transaction) => {
+    proxy.delaysMs.push(100);
+    await Promise.all([transaction.putCounter(key, 1n), transaction.putCounter(key, 20n), transaction.addToCounter(key, 300n)]);
+  });
+  assert.equal(await readCounter(), 320n);
+});
+
+test("an empty handle reads no range", async (t) => {
+  await assert.rejects(createClient(t).resumeTransaction("").readRange({ prefix: "test/" }), { code: "invalid_argument" });
+});
+
+test("the recorded error of a body's own run resolves no unknown commit", async (t) => {
+  const client = createClient(t);
+  let attemptCount = 0;
+  const runBody = async (transaction: Transaction) => {
+    if (attemptCount++ === 0) {
+      await transaction.commit();
+    }
+    await client.runProcedure(submitJob, { id: "oversized-job", sites, cpuCount: 1, gpuCount: 99 }, { idempotencyKey: t.name });
+  };
+  await assert.rejects(client.runTransaction(runBody, { idempotent: true }), { code: "outcome_unknown" });
+});
+
 test("one mark does not cover two children that throw one value", async (t) => {
   const run = createClient(t).runTransaction(async (transaction) => {
     await Promise.allSettled([1, 2].map(() => transaction.runChild(() => Promise.reject("sold out"))));

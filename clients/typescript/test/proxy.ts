@@ -25,6 +25,8 @@ export class FaultProxy {
   readonly truncatedLengths = new Map<string, number[]>();
   /** The methods whose next request is forwarded twice. */
   readonly repeatedMethods = new Set<string>();
+  /** The delays of the next requests. */
+  readonly delaysMs: number[] = [];
   /** Runs between the two copies of a repeated request. */
   onRepeat = async () => {};
   /** The error codes that replace the node's answers, by method name, as if a second node had refused a repeat. */
@@ -67,6 +69,9 @@ export class FaultProxy {
     this.requests.push({ methodName, headers: request.headers, body });
     const headers = Object.entries(request.headers).flatMap(([name, value]): [string, string][] => (/^(content-type|grpc-timeout|fencetx-)/.test(name) ? [[name, String(value)]] : []));
     const sendRequest = () => fetch(this.#targetUrl + request.url, { method: "POST", headers, body });
+    if (this.delaysMs.length > 0) {
+      await sleep(this.delaysMs.shift());
+    }
     if (this.repeatedMethods.delete(methodName)) {
       await (await sendRequest()).arrayBuffer();
       await this.onRepeat();
