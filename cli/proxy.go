@@ -21,7 +21,7 @@ func (r *Remote) IsDirect(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	defer func() { _ = connection.Close() }() // The result is already known.
+	defer func() { _ = connection.Close() }()                         // The result is already known.
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })() // Closing ends the read below.
 	framer := http2.NewFramer(connection, connection)
 	framer.SetMaxReadFrameSize(1 << 10)
