@@ -110,3 +110,11 @@ func TestTakenChoicesExceedDeadline(t *testing.T) {
 	f.commitBooking(f.newBooking("bk", withBerth(choices...)), free)
 	f.expectRejection(f.newBooking("late", withBerth(choices[:4]...)), "every choice")
 }
+
+func TestOverlappingClaimsExceedDeadlineInHold(t *testing.T) {
+	f := newDistantFixture(t, 1)
+	choices := f.createRemoteChoices()
+	booking := f.newBooking("bk", slices.Repeat([]bookingPart{withBerth(choices...)}, len(choices))...)
+	hold := f.expectStatus(freight.StatusHeld, choices...)(f.client.Hold(f.ctx, booking))
+	f.expectStatus(freight.StatusCommitted)(f.client.CommitHold(f.ctx, hold.HoldID))
+}

@@ -58,16 +58,14 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 	return state, nil
 }
 
-// skipRenewalInterval separates the renewals of a hold whose call is skipping windows.
+// skipRenewalInterval separates the renewals of a hold whose call is running.
 const skipRenewalInterval = 250 * time.Millisecond
 
-// callBooking renews session during a call with SkipLocked, whose skips may take longer than one deadline.
+// callBooking renews session during the call, whose fallbacks and overlapping requests may take longer than one deadline.
 func (c *Client) callBooking(ctx context.Context, session *fencetx.Session, request bookRequest) (bookingState, error) {
-	if request.booking.SkipLocked {
-		renewalContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go c.repeatRenewal(renewalContext, session.GetHandle())
-	}
+	renewalContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.repeatRenewal(renewalContext, session.GetHandle())
 	return bookProcedure.Call(ctx, session.Tx, fencetx.Key{}, request)
 }
 
