@@ -40,15 +40,13 @@ func newRecoverCommand() *cobra.Command {
 	remote := AddRemoteFlags(command, recoveryTimeout)
 	acceptsLoss := command.Flags().Bool("accept-loss", false, "recover the groups; without it nothing changes")
 	sourceNode := command.Flags().String("from", "", "continue each GROUP from the replica on this `node`, in place of the best one")
-	allowsSingleCopy := command.Flags().Bool("single-copy", false, "serve from one replica while no node of another site answers; the loss of its disk loses commits")
 	command.RunE = func(command *cobra.Command, groups []string) error {
 		if *sourceNode != "" && len(groups) == 0 {
 			return WithExitCode(errors.New("--from needs at least one GROUP"), ExitUsage)
 		}
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
-		r := recovery{client: remote.newAdminClient(), groups: groups, sourceNode: *sourceNode, allowsSingleCopy: *allowsSingleCopy,
-			report: &adminv1.RecoveryReport{}}
+		r := recovery{client: remote.newAdminClient(), groups: groups, sourceNode: *sourceNode, report: &adminv1.RecoveryReport{}}
 		err := r.planGroups(ctx)
 		if err != nil {
 			return err
@@ -68,8 +66,6 @@ type recovery struct {
 	groups []string
 	// sourceNode is the value of --from.
 	sourceNode string
-	// allowsSingleCopy is the value of --single-copy.
-	allowsSingleCopy bool
 	// instance is that of the node at --url.
 	instance string
 	// reachableNodes has the nodes whose status the plan in report used.
@@ -153,7 +149,7 @@ func (r *recovery) startRecovery(ctx context.Context, group *adminv1.GroupRecove
 		return fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group)
 	}
 	return r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node,
-		Generation: group.Generation, ReachableNodes: r.reachableNodes, IsSourceNamed: r.sourceNode != "", AllowsSingleCopy: r.allowsSingleCopy})
+		Generation: group.Generation, ReachableNodes: r.reachableNodes, IsSourceNamed: r.sourceNode != ""})
 }
 
 func (r *recovery) recoverGroups(ctx context.Context) (err error) {

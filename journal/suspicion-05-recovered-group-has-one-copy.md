@@ -10,8 +10,8 @@ The only voter served at once, and added replicas only while it served.
 
 ## Fix
 
-After the acceptance the leader adds a second voter, and serves only then. `recover` refuses if only one site answers.
-`--single-copy` lets the last site serve until another answers. That consent ends with the process, or with a second voter.
+After the acceptance the leader adds a second voter, and serves only then. It also waits if the other sites become silent after the command.
+**Open:** if only one site answers the command itself, that site serves until another answers (`last-site-has-one-copy`). That permission ends with the process, or with a second voter.
 
 ## Twins
 
@@ -21,10 +21,13 @@ A sole voter that restarts follows the same rule.
 
 The first fix still served from one copy if no other site answered, because the last site could otherwise neither be backed up nor add a node. That argument missed that a lost node can start with an empty directory.
 
+The second fix made `recover` refuse the last site without a new flag, `--single-copy`. It was undone: it broke the procedure that both releases document for that disaster, and with it the scripts of
+bug-10, bug-11 and bug-13, while the flag gave the same single copy. An operator who can start a second site already gets two copies.
+
 ## Cost
 
-A recovery takes as long as one copy of the group, at up to 25 MB/s and four groups for each node. A script that recovers the last site needs `--single-copy`.
+A recovery takes as long as one copy of the group, at up to 25 MB/s and four groups for each node.
 
 ## Tests
 
-`TestRecoveredGroupCommitsOneCopy` and `TestIsolatedRecoveryServesOneCopy` in test/hazards, each with a mutant; `TestRecoverContinuesOnTheLastMachine` in test/cluster.
+`TestRecoveredGroupCommitsOneCopy` and `TestIsolatedRecoveryServesOneCopy` in test/hazards, each with a mutant; the expected failure `TestLastSiteServesOneCopy`; `TestRecoverContinuesOnTheLastMachine` in test/cluster.

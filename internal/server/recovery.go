@@ -63,12 +63,8 @@ func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, reque
 	if err := admin.CheckRecovery(request, s.getNodeStatus(), nodes); err != nil {
 		return err
 	}
-	if !request.AllowsSingleCopy && !admin.HasSeveralSites(nodes) {
-		return fmt.Errorf("no node of another site answers that could store a second copy of group %s; start one, with an empty data "+
-			"directory if its own is lost, or pass --single-copy to accept that the loss of one disk loses further commits", group.Name)
-	}
 	return s.engine.ForceRecovery(group.ID,
-		engine.RecoveryOptions{ReplacedGenerations: admin.ListConflictingGenerations(group.Name, nodes), AllowsSingleCopy: request.AllowsSingleCopy})
+		engine.RecoveryOptions{ReplacedGenerations: admin.ListConflictingGenerations(group.Name, nodes), AllowsSingleCopy: !admin.HasSeveralSites(nodes)})
 }
 
 // fetchRequiredNodes does not take a node that is merely slow for a lost one, because it may be recovering the group.

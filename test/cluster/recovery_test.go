@@ -13,7 +13,7 @@ func (c *testCluster) recoverAlone(index int) (committed []booking) {
 	c.t.Helper()
 	checkNoError(c.t, c.Restart(index))
 	c.waitForStatusText(index, "Without a leader")
-	runCommand(c.t, 0, "recover", "--accept-loss", "--single-copy", "--url", c.Nodes[index].URL)
+	runCommand(c.t, 0, "recover", "--accept-loss", "--url", c.Nodes[index].URL)
 	committed = c.bookSites(index, c.Nodes[index].Name)
 	c.killNodes(index)
 	return committed

@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -99,6 +100,20 @@ func TestIsolatedRecoveryServesOneCopy(t *testing.T) {
 	s.restoreLinks()
 	s.runFor(progressTimeout)
 	s.commitWriter(x)
+}
+
+func TestLastSiteServesOneCopy(t *testing.T) {
+	s := newLossScenario(t)
+	for _, node := range append([]ident.NodeID{nodeX, nodeY}, lossWitnesses...) {
+		s.crashNode(node)
+	}
+	s.runFor(stepTimeout)
+	s.runRecoverCommand("")
+	var violation error
+	if s.runUntil(progressTimeout, func() bool { return s.isServing(nodeZ) }) {
+		violation = errors.New("node Z serves with the only copy of the shard")
+	}
+	knownbug.ExpectFailure(t, "last-site-has-one-copy", violation)
 }
 
 // The clocks of X and Y step forward between the commit and their restart.

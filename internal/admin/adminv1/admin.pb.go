@@ -1568,10 +1568,8 @@ type RecoverGroupRequest struct {
 	ReachableNodes []string `protobuf:"bytes,5,rep,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
 	// An operator has named node. Otherwise the request is refused if another reachable replica is better.
 	IsSourceNamed bool `protobuf:"varint,6,opt,name=is_source_named,json=isSourceNamed,proto3" json:"is_source_named,omitempty"`
-	// The group may serve with one replica until a node of another site answers. Otherwise the request needs such a node.
-	AllowsSingleCopy bool `protobuf:"varint,7,opt,name=allows_single_copy,json=allowsSingleCopy,proto3" json:"allows_single_copy,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupRequest) Reset() {
@@ -1642,13 +1640,6 @@ func (x *RecoverGroupRequest) GetReachableNodes() []string {
 func (x *RecoverGroupRequest) GetIsSourceNamed() bool {
 	if x != nil {
 		return x.IsSourceNamed
-	}
-	return false
-}
-
-func (x *RecoverGroupRequest) GetAllowsSingleCopy() bool {
-	if x != nil {
-		return x.AllowsSingleCopy
 	}
 	return false
 }
@@ -3628,7 +3619,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x02 \x01(\bR\tisPending\"\x90\x02\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\"\xe2\x01\n" +
 	"\x13RecoverGroupRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
@@ -3637,8 +3628,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0freachable_nodes\x18\x05 \x03(\tR\x0ereachableNodes\x12&\n" +
-	"\x0fis_source_named\x18\x06 \x01(\bR\risSourceNamed\x12,\n" +
-	"\x12allows_single_copy\x18\a \x01(\bR\x10allowsSingleCopy\"\x16\n" +
+	"\x0fis_source_named\x18\x06 \x01(\bR\risSourceNamed\"\x16\n" +
 	"\x14RecoverGroupResponse\"I\n" +
 	"\x0eRecoveryReport\x127\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xce\x02\n" +
