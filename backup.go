@@ -42,7 +42,8 @@ func (c *Client) WriteBackup(ctx context.Context, output io.Writer, onProgress P
 
 // WriteIncrementalBackup is WriteBackup, but writes only the differences from the last backup of chain. A chain is a
 // full backup and incremental ones, each based on the one before. It still reads every record of the cluster and of chain.
-// It refuses the chain of another cluster, unless this one is newer and has finished a restore, or chain restores no records.
+// It refuses the chain of another cluster, unless chain restores no records, or this one is newer, has finished a restore
+// and is not known to be unrelated.
 func (c *Client) WriteIncrementalBackup(ctx context.Context, output io.Writer, chain []io.Reader, onProgress ProgressFunc) (BackupSummary, error) {
 	return c.getBackupCluster(onProgress).Write(ctx, output, chain)
 }

@@ -34,9 +34,9 @@ func SkipLocked() LockOption {
 	return func(s lockSettings) lockSettings { s.skipsLocked = true; return s }
 }
 
-// Required declares that the transaction cannot commit without the write of an Add or an Insert. If the operation is
-// out of bounds, finds no counter, finds an existing record or has a conflict, the whole transaction can only abort or
-// record an error, and its other required operations stop waiting with ErrWithdrawn.
+// Required declares that the transaction cannot commit without the write of an Add or an Insert. If the operation
+// returns any error or finds an existing record, the whole transaction can only abort or record an error, and its other
+// required operations stop waiting with ErrWithdrawn. In a losing alternative of CallFirst, only that alternative fails.
 //
 // In return an exhausted counter answers any number of requests while others refund it. An ErrOutOfBounds stays
 // true until the transaction ends, as it does without this option.

@@ -68,8 +68,8 @@ func (c *Client) GetOutcome(ctx context.Context, handle Handle) (Outcome, Timest
 }
 
 // WaitForRelease returns once the locks of the aborted transaction of handle are gone at every shard. That takes
-// one round trip, or at most the cleanup bound if a shard is unreachable. It retries until ctx ends, and fails
-// with CodeInvalidArgument if the transaction has not aborted.
+// one round trip, or at most the cleanup bound if a shard is unreachable. The variant lazy has no such bound.
+// It retries until ctx ends, and fails with CodeInvalidArgument if the transaction has not aborted.
 func (c *Client) WaitForRelease(ctx context.Context, handle Handle) error {
 	parsed, err := protocol.ParseHandle(string(handle))
 	if err != nil {

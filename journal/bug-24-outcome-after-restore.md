@@ -11,5 +11,5 @@ sequence number would lengthen each message.
 
 **Tests.** `TestForeignHandleCountsAsAborted` and `TestLostDecisionCountsAsAborted` fail with their mutants.
 
-**Cost.** A token has 87 random bits in place of 128, of which 40 guard the lookup of an outcome. One foreign handle in 16 million passes the checksum. Handles
+**Cost.** A token has 86 random bits in place of 128, of which 40 guard the lookup of an outcome. One foreign handle in 16 million passes the checksum. Handles
 of earlier releases have none, so the check starts with cluster version 5, and an aborted one from before the upgrade is then unknown.
