@@ -15,14 +15,11 @@ and readers took the first one again. A `Cancel` or any other retried transactio
 
 **Tests.** `TestExpiryPrecedesLaterReaders` in `freight`, `TestTimerRetryLosesAge` and `TestClaimEndsBeforeCommit`.
 
-## A retry cycle above 5 s
+## A retry cycle above 5 s: open
 
 **Cause.** A claim lasted at most 5 s, so it expired between any two attempts of a slower retrier, such as a timer beyond those 256.
 
-**Fix.** A shard remembers its last 16,384 expired claims. A claimant that returns gets one for 1.5 times the observed interval, up to a minute.
+**Failed attempt.** In d292637 a claimant that returned after its claim had expired got one for 1.5 times that interval, up to a minute. The model-labelled tester of the engine fixes showed that one late retry
+that then gave up blocked every hold of a free window for 45 s. That breaks the cleanup bound, as any claim above 5 s would, so it was undone.
 
-**Rejected, by reasoning.** A higher limit for every old transaction would let one refusal of a long hold block a record for that long.
-
-**Cost.** A slow retrier that gives up delays younger interactive transactions for as long. Attempts more than a minute apart keep no position.
-
-**Test.** `TestClaimExpiresInEveryLongRetryCycle`, with its mutant. This case was not run on real processes.
+**Test.** `TestClaimExpiresInEveryLongRetryCycle`, expected to fail as `slow-retry-starves`.

@@ -8,7 +8,7 @@
 
 **Fix.** A claim lasts half its transaction's age, from 1 s to 5 s. A retry keeps its age, so the claim grows until it covers the cycle.
 
-**Twins.** `Cancel`, `Amend` and every other retried writer use the same claim. A cycle above 5 s was [fixed later](bug-70-expiry-starved-by-holds.md).
+**Twins.** `Cancel`, `Amend` and every other retried writer use the same claim. A cycle above 5 s can [still starve](bug-70-expiry-starved-by-holds.md).
 
 **Cost.** An old claimant that gives up delays younger interactive transactions by up to 5 s instead of 1 s.
 

@@ -9,3 +9,5 @@
 **Cost.** One message of cluster version 6. Such a call fails after about 2 s of silence, even if its shard would have returned within the third second.
 
 **Tests.** `TestLoserOfLongCallHoldsExtension` and `TestSilentShardOfNestedCallAbortsRoot`, each with a mutant.
+
+**A regression.** The first fix sent that message below version 6 too, and an earlier release then dropped the rest of the frame. The model-labelled tester of the engine fixes found it (`TestSilentShardsSentBeforeFinalize`).

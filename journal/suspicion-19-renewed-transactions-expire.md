@@ -29,6 +29,9 @@ So a reply after half the deadline waits for its shards' acknowledgements, and o
 
 **A hazard of the fix.** Such a shard does not hold the quiesce time back, so it can drop the member and then acknowledge delayed rounds. The root therefore enrols again once the acknowledged release time has passed.
 
+**A regression.** The model-labelled tester of the engine fixes saw a timely reply wait until the call's own timeout. A call whose timeout leaves a period is now exempt (`TestTimelyReplyTimesOut`).
+Its transaction still expires if the first round to its last nested call's shard takes longer than the rest of the deadline.
+
 **Cost.** One message of cluster version 6. A late reply may wait for one more round trip and 0.1 s. A one-shot root can still expire after a late call, and is then retried.
 
 **Tests.** `TestRenewedTransactionOutlastsItsLateCall`, and with mutants `TestLateReplyExpiresRenewedTransaction` and `TestExpiredEarlyMembershipCounts`.

@@ -71,3 +71,17 @@ func TestExpiredEarlyMembershipCounts(t *testing.T) {
 		t.Fatal("a writer of y committed while an open transaction had read it")
 	}
 }
+
+func TestTimelyReplyTimesOut(t *testing.T) {
+	const timeout = 2 * time.Second
+	s := newScenario(t, withFixedPlacement)
+	handle := s.openHold()
+	callee := s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardX, Timeout: timeout}).waitUntilStarted()
+	s.requireSetup(s.renewFor(handle, timeout-4*deliveryDelay) == nil, "the transaction ended during its call")
+	s.holdLinks(nodeY, nodeA)
+	callee.writeRecords(1, y)
+	callee.returnFromBody(nil)
+	if err := s.waitForResponse(callee.request).Err; err != nil {
+		t.Fatalf("a call that replied before its timeout failed: %v", err)
+	}
+}

@@ -27,7 +27,6 @@ func listTimerMutants() []mutant {
 		newMutant("blocked-retries-delay-new-timer", disableCondition("server/timerservice/service.go", "!p.isRetry()")).
 			withTestDirectory("internal/server/timerservice"),
 		newMutant("claim-expires-between-slow-attempts", replaceText("engine/lock/claim.go", "c.getTimeout(now)", "claimTimeout")).withTestDirectory("internal/engine/lock"),
-		newMutant("claim-expires-in-every-long-retry-cycle", replaceText("engine/lock/claim.go", ", c.minTimeout)", ")")).withTestDirectory("internal/engine/lock"),
 		newMutant("claim-ends-before-commit", replaceText("engine/lock/claim.go", "c.expiry, c.isHeld = 0, false", "table.removeClaim(c)")).withTestDirectory("internal/engine/lock"),
 		newMutant("confirmation-ignores-deadline", disableCondition("../freight/reserve.go", "!now.Earliest.Before(stored.ExpiresAt)")).
 			withTestDirectory("freight"),

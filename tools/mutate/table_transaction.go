@@ -31,6 +31,8 @@ func listTransactionMutants() []mutant {
 		newMutant("failed-alternative-outlasts-winner", replaceText("engine/activity/requiredreport.go", "message.Status == protocol.RequiredUndecided", "true")),
 		newMutant("lost-long-call-holds-extension", replaceText("engine/activity/longcall.go", "delete(counts, c.shard)", "")),
 		newMutant("failed-callee-holds-extension", replaceText("engine/activity/longcall.go", "t.residency.RemoveCallee(c.shard)", "")),
+		newMutant("silent-shards-sent-before-finalize", replaceText("engine/activity/longcall.go", "version.V6", "version.V5")),
+		newMutant("timely-reply-times-out", replaceText("engine/activity/latecall.go", "if c.timeoutAt <=", "if false && c.timeoutAt <=")),
 		newMutant("loser-of-long-call-holds-extension", replaceText("engine/activity/alternative.go", "c.settleCallees(passesData)", "")),
 		newMutant("silent-shard-of-nested-call-aborts-root", replaceText("engine/activity/extension.go", "t.reportSilentShards()", "")),
 		newMutant("adds-after-write-wait-for-siblings", replaceText("engine/lock/escrow.go", "!e.addsBelowExclusive ||", "true ||")),

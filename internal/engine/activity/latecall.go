@@ -66,7 +66,8 @@ func (c *Child) deferLateReply(reply *protocol.Reply) (isDeferred bool) {
 		return false
 	}
 	t.expediteExtension()
-	if c.hasExtendedShards(reply) {
+	// A call with a shorter timeout of its own leaves time for a round, and must not reach that timeout after its reply.
+	if c.timeoutAt <= c.release.Add(-t.runtime.env.Settings.CohortPeriod) || c.hasExtendedShards(reply) {
 		return false
 	}
 	extra, deferred := c.ensureExtra(), *reply

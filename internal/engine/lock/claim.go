@@ -12,12 +12,6 @@ import (
 // A claim outlasts a refusal, or the claimant's lock, by at least claimTimeout and at most maxClaimTimeout.
 const claimTimeout, maxClaimTimeout = time.Second, 5 * time.Second
 
-// A claimant that returns after its claim has expired gets one that covers its retry cycle, up to maxRetryCycle.
-const maxRetryCycle = time.Minute
-
-// maxExpiredClaims bounds claimSet.expired.
-const maxExpiredClaims = 1 << 14
-
 // maxRangeClaims bounds the claims that an interactive write examines.
 const maxRangeClaims = 256
 
@@ -28,10 +22,8 @@ type claim struct {
 	record *Record
 	age    clock.Timestamp
 	class  waitClass
-	// expiry is 0 until the next Inspect, whose time is unusedSince.
-	expiry, unusedSince clock.Timestamp
-	// minTimeout is 0 unless an earlier claim of the claimant has expired.
-	minTimeout time.Duration
+	// expiry is 0 until the next Inspect.
+	expiry clock.Timestamp
 	// isHeld reports that the claimant has the lock. The claim then neither blocks nor expires.
 	isHeld bool
 	// keyRange is that of a refused range read, if rangeLink is linked.
@@ -43,22 +35,6 @@ type claim struct {
 type claimSet struct {
 	byRecord       map[*Record]*claim
 	all, withRange container.List[*claim]
-	// expired has the time from which each recently expired claim was unused.
-	expired container.RecentMap[claimID, clock.Timestamp]
-}
-
-type claimID struct {
-	key protocol.Key
-	age clock.Timestamp
-}
-
-// getMinTimeout returns claim.minTimeout for a new claim, with a margin for the jitter of the cycle.
-func (table *Table) getMinTimeout(id claimID) time.Duration {
-	unusedSince := table.claims.expired.Get(id)
-	if cycle := table.now.Sub(unusedSince); unusedSince != 0 && cycle < maxRetryCycle {
-		return min(cycle*3/2, maxRetryCycle)
-	}
-	return 0
 }
 
 // claimRecord follows the refusal of access. It does nothing unless a younger transaction has overtaken it, or it raises a floor.
@@ -70,7 +46,6 @@ func (table *Table) claimRecord(access *Access) {
 		return
 	}
 	c := table.claims.byRecord[record]
-	isNew := c == nil || age < c.age
 	if c == nil {
 		if table.claims.byRecord == nil {
 			table.claims.byRecord = map[*Record]*claim{}
@@ -81,9 +56,8 @@ func (table *Table) claimRecord(access *Access) {
 		record.isClaimed = true
 	}
 	if age <= c.age {
-		if isNew {
+		if age < c.age {
 			table.removeRangeClaim(c)
-			c.minTimeout = table.getMinTimeout(claimID{record.Key, age})
 		}
 		c.age, c.class, c.expiry, c.isHeld = age, classifyOperation(&access.Operation), 0, false
 		// The previous class may have been all that blocked a waiter.
@@ -145,17 +119,14 @@ func (table *Table) removeCommittedClaim(h *holder) {
 
 // getTimeout grows with the claimant's age, until it covers the backoff and the round trips between two of its attempts.
 func (c *claim) getTimeout(now clock.Timestamp) time.Duration {
-	return max(min(now.Sub(c.age)/2, maxClaimTimeout), claimTimeout, c.minTimeout)
+	return min(max(now.Sub(c.age)/2, claimTimeout), maxClaimTimeout)
 }
 
 func (table *Table) expireClaims(now clock.Timestamp) {
 	for c := range table.claims.all.Iterate() {
 		if c.expiry == 0 || c.isHeld {
-			c.expiry, c.unusedSince = now.Add(c.getTimeout(now)), now
+			c.expiry = now.Add(c.getTimeout(now))
 		} else if now >= c.expiry {
-			key := c.record.Key
-			key.Name = strings.Clone(key.Name)
-			table.claims.expired.Put(claimID{key, c.age}, c.unusedSince, maxExpiredClaims)
 			table.removeClaim(c)
 		}
 	}
