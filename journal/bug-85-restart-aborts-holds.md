@@ -12,6 +12,7 @@ holds the frames for that destination for 150 ms. Failed relays are probed also 
 **Rejected.** An acknowledgement from every peer needs a new message, which a node of 9e281f6 would not send. A reorder buffer in package link would delay the detection of every real loss.
 
 **Not covered.** The third node of a detour exits without a withdrawal. A peer that stalls for longer than the margin can still lose a call.
+`TestRestartOfDetourAbortsTransaction` shows the first as an expected failure: 18 aborts in four restarts, and none without the cut.
 
 **Test.** `TestRollingRestartAbortsTransaction`, with no, one and two relays a site. It fails without the wait, without the withdrawal (56 and 68 aborts) and without the hold (2 and 9).
 

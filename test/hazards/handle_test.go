@@ -1,9 +1,11 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -105,4 +107,19 @@ func TestHandleOfUnknownCoordinatorCountsAsEnded(t *testing.T) {
 	if len(ended) != 1 || ended[0].Outcome != protocol.OutcomeOpen {
 		t.Errorf("the renewal reports %+v, expected an open transaction", ended)
 	}
+}
+
+// The checksums of a token have no secret key, and do not cover the transaction ID.
+func TestForgedHandleLearnsAbort(t *testing.T) {
+	s := newScenario(t)
+	owned, forged := s.beginSession("owner"), s.beginSession("other")
+	forged.Transaction = owned.Transaction
+	s.crashNode(nodeA)
+	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: owned, Principal: "owner"}, protocol.OutcomeAborted, 0)
+	response := s.waitForResponse(s.submitRequest(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: forged, Principal: "other"}))
+	var violation error
+	if response.Outcome == protocol.OutcomeAborted {
+		violation = fmt.Errorf("another principal has learned the abort of transaction %s", owned.Transaction)
+	}
+	knownbug.ExpectFailure(t, "forged-handle-learns-abort", violation)
 }

@@ -1,10 +1,13 @@
 package overload
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -22,17 +25,7 @@ func TestRollingRestartAbortsTransaction(t *testing.T) {
 			load := f.startLoad(100, func() *txerror.Error { return f.runHotBooking(0) })
 			f.RunFor(2 * time.Second)
 			for _, id := range slices.Concat(f.layout.Sites[3].Nodes, f.layout.Sites[0].Relays, f.layout.Sites[2].Relays) {
-				node := f.GetNode(id)
-				node.GetEngine().Drain()
-				if !f.PollUntil(time.Minute, 10*time.Millisecond, node.GetEngine().AdvanceDrain) {
-					t.Fatalf("node %d did not drain", id)
-				}
-				node.Crash(false)
-				f.RunFor(200 * time.Millisecond)
-				node.Start()
-				if !f.PollUntil(time.Minute, 10*time.Millisecond, func() bool { return node.GetEngine().GetStatus().IsReady }) {
-					t.Fatalf("node %d did not become ready", id)
-				}
+				f.drainAndRestart(id)
 			}
 			// The traffic returns to the first relays.
 			f.RunFor(12 * time.Second)
@@ -41,4 +34,41 @@ func TestRollingRestartAbortsTransaction(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (f *fixture) drainAndRestart(id ident.NodeID) {
+	f.t.Helper()
+	node := f.GetNode(id)
+	node.GetEngine().Drain()
+	if !f.PollUntil(time.Minute, 10*time.Millisecond, node.GetEngine().AdvanceDrain) {
+		f.t.Fatalf("node %d did not drain", id)
+	}
+	node.Crash(false)
+	f.RunFor(200 * time.Millisecond)
+	node.Start()
+	if !f.PollUntil(time.Minute, 10*time.Millisecond, func() bool { return node.GetEngine().GetStatus().IsReady }) {
+		f.t.Fatalf("node %d did not become ready", id)
+	}
+}
+
+func TestRestartOfDetourAbortsTransaction(t *testing.T) {
+	f := startFixture(t, 6, false)
+	caller, callee := f.layout.Sites[0].Nodes[0], f.layout.Sites[3].Nodes[0]
+	f.GetLink(caller, callee).Cut()
+	f.GetLink(callee, caller).Cut()
+	load := f.startLoad(100, func() *txerror.Error { return f.runHotBooking(0) })
+	f.RunFor(5 * time.Second)
+	start := f.GetTime()
+	f.RunFor(5 * time.Second)
+	if summary := load.Summarize(start, f.GetTime()); summary.ErrorRatio > 0 {
+		t.Fatalf("%s before the restarts, expected no error", summary)
+	}
+	for _, site := range []int{1, 2, 4, 5} {
+		f.drainAndRestart(f.layout.Sites[site].Nodes[0])
+	}
+	var violation error
+	if summary := load.Summarize(start, f.GetTime()); summary.ErrorRatio > 0 {
+		violation = fmt.Errorf("%s, expected no error", summary)
+	}
+	knownbug.ExpectFailure(t, "restart-of-detour-aborts-transactions", violation)
 }
