@@ -101,7 +101,7 @@ func TestClaimExpiresInEveryLongRetryCycle(t *testing.T) {
 	f.commitTransaction(read.Transaction)
 
 	f.table.SetTime(now)
-	read = f.refuseWriter()
+	f.refuseWriter()
 	f.table.expireClaims(now)
 	f.table.expireClaims(now.Add(cycle))
 	f.table.Advance()
