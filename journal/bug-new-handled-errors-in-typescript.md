@@ -16,6 +16,7 @@ Asynchronous stack traces were not built, because they show no `Promise.race`. T
 
 **Why no rule is exact.** Compare `catch (error) { log(error) }` with `catch (error) { reject(error) }`, where `reject` belongs to a promise that a timer has already resolved. Both call a function and return,
 and no promise changes state. The first handles the error, and the second drops it in a handwritten race. If other code awaits that function, the client counts both as handled.
+That is the known issue `typescript-forwarded-error-dropped`, with an expected-failure test. By reasoning, it includes a wrapper that forwards the error in a later task.
 Likewise, code that reads the results of `Promise.allSettled` may or may not act on them, and no promise rejects either way. There the client refuses, and `markErrorHandled` states the intent.
 
 **Cost.** A program that handles an error after a combinator, or from a helper whose first `await` is no operation, now aborts until it calls `markErrorHandled`. The promise of a function that awaits an operation gets another prototype.

@@ -42,6 +42,12 @@ async function createProxiedClient(t: TestContext, proxyMayRepeat?: boolean): Pr
   return { client: createClient(t, [await proxy.startProxy(cluster.urls[0]!)], proxyMayRepeat), proxy };
 }
 
+/** expectFailure fails unless checkBehavior throws. issue is the label of a known issue in README.md. */
+function expectFailure(t: TestContext, issue: string, checkBehavior: () => void): void {
+  assert.throws(checkBehavior, assert.AssertionError, `known issue ${issue} no longer shows: make this an ordinary test, and remove the issue from README.md`);
+  t.diagnostic(`expected failure, known issue ${issue}`);
+}
+
 /** createCounter returns the key of a new counter at 0, and a function that reads its committed value. */
 async function createCounter(t: TestContext): Promise<{ key: Key; readCounter: () => Promise<bigint | undefined> }> {
   const client = createClient(t);
@@ -459,6 +465,28 @@ test("a dropped error that a wrapper has passed to another promise prevents the 
     const runHelper = (transaction: Transaction) => new Promise<void>((onEnd) => void Promise.race(["other", wrapOperation(transaction.addToCounter(key, -1n), onEnd)]));
     assert.equal(await runWithDroppedError(t, runHelper), "out_of_bounds");
   }
+});
+
+test("a dropped error that an awaited wrapper has passed to a settled promise prevents the commit", async (t) => {
+  const { key } = await createCounter(t);
+  const run = createClient(t).runTransaction(async (transaction) => {
+    let rejectResult: (error: unknown) => void;
+    const result = new Promise<void>((resolve, reject) => {
+      rejectResult = reject;
+      // This stands for a timeout that ends before the operation.
+      resolve();
+    });
+    const runTask = async () => {
+      try {
+        await transaction.addToCounter(key, -1n);
+      } catch (error) {
+        rejectResult(error);
+      }
+    };
+    await Promise.all([result, runTask()]);
+  });
+  const outcome = await run.then(() => "committed", (error: FencetxError) => error.code);
+  expectFailure(t, "typescript-forwarded-error-dropped", () => assert.notEqual(outcome, "committed"));
 });
 
 test("a body, and a helper with isFencetxError, handle an error after another await", async (t) => {
