@@ -7,7 +7,9 @@ A `catch` block that ignored its error and then waited made the transaction abor
 
 **Cause.** The rule asked whether code had run because of the error. That says nothing about how the code ends.
 
-**Fix.** The rule now asks how it ends: the `async` function or handler that the error was thrown into must have returned normally, or must await the commit. If it threw, the same applies to its own consumers.
+**Still open,** as `typescript-rethrown-error-dropped` and `typescript-unread-error-aborts`, each with an expected failure in `client.test.ts`. The following rule was built (2193cbe, eb639e0) and [undone](#why-the-rule-was-undone).
+
+**The attempted rule** asks how the code ends: the `async` function or handler that the error was thrown into must have returned normally, or must await the commit. If it threw, the same applies to its own consumers.
 An `await` reads the promise's `constructor`, and V8 then creates a wrapper whose parent, in `v8.promiseHooks`, is the promise of the awaiting function. A hook that lasts for that one promise finds it.
 A combinator's wrapper has no parent, so it is no consumer. If V8 stops reporting the parent, transactions abort, and none commits wrongly. Node.js 20 and 24 report it.
 
@@ -16,19 +18,16 @@ Asynchronous stack traces were not built, because they show no `Promise.race`. T
 
 **Why no rule is exact.** Compare `catch (error) { log(error) }` with `catch (error) { reject(error) }`, where `reject` belongs to a promise that a timer has already resolved. Both call a function and return,
 and no promise changes state. The first handles the error, and the second drops it in a handwritten race. If other code awaits that function, the client counts both as handled.
-That is the known issue `typescript-forwarded-error-dropped`, with an expected-failure test. By reasoning, it includes a wrapper that forwards the error in a later task.
 Likewise, code that reads the results of `Promise.allSettled` may or may not act on them, and no promise rejects either way. There the client refuses, and `markErrorHandled` states the intent.
 
 **Cost.** A program that handles an error after a combinator, or from a helper whose first `await` is no operation, now aborts until it calls `markErrorHandled`. The promise of a function that awaits an operation gets another prototype.
 An awaited operation takes about 1 µs more. The first hook turns off a V8 optimization in the whole process: one run of an empty `await` went from 52 to 80 ns on Node.js 20, and from 68 to 79 ns on 24.
 
-**Test.** In `client.test.ts`, those from "a dropped error that passed a finally block prevents the commit" to "a transaction commits after a catch block that ignores its error and waits".
-Three earlier tests handled an error after a combinator, and now mark it.
-
 ## Children from `beginChild`
 
 The model-labelled connectors tester found a twin. A helper ran `beginChild`, `try { add; commit } finally { abort }` under `Promise.all`, which dropped its error. Only the child knew of that failure, so the parent committed.
-A commit now also checks the failures of such children, including those of their commits. The test is "a dropped error in a child from beginChild prevents the commit, and a handled one does not".
+This is fixed: a commit also checks the errors of such a child, including that of its commit, if the child has overlapped other work of its parent. One received error of the child suffices.
+A child that ran alone is exempt, because `catch { await child.abort() }` must keep committing. The test is "a dropped error in a concurrent child from beginChild prevents the commit, and a received one does not".
 An error of the helper's own code is no failed operation, and the client does not see it.
 
 ## A regression: forwarded errors
@@ -37,6 +36,11 @@ The model-labelled connectors tester showed that the first version committed pas
 I had wrongly taken that wrapper for rare. Two conditions now exclude it. No existing promise outside the followed ones may reject in the task that delivers the error, which covers a task queue.
 And some code must use the catching function's result, which covers a wrapper whose timeout has already fired. The client misses the `await` of a helper that first waits for something else, so a match of `isFencetxError` replaces the second condition.
 The test is "a dropped error that a wrapper has passed to another promise prevents the commit".
+
+## Why the rule was undone
+
+The model-labelled tester of the clients' fixes showed that it was worse than the released rule in both directions. It committed a credit without its debit behind a queue that forwards an error in a later task, or to a shared `reject`.
+And it aborted plain programs, such as a handled error before `return transaction.commit()`, or before the cancellation of a timer. Left to try: keep the released rule as the permission, and use the hooks only to veto it after a rethrow.
 
 ## Three related leads
 

@@ -1,4 +1,4 @@
-import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { DescMessage, DescMethodUnary, MessageInitShape } from "@bufbuild/protobuf";
 import type { UnaryResponse } from "@connectrpc/connect";
 
 import { loadCredentials, type CredentialOptions } from "./credentials.js";
@@ -50,15 +50,11 @@ export class Channel {
     this.#proxyMayRepeat = proxyMayRepeat;
   }
 
-  /**
-   * sendRequest rejects with a FencetxError, which has the code "outcome_unknown" if the response was lost. It calls
-   * addRequestId before it sends the request through a proxy that may repeat it.
-   */
+  /** sendRequest rejects with a FencetxError, which has the code "outcome_unknown" if the response was lost. */
   async sendRequest<I extends DescMessage, O extends DescMessage>(
     method: DescMethodUnary<I, O>,
     input: MessageInitShape<I>,
     attempt: Attempt,
-    addRequestId?: (request: MessageShape<I>) => void,
   ): Promise<UnaryResponse<I, O>> {
     const request = copyRequest(method.input, input);
     const now = performance.now();
@@ -78,7 +74,6 @@ export class Channel {
           headers.set(mayRepeatHeader, "false");
         } else if (this.#proxyMayRepeat || transport.isProxied) {
           headers.set(mayRepeatHeader, "true");
-          addRequestId?.(request);
         }
         const response = await endpoint.sendRequest(transport, method, request, { ...attempt, headers });
         this.#instance ??= response.header.get(instanceHeader);

@@ -5,12 +5,11 @@ import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
 import { FencetxError, isTransientRefusal } from "./errors.js";
 import type { FeedOptions } from "./feed.js";
-import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse, RunRequest, Snapshot } from "./gen/fencetx/v1/transaction_pb.js";
+import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse, Snapshot } from "./gen/fencetx/v1/transaction_pb.js";
 import { Outcome, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import type { Lookup, Range } from "./query.js";
 import { Renewer } from "./renewer.js";
-import { createId } from "./retention.js";
 import { checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { runBody, Transaction } from "./transaction.js";
 import { checkString, copyRequest, type MessageCheck } from "./validation.js";
@@ -68,15 +67,8 @@ export class Client {
     const request = copyRequest(method.run.input, { procedure: procedure.name, arguments: procedure.input.encodeValue(input), idempotencyKey, snapshot });
     const effect = snapshot ? "none" : idempotent || idempotencyKey ? "idempotent" : "non_idempotent";
     const policy: RetryPolicy = idempotencyKey && !snapshot ? { effect, isUndecided: isTransientRefusal } : { effect };
-    // Without a key, a node could not recognize a proxy's repeat. It refuses a key for a built-in procedure.
-    const addKey = (sent: RunRequest) => {
-      if (!snapshot && !procedure.name.startsWith("fencetx.")) {
-        sent.idempotencyKey = request.idempotencyKey ||= createId();
-        policy.isUndecided = isTransientRefusal;
-      }
-    };
     const { message } = await runWithRetries(policy, options, (attempt) =>
-      this.#channel.sendRequest(method.run, { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs }, attempt, addKey).catch((error: FencetxError) => {
+      this.#channel.sendRequest(method.run, { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs }, attempt).catch((error: FencetxError) => {
         request.age ||= BigInt(error.metadata.get("Fencetx-Age") ?? 0);
         throw error;
       }),

@@ -1,7 +1,7 @@
 // The errors of docs/errors.md.
 
 import type { Error as ErrorDetail } from "./gen/fencetx/v1/error_pb.js";
-import { matchedErrors } from "./operation.js";
+import { matchError } from "./operation.js";
 
 /** RetryClass tells a caller what it may repeat after an error. */
 export type RetryClass = "never" | "request" | "transaction" | "after_outcome_query";
@@ -59,11 +59,7 @@ export class FencetxError extends Error {
 
 /** isFencetxError reports whether error is a FencetxError with code and, if given, reason. */
 export function isFencetxError<Code extends ErrorCode>(error: unknown, code: Code, reason?: string): error is FencetxError & { code: Code } {
-  const isMatch = error instanceof FencetxError && error.code === code && (reason === undefined || error.reason === reason);
-  if (isMatch) {
-    matchedErrors.add(error);
-  }
-  return isMatch;
+  return error instanceof FencetxError && matchError(error, () => error.code === code && (reason === undefined || error.reason === reason));
 }
 
 /** decodeDetail converts a node's error. A code that this version does not define proves no abort. */

@@ -1,155 +1,145 @@
-// Invariant: an error counts as handled only if code that it was thrown into has returned normally, or awaits the commit.
-// Receiving it proves nothing, because that code may throw again, into a Promise.all, race or any that drops the error.
-// Nor does the return of a wrapper, which passes the error to another promise, or whose own result no code uses.
+// Invariant: an error counts as received only if the application's code has run because of it. That a promise has a
+// handler proves nothing, because Promise.all, race and any attach one to each member, and drop all but one error.
 
-import { setImmediate } from "node:timers";
-import { inspect } from "node:util";
-import { promiseHooks } from "node:v8";
+import { setImmediate as waitForNextTask } from "node:timers/promises";
 
-/** Consumer is code that an observed promise continues. */
-interface Consumer {
-  /** Rejects when the code receives an error. */
-  input: Promise<unknown>;
-  /** Settles when the code ends. */
-  output: Promise<unknown>;
+const errorPropertyNames = ["code", "reason", "retryClass", "name", "message"];
+/** The latest delivery of each error whose properties no code has read since. */
+const unreadErrors = new WeakMap<object, Observation>();
+/** Reads do not count while matchError runs its predicate. */
+let isMatching = false;
+
+/** Observation records what the application has done with the promise of an operation. */
+export class Observation {
+  /** Some code continues once the operation has settled. */
+  hasContinuation = false;
+  /** Another operation of the transaction was pending at the same time. */
+  isConcurrent = false;
+  /** An await or a combinator has attached itself, which may or may not pass an error on. */
+  hasBuiltinHandler = false;
+  isErrorReceived = false;
+  #isDeliveringError = false;
+
+  /** deliverError rejects with error in a task of its own, so that whatever runs in that task is a consequence. */
+  async deliverError(error: unknown): Promise<never> {
+    await waitForNextTask();
+    this.#isDeliveringError = true;
+    // A tick that a microtask schedules follows all microtasks.
+    process.nextTick(() => (this.#isDeliveringError = false));
+    if (typeof error === "object" && error !== null) {
+      observeReads(error, this);
+    }
+    throw error;
+  }
+
+  /** recordSuccessor follows the start of another operation or of the commit, as in the catch block of an await. */
+  recordSuccessor(): void {
+    this.isErrorReceived ||= this.#isDeliveringError && this.hasBuiltinHandler && !this.isConcurrent;
+  }
 }
 
-const consumers = new WeakMap<object, Consumer[]>();
-const continuedPromises = new WeakSet<object>();
-/** An await, a combinator or runBody uses the results of these promises. */
-const usedPromises = new WeakSet<object>();
-/** The existing promises that have settled as a direct consequence of each operation's error. */
-const settledPromises = new WeakMap<object, Promise<unknown>[]>();
-/** matchedErrors has the errors for which the application's isFencetxError has returned true. */
-export const matchedErrors = new WeakSet<object>();
-let isInsideThen = false;
-let isInsideFinally = false;
+/** matchError returns the result of predicate. Only a match counts as receipt, because code usually rethrows any other error. */
+export function matchError(error: Error, predicate: () => boolean): boolean {
+  isMatching = true;
+  try {
+    if (!predicate()) {
+      return false;
+    }
+  } finally {
+    isMatching = false;
+  }
+  void error.name;
+  return true;
+}
 
-function addConsumer(promise: object, consumer: Consumer): void {
-  consumers.get(promise)?.push(consumer);
-  void observePromise(consumer.output);
+/** observeReads gives error accessors until one of them is used. */
+function observeReads(error: object, observation: Observation): void {
+  const hasAccessors = unreadErrors.has(error);
+  unreadErrors.set(error, observation);
+  if (hasAccessors) {
+    return;
+  }
+  const original: object = Object.create(Object.getPrototypeOf(error), Object.getOwnPropertyDescriptors(error));
+  // Inherited properties do not count: a DOMException is the reason of a signal, which unrelated code also reads.
+  const names = errorPropertyNames.filter((name) => Object.getOwnPropertyDescriptor(error, name)?.writable);
+  const recordRead = () => {
+    const latest = unreadErrors.get(error);
+    if (isMatching || latest === undefined) {
+      return;
+    }
+    latest.isErrorReceived = true;
+    unreadErrors.delete(error);
+    for (const name of names) {
+      const descriptor = Object.getOwnPropertyDescriptor(original, name);
+      if (descriptor === undefined) {
+        Reflect.deleteProperty(error, name);
+      } else {
+        Reflect.defineProperty(error, name, descriptor);
+      }
+    }
+  };
+  for (const name of names) {
+    // This has no effect on a frozen object.
+    Reflect.defineProperty(error, name, {
+      configurable: true,
+      get: () => {
+        recordRead();
+        return Reflect.get(original, name, error);
+      },
+      set: (value: unknown) => {
+        recordRead();
+        Reflect.set(original, name, value, error);
+      },
+    });
+  }
 }
 
 /** isBuiltinHandler recognizes the resolving functions of a promise, which await and the combinators pass to then. */
-function isBuiltinHandler(handler: unknown): boolean {
-  return typeof handler === "function" && handler.name === "" && Function.prototype.toString.call(handler).includes("[native code]");
+function isBuiltinHandler(handler: Function): boolean {
+  return handler.name === "" && Function.prototype.toString.call(handler).includes("[native code]");
 }
 
-/** ObservedPromise records its consumers. */
-class ObservedPromise<Value> extends Promise<Value> {
+/** ObservedPromise updates an Observation. It is a subclass because await calls the method then only on those. */
+export class ObservedPromise<Value> extends Promise<Value> {
+  readonly #observation: Observation;
+
   static override get [Symbol.species](): PromiseConstructor {
     return Promise;
+  }
+
+  constructor(source: Promise<Value>, observation: Observation) {
+    super((resolve, reject) => void source.then(resolve, reject));
+    this.#observation = observation;
+  }
+
+  /** suppressUnhandledRejection is for a promise whose error the commit reports. */
+  suppressUnhandledRejection(): this {
+    void super.then(undefined, () => undefined);
+    return this;
   }
 
   override then<Fulfilled = Value, Rejected = never>(
     onFulfilled?: ((value: Value) => Fulfilled | PromiseLike<Fulfilled>) | null,
     onRejected?: ((error: unknown) => Rejected | PromiseLike<Rejected>) | null,
   ): Promise<Fulfilled | Rejected> {
-    continuedPromises.add(this);
-    isInsideThen = true;
-    const output = super.then(onFulfilled, onRejected);
-    isInsideThen = false;
-    if (!isBuiltinHandler(onRejected)) {
-      addConsumer(this, { input: this, output });
-    } else if (!isInsideFinally) {
-      usedPromises.add(this);
+    const observation = this.#observation;
+    observation.hasContinuation = true;
+    if (typeof onRejected !== "function") {
+      return new ObservedPromise(super.then(onFulfilled), observation);
     }
-    return output;
-  }
-
-  /** The inherited method passes built-in handlers to then. */
-  override finally(onSettled?: (() => void) | null): Promise<Value> {
-    isInsideFinally = true;
-    const output = super.finally(onSettled);
-    isInsideFinally = false;
-    addConsumer(this, { input: this, output });
-    return output;
-  }
-}
-
-// An await reads this property. V8 then wraps the promise in a new one, whose parent is the promise of the async
-// function. A combinator's wrapper has no parent. If V8 stopped reporting that parent, a catch block would not count.
-Object.defineProperty(ObservedPromise.prototype, "constructor", {
-  get(this: object) {
-    if (!isInsideThen) {
-      const stopHook = promiseHooks.onInit((input, output) => {
-        stopHook();
-        if (output !== undefined) {
-          addConsumer(this, { input, output });
-        }
-      });
+    if (isBuiltinHandler(onRejected)) {
+      observation.hasBuiltinHandler = true;
+      return super.then(onFulfilled, onRejected);
     }
-    return ObservedPromise;
-  },
-});
-
-/** observePromise makes promise record its later consumers, and theirs, and returns it. */
-export function observePromise<Value>(promise: Promise<Value>): Promise<Value> {
-  if (Object.getPrototypeOf(promise) === Promise.prototype && Reflect.setPrototypeOf(promise, ObservedPromise.prototype)) {
-    consumers.set(promise, []);
-  }
-  return promise;
-}
-
-/** hasContinuation reports whether some code continues once the observed promise has settled. */
-export function hasContinuation(promise: Promise<unknown>): boolean {
-  return continuedPromises.has(promise);
-}
-
-/** markUsed is for the promise of a body, which may be awaited before it is observed. */
-export function markUsed<Value>(promise: Promise<Value>): Promise<Value> {
-  usedPromises.add(Object(promise));
-  return promise;
-}
-
-/** deliverError calls rejectOperation in a task of its own, so that whatever settles in that task is a consequence. */
-export function deliverError(operation: Promise<unknown>, error: unknown, rejectOperation: () => void): void {
-  setImmediate(() => {
-    const [created, settled] = [new WeakSet<object>(), [] as Promise<unknown>[]];
-    settledPromises.set(operation, settled);
-    matchedErrors.delete(error as object);
-    const stopHook = promiseHooks.createHook({
-      init: (promise) => void created.add(promise),
-      settled: (promise) => void (created.has(promise) || settled.push(promise)),
+    return super.then(onFulfilled, (error: unknown) => {
+      observation.isErrorReceived = true;
+      return onRejected(error);
     });
-    // A tick that a microtask schedules follows all microtasks.
-    queueMicrotask(() => process.nextTick(stopHook));
-    rejectOperation();
-  });
-}
-
-/** getState attaches no handler, which would hide an unhandled rejection of the application. */
-function getState(promise: Promise<unknown>): string {
-  const text = inspect(promise, { depth: 0, colors: false, customInspect: false, maxStringLength: 0 });
-  return /^[^{]*\{\s*<(pending|rejected)>/.exec(text)?.[1] ?? "fulfilled";
-}
-
-/** listDependents returns the observed promise and the outputs of all its direct and indirect consumers. */
-export function listDependents(promise: Promise<unknown>): Set<Promise<unknown>> {
-  const dependents = new Set([promise]);
-  for (const dependent of dependents) {
-    consumers.get(dependent)?.forEach(({ output }) => dependents.add(output));
   }
-  return dependents;
-}
 
-/** isErrorHandled applies the invariant to a failed operation. committers are the dependents of the commit. */
-export function isErrorHandled(operation: Promise<unknown>, error: unknown, committers: Set<Promise<unknown>>): boolean {
-  const followed = new Set([...listDependents(operation)].flatMap((promise) => [promise, ...(consumers.get(promise) ?? []).map(({ input }) => input)]));
-  if (settledPromises.get(operation)?.some((promise) => !followed.has(promise) && getState(promise) === "rejected")) {
-    return false;
+  /** The inherited method would pass an error handler to then, although onSettled receives no error. */
+  override finally(onSettled?: (() => void) | null): Promise<Value> {
+    this.#observation.hasContinuation = true;
+    return new ObservedPromise(super.then().finally(onSettled), this.#observation);
   }
-  const isUsed = (output: Promise<unknown>) => matchedErrors.has(error as object) || [...listDependents(output)].some((promise) => usedPromises.has(promise));
-  const rejected = new Set([operation]);
-  for (const promise of rejected) {
-    for (const { output } of consumers.get(promise)?.filter(({ input }) => getState(input) === "rejected") ?? []) {
-      const state = getState(output);
-      if (state === "rejected") {
-        rejected.add(output);
-      } else if (state === "fulfilled" ? isUsed(output) : committers.has(output)) {
-        return true;
-      }
-    }
-  }
-  return false;
 }

@@ -1,7 +1,7 @@
 // Invariant: a transaction whose content is no longer known, because the result of an operation or of
 // a child's commit or abort was lost, never sends a commit. That makes the lost result a definite failure.
 // Once its handle is shared, only an abort that the coordinator has confirmed does.
-// A transaction commits without a failed operation only if the application's code has handled that error.
+// A transaction commits without a failed operation only if the application's code received that error.
 
 import { randomBytes } from "node:crypto";
 
@@ -11,7 +11,7 @@ import type { Channel } from "./channel.js";
 import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
-import { deliverError, hasContinuation, isErrorHandled, listDependents, markUsed, observePromise } from "./operation.js";
+import { Observation, ObservedPromise } from "./operation.js";
 import { KeyOrder } from "./order.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import type { Range } from "./query.js";
@@ -61,12 +61,6 @@ export interface Alternative<Input> extends Pick<CallOptions, "at" | "callTimeou
   input: Input;
 }
 
-/** Failure has the operations that have failed with one error, and the number of calls of markErrorHandled for it. */
-interface Failure {
-  operations: Promise<unknown>[];
-  markCount: number;
-}
-
 const { method } = TransactionService;
 const commitTimeoutMs = 10_000;
 const abortTimeoutMs = 1000;
@@ -89,11 +83,16 @@ export class Transaction {
   readonly #renewer: Renewer;
   readonly #parent: Transaction | undefined;
   readonly #controller = new AbortController();
-  readonly #pendingOperations = new Set<Promise<unknown>>();
+  readonly #pendingOperations = new Map<Promise<unknown>, Observation>();
+  /** The errors of the failed operations. */
+  readonly #errors = new Map<Observation, unknown>();
+  #lastFailure: Observation | undefined;
   readonly #keyOrder = new KeyOrder();
-  readonly #failures = new Map<unknown, Failure>();
-  /** The results of beginChild. No promise of this transaction reports their failures. */
+  /** The results of beginChild. No promise of this transaction reports their errors. */
   readonly #children = new Set<Transaction>();
+  readonly #openChildren = new Set<Transaction>();
+  /** This result of beginChild has overlapped other work of its parent, so a combinator may have dropped its error. */
+  #isConcurrent = false;
   #activeCommitCount = 0;
   /** A commit can overtake the failure of a child, like that of another holder. */
   #hasSentCommit = false;
@@ -232,7 +231,9 @@ export class Transaction {
   beginChild(options: RetryOptions = {}): Promise<Transaction> {
     return this.#trackOperation(async () => {
       const child = await this.#sendBeginChild(options);
+      child.#isConcurrent = this.#pendingOperations.size > 1 || this.#openChildren.size > 0;
       this.#children.add(child);
+      this.#openChildren.add(child);
       return child;
     });
   }
@@ -247,70 +248,42 @@ export class Transaction {
     return this.#trackOperation(async () => runBody(await this.#sendBeginChild({}), body));
   }
 
-  /**
-   * markErrorHandled lets this transaction commit without the operation or child that has failed with error, as after
-   * Promise.allSettled. If several have failed with one value, call it for each. It ignores any other value.
-   */
-  markErrorHandled(error: unknown): void {
-    const failure = this.#failures.get(error);
-    if (failure !== undefined && failure.markCount < failure.operations.length) {
-      failure.markCount++;
-      return;
-    }
-    const child = [...this.#children].find((child) => child.#listUnmarkedFailures().some(([cause]) => Object.is(cause, error)));
-    if (child?.signal.aborted) {
-      // The child's other errors no longer matter.
-      this.#children.delete(child);
-    } else {
-      child?.markErrorHandled(error);
-    }
-  }
-
-  /** #listUnmarkedFailures includes those of the results of beginChild. */
-  #listUnmarkedFailures(): [error: unknown, Failure][] {
-    const own = [...this.#failures].filter(([, { operations, markCount }]) => markCount < operations.length);
-    return [...own, ...[...this.#children].flatMap((child) => child.#listUnmarkedFailures())];
-  }
-
-  #recordFailure(operation: Promise<unknown>, error: unknown): void {
-    const failure = this.#failures.get(error) ?? { operations: [], markCount: 0 };
-    failure.operations.push(operation);
-    this.#failures.set(error, failure);
+  /** #listErrors includes those of the concurrent results of beginChild. Any error of such a child shows that it has failed. */
+  #listErrors(): [Observation, error: unknown][] {
+    const childErrors = [...this.#children].filter((child) => child.#isConcurrent).map((child) => child.#listErrors());
+    return [...this.#errors, ...childErrors.filter((errors) => !errors.some(([{ isErrorReceived }]) => isErrorReceived)).flat()];
   }
 
   /**
    * commit waits for pending operations, and returns the commit timestamp, which is 0 for a subtransaction. If a
    * response is lost, it asks again, for 10 s by default. After "outcome_unknown", call it again.
    *
-   * It aborts instead if the application has not handled an operation's error, or if other code still waits for one.
+   * It aborts instead if the application has not received an operation's error, or if other code still waits for one.
    */
   commit(options: RetryOptions = {}): Promise<bigint> {
-    const commit: Promise<bigint> = this.#checkAndCommit(options, () => listDependents(commit)).catch((error: unknown) => {
-      if (this.#parent !== undefined && this.signal.aborted) {
-        this.#recordFailure(commit, error);
-      }
-      throw error;
-    });
-    return observePromise(commit);
+    const commit = this.#checkAndCommit(options);
+    if (this.#parent === undefined || !this.#parent.#children.has(this)) {
+      return commit;
+    }
+    const observation = new Observation();
+    return new ObservedPromise(commit.catch((error: unknown) => (this.signal.aborted ? this.#deliverError(observation, error) : Promise.reject(error))), observation);
   }
 
-  async #checkAndCommit(options: RetryOptions, listCommitters: () => Set<Promise<unknown>>): Promise<bigint> {
+  async #checkAndCommit(options: RetryOptions): Promise<bigint> {
+    this.#lastFailure?.recordSuccessor();
     // An await attaches its continuation one microtask later.
     await Promise.resolve();
-    if ([...this.#pendingOperations].some(hasContinuation) && this.#activeCommitCount === 0) {
+    if ([...this.#pendingOperations.values()].some(({ hasContinuation }) => hasContinuation) && this.#activeCommitCount === 0) {
       this.#recordEnd(new FencetxError("invalid_argument", "the commit began while other code was waiting for an operation; await that code first"));
     }
     this.#activeCommitCount++;
     try {
-      await Promise.allSettled(this.#pendingOperations);
-      const committers = listCommitters();
-      for (const [error, { operations }] of this.#listUnmarkedFailures()) {
-        if (!operations.every((operation) => isErrorHandled(operation, error, committers))) {
+      await Promise.allSettled(this.#pendingOperations.keys());
+      for (const [{ isErrorReceived }, error] of this.#listErrors()) {
+        if (!isErrorReceived) {
           this.#recordEnd(error);
         }
       }
-      // Other code may repeat the commit.
-      this.#failures.clear();
       return await this.#sendCommit(options);
     } finally {
       this.#activeCommitCount--;
@@ -471,24 +444,28 @@ export class Transaction {
     if (this.#activeCommitCount > 0) {
       return Promise.reject(new FencetxError("invalid_argument", "the operation began after the commit of its transaction"));
     }
-    const operation: Promise<Result> = new Promise((resolve, reject) => {
-      runOperation().then(
-        (result) => {
-          this.#pendingOperations.delete(operation);
-          resolve(result);
-        },
-        (error: unknown) =>
-          deliverError(operation, error, () => {
-            this.#pendingOperations.delete(operation);
-            this.#recordFailure(operation, error);
-            reject(error);
-          }),
-      );
-    });
-    // The commit reports an unhandled error.
-    operation.catch(() => undefined);
-    this.#pendingOperations.add(operation);
-    return observePromise(operation);
+    this.#lastFailure?.recordSuccessor();
+    const observation = new Observation();
+    // Any later pending operation or open child is already marked.
+    const [oldestPending] = this.#pendingOperations.values();
+    if (oldestPending !== undefined) {
+      oldestPending.isConcurrent = observation.isConcurrent = true;
+    }
+    const [oldestChild] = this.#openChildren;
+    if (oldestChild !== undefined) {
+      oldestChild.#isConcurrent = true;
+    }
+    const operation: Promise<Result> = runOperation()
+      .catch((error: unknown) => this.#deliverError(observation, error))
+      .finally(() => this.#pendingOperations.delete(operation));
+    this.#pendingOperations.set(operation, observation);
+    return new ObservedPromise(operation, observation).suppressUnhandledRejection();
+  }
+
+  #deliverError(observation: Observation, error: unknown): Promise<never> {
+    this.#errors.set(observation, error);
+    this.#lastFailure = observation;
+    return observation.deliverError(error);
   }
 
   #recordLostResult(error: FencetxError, signal: AbortSignal | undefined): Promise<FencetxError> {
@@ -512,6 +489,9 @@ export class Transaction {
   /** #recordEnd prevents further operations and a first commit, and stops the renewal. */
   #recordEnd(cause: unknown): void {
     this.#renewer.removeHandle(this.#handle);
+    if (this.#parent !== undefined) {
+      this.#parent.#openChildren.delete(this);
+    }
     this.#controller.abort(cause);
   }
 }
@@ -529,7 +509,7 @@ function newSharedHandleError(cause: FencetxError): FencetxError {
 /** runBody commits transaction if body returns, and aborts it if body or the commit throws. */
 export async function runBody<Result>(transaction: Transaction, body: (transaction: Transaction) => Promise<Result>, signal?: AbortSignal): Promise<Result> {
   try {
-    const result = await markUsed(body(transaction));
+    const result = await body(transaction);
     await transaction.commit({ signal });
     return result;
   } catch (error) {

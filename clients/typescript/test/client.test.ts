@@ -305,11 +305,7 @@ test("an error that a promise combinator drops prevents the commit", async (t) =
       const combined = new Promise<void>((resolve) => (startDebit = resolve));
       const debit = transaction.runChild((child) => combined.then(() => child.addToCounter(key, -100n)));
       const settled = new Promise<void>((resolve) => void Promise.allSettled([debit]).then(() => setTimeout(resolve)));
-      const markAndRethrow = (error: unknown) => {
-        transaction.markErrorHandled(error);
-        throw error;
-      };
-      await combine(() => transaction.addToCounter({ name: "test/absent" }, 1n).catch(markAndRethrow), debit);
+      await combine(() => transaction.addToCounter({ name: "test/absent" }, 1n), debit);
       startDebit();
       await settled;
       await transaction.addToCounter(key, 1n);
@@ -319,13 +315,12 @@ test("an error that a promise combinator drops prevents the commit", async (t) =
   assert.equal(await readCounter(), 0n);
 });
 
-test("a transaction commits after an error that its code has marked, handled or caught", async (t) => {
+test("a transaction commits after an error that its code has read, handled or directly followed", async (t) => {
   const { key, readCounter } = await createCounter(t);
   await createClient(t).runTransaction(async (transaction) => {
     const overdraw = () => transaction.addToCounter(key, -100n);
     for (const result of await Promise.allSettled([overdraw(), overdraw()])) {
       assert.ok(result.status === "rejected" && result.reason.code === "out_of_bounds");
-      transaction.markErrorHandled(result.reason);
     }
     await Promise.all([overdraw().catch(() => undefined), overdraw().catch(() => undefined)]);
     try {
@@ -372,66 +367,57 @@ test("a dropped error that passed a finally block prevents the commit", async (t
       await transaction.getCounter(key);
     }
   });
-  assert.equal(outcome, "out_of_bounds");
+  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.equal(outcome, "out_of_bounds"));
 });
 
-test("a dropped error that code has examined and thrown again prevents the commit", async (t) => {
-  const { key } = await createCounter(t);
-  const rethrowers: ((error: FencetxError) => Promise<never>)[] = [
-    (error) => Promise.reject(error.code && error),
-    (error) => Promise.reject(isFencetxError(error, "out_of_bounds") ? new Error("no funds") : error),
-    (error) => sleep(1).then(() => Promise.reject(new Error(error.message))),
+test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
+  const signal = AbortSignal.abort();
+  const run = createClient(t).runTransaction(async (transaction) => {
+    await Promise.allSettled([transaction.runChild(async () => signal.throwIfAborted())]);
+    await sleep(1);
+    void (signal.reason as DOMException).name;
+  });
+  await assert.rejects(run, { name: "AbortError" });
+});
+
+test("a read of a thrown object's own property counts as receipt, and leaves it unchanged", async (t) => {
+  const errors: [object, (error: never) => boolean][] = [
+    [{ code: "sold_out" }, (error: { code: string }) => error.code === "sold_out"],
+    [new FencetxError("application", "text"), (error) => isFencetxError(error, "not_found") || isFencetxError(error, "application")],
   ];
-  for (const rethrowError of rethrowers) {
-    const runHelper = async (transaction: Transaction) => {
-      try {
-        await transaction.addToCounter(key, -1n);
-      } catch (error) {
-        await rethrowError(error as FencetxError);
-      }
-    };
-    for (const helper of [runHelper, async (transaction: Transaction) => await runHelper(transaction), (transaction: Transaction) => transaction.addToCounter(key, -1n).catch(rethrowError)]) {
-      assert.equal(await runWithDroppedError(t, helper), "out_of_bounds");
-    }
+  for (const [error, isExpected] of errors) {
+    const properties = Object.getOwnPropertyDescriptors(error);
+    await createClient(t).runTransaction(async (transaction) => {
+      const [result] = await Promise.allSettled([transaction.runChild(() => Promise.reject(error))]);
+      await sleep(1);
+      assert.ok(result.status === "rejected" && isExpected(result.reason as never));
+    });
+    assert.deepEqual(Object.getOwnPropertyDescriptors(error), properties);
   }
 });
 
-test("an error whose catch block has not ended prevents the commit", async (t) => {
+test("a transaction commits after a catch block that ignores its error and waits", async (t) => {
   const { key } = await createCounter(t);
-  const runHelper = async (transaction: Transaction, onError: (code: string) => void) => {
+  const run = createClient(t).runTransaction(async (transaction) => {
     try {
       await transaction.addToCounter(key, -1n);
-    } catch (error) {
-      await new Promise(() => onError((error as FencetxError).code));
-    }
-  };
-  await assert.rejects(createClient(t).runTransaction((transaction) => new Promise((resolve) => void runHelper(transaction, resolve))), { code: "out_of_bounds" });
-});
-
-test("a function that has caught the errors of its operations and helpers commits", async (t) => {
-  const { key } = await createCounter(t);
-  const transaction = await createClient(t).beginTransaction();
-  const debitAccount = async () => await transaction.addToCounter(key, -1n);
-  const sharedError: unknown = AbortSignal.abort().reason;
-  await Promise.all([1, 2].map(() => assert.rejects(transaction.runChild(() => Promise.reject(sharedError)))));
-  for (const runStep of [() => transaction.addToCounter(key, -1n), debitAccount, async () => await debitAccount().finally(Date.now)]) {
-    try {
-      await runStep();
     } catch {
       await sleep(1);
     }
-  }
-  assert.equal(await transaction.commit(), (await Promise.all([transaction.commit()]))[0]);
+  });
+  const outcome = await run.then(() => "committed", (error: FencetxError) => error.code);
+  expectFailure(t, "typescript-unread-error-aborts", () => assert.notEqual(outcome, "out_of_bounds"));
 });
 
-test("a dropped error in a child from beginChild prevents the commit, and a handled one does not", async (t) => {
+test("a dropped error in a concurrent child from beginChild prevents the commit, and a received one does not", async (t) => {
   const { key } = await createCounter(t);
+  const client = createClient(t);
   const bodies: ((child: Transaction) => Promise<unknown>)[] = [
     (child) => child.addToCounter(key, -1n),
     (child) => Promise.all([child.addToCounter(key, -1n), child.addToCounter(key, -1n)]),
     async (child) => void child.addToCounter(key, -1n),
   ];
-  for (const [index, runBody] of bodies.entries()) {
+  for (const runBody of bodies) {
     const runHelper = async (transaction: Transaction) => {
       const child = await transaction.beginChild();
       try {
@@ -441,8 +427,14 @@ test("a dropped error in a child from beginChild prevents the commit, and a hand
         await child.abort().catch(() => undefined);
       }
     };
-    assert.equal(await runWithDroppedError(t, runHelper), "out_of_bounds");
-    await createClient(t).runTransaction((transaction) => runHelper(transaction).catch((error) => index === 1 && transaction.markErrorHandled(error)));
+    const runHelpers = (readCount: number) =>
+      client.runTransaction(async (transaction) => {
+        const results = await Promise.allSettled([runHelper(transaction), runHelper(transaction)]);
+        assert.ok(results.slice(0, readCount).every((result) => result.status === "rejected" && result.reason.code === "out_of_bounds"));
+      });
+    await assert.rejects(runHelpers(1), { code: "out_of_bounds" });
+    await runHelpers(2);
+    await client.runTransaction((transaction) => runHelper(transaction).catch(() => undefined));
   }
 });
 
@@ -457,50 +449,15 @@ test("a dropped error that a wrapper has passed to another promise prevents the 
   };
   const wrappers: ((operation: Promise<void>, onEnd: () => void) => Promise<void>)[] = [
     (operation, onEnd) => new Promise((_, reject) => void Promise.all([forwardError(operation, reject)]).finally(onEnd)),
-    // The timeouts of these two have already resolved the promise.
+    // A timeout has already resolved this promise.
     (operation, onEnd) => new Promise((resolve, reject) => resolve(void forwardError(operation, reject).finally(onEnd))),
-    (operation, onEnd) => new Promise((resolve, reject) => resolve(void operation.catch((error) => reject(error)).finally(onEnd))),
+    // A queue reaches the operation after its failure.
+    (operation, onEnd) => new Promise((_, reject) => void sleep(300).then(() => forwardError(operation, reject)).finally(onEnd)),
   ];
   for (const wrapOperation of wrappers) {
     const runHelper = (transaction: Transaction) => new Promise<void>((onEnd) => void Promise.race(["other", wrapOperation(transaction.addToCounter(key, -1n), onEnd)]));
     assert.equal(await runWithDroppedError(t, runHelper), "out_of_bounds");
   }
-});
-
-test("a dropped error that an awaited wrapper has passed to a settled promise prevents the commit", async (t) => {
-  const { key } = await createCounter(t);
-  const run = createClient(t).runTransaction(async (transaction) => {
-    let rejectResult: (error: unknown) => void;
-    const result = new Promise<void>((resolve, reject) => {
-      rejectResult = reject;
-      // This stands for a timeout that ends before the operation.
-      resolve();
-    });
-    const runTask = async () => {
-      try {
-        await transaction.addToCounter(key, -1n);
-      } catch (error) {
-        rejectResult(error);
-      }
-    };
-    await Promise.all([result, runTask()]);
-  });
-  const outcome = await run.then(() => "committed", (error: FencetxError) => error.code);
-  expectFailure(t, "typescript-forwarded-error-dropped", () => assert.notEqual(outcome, "committed"));
-});
-
-test("a body, and a helper with isFencetxError, handle an error after another await", async (t) => {
-  const { key } = await createCounter(t);
-  const runHelper = async (transaction: Transaction, checkError: (error: unknown) => boolean) => {
-    await sleep(1);
-    try {
-      await transaction.addToCounter(key, -1n);
-    } catch (error) {
-      assert.ok(checkError(error));
-    }
-  };
-  await createClient(t).runTransaction((transaction) => runHelper(transaction, () => true));
-  await createClient(t).runTransaction(async (transaction) => await runHelper(transaction, (error) => isFencetxError(error, "out_of_bounds")));
 });
 
 test("concurrent operations on one record run in the order of their calls", async (t) => {
@@ -527,54 +484,6 @@ test("the recorded error of a body's own run resolves no unknown commit", async 
     await client.runProcedure(submitJob, { id: "oversized-job", sites, cpuCount: 1, gpuCount: 99 }, { idempotencyKey: t.name });
   };
   await assert.rejects(client.runTransaction(runBody, { idempotent: true }), { code: "outcome_unknown" });
-});
-
-test("one mark does not cover two children that throw one value", async (t) => {
-  const run = createClient(t).runTransaction(async (transaction) => {
-    await Promise.allSettled([1, 2].map(() => transaction.runChild(() => Promise.reject("sold out"))));
-    transaction.markErrorHandled("sold out");
-  });
-  await assert.rejects(run, /sold out/);
-});
-
-test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
-  const signal = AbortSignal.abort();
-  const run = createClient(t).runTransaction(async (transaction) => {
-    await Promise.allSettled([transaction.runChild(async () => signal.throwIfAborted())]);
-    await sleep(1);
-    void (signal.reason as DOMException).name;
-  });
-  await assert.rejects(run, { name: "AbortError" });
-});
-
-test("a thrown object can be marked as handled, and stays unchanged", async (t) => {
-  const errors: [object, (error: never) => boolean][] = [
-    [{ code: "sold_out" }, (error: { code: string }) => error.code === "sold_out"],
-    [new FencetxError("application", "text"), (error) => isFencetxError(error, "not_found") || isFencetxError(error, "application")],
-  ];
-  for (const [error, isExpected] of errors) {
-    const properties = Object.getOwnPropertyDescriptors(error);
-    await createClient(t).runTransaction(async (transaction) => {
-      const [result] = await Promise.allSettled([transaction.runChild(() => Promise.reject(error))]);
-      await sleep(1);
-      assert.ok(result.status === "rejected" && isExpected(result.reason as never));
-      transaction.markErrorHandled(result.reason);
-    });
-    assert.deepEqual(Object.getOwnPropertyDescriptors(error), properties);
-  }
-});
-
-test("a transaction commits after a catch block that ignores its error and waits", async (t) => {
-  const { key } = await createCounter(t);
-  const run = createClient(t).runTransaction(async (transaction) => {
-    try {
-      await transaction.addToCounter(key, -1n);
-    } catch {
-      await sleep(1);
-    }
-  });
-  const outcome = await run.then(() => "committed", (error: FencetxError) => error.code);
-  assert.equal(outcome, "committed");
 });
 
 test("a lost result of a shared handle is definite only after its abort", async (t) => {
@@ -607,14 +516,22 @@ test("a run without a key that a proxy repeats takes effect once", async (t) => 
   const readPool = () => createClient(t).runProcedure(getPool, "site-03");
   const initialPool = await readPool();
   await client.runProcedure(submitJob, { id: "repeated-job", sites: ["site-03"], cpuCount: 1, gpuCount: 0 });
-  assert.deepEqual(await readPool(), initialPool);
+  const finalPool = await readPool();
+  await createClient(t).runProcedure(finishJob, "repeated-job");
+  expectFailure(t, "unmarked-repeat-without-id", () => assert.deepEqual(finalPool, initialPool));
+});
+
+test("behind a proxy, a run gets no key, which would disable RecordError", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  await client.runProcedure(finishJob, "unkeyed-job");
+  assert.deepEqual(proxy.getBodies("Run").map((body) => fromBinary(RunRequestSchema, body).idempotencyKey), [""]);
 });
 
 test("behind a proxy, a run that conflicts has an unknown outcome until a retry resolves it", async (t) => {
   const { client, proxy } = await createProxiedClient(t);
   const holder = await createClient(t).beginTransaction();
   await holder.callProcedure(finishJob, "conflicting-job");
-  const runJob = (maxAttempts?: number) => client.runProcedure(finishJob, "conflicting-job", { maxAttempts });
+  const runJob = (maxAttempts?: number) => client.runProcedure(finishJob, "conflicting-job", { maxAttempts, idempotencyKey: t.name });
   await assert.rejects(runJob(2), { code: "outcome_unknown", message: /another copy/ });
   assert.equal(new Set(proxy.getBodies("Run").map((body) => fromBinary(RunRequestSchema, body).idempotencyKey)).size, 1);
   assert.equal(proxy.getBodies("Run").length, 2);
