@@ -10,7 +10,9 @@ A removal records each group's voters in the topology, as a descriptor of epoch 
 
 ## Fix
 
-No descriptor of epoch 0 deletes a replica with entries. The logged descriptor always follows, and shows the generation.
+No descriptor of epoch 0 deletes a replica with entries. The logged descriptor follows, and shows the generation.
+
+A move of release 0.1.0 is exempt, because no logged descriptor follows it. The first version lacked that, and the clusters of that release's fixtures in test/format never settled.
 
 ## Twins
 

@@ -45,6 +45,8 @@ type Config struct {
 	ListNodeWrites func() []storage.Write
 	// ChecksDemotions makes a former voter keep its replica until Host.ConfirmDescriptor.
 	ChecksDemotions bool
+	// IsUnloggedMove, if not nil, reports whether a Descriptor.Origin is a move of release 0.1.0, which no log contains.
+	IsUnloggedMove func(origin uint64) bool
 	// HedgesAppends makes an append urgent for every follower, and not only for the fastest quorum.
 	HedgesAppends bool
 	// Send copies payload and delivers it to Host.Step on the node to. It may lose, duplicate and

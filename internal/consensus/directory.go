@@ -197,7 +197,8 @@ func (h *Host) needsReplica(e *directoryEntry) bool {
 // so only the logged descriptor that they come from shows whether the replica conflicts.
 func (h *Host) awaitsLoggedDescriptor(e *directoryEntry) bool {
 	g := h.groupsByID[e.id]
-	return e.descriptor.Epoch == 0 && g != nil && g.log.getLastIndex() > 0
+	return e.descriptor.Epoch == 0 && g != nil && g.log.getLastIndex() > 0 &&
+		(h.config.IsUnloggedMove == nil || !h.config.IsUnloggedMove(e.descriptor.Origin))
 }
 
 func (h *Host) isEntrySettled(e *directoryEntry) bool {

@@ -202,7 +202,7 @@ func New(config Config) (*Engine, error) {
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
 		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow,
-		IsMachineLeading: e.isMachineLeading, IsServedEntry: progress.IsServedEntry, Clock: config.Clock, ChecksDemotions: true, MayListGenerations: hasVersion5,
+		IsMachineLeading: e.isMachineLeading, IsServedEntry: progress.IsServedEntry, Clock: config.Clock, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true, MayListGenerations: hasVersion5,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
 		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,

@@ -69,6 +69,12 @@ func (e *Engine) storeTopology() {
 	e.store.Commit(storage.Batch{Writes: e.listNodeWrites()})
 }
 
+// isUnloggedMove is consensus.Config.IsUnloggedMove.
+func (e *Engine) isUnloggedMove(origin uint64) bool {
+	changes := e.topology.Changes
+	return origin > 0 && origin <= uint64(len(changes)) && changes[origin-1].Kind == topology.ChangeMoveReplica
+}
+
 // listNodeWrites is consensus.Config.ListNodeWrites.
 func (e *Engine) listNodeWrites() []storage.Write {
 	return []storage.Write{{Key: []byte(topologyKey), Value: topologyrecord.EncodeChanges(e.topology.Changes)}}
