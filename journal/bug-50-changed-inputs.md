@@ -17,3 +17,5 @@ member that is not zero, and whose field is zero afterwards. Requiring an intege
 
 The model-labelled connectors tester found `null` for an element with an `UnmarshalJSON`, a quoted `"null"` under the option `string`, a value that its `IsZero` hides from `omitzero`, an embedded pointer with only omitted fields,
 and a `big.Float` above 64 bits. Each is now refused, and the same two tests have them. A type may give `null` a meaning, so it is refused only if it leaves a zero value that encodes as a number, as `false` or, in an element, as text.
+
+**A regression.** The check of `null` encoded the zero value of the field, and so panicked for a type that wraps a pointer. The model-labelled tester of the clients' fixes found it. The check now ignores that panic: `TestNullFieldNeedsNoEncodableZeroValue`.

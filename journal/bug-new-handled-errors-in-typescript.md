@@ -28,6 +28,7 @@ An awaited operation takes about 1 µs more. The first hook turns off a V8 optim
 The model-labelled connectors tester found a twin. A helper ran `beginChild`, `try { add; commit } finally { abort }` under `Promise.all`, which dropped its error. Only the child knew of that failure, so the parent committed.
 This is fixed: a commit also checks the errors of such a child, including that of its commit, if the child has overlapped other work of its parent. One received error of the child suffices.
 A child that ran alone is exempt, because `catch { await child.abort() }` must keep committing. The test is "a dropped error in a concurrent child from beginChild prevents the commit, and a received one does not".
+The first version also counted the errors that the application's own `abort` of a slow child causes, and so aborted its parent on every attempt. The same tester found that, and it has its own test.
 An error of the helper's own code is no failed operation, and the client does not see it.
 
 ## A regression: forwarded errors
@@ -46,6 +47,6 @@ And it aborted plain programs, such as a handled error before `return transactio
 
 A model-labelled tester read these from the code, and a test in `client.test.ts` reproduces each.
 
-- Two concurrent writes of one record ran in either order. They now run in the order of their calls, at one round trip each. Reads, and `Add`s of one sign, stay concurrent.
+- Two concurrent writes of one record ran in either order. They now run in the order of their calls, at one round trip each. Reads, and `Add`s of one sign, stay concurrent. At first the wait ignored `timeoutMs` and `signal`.
 - `resumeTransaction("")` read ranges from a snapshot without a lock. It now fails.
 - The recorded error of a keyed run inside a body passed for the answer to that transaction's earlier, unknown commit. It now counts only for a request that has an ID itself.

@@ -24,6 +24,9 @@ Over plain gRPC or JSON, a keyed `Run`, a `Commit` and a freight method still ke
 the errors of the failover that makes a proxy repeat. HAProxy and nginx add no header by default, so the TypeScript client and the commands look at the peer's HTTP/2 settings, which no HTTP proxy forwards, and set the header themselves.
 The Python example cannot see those settings, and takes every retryable error as unknown.
 
+**A regression.** The model-labelled tester of the clients' fixes found that behind any proxy, the cancel of an unknown booking and the booking of an unknown voyage always gave `outcome_unknown`.
+Those two errors are definite again unless the request has a retry mark. That leaves a copy that is delayed until the record has been created.
+
 **Not chosen.** Comparing socket addresses takes every NAT for a proxy. A TLS channel binding does not cover plain HTTP.
 
 **What cannot be fixed.** Take a plain client, and a proxy that adds no header. In one execution the first copy is delayed on its way to node A, and node B refuses the second. In another, the client is connected to B and sent one request.

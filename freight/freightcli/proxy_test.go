@@ -34,6 +34,8 @@ func TestRefusedCopyOfABookingHasAnUnknownOutcome(t *testing.T) {
 		}
 	}))
 	defer proxy.Close()
+	plainProxy := httptest.NewServer(&forwarder)
+	defer plainProxy.Close()
 	for _, step := range []struct {
 		arguments, url string
 		expectedCode   int
@@ -41,6 +43,9 @@ func TestRefusedCopyOfABookingHasAnUnknownOutcome(t *testing.T) {
 		{"load -", nodeURL, 0},
 		{"book --id bk-1 --slot site-02:V1:1", proxy.URL, cli.ExitOutcomeUnknown},
 		{"get-booking bk-1", nodeURL, 0},
+		{"cancel absent", nodeURL, cli.ExitFailure},
+		{"cancel absent", plainProxy.URL, cli.ExitFailure},
+		{"book --id bk-2 --slot site-02:absent:1", plainProxy.URL, cli.ExitUsage},
 	} {
 		root := cli.NewCommand("fencetx", application, cli.Options{})
 		root.AddCommand(freightcli.NewCommands()...)

@@ -72,10 +72,16 @@ func interceptRequest(ctx context.Context, request proto.Message, invoke func(co
 		return connecterror.Encode(err)
 	}
 	err := invoke(ctx)
-	if err != nil && isUndecided(request, err) {
+	if err != nil && isUndecided(request, err) && (!isAbsence(err) || connecterror.IsTransportRetry(ctx)) {
 		return connecterror.EncodeUndecided(ctx, err)
 	}
 	return connecterror.Encode(err)
+}
+
+// isAbsence reports whether err names a missing record. No copy of its request has committed before that answer, so a
+// proxy alone does not make it unknown, which no repeat could resolve.
+func isAbsence(err error) bool {
+	return errors.Is(err, freight.ErrBookingNotFound) || errors.Is(err, freight.ErrUnknownRecord)
 }
 
 // isUndecided reports whether an earlier attempt of request may commit although this one has failed with err.

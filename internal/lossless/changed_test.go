@@ -122,3 +122,19 @@ func TestReceiverRefusesTextThatItWouldChange(t *testing.T) {
 		}
 	}
 }
+
+// wrappedPointer panics if its zero value is encoded.
+type wrappedPointer struct{ text *string }
+
+func (w wrappedPointer) MarshalJSON() ([]byte, error) { return json.Marshal(*w.text) }
+
+func (w *wrappedPointer) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &w.text) }
+
+func TestNullFieldNeedsNoEncodableZeroValue(t *testing.T) {
+	type input struct {
+		Callback wrappedPointer `json:",omitzero"`
+	}
+	if err := NewJSONCodec[input]().UnmarshalValue([]byte(`{"Callback":null}`), new(input)); err != nil {
+		t.Error(err)
+	}
+}

@@ -2,7 +2,6 @@ package lossless
 
 import (
 	"bytes"
-	"encoding/json"
 	"reflect"
 	"strings"
 	"time"
@@ -45,8 +44,7 @@ func checkOmittedZero(field *jsonField, value reflect.Value) error {
 		return nil
 	}
 	// After an error the text is nil, which counts as zero.
-	text, _ := json.Marshal(getAddress(value).Interface())
-	zeroText, _ := json.Marshal(reflect.New(dereferenceType(field.Type)).Interface())
+	text, zeroText := marshalProbe(getAddress(value)), marshalProbe(reflect.New(dereferenceType(field.Type)))
 	if tree, _ := parseTree(text); isZeroTree(tree) || bytes.Equal(text, zeroText) {
 		return nil
 	}

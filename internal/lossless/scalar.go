@@ -46,14 +46,20 @@ func checkScalar(token json.Token, valueType reflect.Type, isElement bool) error
 func checkDecodedNull(valueType reflect.Type, isElement bool) error {
 	value := reflect.New(valueType)
 	_ = json.Unmarshal([]byte("null"), value.Interface()) // The same call has succeeded before.
-	encoded, _ := json.Marshal(value.Interface())         // After an error encoded is nil, and so is tree.
-	tree, _ := parseTree(encoded)
+	tree, _ := parseTree(marshalProbe(value))
 	_, isNumber := tree.(json.Number)
 	_, isText := tree.(string)
 	if value.Elem().IsZero() && (isNumber || tree == false || isElement && isText) {
 		return &fieldError{problem: fmt.Sprintf("is missing: null is not a value of %s", valueType)}
 	}
 	return nil
+}
+
+// marshalProbe encodes a value that the application may never encode itself. It returns nil after an error or a panic.
+func marshalProbe(pointer reflect.Value) []byte {
+	defer func() { _ = recover() }()
+	encoded, _ := json.Marshal(pointer.Interface())
+	return encoded
 }
 
 // checkMarshaler is checkJSONValue for a value with an encoding method.

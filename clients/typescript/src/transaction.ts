@@ -98,6 +98,8 @@ export class Transaction {
   #hasSentCommit = false;
   #commitTimestamp: bigint | undefined;
   #isAborted = false;
+  /** The application has ended the transaction with abort, so it need not receive the errors that follow. */
+  #isAbortRequested = false;
   /** Set while a commit has been sent and its outcome is not known. */
   #unknownCommitError: FencetxError | undefined;
 
@@ -319,6 +321,7 @@ export class Transaction {
     if (this.#isAborted) {
       return;
     }
+    this.#isAbortRequested ||= !this.signal.aborted;
     this.#recordEnd(new FencetxError("aborted", "Transaction.abort was called"));
     let outcome: Outcome;
     try {
@@ -402,12 +405,12 @@ export class Transaction {
     }
     const request = copyRequest(operation.input, input);
     const { key, event, delta } = request as { key?: Key; event?: { key: string }; delta?: bigint };
-    const send = () => this.#sendRequest(operation, request, options);
+    const send = (remaining: RetryOptions) => this.#sendRequest(operation, request, remaining);
     if (key === undefined && event === undefined) {
-      return send();
+      return send(options);
     }
     const kind = operation.localName === "get" ? "read" : delta === undefined ? undefined : delta < 0n ? "decrement" : "increment";
-    return this.#keyOrder.runInOrder(JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]), kind, send);
+    return this.#keyOrder.runInOrder(JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]), kind, options, send);
   }
 
   async #sendRequest<I extends DescMessage, O extends DescMessage>(
@@ -463,7 +466,9 @@ export class Transaction {
   }
 
   #deliverError(observation: Observation, error: unknown): Promise<never> {
-    this.#errors.set(observation, error);
+    if (!this.#isAbortRequested) {
+      this.#errors.set(observation, error);
+    }
     this.#lastFailure = observation;
     return observation.deliverError(error);
   }

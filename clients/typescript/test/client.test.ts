@@ -470,6 +470,33 @@ test("concurrent operations on one record run in the order of their calls", asyn
   assert.equal(await readCounter(), 320n);
 });
 
+test("the timeout of an operation includes its wait for an earlier one", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  await client.runTransaction(async (transaction) => {
+    proxy.delaysMs.push(300);
+    await Promise.all([transaction.putCounter(key, 1n), assert.rejects(transaction.putCounter(key, 20n, { timeoutMs: 100 }), { code: "canceled" }), transaction.addToCounter(key, 300n)]);
+  });
+  assert.equal(await readCounter(), 301n);
+});
+
+test("a parent commits after it has aborted a concurrent child with a pending operation", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  const runBody = async (transaction: Transaction) => {
+    const [loser, winner] = [await transaction.beginChild(), await transaction.beginChild()];
+    proxy.delaysMs.push(300);
+    const pending = Promise.allSettled([loser.addToCounter(key, 1n)]);
+    await waitUntil(async () => assert.equal(proxy.delaysMs.length, 0));
+    await loser.abort();
+    await pending;
+    await winner.addToCounter(key, 20n);
+    await winner.commit();
+  };
+  await client.runTransaction(runBody, { maxAttempts: 3 });
+  assert.equal(await readCounter(), 20n);
+});
+
 test("an empty handle reads no range", async (t) => {
   await assert.rejects(createClient(t).resumeTransaction("").readRange({ prefix: "test/" }), { code: "invalid_argument" });
 });
