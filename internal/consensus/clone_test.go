@@ -12,10 +12,7 @@ func TestReplacedProcessJoinsRestartedPeer(t *testing.T) { checkReplacedProcessS
 // While node 3 is paused, its clone commits an entry with node 1 alone. Node 2 and the original both lack that entry.
 func checkReplacedProcessStops(t *testing.T, restartsPeer bool) {
 	c := newSettledCluster(t, Config{})
-	original := c.getNode(3)
-	c.nodes[2] = &testNode{id: 3, disk: original.disk.Clone()}
-	c.startNode(3)
-	c.waitForRecovery(3)
+	original := c.startClone()
 	if restartsPeer {
 		c.restartNode(2, c.getNode(2).disk)
 		c.waitForRecovery(2)
@@ -33,4 +30,77 @@ func checkReplacedProcessStops(t *testing.T, restartsPeer bool) {
 	c.healLinks()
 	c.startNode(3)
 	c.waitForRecovery(1, 2, 3)
+}
+
+// startClone pauses node 3 and starts a copy of its disk. It returns the original.
+func (c *testCluster) startClone() *testNode {
+	original := c.getNode(3)
+	c.nodes[2] = &testNode{id: 3, disk: original.disk.Clone()}
+	c.startNode(3)
+	c.waitForRecovery(3)
+	return original
+}
+
+// resumeAfterCommit lets node 1 commit with the clone alone. Only node 4 can then reach the original.
+func (c *testCluster) resumeAfterCommit(original *testNode) {
+	c.runFor(time.Second)
+	c.crashNode(2)
+	c.isolateNode(4)
+	c.commitProposals(1, 1)
+	c.crashNode(3)
+	c.nodes[2], c.packets = original, nil
+	c.healLinks()
+	c.isolateNode(1)
+}
+
+// Node 4 replaces node 2 while the clone runs, and so takes the original for a restart.
+func TestReplacedProcessJoinsNewPeer(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	original := c.startClone()
+	c.moveReplica(1, 2, 4)
+	c.resumeAfterCommit(original)
+	term := c.getStatus(4).Term
+	c.runFor(10 * time.Second)
+	requireEqual(t, "term of node 4", c.getStatus(4).Term, term)
+	requireEqual(t, "role of the original", c.getStatus(3).Role, RoleRecovering)
+	original.expectedErr = ErrReplaced
+	c.healLinks()
+	c.waitUntil("node 1 stops the original", func() bool { return original.host == nil })
+	c.startNode(3)
+	c.waitForRecovery(1, 3, 4)
+}
+
+// Node 1 has forgotten the clone. Its pre-votes reach the original, but it wins no election.
+func TestRestartedPeerConfirmsReplacedProcess(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	original := c.startClone()
+	c.moveReplica(1, 2, 4)
+	c.resumeAfterCommit(original)
+	term := c.getStatus(4).Term
+	c.restartNode(1, nil)
+	c.healLinks()
+	c.filter = func(p *packet) bool { return p.to != 1 || p.getKind() != kindRaft }
+	c.runFor(10 * time.Second)
+	requireEqual(t, "term of node 4", c.getStatus(4).Term, term)
+	c.filter = nil
+	c.waitForRecovery(1, 3, 4)
+}
+
+// Only node 2 knows the first process of node 4. When it returns, node 3 is down, so a second recovery could not end.
+func TestLateNamedPredecessorNeedsNoRecovery(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.changeMember(1, 4, learner)
+	c.waitForRecovery(4)
+	c.isolateNode(2)
+	for range 2 {
+		c.restartNode(4, nil)
+		c.waitForRecovery(4)
+	}
+	c.changeMember(1, 4, voter)
+	c.crashNode(3)
+	c.healLinks()
+	c.runFor(10 * time.Second)
+	requireEqual(t, "count of other incarnations", len(c.getNode(4).host.otherIncarnations), 2)
+	c.commitProposals(c.waitForLeader(1, 2, 4), 1)
+	c.waitForRecovery(1, 2, 4)
 }

@@ -185,6 +185,7 @@ func (g *group) stepNode(message *raftpb.Message) {
 
 func (g *group) runTimers() {
 	g.processReady()
+	g.advanceCloneCheck()
 	if !g.recovery.isComplete && g.isMember() {
 		g.advanceRecovery()
 	}

@@ -35,6 +35,8 @@ type Host struct {
 
 	// incarnation distinguishes this process from every earlier one of the node.
 	incarnation uint64
+	// otherIncarnations numbers the other processes of this node from 1, in the order in which peers have named them.
+	otherIncarnations map[uint64]int
 	// now is the sum of the capped elapsed times.
 	now, nextTickAt time.Duration
 	// wallOffset is the difference of the wall and monotonic clocks for which the node's dates are valid.
@@ -72,6 +74,7 @@ func NewHost(config Config) (*Host, error) {
 		wal:        sharedLog{log: config.Log},
 		logDamage:  config.Log.GetDamage(),
 	}
+	h.otherIncarnations = map[uint64]int{}
 	h.incarnation, h.wallOffset = h.generateNonce(), h.getWallOffset()
 	if err := h.loadReplicas(); err != nil {
 		return nil, err

@@ -31,6 +31,7 @@ type recovery struct {
 	copied entryID
 	// answeredPeers has the nodes that have sent a sole voter no later descriptor than its own.
 	answeredPeers []ident.NodeID
+	cloneCheck
 }
 
 type positionReport struct {
@@ -166,6 +167,7 @@ func (g *group) joinRaft() {
 		return
 	}
 	g.recovery.hasJoined = true
+	g.recovery.checkedOrdinal = len(g.host.otherIncarnations)
 	for _, m := range g.members {
 		g.term = max(g.term, m.report.term)
 	}

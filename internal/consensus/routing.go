@@ -21,6 +21,9 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handleSupersededMessage(kind, r)
 		return
 	}
+	if g.mayHaveMetClone(m) && kind != kindPositionRequest && kind != kindPositionReport {
+		return
+	}
 	switch kind {
 	case kindRaft:
 		if message, flags := decodeRaftMessage(r, m.getRaftID(), g.getRaftID()); r.Err == nil && g.node != nil {

@@ -31,8 +31,11 @@ type peer struct {
 	replaced []uint64
 	// otherSessionIncarnation is an incarnation, not yet accepted, that has had a session with another process of this node.
 	otherSessionIncarnation uint64
-	needsHello              bool
-	nextHelloAt             time.Duration
+	// namedOrdinal is the highest ordinal in Host.otherIncarnations that the peer has named. sessionOrdinal and
+	// confirmedOrdinal are the highest ones that existed at the start and at the last confirmation of the session.
+	namedOrdinal, sessionOrdinal, confirmedOrdinal int
+	needsHello, needsConfirmation                  bool
+	nextHelloAt                                    time.Duration
 	// answeredAt is the time of the last response to an append or a heartbeat.
 	answeredAt time.Duration
 }
@@ -70,6 +73,10 @@ func (h *Host) sendHellos() {
 			p.needsHello, p.nextHelloAt = false, h.now+h.config.HeartbeatInterval
 			h.sendHello(p, 0)
 			h.sendVersions(p)
+		} else if p.needsConfirmation && h.now >= p.nextHelloAt {
+			p.needsConfirmation, p.nextHelloAt = false, h.now+h.config.HeartbeatInterval
+			// Every release answers a hello that has accepted no incarnation.
+			h.sendHelloMessage(p, 0, 0)
 		}
 	}
 }
@@ -85,13 +92,17 @@ func (h *Host) sendVersions(p *peer) {
 }
 
 func (h *Host) sendHello(p *peer, echoedChallenge uint64) {
+	h.sendHelloMessage(p, p.incarnation, echoedChallenge)
+}
+
+func (h *Host) sendHelloMessage(p *peer, acceptedIncarnation, echoedChallenge uint64) {
 	w := h.beginPayload(kindHello)
 	w.PutFixed(h.incarnation)
 	w.PutFixed(p.challenge)
-	w.PutFixed(p.incarnation)
+	w.PutFixed(acceptedIncarnation)
 	w.PutFixed(echoedChallenge)
 	// Earlier releases neither send nor read this checksum.
-	w.PutFixed(h.incarnation + p.challenge + p.incarnation + echoedChallenge)
+	w.PutFixed(h.incarnation + p.challenge + acceptedIncarnation + echoedChallenge)
 	h.config.Send(p.id, w.Data, false)
 }
 
@@ -105,8 +116,13 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	if hasChecksum && r.GetFixed() != incarnation+challenge+acceptedIncarnation+echoedChallenge {
 		return
 	}
-	if hasChecksum && incarnation != p.incarnation && acceptedIncarnation != 0 && acceptedIncarnation != h.incarnation {
+	h.recordOtherIncarnation(p, acceptedIncarnation)
+	// If the peer has had a clone itself, its original names a predecessor of this process.
+	if hasChecksum && incarnation != p.incarnation && h.otherIncarnations[acceptedIncarnation] > p.sessionOrdinal {
 		p.otherSessionIncarnation = incarnation
+	}
+	if incarnation == p.incarnation && acceptedIncarnation == h.incarnation && echoedChallenge == p.challenge {
+		p.confirmedOrdinal = len(h.otherIncarnations)
 	}
 	isNew := incarnation != p.incarnation && echoedChallenge == p.challenge
 	if isNew && hasChecksum && slices.Contains(p.replaced, incarnation) {
@@ -128,7 +144,7 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 				g.endSession(m)
 			}
 		}
-		p.incarnation, p.challenge = incarnation, h.generateNonce()
+		p.incarnation, p.challenge, p.sessionOrdinal = incarnation, h.generateNonce(), len(h.otherIncarnations)
 	}
 	if incarnation != p.incarnation || acceptedIncarnation != h.incarnation {
 		h.sendHello(p, challenge)

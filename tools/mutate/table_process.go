@@ -12,6 +12,10 @@ func listProcessMutants() []mutant {
 			withTestDirectory("internal/consensus"),
 		newMutant("replaced-process-joins-restarted-peer", replaceText("consensus/session.go", "incarnation == p.otherSessionIncarnation", "false")).
 			withTestDirectory("internal/consensus"),
+		newMutant("replaced-process-joins-new-peer", replaceText("consensus/routing.go", "g.mayHaveMetClone(m)", "false")).
+			withTestDirectory("internal/consensus"),
+		newMutant("restarted-peer-confirms-replaced-process", replaceText("consensus/clone.go", " || !m.isRecovered", "")).
+			withTestDirectory("internal/consensus"),
 		newMutant("cloned-node-takes-link",
 			insertBefore("transport/duplicate.go", "listeningID == 0 ||", "true || ")).withTestDirectory("internal/transport"),
 	}
