@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // cloneCheckTimeouts is the duration of a clone check, in election timeouts.
@@ -25,15 +27,21 @@ func (h *Host) recordOtherIncarnation(p *peer, incarnation uint64) {
 		return
 	}
 	if h.otherIncarnations[incarnation] == 0 {
-		h.otherIncarnations[incarnation] = len(h.otherIncarnations) + 1
-		for _, other := range h.peers {
-			if other.isConnected() {
-				// An echo of the previous challenge may precede that process. A nonce stays odd.
-				other.challenge += 2
-			}
-		}
+		h.otherIncarnations[incarnation] = h.allocateOrdinal()
 	}
 	p.namedOrdinal = max(p.namedOrdinal, h.otherIncarnations[incarnation])
+}
+
+// allocateOrdinal invalidates every earlier confirmation, including the echoes in flight.
+func (h *Host) allocateOrdinal() int {
+	for _, p := range h.peers {
+		if p.isConnected() {
+			// A nonce stays odd.
+			p.challenge += 2
+		}
+	}
+	h.lastOrdinal++
+	return h.lastOrdinal
 }
 
 func (g *group) mayHaveMetClone(m *member) bool {
@@ -50,7 +58,7 @@ func (g *group) advanceCloneCheck() {
 		if !m.isVoter || !m.isRecovered || g.mayHaveMetClone(m) {
 			continue
 		}
-		if m.peer.confirmedOrdinal == len(h.otherIncarnations) {
+		if m.peer.confirmedOrdinal == h.lastOrdinal {
 			*check = cloneCheck{checkedOrdinal: m.peer.confirmedOrdinal}
 			return
 		}
@@ -74,4 +82,67 @@ func (g *group) repeatRecovery() {
 	for _, m := range g.members {
 		m.report, m.reportedAt = positionReport{}, distantPast
 	}
+}
+
+// putIncarnations ends a position report. Its receiver may be unable to reach a clone that this node has accepted.
+func (g *group) putIncarnations(w *wire.Writer, receiver *member) {
+	if mayReport := g.host.config.MayReportIncarnations; mayReport != nil && !mayReport() {
+		return
+	}
+	for _, m := range g.members {
+		if m != receiver && m.peer.isConnected() {
+			w.PutUint(m.getRaftID())
+			w.PutFixed(m.peer.incarnation)
+		}
+	}
+}
+
+func (g *group) readIncarnations(r *wire.Reader) {
+	for r.HasMore() {
+		m, incarnation := g.findMember(r.GetUint()), r.GetFixed()
+		if r.Err == nil && m != nil && !slices.Contains(m.reportedIncarnations, incarnation) {
+			m.reportedIncarnations = append(m.reportedIncarnations, incarnation)
+		}
+	}
+}
+
+// findPendingNotice returns the index of the first element of reportedIncarnations that m has yet to learn of, or -1.
+func (m *member) findPendingNotice() int {
+	for index := m.notifiedCount; index < len(m.reportedIncarnations); index++ {
+		if m.reportedIncarnations[index] != m.peer.incarnation {
+			return index
+		}
+	}
+	return -1
+}
+
+func (g *group) sendIncarnationNotices() {
+	for _, m := range g.members {
+		if index := m.findPendingNotice(); index < 0 {
+			m.notifiedCount = len(m.reportedIncarnations)
+		} else if m.peer.isConnected() && g.host.now >= m.nextNoticeAt {
+			m.nextNoticeAt = g.host.now + g.host.config.HeartbeatInterval
+			g.beginMessage(m, kindIncarnationNotice).PutFixed(m.reportedIncarnations[index])
+			g.sendMessage(m, false)
+		}
+	}
+}
+
+func (g *group) handleIncarnationNotice(m *member, r *wire.Reader) {
+	if incarnation := r.GetFixed(); r.Err == nil {
+		g.host.recordOtherIncarnation(m.peer, incarnation)
+		g.beginMessage(m, kindIncarnationAck).PutFixed(incarnation)
+		g.sendMessage(m, false)
+	}
+}
+
+func (m *member) handleIncarnationAck(r *wire.Reader) {
+	if index := m.findPendingNotice(); index >= 0 && r.GetFixed() == m.reportedIncarnations[index] {
+		m.notifiedCount = index + 1
+	}
+}
+
+// awaitsCloneCheck reports that this replica and m must not form a quorum yet, because either may have had a clone.
+func (g *group) awaitsCloneCheck(m *member) bool {
+	return g.mayHaveMetClone(m) || m.findPendingNotice() >= 0
 }

@@ -58,12 +58,50 @@ func TestReplacedProcessJoinsNewPeer(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
 	original := c.startClone()
 	c.moveReplica(1, 2, 4)
-	c.resumeAfterCommit(original)
+	c.checkOriginalFormsNoQuorum(original)
+}
+
+func TestReplacedProcessJoinsUninformedPeer(t *testing.T) { checkUnreachedClone(t, false) }
+
+func TestReplacedProcessMissesNotice(t *testing.T) { checkUnreachedClone(t, true) }
+
+// Node 4 replaces node 2 without a session with the clone.
+func checkUnreachedClone(t *testing.T, dropsNotices bool) {
+	c := newClusterWithSpare(t, Config{})
+	c.filter = func(p *packet) bool { return !dropsNotices || p.getKind() != kindIncarnationNotice }
+	original := c.startClone()
+	c.blockLink(3, 4)
+	c.moveReplica(1, 2, 4)
+	c.checkOriginalFormsNoQuorum(original)
+}
+
+// Both peers restart while the clone is paused, and accept the original again.
+func TestReplacedProcessReplacesClone(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.moveReplica(1, 2, 4)
+	original := c.startClone()
+	clone := c.getNode(3)
+	c.nodes[2], c.packets = original, nil
+	c.restartNode(1, nil)
+	c.restartNode(4, nil)
+	c.waitForRecovery(1, 3, 4)
+	c.waitForLeader(1)
+	c.resumeAfterCommit(clone)
+	c.requireNoElection()
+	c.healLinks()
+	c.waitForRecovery(1, 3, 4)
+}
+
+func (c *testCluster) requireNoElection() {
 	term := c.getStatus(4).Term
 	c.runFor(10 * time.Second)
-	requireEqual(t, "term of node 4", c.getStatus(4).Term, term)
-	requireEqual(t, "role of the original", c.getStatus(3).Role, RoleRecovering)
-	original.expectedErr = ErrReplaced
+	requireEqual(c.t, "term of node 4", c.getStatus(4).Term, term)
+}
+
+func (c *testCluster) checkOriginalFormsNoQuorum(original *testNode) {
+	c.resumeAfterCommit(original)
+	c.requireNoElection()
+	original.expectedErr, c.filter = ErrReplaced, nil
 	c.healLinks()
 	c.waitUntil("node 1 stops the original", func() bool { return original.host == nil })
 	c.startNode(3)
@@ -76,12 +114,10 @@ func TestRestartedPeerConfirmsReplacedProcess(t *testing.T) {
 	original := c.startClone()
 	c.moveReplica(1, 2, 4)
 	c.resumeAfterCommit(original)
-	term := c.getStatus(4).Term
 	c.restartNode(1, nil)
 	c.healLinks()
 	c.filter = func(p *packet) bool { return p.to != 1 || p.getKind() != kindRaft }
-	c.runFor(10 * time.Second)
-	requireEqual(t, "term of node 4", c.getStatus(4).Term, term)
+	c.requireNoElection()
 	c.filter = nil
 	c.waitForRecovery(1, 3, 4)
 }

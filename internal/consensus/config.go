@@ -34,6 +34,8 @@ type Config struct {
 	IsMachineLeading func(group ident.GroupID) bool
 	// MayListGenerations, unless nil, reports whether every node can read topology.Descriptor.Replaced.
 	MayListGenerations func() bool
+	// MayReportIncarnations, unless nil, reports whether every node answers kindIncarnationNotice.
+	MayReportIncarnations func() bool
 	// IsServedEntry, unless nil, is false for a proposal of a machine that refuses to serve.
 	IsServedEntry func(data []byte) bool
 	// Clock may be nil. A forced recovery then gives up the entries that follow it too.

@@ -105,7 +105,11 @@ type member struct {
 	// report is the member's last answer to a position request, received at reportedAt.
 	report     positionReport
 	reportedAt time.Duration
-	digest     digest
+	// reportedIncarnations has the member's processes that other members have accepted. It knows the first notifiedCount.
+	reportedIncarnations []uint64
+	notifiedCount        int
+	nextNoticeAt         time.Duration
+	digest               digest
 	follower
 }
 
@@ -185,6 +189,7 @@ func (g *group) stepNode(message *raftpb.Message) {
 
 func (g *group) runTimers() {
 	g.processReady()
+	g.sendIncarnationNotices()
 	g.advanceCloneCheck()
 	if !g.recovery.isComplete && g.isMember() {
 		g.advanceRecovery()

@@ -37,6 +37,7 @@ type Host struct {
 	incarnation uint64
 	// otherIncarnations numbers the other processes of this node from 1, in the order in which peers have named them.
 	otherIncarnations map[uint64]int
+	lastOrdinal       int
 	// now is the sum of the capped elapsed times.
 	now, nextTickAt time.Duration
 	// wallOffset is the difference of the wall and monotonic clocks for which the node's dates are valid.

@@ -37,6 +37,9 @@ const (
 	// kindOptionalDescriptors is kindDatedDescriptors after the header of a message of group 0, which does not exist.
 	// A binary without cluster version 6 therefore ignores it.
 	kindOptionalDescriptors
+	// kindIncarnationNotice names another process of the receiver's node. It follows a report with Config.MayReportIncarnations.
+	kindIncarnationNotice
+	kindIncarnationAck
 )
 
 // emptyHeaderBytes is the length of a tag, a group ID and a descriptor version that are all 0.

@@ -67,6 +67,7 @@ func (g *group) sendPositionReport(m *member) {
 	putEntryID(w, g.log.getLastID())
 	w.PutBool(g.isLogDamaged())
 	w.PutBool(g.isBarredFromLeading())
+	g.putIncarnations(w, m)
 	g.sendMessage(m, false)
 }
 
@@ -85,6 +86,7 @@ func (g *group) handlePositionReport(m *member, r *wire.Reader) {
 		g.raiseTerm(report.term)
 		g.resignLeadership()
 	}
+	g.readIncarnations(r)
 	m.report, m.reportedAt = report, g.host.now
 	if g.recovery.isComplete {
 		g.requestLogCopy()
@@ -167,7 +169,7 @@ func (g *group) joinRaft() {
 		return
 	}
 	g.recovery.hasJoined = true
-	g.recovery.checkedOrdinal = len(g.host.otherIncarnations)
+	g.recovery.checkedOrdinal = g.host.lastOrdinal
 	for _, m := range g.members {
 		g.term = max(g.term, m.report.term)
 	}

@@ -21,7 +21,7 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handleSupersededMessage(kind, r)
 		return
 	}
-	if g.mayHaveMetClone(m) && kind != kindPositionRequest && kind != kindPositionReport {
+	if (kind == kindRaft || kind == kindSnapshotChunk) && g.awaitsCloneCheck(m) {
 		return
 	}
 	switch kind {
@@ -37,6 +37,10 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handleSnapshotChunk(m, r)
 	case kindSnapshotAck:
 		g.handleSnapshotAck(m, r)
+	case kindIncarnationNotice:
+		g.handleIncarnationNotice(m, r)
+	case kindIncarnationAck:
+		m.handleIncarnationAck(r)
 	case kindDigest:
 		g.handleDigest(m, r)
 	case kindLogRequest:

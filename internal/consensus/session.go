@@ -45,7 +45,7 @@ func (p *peer) isConnected() bool { return p.incarnation != 0 }
 func (h *Host) registerPeer(id ident.NodeID) *peer {
 	p := h.peersByID[id]
 	if p == nil {
-		p = &peer{id: id, challenge: h.generateNonce(), answeredAt: distantPast}
+		p = &peer{id: id, challenge: h.generateNonce(), answeredAt: distantPast, sessionOrdinal: h.lastOrdinal}
 		h.peers = append(h.peers, p)
 		h.peersByID[id] = p
 	}
@@ -117,12 +117,16 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 		return
 	}
 	h.recordOtherIncarnation(p, acceptedIncarnation)
-	// If the peer has had a clone itself, its original names a predecessor of this process.
-	if hasChecksum && incarnation != p.incarnation && h.otherIncarnations[acceptedIncarnation] > p.sessionOrdinal {
-		p.otherSessionIncarnation = incarnation
+	if ordinal := h.otherIncarnations[acceptedIncarnation]; ordinal != 0 && incarnation != p.incarnation {
+		if hasChecksum && ordinal > p.sessionOrdinal {
+			p.otherSessionIncarnation = incarnation
+		} else if p.namedOrdinal <= p.sessionOrdinal {
+			// Either a predecessor of this process has resumed, or the sender has.
+			p.namedOrdinal = h.allocateOrdinal()
+		}
 	}
 	if incarnation == p.incarnation && acceptedIncarnation == h.incarnation && echoedChallenge == p.challenge {
-		p.confirmedOrdinal = len(h.otherIncarnations)
+		p.confirmedOrdinal = h.lastOrdinal
 	}
 	isNew := incarnation != p.incarnation && echoedChallenge == p.challenge
 	if isNew && hasChecksum && slices.Contains(p.replaced, incarnation) {
@@ -144,7 +148,7 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 				g.endSession(m)
 			}
 		}
-		p.incarnation, p.challenge, p.sessionOrdinal = incarnation, h.generateNonce(), len(h.otherIncarnations)
+		p.incarnation, p.challenge, p.sessionOrdinal = incarnation, h.generateNonce(), h.lastOrdinal
 	}
 	if incarnation != p.incarnation || acceptedIncarnation != h.incarnation {
 		h.sendHello(p, challenge)

@@ -12,7 +12,13 @@ func listProcessMutants() []mutant {
 			withTestDirectory("internal/consensus"),
 		newMutant("replaced-process-joins-restarted-peer", replaceText("consensus/session.go", "incarnation == p.otherSessionIncarnation", "false")).
 			withTestDirectory("internal/consensus"),
-		newMutant("replaced-process-joins-new-peer", replaceText("consensus/routing.go", "g.mayHaveMetClone(m)", "false")).
+		newMutant("replaced-process-joins-new-peer", replaceText("consensus/clone.go", "return g.mayHaveMetClone(m) ||", "return")).
+			withTestDirectory("internal/consensus"),
+		newMutant("replaced-process-joins-uninformed-peer", replaceText("consensus/recovery.go", "g.readIncarnations(r)", "")).
+			withTestDirectory("internal/consensus"),
+		newMutant("replaced-process-misses-notice", replaceText("consensus/clone.go", " || m.findPendingNotice() >= 0", "")).
+			withTestDirectory("internal/consensus"),
+		newMutant("replaced-process-replaces-clone", replaceText("consensus/session.go", "p.namedOrdinal <= p.sessionOrdinal", "false")).
 			withTestDirectory("internal/consensus"),
 		newMutant("restarted-peer-confirms-replaced-process", replaceText("consensus/clone.go", " || !m.isRecovered", "")).
 			withTestDirectory("internal/consensus"),
