@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 func TestReplacedProcessVotesAgain(t *testing.T) { checkReplacedProcessStops(t, false) }
@@ -73,6 +76,21 @@ func checkUnreachedClone(t *testing.T, dropsNotices bool) {
 	c.blockLink(3, 4)
 	c.moveReplica(1, 2, 4)
 	c.checkOriginalFormsNoQuorum(original)
+}
+
+func TestUnreachedCloneBeforeFinalize(t *testing.T) {
+	c := newClusterWithSpare(t, Config{MayReportIncarnations: func() bool { return false }})
+	original := c.startClone()
+	c.blockLink(3, 4)
+	c.moveReplica(1, 2, 4)
+	c.resumeAfterCommit(original)
+	var violation error
+	for term, deadline := c.getStatus(4).Term, c.now+10*time.Second; c.now < deadline && violation == nil; {
+		if c.runStep(); c.getStatus(4).Term != term {
+			violation = errors.New("the original and node 4 hold an election without the last commit")
+		}
+	}
+	knownbug.ExpectFailure(t, "unreached-clone-before-finalize", violation)
 }
 
 // Both peers restart while the clone is paused, and accept the original again.

@@ -1,0 +1,26 @@
+# A replaced process voted with a peer that had joined meanwhile
+
+**Found by** the model-labelled tester of the recovery fixes, on processes.
+
+**How it showed.** Node 3 was paused, its clone started, and node 4 replaced node 2. Node 1 and the clone committed the only slot, and were killed.
+The original resumed and served with node 4. The booking was `not_found`, and the slot was sold again.
+
+**Cause.** Both checks of 645062e need an earlier session between the original and the peer. In a first session, a process cannot tell its clone from its predecessor.
+
+**Fix.** A replica ignores a member that names a process which was unknown when the replica joined Raft. If another recovered voter confirms the session, no clone has joined.
+Otherwise the replica repeats its recovery after two election timeouts. This check stops no process.
+
+**Twins,** shown in the package's tests only:
+
+- The new peer has never reached the clone. From cluster version 6, a position report names the accepted processes, and the peer notifies the original before it acts on its votes.
+  Below that version this is the known issue `unreached-clone-before-finalize`. One cut link did not show it on processes, probably because of the detour.
+- A restarted peer could exit as a duplicate, because the original named that peer's predecessor. A known predecessor now starts the check instead.
+
+**Rejected, by reasoning.** A recovery at once, without the confirmation, would stop a group with a dead member after an ordinary restart.
+
+**Cost.** Without a clone, a replica can wait for every member although it has a quorum. That needs a returning member that names an unknown predecessor, and no other recovered voter.
+
+**Not tested.** A peer that has restarted twice may not know the predecessor that the original names, and may still exit.
+
+**Tests.** `TestReplacedProcessJoinsNewPeer` and four more tests in `clone_test.go` each have a mutant. `TestLateNamedPredecessorNeedsNoRecovery` checks availability without a clone.
+On processes the read is now `unavailable`, and the second booking is not acknowledged.
