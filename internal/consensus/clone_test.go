@@ -128,7 +128,7 @@ func (c *testCluster) checkOriginalFormsNoQuorum(original *testNode) {
 
 // Node 1 has forgotten the clone. Its pre-votes reach the original, but it wins no election.
 func TestRestartedPeerConfirmsReplacedProcess(t *testing.T) {
-	c := newClusterWithSpare(t, Config{})
+	c := newClusterWithSpare(t, Config{MayReportIncarnations: func() bool { return false }})
 	original := c.startClone()
 	c.moveReplica(1, 2, 4)
 	c.resumeAfterCommit(original)

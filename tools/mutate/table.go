@@ -217,7 +217,9 @@ func listRecoveryMutants() []mutant {
 	const directory = "internal/consensus"
 	return []mutant{
 		newMutant("old-disk-votes", disableCondition("consensus/recovery.go", "!last.isAtLeast(m.report.last)")).withTestDirectory(directory),
-		newMutant("old-disk-acknowledges-append", replaceText("consensus/recovery.go", "if hasAllReports {", "if true {")).withTestDirectory(directory),
+		newMutant("old-disk-acknowledges-append", replaceText("consensus/recovery.go", "if hasAllReports {", "if true {"),
+			// A replica that joins before any session would take its predecessor for a clone.
+			replaceText("consensus/recovery.go", "checkedOrdinal = g.host.lastOrdinal", "checkedOrdinal = 1 << 30")).withTestDirectory(directory),
 		newMutant("old-disk-votes-twice", replaceText("consensus/entrylog.go", "Vote: new(g.getRaftID())", "Vote: new(uint64(0))")).withTestDirectory(directory),
 		newMutant("restart-with-dead-member", replaceText("consensus/recovery.go", "g.recovery.isComplete = true", "")).withTestDirectory(directory),
 		newMutant("snapshot-that-omits-a-site", disableCondition("builtin/topologyrecord/record.go", "layout.FindSite(change.Site) == nil")).withTestDirectory("internal/simulation"),
