@@ -465,8 +465,13 @@ export class Transaction {
     return new ObservedPromise(operation, observation).suppressUnhandledRejection();
   }
 
+  /** #hasAbortRequest is #isAbortRequested for this transaction or an ancestor. */
+  #hasAbortRequest(): boolean {
+    return this.#isAbortRequested || (this.#parent !== undefined && this.#parent.#hasAbortRequest());
+  }
+
   #deliverError(observation: Observation, error: unknown): Promise<never> {
-    if (!this.#isAbortRequested) {
+    if (!this.#hasAbortRequest()) {
       this.#errors.set(observation, error);
     }
     this.#lastFailure = observation;

@@ -483,18 +483,21 @@ test("the timeout of an operation includes its wait for an earlier one", async (
 test("a parent commits after it has aborted a concurrent child with a pending operation", async (t) => {
   const { key, readCounter } = await createCounter(t);
   const { client, proxy } = await createProxiedClient(t);
-  const runBody = async (transaction: Transaction) => {
+  const runBody = async (transaction: Transaction, isNested: boolean) => {
     const [loser, winner] = [await transaction.beginChild(), await transaction.beginChild()];
+    const [writer] = isNested ? await Promise.all([loser.beginChild(), loser.beginChild()]) : [loser];
     proxy.delaysMs.push(300);
-    const pending = Promise.allSettled([loser.addToCounter(key, 1n)]);
+    const pending = Promise.allSettled([writer.addToCounter(key, 1n)]);
     await waitUntil(async () => assert.equal(proxy.delaysMs.length, 0));
     await loser.abort();
     await pending;
     await winner.addToCounter(key, 20n);
     await winner.commit();
   };
-  await client.runTransaction(runBody, { maxAttempts: 3 });
-  assert.equal(await readCounter(), 20n);
+  for (const isNested of [false, true]) {
+    await client.runTransaction((transaction) => runBody(transaction, isNested), { maxAttempts: 3 });
+  }
+  assert.equal(await readCounter(), 40n);
 });
 
 test("an empty handle reads no range", async (t) => {
