@@ -48,7 +48,8 @@ func (e *directoryEntry) awaitsDemotionCheck() bool {
 // of a third node, and the leader's causes a ConfirmDescriptor.
 func (g *group) queryVoters() {
 	h, e := g.host, g.directoryEntry
-	isWaiting := g.needsRecoveryTime() || e.awaitsDemotionCheck() && !g.isMember()
+	needsAge := g.needsRecoveryTime() || e.isRecoveryTimeUncertain() && !g.isSuperseded()
+	isWaiting := needsAge || e.awaitsDemotionCheck() && !g.isMember()
 	if !isWaiting || h.now < e.confirmation.nextQueryAt {
 		return
 	}
@@ -56,6 +57,9 @@ func (g *group) queryVoters() {
 	for _, voter := range g.descriptor.Voters {
 		if voter != h.config.Self {
 			h.requestDescriptor(voter, g.id)
+			if needsAge {
+				h.requestRecoveryAge(voter, e)
+			}
 		}
 	}
 }
@@ -67,6 +71,11 @@ func (h *Host) IsDescriptorConfirmed(id ident.GroupID) bool {
 
 // recordConfirmation requires that the node from has sent the descriptor of e.
 func (h *Host) recordConfirmation(e *directoryEntry, from ident.NodeID) {
+	if g := h.groupsByID[e.id]; g != nil {
+		if m := g.findMember(uint64(from)); m != nil {
+			m.contact.isUnconfirmed = false
+		}
+	}
 	if from != e.confirmation.authority {
 		return
 	}

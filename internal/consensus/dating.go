@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // A node dates each group's last forced recovery, and its replica's last served entry, on its own wall clock. Nodes
@@ -13,7 +16,7 @@ import (
 const (
 	// clockTolerance is the largest error of a date that is not corrected.
 	clockTolerance = 100 * time.Millisecond
-	// datingMargin covers clockTolerance in both dates, and the delay of the message with a recovery's age.
+	// datingMargin covers clockTolerance in both dates, and the delay of an earlier release's message with a recovery's age.
 	datingMargin = 500 * time.Millisecond
 	// MinOutageDuration is how long before a ForceRecovery a replica must have stopped, so that it does not conflict.
 	MinOutageDuration = datingMargin + 2*clockTolerance
@@ -61,6 +64,9 @@ func (h *Host) followClockStep() {
 	for _, e := range h.directory.entries {
 		if e != nil && e.forcedAt != 0 && step < 0 {
 			e.forcedAt += step
+			if e.minForcedAt != 0 {
+				e.minForcedAt += step
+			}
 			h.saveEntry(e)
 		}
 	}
@@ -78,7 +84,7 @@ func (h *Host) checkStoredDates(groups []*group) {
 	}
 	for _, e := range h.directory.entries {
 		if e != nil && e.forcedAt != 0 && (hasSteppedBack || e.forcedAt > now) {
-			e.forcedAt = 0
+			e.forcedAt, e.minForcedAt = 0, 0
 			h.saveEntry(e)
 		}
 	}
@@ -101,5 +107,83 @@ func (g *group) logChangedDate() {
 	if g.hasUnloggedDate && g.host.isDamageSaved() && g.inbound == nil && g.detached == nil {
 		g.hasUnloggedDate = false
 		g.writeRecord(nil)
+	}
+}
+
+// leaderContact is the last append or heartbeat of a member.
+type leaderContact struct {
+	term uint64
+	// receivedAt is monotonic time, which includes a pause of the process.
+	receivedAt time.Duration
+	// isUnconfirmed holds from a silence of the leader until it sends the group's descriptor.
+	isUnconfirmed bool
+	nextRequestAt time.Duration
+}
+
+// checkLeaderContact records an append or heartbeat, and returns false if it may have waited in a socket buffer during a
+// pause or partition. The date of its entries could then follow a recovery that they precede, so the leader must resend them.
+func (g *group) checkLeaderContact(m *member, term uint64) bool {
+	h, contact := g.host, &m.contact
+	if h.config.Clock == nil {
+		return true
+	}
+	now := h.config.Clock.GetMonotonic()
+	contact.isUnconfirmed = term == contact.term && (contact.isUnconfirmed || now-contact.receivedAt > max(h.config.ElectionTimeout, datingMargin))
+	contact.term, contact.receivedAt = term, now
+	if contact.isUnconfirmed && h.now >= contact.nextRequestAt {
+		contact.nextRequestAt = h.now + h.config.HeartbeatInterval
+		h.requestDescriptor(m.peer.id, g.id)
+	}
+	return !contact.isUnconfirmed
+}
+
+func (e *directoryEntry) isRecoveryTimeUncertain() bool {
+	return e.forcedAt != 0 && (e.minForcedAt == 0 || e.forcedAt-e.minForcedAt > datingMargin)
+}
+
+// getClockTag changes with each restart and each step of the wall clock.
+func (h *Host) getClockTag() uint64 {
+	h.followClockStep()
+	return h.incarnation ^ uint64(h.wallOffset)
+}
+
+func (h *Host) beginAgeMessage(kind messageKind, e *directoryEntry, clockTag uint64, requestedAt time.Duration) *wire.Writer {
+	w := h.beginPayload(kind)
+	w.Data = append(w.Data, make([]byte, emptyHeaderBytes)...)
+	w.PutUint32(uint32(e.id))
+	w.PutUint(e.descriptor.Generation)
+	w.PutFixed(clockTag)
+	w.PutInt(int64(requestedAt))
+	return w
+}
+
+func (h *Host) requestRecoveryAge(voter ident.NodeID, e *directoryEntry) {
+	h.config.Send(voter, h.beginAgeMessage(kindAgeRequest, e, h.getClockTag(), h.getWallTime()).Data, false)
+}
+
+// handleAgeMessage subtracts an answer's age from the time of its request, so a delay only makes the result earlier.
+func (h *Host) handleAgeMessage(from ident.NodeID, kind messageKind, r *wire.Reader) {
+	r.Data = r.Data[min(emptyHeaderBytes, len(r.Data)):]
+	e, ownClockTag := h.directory.findEntry(ident.GroupID(r.GetUint32())), h.getClockTag()
+	generation, clockTag, requestedAt := r.GetUint(), r.GetFixed(), time.Duration(r.GetInt())
+	if r.Err != nil || e == nil || e.forced != nil || generation != e.descriptor.Generation {
+		return
+	}
+	if kind == kindAgeRequest {
+		if e.minForcedAt != 0 {
+			w := h.beginAgeMessage(kindAgeAnswer, e, clockTag, requestedAt)
+			w.PutInt(int64(h.getWallTime() - e.minForcedAt))
+			h.config.Send(from, w.Data, false)
+		}
+	} else if age := time.Duration(r.GetInt()); r.Err == nil && clockTag == ownClockTag && e.forcedAt != 0 {
+		h.setMinForcedAt(e, min(max(e.minForcedAt, requestedAt-age), e.forcedAt))
+		h.handleRecoveryTime(e, 0, false)
+	}
+}
+
+func (h *Host) setMinForcedAt(e *directoryEntry, minForcedAt time.Duration) {
+	if minForcedAt != e.minForcedAt {
+		e.minForcedAt = minForcedAt
+		h.saveEntry(e)
 	}
 }

@@ -62,6 +62,8 @@ type directoryEntry struct {
 	forced *topology.Descriptor
 	// forcedAt is the time of the last forced recovery on this node's wall clock, or 0 if it is unknown.
 	forcedAt time.Duration
+	// minForcedAt is a lower bound of that time, or 0. No message delay raises it. It is the one that is stored.
+	minForcedAt time.Duration
 	// replacedGenerations has the arguments of the last ForceRecovery.
 	replacedGenerations []uint64
 	// isForcedHere reports that this process has forced the generation of descriptor, from the present replica.
@@ -81,8 +83,8 @@ func (e *directoryEntry) encodeWrite() storage.Write {
 	w.PutString(e.damage.checkpoint)
 	w.PutString(e.damage.log)
 	w.PutBool(e.isGenerationUnknown && e.forced == nil)
-	if e.forcedAt != 0 || e.superseded != nil {
-		w.PutInt(int64(e.forcedAt))
+	if e.minForcedAt != 0 || e.superseded != nil {
+		w.PutInt(int64(e.minForcedAt))
 	}
 	if e.superseded != nil && e.forced == nil {
 		topology.PutDescriptor(&w, &e.descriptor)
@@ -102,6 +104,7 @@ func (e *directoryEntry) decodeValue(value []byte) error {
 	e.isGenerationUnknown = r.GetBool()
 	if r.HasMore() {
 		e.forcedAt = time.Duration(r.GetInt())
+		e.minForcedAt = e.forcedAt
 	}
 	if r.HasMore() {
 		e.superseded = &supersession{descriptor: stored}

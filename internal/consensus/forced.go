@@ -42,6 +42,7 @@ func (h *Host) ForceRecovery(id ident.GroupID, replacedGenerations ...uint64) {
 	next.Origin, next.Generation = 0, next.Epoch
 	next.Voters, next.Learners = []ident.NodeID{h.config.Self}, nil
 	e.forced, e.forcedAt = &next, h.getWallTime()
+	e.minForcedAt = e.forcedAt
 	h.saveEntry(e)
 	h.directory.forced = append(h.directory.forced, e)
 }

@@ -76,6 +76,12 @@ func (h *Host) sendDescriptorMessage(to ident.NodeID, kind messageKind, entries 
 	if kind == kindOptionalDescriptors {
 		w.Data = append(w.Data, make([]byte, emptyHeaderBytes)...)
 	}
+	if kind == kindDatedDescriptors {
+		// An entry of group 0, which every receiver skips, shows that the sender answers a kindAgeRequest.
+		w.PutUint32(0)
+		topology.PutDescriptor(w, &entries[0].descriptor)
+		w.PutBool(false)
+	}
 	for _, e := range entries {
 		w.PutUint32(uint32(e.id))
 		topology.PutDescriptor(w, &e.descriptor)
@@ -94,8 +100,10 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 	if kind == kindOptionalDescriptors {
 		r.Data = r.Data[min(emptyHeaderBytes, len(r.Data)):]
 	}
+	isEarlierRelease := kind == kindDatedDescriptors
 	for r.HasMore() {
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
+		isEarlierRelease = isEarlierRelease && id != 0
 		var forcedAt time.Duration
 		if kind != kindDescriptors && r.GetBool() {
 			// An earlier release sends a negative age after a step of its clock.
@@ -108,11 +116,11 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 			continue
 		}
 		if descriptor.Generation > e.descriptor.Generation && e.forced == nil {
-			e.forcedAt = forcedAt
+			e.forcedAt, e.minForcedAt = forcedAt, 0
 		}
 		h.SetDescriptor(id, descriptor)
 		if descriptor.Generation == e.descriptor.Generation && e.descriptor.HasVoter(from) && e.forced == nil {
-			h.handleRecoveryTime(e, forcedAt)
+			h.handleRecoveryTime(e, forcedAt, isEarlierRelease)
 		}
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
@@ -124,10 +132,13 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 }
 
 // handleRecoveryTime takes a voter's time of the last forced recovery, or 0. A delay only makes such a time later.
-func (h *Host) handleRecoveryTime(e *directoryEntry, forcedAt time.Duration) {
+// It serves as the lower bound too if the voter runs an earlier release, which answers no kindAgeRequest.
+func (h *Host) handleRecoveryTime(e *directoryEntry, forcedAt time.Duration, isEarlierRelease bool) {
 	if forcedAt != 0 && (e.forcedAt == 0 || forcedAt < e.forcedAt-clockTolerance) {
 		e.forcedAt = forcedAt
-		h.saveEntry(e)
+	}
+	if isEarlierRelease && forcedAt != 0 || e.minForcedAt > e.forcedAt {
+		h.setMinForcedAt(e, e.forcedAt)
 	}
 	if g := h.groupsByID[e.id]; g != nil {
 		g.resolveSupersession()

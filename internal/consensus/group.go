@@ -110,6 +110,7 @@ type member struct {
 	notifiedCount        int
 	nextNoticeAt         time.Duration
 	digest               digest
+	contact              leaderContact
 	follower
 }
 

@@ -99,6 +99,8 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 		h.handleHello(h.peersByID[from], &reader)
 	case kindDescriptors, kindDatedDescriptors, kindOptionalDescriptors:
 		h.handleDescriptors(from, kind, &reader)
+	case kindAgeRequest, kindAgeAnswer:
+		h.handleAgeMessage(from, kind, &reader)
 	case kindDescriptorRequest:
 		h.handleDescriptorRequest(from, &reader)
 	case kindDirectoryDigests:

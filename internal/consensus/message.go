@@ -40,6 +40,9 @@ const (
 	// kindIncarnationNotice names another process of the receiver's node. It follows a report with Config.MayReportIncarnations.
 	kindIncarnationNotice
 	kindIncarnationAck
+	// kindAgeRequest and kindAgeAnswer bound the age of a forced recovery. They start with the header of group 0.
+	kindAgeRequest
+	kindAgeAnswer
 )
 
 // emptyHeaderBytes is the length of a tag, a group ID and a descriptor version that are all 0.

@@ -65,10 +65,15 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		g.host.wal.isUrgent = g.host.wal.isUrgent || m.isAckUrgent
 		g.recordLeaderContact(message.GetTerm())
 		g.detectDivergence(message)
+		isDelayed := !g.checkLeaderContact(m, message.GetTerm())
 		if message.GetTerm() == g.divergentTerm {
 			return
 		}
+		if isDelayed {
+			return
+		}
 	case raftpb.MsgHeartbeat:
+		g.checkLeaderContact(m, message.GetTerm())
 		if message.GetCommit() > g.log.getLastIndex() {
 			return
 		}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -25,6 +26,10 @@ type supersession struct {
 	isGivenUp bool
 	// undatedAnswerCount is the number of descriptors from voters while the time of the recovery was unknown.
 	undatedAnswerCount int
+	// inconclusiveQueryCount is the number of answered calls of queryVoters after which minForcedAt was too early.
+	// countedQueryAt is the confirmation.nextQueryAt of the last one.
+	inconclusiveQueryCount int
+	countedQueryAt         time.Duration
 }
 
 func (g *group) isSuperseded() bool { return g.directoryEntry.superseded != nil }
@@ -102,8 +107,11 @@ func (g *group) supersedeReplica(next *topology.Descriptor) {
 // hasAppendedAfterRecovery reports entries that the operator cannot have given up, because they were later.
 func (g *group) hasAppendedAfterRecovery() bool {
 	g.host.followClockStep()
-	forcedAt := g.directoryEntry.forcedAt
-	return forcedAt != 0 && g.appendedAt != 0 && forcedAt < g.appendedAt+datingMargin
+	return g.directoryEntry.forcedAt != 0 && g.hasAppendedAfter(g.directoryEntry.forcedAt)
+}
+
+func (g *group) hasAppendedAfter(forcedAt time.Duration) bool {
+	return g.appendedAt != 0 && forcedAt < g.appendedAt+datingMargin
 }
 
 func (g *group) needsRecoveryTime() bool {
@@ -117,12 +125,20 @@ func (g *group) resolveSupersession() {
 	}
 	e := g.directoryEntry
 	state := e.superseded
-	if e.forcedAt == 0 && g.appendedAt != 0 {
+	switch {
+	case e.forcedAt == 0 && g.appendedAt != 0:
 		state.undatedAnswerCount++
 		state.isConflicting = state.undatedAnswerCount >= maxUndatedAnswers
-	} else {
-		state.isConflicting = g.hasAppendedAfterRecovery()
-		state.isGivenUp = !state.isConflicting
+	case g.hasAppendedAfterRecovery():
+		state.isConflicting = true
+	case g.hasAppendedAfter(e.minForcedAt):
+		if state.countedQueryAt != e.confirmation.nextQueryAt {
+			state.countedQueryAt = e.confirmation.nextQueryAt
+			state.inconclusiveQueryCount++
+		}
+		state.isConflicting = state.inconclusiveQueryCount >= maxUndatedAnswers
+	default:
+		state.isGivenUp = true
 	}
 	if state.isConflicting {
 		g.logger.Warn("the superseded replica may have commits from after the forced recovery", "is_recovery_dated", e.forcedAt != 0)

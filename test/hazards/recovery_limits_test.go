@@ -269,3 +269,47 @@ func TestClockGainWhileDownHidesServingMajority(t *testing.T) {
 	s.runFor(progressTimeout)
 	knownbug.ExpectFailure(t, "clock-change-while-down-hides-conflict", s.findStaleRead())
 }
+
+// The frames of Z, the only voter of the new generation, reach X and Y with a delay that exceeds the recovery's lead.
+func TestDelayedAnswerHidesServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.partitionNode(nodeZ, lossWitnesses...)
+	releaseX, releaseY := s.holdLinks(nodeX, nodeZ), s.holdLinks(nodeY, nodeZ)
+	s.runFor(stepTimeout)
+	s.partitionNode(nodeX, nodeY)
+	s.runFor(stepTimeout)
+	s.forceRecovery(nodeZ, shardX)
+	s.restoreLinks()
+	s.partitionNode(nodeZ, lossWitnesses...)
+	s.commitWriter(x)
+	s.partitionNode(nodeX, nodeY)
+	s.runFor(progressTimeout)
+	releaseX()
+	releaseY()
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	s.requireMajorityKept()
+}
+
+// X leads, and its appends reach Y only after X has stopped and Z has continued the shard.
+func TestBufferedAppendConflicts(t *testing.T) {
+	s := newLossScenario(t)
+	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.isServing(nodeX) }), "X does not lead")
+	s.partitionNode(nodeY, append([]ident.NodeID{nodeZ}, lossWitnesses...)...)
+	releaseLink := s.holdLinks(nodeY, nodeX)
+	s.commitWriter(x)
+	s.partitionNode(nodeX, append([]ident.NodeID{nodeZ}, lossWitnesses...)...)
+	s.runFor(2 * stepTimeout)
+	s.cluster.GetNode(nodeX).Pause()
+	s.forceRecovery(nodeZ, shardX)
+	s.runFor(time.Second)
+	releaseLink()
+	s.runFor(100 * time.Millisecond)
+	s.crashNode(nodeX)
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	if replica := s.getReplica(nodeY); replica.IsConflicting || !replica.Role.IsVoter() {
+		t.Fatalf("Y has not rejoined: %+v", replica)
+	}
+	s.requireCommittedValue(1, x)
+}

@@ -7,6 +7,7 @@ func listLossMutants() []mutant {
 	waiveWitnesses := disableCondition(guard, "len(g.listAwaitedWitnesses()) > 0")
 	const dating, gossip = "consensus/dating.go", "consensus/gossip.go"
 	ignoreDates := disableCondition(superseded, "forcedAt < g.appendedAt+datingMargin")
+	ignoreDelay := disableCondition(superseded, "g.hasAppendedAfter(e.minForcedAt)")
 	return []mutant{
 		newMutant("lost-entries-served", replaceText(history, "if m == (Mark{}) ||", "if true ||")),
 		newMutant("reply-without-evidence",
@@ -45,11 +46,13 @@ func listLossMutants() []mutant {
 		newMutant("waiting-leader-refuses-recovery", replaceText("engine/progress/tracker.go", "isEstablished || g.state == stateWaiting", "isEstablished")),
 		newMutant("restart-hides-serving-majority", ignoreDates),
 		newMutant("restart-hides-serving-majority-at-version-4", replaceText(gossip, "h.sendDescriptorMessage(to, kindOptionalDescriptors, entries)", ""),
-			disableCondition(superseded, "e.forcedAt == 0 && g.appendedAt != 0")),
+			disableCondition(superseded, "e.forcedAt == 0 && g.appendedAt != 0"), ignoreDelay),
 		newMutant("restart-hides-commit-directly-after-recovery", replaceText(superseded, "g.appendedAt+datingMargin", "g.appendedAt-4*datingMargin")),
 		newMutant("undated-recovery-conflicts", replaceText(gossip, "h.sendDescriptorMessage(to, kindOptionalDescriptors, entries)", "")),
 		newMutant("clock-step-hides-serving-majority", disableCondition(dating, "g.appendedAt != 0")),
-		newMutant("delayed-descriptor-hides-serving-majority", replaceText(gossip, " && e.descriptor.HasVoter(from)", "")),
+		newMutant("delayed-descriptor-hides-serving-majority", replaceText(gossip, " && e.descriptor.HasVoter(from)", ""), ignoreDelay),
+		newMutant("delayed-answer-hides-serving-majority", ignoreDelay),
+		newMutant("buffered-append-conflicts", replaceText(dating, "return !contact.isUnconfirmed", "return true")),
 		newMutant("promoted-copy-resolves-conflict", disableCondition("admin/recovery_plan.go", "other.IsRecoverySource")),
 		newMutant("isolated-recovery-serves-one-copy", disableCondition(guard, "!host.AllowsSingleCopy(g.group)")),
 		newMutant("removal-deletes-last-copy", disableCondition("consensus/directory.go", "e.awaitsDemotionCheck()")),

@@ -1,0 +1,26 @@
+# A link delay hid a conflict
+
+## Found
+
+By the model-labelled tester of the recovery fixes. After a one-sided `recover`, the majority acknowledged 10 bookings and restarted. The link returned with a delay of 4 s, and all 10 were deleted without a report.
+
+## Cause
+
+A replica subtracted the recovery's age from the time of receipt, so a delay dated the recovery after the replica's last entry.
+
+## Fix
+
+A replica asks the voters for the age, and the answer repeats the time of the request. That gives a lower bound, and only this bound permits a deletion.
+A voter answers from its own lower bound, so a delay on the way to it is covered too.
+
+## Failed attempts and wrong guesses
+
+The earlier fix assumed that a voter's own message takes less than 500 ms. That assumption remains for a voter that runs an earlier release, which cannot answer the request.
+
+## Cost
+
+Two message kinds that earlier releases ignore, and one more round trip before a deletion. A replica conflicts after 20 inconclusive requests, which a slow link can cause.
+
+## Tests
+
+`TestDelayedAnswerHidesServingMajority` in test/hazards, with a mutant.

@@ -1,0 +1,26 @@
+# A resumed node reported a false conflict
+
+## Found
+
+By the model-labelled tester of the recovery fixes, as a regression of the dated log records. A node was paused during a lossless `recover`. When it resumed, four of six groups stopped with a conflict.
+
+## Cause
+
+The follower appended entries that had waited in its socket buffer, and dated them after the recovery. The end of a partition can deliver such entries too.
+
+## Fix
+
+After its leader was silent for an election timeout, and at least 500 ms, a follower drops that leader's appends until it has received the group's descriptor from it. A leader that is still in office resends them.
+
+## Failed attempts and wrong guesses
+
+Dates on the leader alone, or from before the pause, were rejected: a late acknowledgement can commit an entry, and the leader's disk may then be lost.
+A pause that starts between the receipt of an append and its log record, within one iteration of the loop, still dates it late. That case has not been reproduced.
+
+## Cost
+
+A follower catches up at least one round trip later after such a silence.
+
+## Tests
+
+`TestBufferedAppendConflicts` in test/hazards, with a mutant.
