@@ -32,3 +32,6 @@ unless some row shows that the second column has numbers: one of another length,
 **Limit.** Under `quantity,price`, beside the row `5,90`, the row `1,200` loads as 1. Its bytes are those of a correct file that a spreadsheet writes, so no reader can accept that one and refuse this one.
 
 **Cost.** A file whose numbers after the quantity all have three digits is refused until one is quoted. `TestReadKeepsNumericColumnsAndQuotedLineEnds` had such a file, and now has 15 others.
+
+**Still open,** as `grouped-quantity-loads-as-one`. The model-labelled tester of these fixes loaded `1,200 TEU` and `1,200,` as 1. The first is now refused beside a shorter row. In rows of equal length both still load,
+because a spreadsheet writes the same bytes for a price or a note; the failed attempt above refused such files. `TestGroupedQuantityLoadsAsOne` is the expected failure.

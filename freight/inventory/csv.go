@@ -95,8 +95,8 @@ type digitGroupCheck struct {
 	groupedErr                  error
 }
 
-// groupedDigits matches a digit group with any fraction, or a decimal comma.
-var groupedDigits = regexp.MustCompile(`^\+?[0-9]+,([0-9]{3}(\.[0-9]*)?|[0-9]{1,2})$`)
+// groupedDigits matches a digit group with any fraction and unit, or a decimal comma.
+var groupedDigits = regexp.MustCompile(`^\+?[0-9]+,([0-9]{3}(\.[0-9]*)?( \S+)?|[0-9]{1,2})$`)
 
 func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) error {
 	if columns.separator != ',' || columns.quantityColumn < 0 {

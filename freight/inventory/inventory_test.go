@@ -9,6 +9,7 @@ import (
 	"testing/iotest"
 
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -96,6 +97,19 @@ func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 	}
 }
 
+func TestGroupedQuantityLoadsAsOne(t *testing.T) {
+	for _, content := range []string{
+		"kind,site,id,quantity,note,owner\nvoyage,site-01,V,1,200,\nvoyage,site-01,W,500,late,port\n",
+		"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,late\n",
+	} {
+		var violation error
+		if items, err := Read(strings.NewReader(content), sites); err == nil && items[0].Quantity == 1 {
+			violation = errors.New("1,200 has loaded as 1")
+		}
+		knownbug.ExpectFailure(t, "grouped-quantity-loads-as-one", violation)
+	}
+}
+
 func TestReadNamesLineAndCause(t *testing.T) {
 	for _, test := range []struct {
 		content       string
@@ -129,6 +143,7 @@ func TestReadNamesLineAndCause(t *testing.T) {
 		{"kind,site,id,quantity,note\naccount,site-01,A,1,200.00\naccount,site-01,B,2,500.00\n", 2, `"1,200.00" may be one quantity`},
 		{"kind,site,id,quantity,note\nvoyage,site-01,V,1, 200\nvoyage,site-01,W,5\n", 2, `"1,200" may be one quantity`},
 		{"kind,site,quantity,id,note\nvoyage,site-01,1,200,V\n", 2, `"1,200" may be one quantity`},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,5\n", 2, `"1,200 TEU" may be one quantity`},
 		{cleanCSV + "berth,site-01,Terminal,2,\n", 5, "5 values"},
 		{cleanCSV + "berth,site-01,Terminal 1, North\n", 5, `quantity "North"`},
 		{"\r\ntitle\r\nkind,site,id,quantity,\"a\nb\"\r\nship,site-01,V1,5\r\n", 5, `kind "ship"`},

@@ -158,3 +158,24 @@ func TestLateNamedPredecessorNeedsNoRecovery(t *testing.T) {
 	c.commitProposals(c.waitForLeader(1, 2, 4), 1)
 	c.waitForRecovery(1, 2, 4)
 }
+
+// Only node 3 knows the first process of node 1, and no other voter can confirm the second.
+func TestReturningPeerUndoesDeclaration(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.isolateNode(3)
+	c.crashNode(2)
+	c.restartNode(1, c.getNode(1).disk)
+	declareCurrent := func() {
+		requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	}
+	declareCurrent()
+	c.healLinks()
+	c.runFor(10 * time.Second)
+	var violation error
+	if c.getStatus(1).Leader == 0 {
+		violation = errors.New("two current voters have no leader")
+	}
+	knownbug.ExpectFailure(t, "returning-peer-undoes-declaration", violation)
+	declareCurrent()
+	c.commitProposals(c.waitForLeader(1, 3), 1)
+}
