@@ -33,5 +33,25 @@ unless some row shows that the second column has numbers: one of another length,
 
 **Cost.** A file whose numbers after the quantity all have three digits is refused until one is quoted. `TestReadKeepsNumericColumnsAndQuotedLineEnds` had such a file, and now has 15 others.
 
-**Still open,** as `grouped-quantity-loads-as-one`. The model-labelled tester of these fixes loaded `1,200 TEU` and `1,200,` as 1. The first is now refused beside a shorter row. In rows of equal length both still load,
-because a spreadsheet writes the same bytes for a price or a note; the failed attempt above refused such files. `TestGroupedQuantityLoadsAsOne` is the expected failure.
+## A unit or an empty cell after the number
+
+The model-labelled tester of these fixes loaded `1,200 TEU` and `1,200,` as 1, both before a column `note`. The first is refused beside a shorter row.
+
+**Fix.** The header is the only further evidence. Before a column named `note`, `comment`, `remark`, `description` or `memo`, both are refused unless another row has an unambiguous amount there.
+The unit must be one that a quantity can have, so `5,200 reefers` loads.
+
+**Cost.** A note that is exactly `200` or `200 TEU` needs quotes if the file has no other amount among its notes.
+
+**Rejected, by reasoning.** Taking a column for text if other rows have words: numeric columns have `n/a` and `unknown`.
+
+**Still open,** as `grouped-quantity-loads-as-one`, with the expected failure `TestGroupedQuantityLoadsAsOne`. No reader can close it without refusing correct files:
+
+| header after `quantity` | rows | meant |
+| --- | --- | --- |
+| `plugs,owner` | `5,200,` and `500,n/a,port` | 5 slots and 200 plugs |
+| `vessel,owner` | `5,200,` and `500,n/a,port` | 5,200 slots, with the last cell omitted |
+| `capacity` | `5,200 TEU` and `500,unknown` | 5 slots of 200 TEU |
+| `vessel` | `5,200 TEU` and `500,unknown` | 5,200 slots |
+
+Each pair differs only in the name of a column that the author may choose freely, in any language. The mistake can also be made under the first header, and the files are then equal.
+A reader is a function of the bytes, so it gives both the same result, and the first is what a spreadsheet writes.

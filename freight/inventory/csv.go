@@ -26,6 +26,8 @@ type header struct {
 	// cellCount includes the empty cells at the end, and columnCount does not.
 	line, columnCount, cellCount                     int
 	kindColumn, siteColumn, idColumn, quantityColumn int
+	// hasTextAfterQuantity reports that the name of the column after the quantity matches textColumnName.
+	hasTextAfterQuantity bool
 }
 
 func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error {
@@ -132,11 +134,20 @@ func getCellSource(reader *csv.Reader, rowSource []byte, column int) []byte {
 type nextColumnCheck struct {
 	hasNumber  bool
 	groupedErr error
+	// hasAmount and amountErr are the same for a column of free text, where a unit or empty cells may follow the number.
+	hasAmount bool
+	amountErr error
 }
 
+// optionalUnit matches a unit that a quantity can have. With any other word, as in "200 reefers", the cell is a note.
+const optionalUnit = `(?i: ?(teus?|feus?|slots|containers|units|cents|usd|eur|gbp|[$€£]))?`
+
 var (
-	groupedNumber = regexp.MustCompile(`^\+?[1-9][0-9]*,[0-9]{3}(\.[0-9]*)?$`)
-	plainNumber   = regexp.MustCompile(`^[0-9]+(\.[0-9]*)?$`)
+	groupedNumber  = regexp.MustCompile(`^\+?[1-9][0-9]*,[0-9]{3}(\.[0-9]*)?$`)
+	plainNumber    = regexp.MustCompile(`^[0-9]+(\.[0-9]*)?$`)
+	groupedAmount  = regexp.MustCompile(`^\+?[1-9][0-9]{0,2},[0-9]{3}(\.[0-9]*)?` + optionalUnit + `$`)
+	plainAmount    = regexp.MustCompile(`^[0-9]+(\.[0-9]*)?` + optionalUnit + `$`)
+	textColumnName = regexp.MustCompile(`^(note|comment|remark|description|memo)s?\s*(\(.*\))?$`)
 )
 
 func (c *nextColumnCheck) addRow(columns header, line int, cells []string, quantitySource []byte) {
@@ -148,16 +159,32 @@ func (c *nextColumnCheck) addRow(columns header, line int, cells []string, quant
 	if !isAmbiguous {
 		c.hasNumber = c.hasNumber || plainNumber.MatchString(next)
 	} else if c.groupedErr == nil {
-		c.groupedErr = &LineError{line, fmt.Errorf("%.64q may be one quantity or two values; for one, write only digits; "+
-			"for two, quote either value in this row, or make the quantity the last column", text)}
+		c.groupedErr = newGroupedError(line, text)
+	}
+	if !columns.hasTextAfterQuantity {
+		return
+	}
+	if columns.isBerth(cells) || !groupedAmount.MatchString(text) || !bytes.HasPrefix(quantitySource, []byte(text)) {
+		c.hasAmount = c.hasAmount || plainAmount.MatchString(next)
+	} else if c.amountErr == nil {
+		c.amountErr = newGroupedError(line, text)
 	}
 }
 
+func newGroupedError(line int, text string) error {
+	return &LineError{line, fmt.Errorf("%.64q may be one quantity or two values; for one, write only digits; "+
+		"for two, quote either value in this row, or make the quantity the last column", text)}
+}
+
 func (c *nextColumnCheck) getError() error {
-	if c.hasNumber {
+	switch {
+	case !c.hasNumber && c.groupedErr != nil:
+		return c.groupedErr
+	case !c.hasAmount:
+		return c.amountErr
+	default:
 		return nil
 	}
-	return c.groupedErr
 }
 
 // findHeader consumes the lines before the first row that names the columns kind, site and id.
@@ -178,8 +205,9 @@ func findHeader(text *bufio.Reader) (header, error) {
 			for index, name := range names {
 				names[index] = strings.ToLower(strings.TrimSpace(name))
 			}
-			columns := header{separator, line, len(names), len(cells),
-				slices.Index(names, "kind"), slices.Index(names, "site"), slices.Index(names, "id"), slices.Index(names, "quantity")}
+			quantityColumn := slices.Index(names, "quantity")
+			columns := header{separator, line, len(names), len(cells), slices.Index(names, "kind"), slices.Index(names, "site"),
+				slices.Index(names, "id"), quantityColumn, textColumnName.MatchString(getCell(names, quantityColumn+1))}
 			if end != 0 && min(columns.kindColumn, columns.siteColumn, columns.idColumn) >= 0 {
 				return columns, checkColumns(line, names, columns)
 			}

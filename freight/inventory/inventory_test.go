@@ -82,6 +82,12 @@ func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,\nvoyage,site-01,V1,5,95.50\n",
 		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,2000\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,price,note\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,,\n",
+		"kind,site,id,quantity,plugs,note\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,n/a,\n",
+		"kind,site,id,quantity,capacity\nvoyage,site-01,V1,5,200 TEU\nberth,site-01,\"B\r1\",,unknown\n",
+		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,200 reefers\nberth,site-01,\"B\r1\",,late\n",
+		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,\"200 TEU\"\nberth,site-01,\"B\r1\",,late\n",
+		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,200 TEU\nberth,site-01,\"B\r1\",,8000 TEU\n",
+		"kind,site,id,quantity,note number,owner\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,,\n",
 		"kind,site,id,quantity,type\nvoyage,site-01,V1,5,40HC\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,feet\nvoyage,site-01,V1,5,40\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,date\nvoyage,site-01,V1,5,3 March\nberth,site-01,\"B\r1\",,\n",
@@ -99,8 +105,8 @@ func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 
 func TestGroupedQuantityLoadsAsOne(t *testing.T) {
 	for _, content := range []string{
-		"kind,site,id,quantity,note,owner\nvoyage,site-01,V,1,200,\nvoyage,site-01,W,500,late,port\n",
-		"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,late\n",
+		"kind,site,id,quantity,vessel,owner\nvoyage,site-01,V,1,200,\nvoyage,site-01,W,500,Aurora,port\n",
+		"kind,site,id,quantity,vessel\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,Aurora\n",
 	} {
 		var violation error
 		if items, err := Read(strings.NewReader(content), sites); err == nil && items[0].Quantity == 1 {
@@ -144,6 +150,9 @@ func TestReadNamesLineAndCause(t *testing.T) {
 		{"kind,site,id,quantity,note\nvoyage,site-01,V,1, 200\nvoyage,site-01,W,5\n", 2, `"1,200" may be one quantity`},
 		{"kind,site,quantity,id,note\nvoyage,site-01,1,200,V\n", 2, `"1,200" may be one quantity`},
 		{"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,5\n", 2, `"1,200 TEU" may be one quantity`},
+		{"kind,site,id,quantity,note,owner\nvoyage,site-01,V,1,200,\nvoyage,site-01,W,500,late,port\n", 2, `"1,200" may be one quantity`},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,late\n", 2, `"1,200 TEU" may be one quantity`},
+		{"kind,site,id,quantity,Comments (optional),owner\naccount,site-01,A,12,500.00 EUR,\n", 2, `"12,500.00 EUR" may be one quantity`},
 		{cleanCSV + "berth,site-01,Terminal,2,\n", 5, "5 values"},
 		{cleanCSV + "berth,site-01,Terminal 1, North\n", 5, `quantity "North"`},
 		{"\r\ntitle\r\nkind,site,id,quantity,\"a\nb\"\r\nship,site-01,V1,5\r\n", 5, `kind "ship"`},
