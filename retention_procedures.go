@@ -164,9 +164,25 @@ func checkCutoff(ctx context.Context, tx *Tx, criteria *rpc.RetentionCriteria) e
 	return err
 }
 
+// skipRaisedFloors returns the partitions from the first one whose floor must rise. It takes only shared locks, because
+// an exclusive one aborts the open transactions that have read the floor. The floors of one shard rise together.
+func skipRaisedFloors(ctx context.Context, tx *Tx, change floorChange) ([]int, error) {
+	for index, partition := range change.Partitions {
+		stored, err := tx.accessLocalKey(ctx, "", protocol.Operation{Kind: protocol.OperationGet, Key: idfloor.GetKey(partition)})
+		if err != nil || idfloor.Floors(stored.Bytes).GetFloor(change.Prefix) < change.Floor {
+			return change.Partitions[index:], err
+		}
+	}
+	return nil, nil
+}
+
 func raiseFloorAtShard(ctx context.Context, tx *Tx, change floorChange) (struct{}, error) {
+	partitions, err := skipRaisedFloors(ctx, tx, change)
+	if err != nil {
+		return struct{}{}, err
+	}
 	var conflict error
-	for _, partition := range change.Partitions {
+	for _, partition := range partitions {
 		key := idfloor.GetKey(partition)
 		stored, err := tx.accessLocalKey(ctx, "", protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: key})
 		// Each refusal leaves a claim, so one retry finds every floor free of its interactive readers.

@@ -266,10 +266,7 @@ func TestFreeAcceptsFutureCutoff(t *testing.T) {
 	t.Parallel()
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.putVisit("a", "done")
-	transport := &http.Transport{}
-	defer transport.CloseIdleConnections()
-	service := rpc.NewTransactionServiceClient(&http.Client{Transport: transport}, f.cluster.GetURL(0),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(retryRequests)))
+	service := f.dialService()
 	past := &rpc.RetentionCriteria{Rule: visitRule.Name, Before: timestamppb.New(testEpoch)}
 	plan, err := service.RaiseFloor(f.ctx, connect.NewRequest(&rpc.RaiseFloorRequest{Criteria: past}))
 	requireNoError(t, err)
@@ -281,4 +278,29 @@ func TestFreeAcceptsFutureCutoff(t *testing.T) {
 	checkError(t, connecterror.Decode(err, false), fencetx.ErrInvalidArgument)
 	_, err = service.FreeFinished(f.ctx, connect.NewRequest(&rpc.FreeFinishedRequest{Criteria: future, Tokens: [][]byte{page.Msg.Records[0].Token}}))
 	checkError(t, connecterror.Decode(err, true), fencetx.ErrInvalidArgument)
+}
+
+// Each raise upgrades its shared lock on the first floor of every shard.
+func TestConcurrentRaisesFinish(t *testing.T) {
+	t.Parallel()
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	service := f.dialService()
+	var raises sync.WaitGroup
+	for index := range 4 {
+		raises.Go(func() {
+			criteria := &rpc.RetentionCriteria{Rule: orderRule.Name, Before: timestamppb.New(testEpoch.Add(time.Duration(index+1) * time.Hour))}
+			if _, err := service.RaiseFloor(f.ctx, connect.NewRequest(&rpc.RaiseFloorRequest{Criteria: criteria})); err != nil {
+				t.Errorf("raise %d returned %v", index, err)
+			}
+		})
+	}
+	raises.Wait()
+	f.checkExpired(newOldID(1))
+}
+
+func (f *retentionFixture) dialService() rpc.TransactionServiceClient {
+	transport := &http.Transport{}
+	f.Cleanup(transport.CloseIdleConnections)
+	return rpc.NewTransactionServiceClient(&http.Client{Transport: transport}, f.cluster.GetURL(0),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(retryRequests)))
 }

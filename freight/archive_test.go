@@ -235,3 +235,29 @@ func TestOpenSessionBlocksRetention(t *testing.T) {
 		t.Errorf("the commit of a session that has read no floor returned %v", err)
 	}
 }
+
+func TestUnchangedFloorAbortsReader(t *testing.T) {
+	f := newArchiveFixture(t)
+	client, voyage := f.cluster.GetClient(0), f.createVoyage(siteA, "V", 1)
+	archiveBooking := func(id string, age time.Duration) {
+		booking := f.newBooking(id, withSlots(voyage, 1))
+		f.commitBooking(booking)
+		f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, booking.ID))
+		summary, err := client.FreeFinished(f.ctx, fencetx.RetentionRequest{Rule: "freight-bookings", OlderThan: age, Directory: t.TempDir()})
+		if err != nil || summary.TombstoneCount != 1 {
+			t.Fatalf("the summary is %v with error %v, expected one tombstone", summary, err)
+		}
+	}
+	archiveBooking("first", time.Hour)
+	session, err := client.Begin(f.ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := freight.GetBookingProcedure.Call(f.ctx, session.Tx, fencetx.Key{}, fencetx.NewID()); !errors.Is(err, fencetx.ErrNotFound) {
+		t.Fatalf("the lookup returned %v, expected not_found", err)
+	}
+	archiveBooking("second", 2*time.Hour)
+	if _, err := session.Commit(f.ctx); err != nil {
+		t.Errorf("the commit of a reader of an unchanged floor returned %v", err)
+	}
+}

@@ -22,3 +22,15 @@ Short transactions so finish first. A raise goes on to its other floors after a 
 **Cost.** Such a transaction gets `conflict`, also from a configured rule or one for another prefix. Younger ones wait behind the claim. A coordinator of an earlier release aborts nothing.
 
 **Tests.** `TestOpenSessionBlocksRetention` in `freight`. `TestOpenTransactionLocksFloor` required a write beside the open reader, which was the failed attempt, and now requires the abort.
+
+## A run that raised no floor aborted readers too
+
+**Found by** the model-labelled tester of this fix. `archive --older-than 30d`, after a run with `1d`, aborted a session.
+
+**Cause.** The run took each floor's exclusive lock before it compared the value.
+
+**Fix.** It reads a shard's floors under shared locks, up to the first that must rise. A floor only rises, so that result stays true.
+
+**Cost.** One more read at each shard. Concurrent raises upgrade a lock: four of them took as long as before, about 1 s with the cluster's start.
+
+**Tests.** `TestUnchangedFloorAbortsReader` in `freight`, with a mutant, and `TestConcurrentRaisesFinish`.

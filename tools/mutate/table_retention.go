@@ -10,6 +10,8 @@ func listRetentionMutants() []mutant {
 		inRootPackage("floor-falls", replaceText("protocol/idfloor/idfloor.go", "max(current, floor)", "max(0*current, floor)")),
 		inRootPackage("deletion-precedes-floor", disableCondition("../retention_procedures.go", "!isExpired[index]")),
 		newMutant("open-transaction-locks-floor", replaceText("engine/lock/wait.go", "table.abortFloorReaders(now, inquirer)", "")).withTestDirectory("internal/engine/lock"),
+		newMutant("unchanged-floor-aborts-reader", replaceText("../retention_procedures.go", "protocol.OperationGet, Key", "protocol.OperationGetForUpdate, Key")).
+			withTestDirectory("freight"),
 		inRootPackage("plain-key-loses-tombstone",
 			replaceText("../retention_procedures.go", "Kind: protocol.ValueBytes, Bytes: bytes.Clone(candidate.Tombstone)", "")),
 		inRootPackage("free-ignores-changed-document", replaceText("archivefile/archivefile.go", "sha256.Sum256(document)", "sha256.Sum256(nil)")),
