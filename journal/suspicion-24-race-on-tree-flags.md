@@ -6,4 +6,4 @@
 
 **Fix.** Those readers use a copy that never changes.
 
-**Tests.** None shows it: the fix follows from reading the code.
+**Tests.** `TestUserCodeReadsMutableFlags` changes the flags beside both readers. With either reader reverted it fails, and the race detector reports the read.

@@ -21,10 +21,14 @@ func listTimerMutants() []mutant {
 			withTestDirectory("internal/server/timerservice"),
 		newMutant("rescheduled-timer-is-forgotten", insertAfter("server/timerservice/fire.go", "acquired.releaseSlot(false)", "; if isRunning { return true }")).
 			withTestDirectory("internal/server/timerservice"),
-		newMutant("timer-retry-loses-age", replaceText("server/timerservice/fire.go", ", Age: age}", "}")).withTestDirectory("internal/server/timerservice"),
-		newMutant("blocked-attempts-delay-new-timer", replaceText("server/timerservice/service.go", "newPacer(maxOverflowCount)", "newPacer(0)")).
+		newMutant("timer-retry-loses-age", replaceText("server/timerservice/fire.go", ", Age: previous.age}", "}")).withTestDirectory("internal/server/timerservice"),
+		newMutant("blocked-attempts-delay-new-timer", replaceText("server/timerservice/service.go", " pacer: newPacer(maxOverflowCount)", " pacer: newPacer(0)")).
 			withTestDirectory("internal/server/timerservice"),
 		newMutant("blocked-retries-delay-new-timer", disableCondition("server/timerservice/service.go", "!p.isRetry()")).
+			withTestDirectory("internal/server/timerservice"),
+		newMutant("blocked-retries-delay-failed-timer", replaceText("server/timerservice/service.go", "retryPacer: newPacer(maxOverflowCount)", "retryPacer: newPacer(0)")).
+			withTestDirectory("internal/server/timerservice"),
+		newMutant("short-attempt-delays-slow-timer", replaceText("server/timerservice/fire.go", "f.needsLongTimeout && !f.hadLongTimeout", "false")).
 			withTestDirectory("internal/server/timerservice"),
 		newMutant("claim-expires-between-slow-attempts", replaceText("engine/lock/claim.go", "c.getTimeout(now)", "claimTimeout")).withTestDirectory("internal/engine/lock"),
 		newMutant("claim-ends-before-commit", replaceText("engine/lock/claim.go", "c.expiry, c.isHeld = 0, false", "table.removeClaim(c)")).withTestDirectory("internal/engine/lock"),

@@ -1,6 +1,7 @@
 package timerservice
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -20,24 +21,38 @@ const (
 	maxFailedCount = 1 << 16
 )
 
-// failureSet has the age of the first transaction of each timer whose last attempt has failed, by record name.
+// failure describes a timer whose last attempt has failed.
+type failure struct {
+	// age is that of its first transaction.
+	age clock.Timestamp
+	// hadLongTimeout reports that some attempt had requestTimeout.
+	hadLongTimeout bool
+	// needsLongTimeout reports that overflowTimeout may have ended the last attempt.
+	needsLongTimeout bool
+}
+
+func (f failure) allowsShortAttempt() bool { return f != failure{} && !f.needsLongTimeout }
+
+func (f failure) needsFirstLongAttempt() bool { return f.needsLongTimeout && !f.hadLongTimeout }
+
+// failureSet has the failures by record name.
 type failureSet struct {
-	mutex sync.Mutex
-	ages  container.RecentMap[string, clock.Timestamp]
+	mutex  sync.Mutex
+	byName container.RecentMap[string, failure]
 }
 
-// getAge returns 0 for a timer that is not known to have failed.
-func (f *failureSet) getAge(recordName string) clock.Timestamp {
+// getFailure returns the zero value for a timer that is not known to have failed.
+func (f *failureSet) getFailure(recordName string) failure {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.ages.Get(recordName)
+	return f.byName.Get(recordName)
 }
 
-func (f *failureSet) setAge(recordName string, age clock.Timestamp) {
+func (f *failureSet) setFailure(recordName string, last failure) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if age != f.ages.Get(recordName) {
-		f.ages.Put(recordName, age, maxFailedCount)
+	if last != f.byName.Get(recordName) {
+		f.byName.Put(recordName, last, maxFailedCount)
 	}
 }
 
@@ -47,6 +62,7 @@ func (s *Service) fireTimer(recordName string, acquired *pacer) (isGone bool) {
 	_, isRunning := s.runningNames.LoadOrStore(recordName, nil)
 	if isRunning {
 		// The record may be a new one, which the running transaction has committed.
+		acquired.releaseReservation()
 		acquired.releaseSlot(false)
 		return false
 	}
@@ -58,6 +74,9 @@ func (s *Service) fireTimer(recordName string, acquired *pacer) (isGone bool) {
 	defer s.conflictSlots.Release(1)
 	for isConflict(err) && s.waitForConflictRetry() {
 		err = s.runAttempt(recordName, s.retryPacer)
+		if long := s.retryPacer.withLongSlot(); s.failures.getFailure(recordName).needsLongTimeout && long.acquireSlot(s.ctx) == nil {
+			err = s.runAttempt(recordName, long)
+		}
 	}
 	return err == nil
 }
@@ -77,13 +96,13 @@ func (s *Service) waitForConflictRetry() (isAcquired bool) {
 // runAttempt runs one transaction, and releases a slot of acquired. A retry keeps its age, or else it would always be
 // the youngest transaction, which any stream of others can starve.
 func (s *Service) runAttempt(recordName string, acquired *pacer) *txerror.Error {
-	age := s.failures.getAge(recordName)
-	timeout, isLong := overflowTimeout, acquired.longSlots.TryAcquire(1)
+	previous, startedAt := s.failures.getFailure(recordName), time.Now()
+	timeout, isLong := overflowTimeout, acquired.reservesLongSlot || acquired.longSlots.TryAcquire(1)
 	if isLong {
 		timeout = requestTimeout
 	}
 	response := s.config.Dispatcher.Dispatch(s.ctx, protocol.Request{Kind: protocol.RequestRun, Procedure: timers.FireProcedure,
-		Arguments: []byte(recordName), Timeout: timeout, Age: age})
+		Arguments: []byte(recordName), Timeout: timeout, Age: previous.age})
 	if isLong {
 		acquired.longSlots.Release(1)
 	}
@@ -91,14 +110,13 @@ func (s *Service) runAttempt(recordName string, acquired *pacer) *txerror.Error 
 	acquired.releaseSlot(err != nil && err.Code == txerror.Overloaded)
 	switch {
 	case err == nil:
-		s.failures.setAge(recordName, 0)
+		s.failures.setFailure(recordName, failure{})
 		if len(response.Result) > 0 {
 			s.firedCount.Add(1)
 		}
 	case s.ctx.Err() == nil:
-		if age == 0 {
-			s.failures.setAge(recordName, response.Age)
-		}
+		s.failures.setFailure(recordName, failure{age: cmp.Or(previous.age, response.Age), hadLongTimeout: previous.hadLongTimeout || isLong,
+			needsLongTimeout: !isLong && time.Since(startedAt) >= overflowTimeout/2})
 		s.failureCount.Add(1)
 		if err.GetRetryClass() == txerror.RetryNever {
 			s.config.Logger.Warn("a timer has failed and will run again", "timer", recordName[protocol.TimerHeaderBytes:], "error", err)

@@ -19,13 +19,20 @@ const (
 	maxQueueingDelay = 50 * time.Millisecond
 	maxBurst         = 16
 	maxRunningCount  = 1024
-	// Beyond maxRunningCount, maxOverflowCount first attempts run with overflowTimeout. That sustains initialRate if all block.
+	// Beyond maxRunningCount, maxOverflowCount attempts run with overflowTimeout. That sustains initialRate if all block.
 	maxOverflowCount = 512
 	overflowTimeout  = 2 * time.Second
 )
 
 // pacer limits a node's timer transactions to the capacity that its clients leave.
 type pacer struct {
+	*pacerState
+	// reservesLongSlot makes acquireSlot wait for one of longSlots too. Its caller releases that one.
+	reservesLongSlot bool
+}
+
+// pacerState is what a pacer shares with the result of its withLongSlot.
+type pacerState struct {
 	limiter *rate.Limiter
 	// A transaction has one of slots, and one of longSlots if its timeout is requestTimeout.
 	slots, longSlots *semaphore.Weighted
@@ -34,18 +41,45 @@ type pacer struct {
 }
 
 func newPacer(overflowCount int64) *pacer {
-	return &pacer{limiter: rate.NewLimiter(initialRate, maxBurst),
-		slots: semaphore.NewWeighted(maxRunningCount + overflowCount), longSlots: semaphore.NewWeighted(maxRunningCount)}
+	return &pacer{pacerState: &pacerState{limiter: rate.NewLimiter(initialRate, maxBurst),
+		slots: semaphore.NewWeighted(maxRunningCount + overflowCount), longSlots: semaphore.NewWeighted(maxRunningCount)}}
+}
+
+func (p *pacer) withLongSlot() *pacer {
+	return &pacer{pacerState: p.pacerState, reservesLongSlot: true}
+}
+
+func (p *pacer) hasFreeLongSlot() bool {
+	isFree := p.longSlots.TryAcquire(1)
+	if isFree {
+		p.longSlots.Release(1)
+	}
+	return isFree
+}
+
+func (p *pacer) releaseReservation() {
+	if p.reservesLongSlot {
+		p.longSlots.Release(1)
+	}
 }
 
 func (p *pacer) acquireSlot(ctx context.Context) error {
+	if p.reservesLongSlot {
+		if err := p.longSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+	}
 	if p.limiter.Tokens() < 1 {
 		p.isLimited.Store(true)
 	}
-	if err := p.limiter.Wait(ctx); err != nil {
-		return err
+	err := p.limiter.Wait(ctx)
+	if err == nil {
+		err = p.slots.Acquire(ctx, 1)
 	}
-	return p.slots.Acquire(ctx, 1)
+	if err != nil {
+		p.releaseReservation()
+	}
+	return err
 }
 
 // releaseSlot ends a transaction. isRefused reports that it has failed because of an overload.

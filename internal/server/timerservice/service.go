@@ -73,12 +73,16 @@ type Service struct {
 }
 
 // shardQueues separates the timers of a shard that have yet to be tried from those whose attempt has failed.
-type shardQueues struct{ untried, retries *queue }
+type shardQueues struct {
+	untried, retries *queue
+	// These two are for the passes of startExtraPasses. retries covers their timers too.
+	shortAttempts, firstLongAttempts *queue
+}
 
 // New returns a Service that has not started.
 func New(config Config) *Service {
-	return &Service{config: config, pacer: newPacer(maxOverflowCount), retryPacer: newPacer(0), conflictSlots: semaphore.NewWeighted(maxConflictCount),
-		queues: map[ident.GroupID]shardQueues{}, clockWarning: rate.Sometimes{Interval: time.Minute}}
+	return &Service{config: config, pacer: newPacer(maxOverflowCount), retryPacer: newPacer(maxOverflowCount),
+		conflictSlots: semaphore.NewWeighted(maxConflictCount), queues: map[ident.GroupID]shardQueues{}, clockWarning: rate.Sometimes{Interval: time.Minute}}
 }
 
 // GetStatistics is safe for concurrent use.
@@ -109,13 +113,15 @@ func (s *Service) pollShards(ctx context.Context) {
 		if _, isServed := bounds[shard]; !isServed {
 			q.untried.cancelPass()
 			q.retries.cancelPass()
+			q.shortAttempts.cancelPass()
+			q.firstLongAttempts.cancelPass()
 		}
 	}
 	earliest := protocol.NeverDue
 	for shard, bound := range bounds {
 		q, exists := s.queues[shard]
 		if !exists {
-			q = shardQueues{untried: newQueue(), retries: newQueue()}
+			q = shardQueues{untried: newQueue(), retries: newQueue(), shortAttempts: newQueue(), firstLongAttempts: newQueue()}
 			s.queues[shard] = q
 		}
 		earliest = min(earliest, q.untried.addBound(bound), q.retries.addBound(protocol.NeverDue))
@@ -132,10 +138,32 @@ func (s *Service) pollShards(ctx context.Context) {
 		return
 	}
 	s.adjustRates(s.config.GetQueueingDelay())
+	areRetriesBlocked := !s.retryPacer.hasFreeLongSlot()
 	for shard := range bounds {
 		q := s.queues[shard]
 		s.startPass(ctx, pass{shard: shard, queue: q.untried, retries: q.retries, pacer: s.pacer, end: s.now})
-		s.startPass(ctx, pass{shard: shard, queue: q.retries, retries: q.retries, pacer: s.retryPacer, end: s.now})
+		s.startPass(ctx, pass{shard: shard, queue: q.retries, retries: q.retries, pacer: s.retryPacer.withLongSlot(), end: s.now})
+		if areRetriesBlocked {
+			s.startExtraPasses(ctx, shard)
+		}
+	}
+}
+
+// startExtraPasses lets failed timers overtake the pass of the retries, which waits for a long slot. Each gets an attempt
+// with overflowTimeout, and one that has had only such attempts gets a long slot of the first attempts.
+func (s *Service) startExtraPasses(ctx context.Context, shard ident.GroupID) {
+	q := s.queues[shard]
+	earliest := q.retries.addBound(protocol.NeverDue)
+	if earliest == protocol.NeverDue {
+		return
+	}
+	for _, p := range []pass{
+		{queue: q.shortAttempts, pacer: s.retryPacer, isSelected: failure.allowsShortAttempt},
+		{queue: q.firstLongAttempts, pacer: s.pacer.withLongSlot(), isSelected: failure.needsFirstLongAttempt},
+	} {
+		p.shard, p.retries, p.end = shard, q.retries, s.now
+		p.queue.recordFailure(earliest)
+		s.startPass(ctx, p)
 	}
 }
 
@@ -183,9 +211,11 @@ type pass struct {
 	queue, retries *queue
 	pacer          *pacer
 	start, end     protocol.DueTime
+	// isSelected is nil except in the passes of startExtraPasses.
+	isSelected func(failure) bool
 }
 
-func (p *pass) isRetry() bool { return p.queue == p.retries }
+func (p *pass) isRetry() bool { return p.queue == p.retries || p.isSelected != nil }
 
 // startPass does nothing if the queue of p has a running pass, or no timer to try.
 func (s *Service) startPass(ctx context.Context, p pass) {
@@ -231,11 +261,14 @@ func (s *Service) startDueTimers(ctx context.Context, p pass) error {
 	return nil
 }
 
-// startTimer waits for the pacer of p, unless the timer has failed before and p has only untried ones.
+// startTimer waits for the pacer of p, unless the timer belongs to another pass.
 func (s *Service) startTimer(ctx context.Context, p pass, recordName string) error {
-	due := protocol.ParseDueTime(recordName)
-	if !p.isRetry() && s.failures.getAge(recordName) != 0 {
+	due, last := protocol.ParseDueTime(recordName), s.failures.getFailure(recordName)
+	if !p.isRetry() && last.age != 0 {
 		p.retries.recordFailure(due)
+		return nil
+	}
+	if _, isRunning := s.runningNames.Load(recordName); p.isSelected != nil && (isRunning || !p.isSelected(last)) {
 		return nil
 	}
 	if err := p.pacer.acquireSlot(ctx); err != nil {
