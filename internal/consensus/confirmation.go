@@ -56,6 +56,9 @@ func (g *group) queryVoters() {
 	e.confirmation.nextQueryAt = h.now + h.config.ElectionTimeout
 	for _, voter := range g.descriptor.Voters {
 		if voter != h.config.Self {
+			if p := h.peersByID[voter]; needsAge && p != nil {
+				h.requestEcho(p)
+			}
 			h.requestDescriptor(voter, g.id)
 			if needsAge {
 				h.requestRecoveryAge(voter, e)
@@ -73,7 +76,7 @@ func (h *Host) IsDescriptorConfirmed(id ident.GroupID) bool {
 func (h *Host) recordConfirmation(e *directoryEntry, from ident.NodeID) {
 	if g := h.groupsByID[e.id]; g != nil {
 		if m := g.findMember(uint64(from)); m != nil {
-			m.contact.isUnconfirmed = false
+			m.confirmContact()
 		}
 	}
 	if from != e.confirmation.authority {

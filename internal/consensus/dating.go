@@ -16,7 +16,7 @@ import (
 const (
 	// clockTolerance is the largest error of a date that is not corrected.
 	clockTolerance = 100 * time.Millisecond
-	// datingMargin covers clockTolerance in both dates, and the delay of an earlier release's message with a recovery's age.
+	// datingMargin covers clockTolerance in both dates, and the drift of the clocks.
 	datingMargin = 500 * time.Millisecond
 	// MinOutageDuration is how long before a ForceRecovery a replica must have stopped, so that it does not conflict.
 	MinOutageDuration = datingMargin + 2*clockTolerance
@@ -50,8 +50,10 @@ func (h *Host) getWallOffset() time.Duration {
 
 // followClockStep keeps the age of each date across a step of the wall clock. A forward step may be a suspension of the
 // machine, so a recovery ages by it.
-func (h *Host) followClockStep() {
-	step := h.getWallOffset() - h.wallOffset
+func (h *Host) followClockStep() { h.setWallOffset(h.getWallOffset()) }
+
+func (h *Host) setWallOffset(wallOffset time.Duration) {
+	step := wallOffset - h.wallOffset
 	if step.Abs() <= clockTolerance {
 		return
 	}
@@ -93,13 +95,36 @@ func (h *Host) checkStoredDates(groups []*group) {
 // dateEntries precedes the record of entries. One of an earlier term was dated by the quorum of that term, or else
 // commits only before a served entry of this one.
 func (g *group) dateEntries(entries []*raftpb.Entry) {
-	isServedEntry := g.host.config.IsServedEntry
-	if slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
-		return entry.GetTerm() == g.term && isProposal(entry.Data) && (isServedEntry == nil || isServedEntry(entry.Data))
-	}) {
-		g.host.followClockStep()
-		g.appendedAt = g.host.getWallTime()
+	if !g.host.hasServedEntry(entries, g.term) {
+		return
 	}
+	now := g.host.detectPause()
+	switch g.term {
+	case g.resumption.term:
+		g.resumption.proposedAt, g.resumption.hasUndatedEntry = now, true
+	case g.lastAppend.term:
+		// The process may have paused since the receipt.
+		g.setAppendTime(g.lastAppend.receivedAt)
+	default:
+		g.setAppendTime(now)
+	}
+}
+
+func (h *Host) hasServedEntry(entries []*raftpb.Entry, term uint64) bool {
+	isServedEntry := h.config.IsServedEntry
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		return entry.GetTerm() == term && isProposal(entry.Data) && (isServedEntry == nil || isServedEntry(entry.Data))
+	})
+}
+
+func (g *group) setAppendTime(monotonic time.Duration) {
+	g.appendedAt = g.host.convertToWallTime(monotonic)
+}
+
+func (h *Host) convertToWallTime(monotonic time.Duration) time.Duration {
+	wallOffset := h.getWallOffset()
+	h.setWallOffset(wallOffset)
+	return monotonic + wallOffset
 }
 
 func (g *group) logChangedDate() {
@@ -115,26 +140,48 @@ type leaderContact struct {
 	term uint64
 	// receivedAt is monotonic time, which includes a pause of the process.
 	receivedAt time.Duration
-	// isUnconfirmed holds from a silence of the leader until it sends the group's descriptor.
-	isUnconfirmed bool
-	nextRequestAt time.Duration
+	// appendTerm is the term of the last append.
+	appendTerm uint64
+	// isUnconfirmed holds from a message that may be late, at unconfirmedAt, until the leader sends the group's descriptor after that.
+	isUnconfirmed                bool
+	unconfirmedAt, nextRequestAt time.Duration
 }
 
 // checkLeaderContact records an append or heartbeat, and returns false if it may have waited in a socket buffer during a
 // pause or partition. The date of its entries could then follow a recovery that they precede, so the leader must resend them.
-func (g *group) checkLeaderContact(m *member, term uint64) bool {
-	h, contact := g.host, &m.contact
+func (g *group) checkLeaderContact(m *member, message *raftpb.Message) bool {
+	h, contact, term := g.host, &m.contact, message.GetTerm()
 	if h.config.Clock == nil {
 		return true
 	}
-	now := h.config.Clock.GetMonotonic()
-	contact.isUnconfirmed = term == contact.term && (contact.isUnconfirmed || now-contact.receivedAt > max(h.config.ElectionTimeout, datingMargin))
+	now, isAppend := h.config.Clock.GetMonotonic(), message.GetType() == raftpb.MsgApp
+	mayBeLate := term == contact.term && now-contact.receivedAt > h.getMaxSilence()
+	if isAppend && term != contact.appendTerm {
+		// No earlier message bounds the delay of a term's first append. After an election it has no served entry.
+		contact.appendTerm, mayBeLate = term, mayBeLate || h.hasServedEntry(message.Entries, term)
+	}
+	if mayBeLate {
+		contact.unconfirmedAt = now
+	}
+	contact.isUnconfirmed = mayBeLate || contact.isUnconfirmed && term == contact.term
 	contact.term, contact.receivedAt = term, now
 	if contact.isUnconfirmed && h.now >= contact.nextRequestAt {
 		contact.nextRequestAt = h.now + h.config.HeartbeatInterval
+		h.requestEcho(m.peer)
 		h.requestDescriptor(m.peer.id, g.id)
 	}
+	if isAppend && !contact.isUnconfirmed {
+		g.lastAppend = *contact
+	}
 	return !contact.isUnconfirmed
+}
+
+// confirmContact follows a descriptor of m, which may have waited in the same buffer. The groups that receive the
+// content of one buffer share an echo.
+func (m *member) confirmContact() {
+	if state := &m.peer.echo; state.hasAnswer && state.minSentAt >= m.contact.unconfirmedAt-clockTolerance {
+		m.contact.isUnconfirmed = false
+	}
 }
 
 func (e *directoryEntry) isRecoveryTimeUncertain() bool {
@@ -176,9 +223,16 @@ func (h *Host) handleAgeMessage(from ident.NodeID, kind messageKind, r *wire.Rea
 			h.config.Send(from, w.Data, false)
 		}
 	} else if age := time.Duration(r.GetInt()); r.Err == nil && clockTag == ownClockTag && e.forcedAt != 0 {
-		h.setMinForcedAt(e, min(max(e.minForcedAt, requestedAt-age), e.forcedAt))
-		h.handleRecoveryTime(e, 0, false)
+		h.handleRecoveryTime(e, 0, requestedAt-age)
 	}
+}
+
+// getMinSendTime returns a wall time that precedes the sending of the current message of a node, or 0.
+func (h *Host) getMinSendTime(from ident.NodeID) time.Duration {
+	if p := h.peersByID[from]; p != nil && p.echo.hasAnswer {
+		return h.convertToWallTime(p.echo.minSentAt)
+	}
+	return 0
 }
 
 func (h *Host) setMinForcedAt(e *directoryEntry, minForcedAt time.Duration) {

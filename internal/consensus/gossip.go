@@ -104,11 +104,15 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 	for r.HasMore() {
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
 		isEarlierRelease = isEarlierRelease && id != 0
-		var forcedAt time.Duration
+		var forcedAt, minForcedAt time.Duration
 		if kind != kindDescriptors && r.GetBool() {
 			// An earlier release sends a negative age after a step of its clock.
 			if age := time.Duration(r.GetInt()); age >= -clockTolerance {
 				forcedAt = h.getWallTime() - age
+				// An earlier release answers no kindAgeRequest.
+				if minSentAt := h.getMinSendTime(from); isEarlierRelease && minSentAt != 0 {
+					minForcedAt = minSentAt - age
+				}
 			}
 		}
 		e := h.directory.findEntry(id)
@@ -120,7 +124,11 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 		}
 		h.SetDescriptor(id, descriptor)
 		if descriptor.Generation == e.descriptor.Generation && e.descriptor.HasVoter(from) && e.forced == nil {
-			h.handleRecoveryTime(e, forcedAt, isEarlierRelease)
+			if isEarlierRelease && minForcedAt == 0 && e.superseded != nil {
+				// That voter answers an echo request only once it shares a group with this node. Until then the replica waits.
+				e.superseded.countedQueryAt = e.confirmation.nextQueryAt
+			}
+			h.handleRecoveryTime(e, forcedAt, minForcedAt)
 		}
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
@@ -132,14 +140,12 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 }
 
 // handleRecoveryTime takes a voter's time of the last forced recovery, or 0. A delay only makes such a time later.
-// It serves as the lower bound too if the voter runs an earlier release, which answers no kindAgeRequest.
-func (h *Host) handleRecoveryTime(e *directoryEntry, forcedAt time.Duration, isEarlierRelease bool) {
+// minForcedAt is a lower bound of it, or 0.
+func (h *Host) handleRecoveryTime(e *directoryEntry, forcedAt, minForcedAt time.Duration) {
 	if forcedAt != 0 && (e.forcedAt == 0 || forcedAt < e.forcedAt-clockTolerance) {
 		e.forcedAt = forcedAt
 	}
-	if isEarlierRelease && forcedAt != 0 || e.minForcedAt > e.forcedAt {
-		h.setMinForcedAt(e, e.forcedAt)
-	}
+	h.setMinForcedAt(e, min(max(e.minForcedAt, minForcedAt), e.forcedAt))
 	if g := h.groupsByID[e.id]; g != nil {
 		g.resolveSupersession()
 	}

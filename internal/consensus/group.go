@@ -64,11 +64,15 @@ type group struct {
 	durableIndex uint64
 	// isServing holds between Machine.BecomeLeader and Machine.StepDown.
 	isServing bool
-	// servedAt is the last time at which the machine led.
+	// servedAt is the last time at which the machine led, unless the process has paused since.
 	servedAt time.Duration
 	provenance
 	// hasUnloggedDate reports that the last record lacks appendedAt.
 	hasUnloggedDate bool
+	// lastAppend is the contact with which the replica last accepted an append.
+	lastAppend leaderContact
+	resumption resumption
+	dateRecord dateRecord
 	// divergentTerm is the last term whose leader lacked a committed entry of this replica, or 0.
 	divergentTerm uint64
 
@@ -227,6 +231,7 @@ func (g *group) processReady() {
 			g.dateEntries(ready.Entries)
 			g.writeRecord(ready.Entries)
 		}
+		g.dateResumedEntries()
 		if ready.SoftState != nil {
 			g.setState(ready.RaftState, ident.NodeID(ready.Lead))
 		}
@@ -266,7 +271,7 @@ func (g *group) setState(state raft.StateType, leader ident.NodeID) {
 func (g *group) applyCommitted() {
 	for g.appliedIndex < g.commitIndex && g.host.err == nil && !g.isCheckpointDamaged() {
 		entry := g.log.getEntry(g.appliedIndex + 1)
-		if g.mustPostponeEntry(entry.Data) {
+		if g.mustPostponeEntry(entry.Data) || g.awaitsDurableDate() {
 			return
 		}
 		g.appliedIndex++

@@ -40,6 +40,8 @@ type Host struct {
 	lastOrdinal       int
 	// now is the sum of the capped elapsed times.
 	now, nextTickAt time.Duration
+	// activeAt is the last result of detectPause. When now reaches quorumCheckedAt, each leader has heard a quorum since the last pause.
+	activeAt, quorumCheckedAt time.Duration
 	// wallOffset is the difference of the wall and monotonic clocks for which the node's dates are valid.
 	wallOffset    time.Duration
 	nodeRecord    nodeRecord
@@ -77,6 +79,7 @@ func NewHost(config Config) (*Host, error) {
 	}
 	h.otherIncarnations = map[uint64]int{}
 	h.incarnation, h.wallOffset = h.generateNonce(), h.getWallOffset()
+	h.activeAt = h.getMonotonicTime()
 	if err := h.loadReplicas(); err != nil {
 		return nil, err
 	}
@@ -173,6 +176,7 @@ func (h *Host) Advance(elapsed time.Duration) error {
 	isTick := h.now >= h.nextTickAt
 	if isTick {
 		h.nextTickAt = h.now + h.config.HeartbeatInterval/ticksPerHeartbeat
+		h.detectPause()
 		h.followClockStep()
 		h.checkDamage()
 		h.advanceDirectory()

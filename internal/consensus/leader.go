@@ -125,7 +125,7 @@ func (g *group) isReachable(m *member) bool {
 }
 
 func (g *group) runLeaderTimers() {
-	if g.isMachineLeading() {
+	if g.isMachineLeading() && g.host.now >= g.host.quorumCheckedAt {
 		g.servedAt = g.host.now
 	}
 	g.refreshProgress()

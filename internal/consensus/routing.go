@@ -65,7 +65,7 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		g.host.wal.isUrgent = g.host.wal.isUrgent || m.isAckUrgent
 		g.recordLeaderContact(message.GetTerm())
 		g.detectDivergence(message)
-		isDelayed := !g.checkLeaderContact(m, message.GetTerm())
+		isDelayed := !g.checkLeaderContact(m, message)
 		if message.GetTerm() == g.divergentTerm {
 			return
 		}
@@ -73,7 +73,7 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 			return
 		}
 	case raftpb.MsgHeartbeat:
-		g.checkLeaderContact(m, message.GetTerm())
+		g.checkLeaderContact(m, message)
 		if message.GetCommit() > g.log.getLastIndex() {
 			return
 		}

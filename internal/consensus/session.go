@@ -38,6 +38,7 @@ type peer struct {
 	nextHelloAt                                    time.Duration
 	// answeredAt is the time of the last response to an append or a heartbeat.
 	answeredAt time.Duration
+	echo       echo
 }
 
 func (p *peer) isConnected() bool { return p.incarnation != 0 }
@@ -96,13 +97,17 @@ func (h *Host) sendHello(p *peer, echoedChallenge uint64) {
 }
 
 func (h *Host) sendHelloMessage(p *peer, acceptedIncarnation, echoedChallenge uint64) {
+	h.sendChallenge(p, p.challenge, acceptedIncarnation, echoedChallenge)
+}
+
+func (h *Host) sendChallenge(p *peer, challenge, acceptedIncarnation, echoedChallenge uint64) {
 	w := h.beginPayload(kindHello)
 	w.PutFixed(h.incarnation)
-	w.PutFixed(p.challenge)
+	w.PutFixed(challenge)
 	w.PutFixed(acceptedIncarnation)
 	w.PutFixed(echoedChallenge)
 	// Earlier releases neither send nor read this checksum.
-	w.PutFixed(h.incarnation + p.challenge + acceptedIncarnation + echoedChallenge)
+	w.PutFixed(h.incarnation + challenge + acceptedIncarnation + echoedChallenge)
 	h.config.Send(p.id, w.Data, false)
 }
 
@@ -116,6 +121,7 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	if hasChecksum && r.GetFixed() != incarnation+challenge+acceptedIncarnation+echoedChallenge {
 		return
 	}
+	p.echo.handleAnswer(echoedChallenge)
 	h.recordOtherIncarnation(p, acceptedIncarnation)
 	if ordinal := h.otherIncarnations[acceptedIncarnation]; ordinal != 0 && incarnation != p.incarnation {
 		if hasChecksum && ordinal > p.sessionOrdinal {

@@ -148,12 +148,17 @@ func (g *group) resolveSupersession() {
 }
 
 // hasServedWithout reports that the group was only cut off from one of nodes, and went on committing. Evidence of the
-// other generation may have stopped the leader just before the descriptor arrives.
+// other generation may have stopped the leader just before the descriptor arrives. A node that is no member counts
+// only if none is, because the other generation may have added it.
 func (g *group) hasServedWithout(nodes []ident.NodeID) bool {
+	g.host.detectPause()
 	timeout := g.host.config.ElectionTimeout
 	return g.host.now-g.servedAt < suspicionTimeouts*timeout && slices.ContainsFunc(nodes, func(id ident.NodeID) bool {
 		m := g.findMember(uint64(id))
-		return m == nil || g.servedAt-m.heardAt > answeringTimeouts*timeout
+		if m == nil {
+			return !slices.ContainsFunc(nodes, g.descriptor.HasMember)
+		}
+		return g.servedAt-m.heardAt > answeringTimeouts*timeout
 	})
 }
 

@@ -5,7 +5,7 @@ func listLossMutants() []mutant {
 	const replicaStatus, superseded = "server/replicastatus/replicastatus.go", "consensus/superseded.go"
 	inferConsent := replaceText(guard, "host.IsForcedHere(g.group)", "host.GetDescriptor(g.group).Epoch == host.GetDescriptor(g.group).Generation")
 	waiveWitnesses := disableCondition(guard, "len(g.listAwaitedWitnesses()) > 0")
-	const dating, gossip = "consensus/dating.go", "consensus/gossip.go"
+	const dating, gossip, pause = "consensus/dating.go", "consensus/gossip.go", "consensus/pause.go"
 	ignoreDates := disableCondition(superseded, "forcedAt < g.appendedAt+datingMargin")
 	ignoreDelay := disableCondition(superseded, "g.hasAppendedAfter(e.minForcedAt)")
 	return []mutant{
@@ -52,7 +52,21 @@ func listLossMutants() []mutant {
 		newMutant("clock-step-hides-serving-majority", disableCondition(dating, "g.appendedAt != 0")),
 		newMutant("delayed-descriptor-hides-serving-majority", replaceText(gossip, " && e.descriptor.HasVoter(from)", ""), ignoreDelay),
 		newMutant("delayed-answer-hides-serving-majority", ignoreDelay),
-		newMutant("buffered-append-conflicts", replaceText(dating, "return !contact.isUnconfirmed", "return true")),
+		newMutant("buffered-append-conflicts", replaceText(dating, "contact.isUnconfirmed = mayBeLate || ", "contact.isUnconfirmed = ")),
+		newMutant("service-before-pause-conflicts", replaceText(pause, "g.servedAt = distantPast", "")).
+			withTestDirectory("internal/consensus"),
+		newMutant("proposal-after-pause-conflicts", disableCondition(pause, "g.resumption.term != g.term")).
+			withTestDirectory("internal/consensus"),
+		newMutant("pause-hides-commit", replaceText("consensus/group.go", "g.dateResumedEntries()", "")).
+			withTestDirectory("internal/consensus"),
+		newMutant("pause-before-log-record-conflicts", replaceText(dating, "g.lastAppend.receivedAt", "now")).
+			withTestDirectory("internal/consensus"),
+		newMutant("buffered-descriptor-confirms-leader", replaceText("consensus/confirmation.go", "m.confirmContact()", "m.contact.isUnconfirmed = false")).
+			withTestDirectory("internal/consensus"),
+		newMutant("late-first-append-conflicts", disableCondition(dating, "h.hasServedEntry(message.Entries, term)")).
+			withTestDirectory("internal/consensus"),
+		newMutant("delay-of-earlier-release-hides-conflict", replaceText(gossip, "minSentAt - age", "forcedAt")).
+			withTestDirectory("internal/consensus"),
 		newMutant("promoted-copy-resolves-conflict", disableCondition("admin/recovery_plan.go", "other.IsRecoverySource")),
 		newMutant("isolated-recovery-serves-one-copy", disableCondition(guard, "!host.AllowsSingleCopy(g.group)")),
 		newMutant("removal-deletes-last-copy", disableCondition("consensus/directory.go", "e.awaitsDemotionCheck()")),
