@@ -17,9 +17,12 @@ import (
 )
 
 const (
-	maxCallCount     = 3
-	retryInterval    = 100 * time.Millisecond
-	finalConcurrency = 64
+	maxCallCount  = 3
+	retryInterval = 100 * time.Millisecond
+	// A final read takes seven round trips between sites. Their concurrency grows with the number of probes, so
+	// that all of them take as long as maxFinalRoundCount reads, whatever the run's duration.
+	minFinalConcurrency = 64
+	maxFinalRoundCount  = 50
 )
 
 // Config is the input of a Runner.
@@ -169,16 +172,23 @@ func (p *probe) runTransaction(ctx context.Context, role string) error {
 
 // ReadFinalState locks and reads the records of every probe. It fails if one is still locked when ctx ends.
 func (r *Runner) ReadFinalState(ctx context.Context) error {
+	return readAllProbes(ctx, len(r.probes), func(ctx context.Context, number int) error {
+		return r.probes[number].runTransaction(ctx, history.RoleFinal)
+	})
+}
+
+// readAllProbes calls read for each number below probeCount until it succeeds or ctx ends.
+func readAllProbes(ctx context.Context, probeCount int, read func(ctx context.Context, number int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(finalConcurrency)
-	for _, p := range r.probes {
+	group.SetLimit(max(minFinalConcurrency, probeCount/maxFinalRoundCount))
+	for number := range probeCount {
 		group.Go(func() error {
 			for {
-				err := p.runTransaction(ctx, history.RoleFinal)
+				err := read(ctx, number)
 				if err == nil {
 					return nil
 				} else if !driver.SleepUntil(ctx, time.Now().Add(retryInterval)) {
-					return fmt.Errorf("read the final state of probe %d: %w", p.number, err)
+					return fmt.Errorf("read the final state of probe %d: %w", number, err)
 				}
 			}
 		})
