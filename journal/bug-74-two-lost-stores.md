@@ -22,8 +22,17 @@ The first test of the idle group passed without the retention, because a relocat
 
 ## Cost
 
-One small record for an idle replica, at most every 10 s or 32 MiB. A node that loses its store during the repair of its log, after the damaged segment is truncated, passes as an old disk.
+One small record for an idle replica, at most every 10 s or 32 MiB.
 
 ## Tests
 
 `TestLostStoreCountsAsDamagedLog` and `TestIdleLogKeepsNoRecord` in internal/consensus, each with a mutant.
+
+## The fix forgot damage to a log
+
+Once the damaged segment was truncated, only the store recorded the damage. In `TestLostStoreForgetsDamagedLog`, two nodes lose a committed entry and then their stores. The third node was elected without that entry.
+
+Each record of a damaged log now ends with one more byte. The log retains a replica's last record, so it always has the damaged segment or that byte. A start believes the byte
+if the store's entry is lost or old. The repair ends with a record without it, or else an idle group would have the original bug again (`TestRepairedLogCountsAsDamaged`). Both tests have mutants.
+
+Retaining the damaged segment was rejected, by reasoning: a group that waits for an operator would keep the shared log from being truncated. Earlier releases ignore the byte.

@@ -36,6 +36,8 @@ type repairState struct {
 	isMachineEmpty bool
 	// detached, unless nil, has the replayed entries that follow lost records.
 	detached *detachedLog
+	// hasLoggedDamage reports that the log was damaged when the replica wrote its last record. It outlasts the store.
+	hasLoggedDamage bool
 	// salvageTicket is the batch that makes a damaged checkpoint readable, or 0.
 	salvageTicket storage.Ticket
 	repairCount   int

@@ -44,6 +44,9 @@ func (h *Host) checkReplayedLogs(groups []*group) {
 		if g.lastPosition == 0 && (h.isStoreOld || g.isMachineEmpty) {
 			g.markLogDamaged("the damaged store had the only record of the replica's term and last entry")
 		}
+		if e := g.directoryEntry; g.hasLoggedDamage && !g.isLogDamaged() && (!e.wasStored || e.readError != nil || h.isStoreOld) {
+			g.markLogDamaged("the store was lost during the repair of the log")
+		}
 		if g.log.base.index <= g.manifest.last.index {
 			continue
 		}
@@ -63,6 +66,10 @@ func (h *Host) checkReplayedLogs(groups []*group) {
 func (g *group) advanceLogRepair() {
 	h, damage := g.host, g.directoryEntry.damage
 	if damage.log == "" {
+		if g.hasLoggedDamage && h.isDamageSaved() && g.inbound == nil {
+			// Otherwise the loss of the store would bring the damage back.
+			g.writeRecord(nil)
+		}
 		// A new leader may have replaced the end of the log.
 		g.repairedIndex = min(g.repairedIndex, g.log.getLastIndex())
 		if g.checkpoint == nil && g.manifest.last.index < g.repairedIndex && g.repairedIndex <= g.appliedIndex {

@@ -13,7 +13,8 @@ import (
 )
 
 // A record is recordVersion, the group ID, the term, the commit index, the ID of the entry that
-// precedes its entries, the entries, and the provenance. Every suffix of the log can therefore be replayed.
+// precedes its entries, the entries, the provenance, and the byte 1 if the log is damaged. Every suffix of the log can
+// therefore be replayed.
 const recordVersion = 1
 
 // provenance is the end of a record, which a binary without cluster version 6 ignores and omits.
@@ -63,6 +64,10 @@ func (l *sharedLog) appendRecord(g *group, previous entryID, entries []*raftpb.E
 	start := len(w.Data)
 	w.PutInt(g.appendedAt.Milliseconds())
 	w.PutBool(g.isRecoverySource)
+	// The record that starts a replica has no directory entry.
+	if g.hasLoggedDamage = g.directoryEntry != nil && g.isLogDamaged(); g.hasLoggedDamage {
+		w.PutBool(true)
+	}
 	parts = append(parts, w.Data[start:])
 	l.lastPosition = l.log.Append(parts...)
 	clear(parts)
@@ -142,6 +147,7 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 	decoded := groupRecord{position: position, term: term, commitIndex: commitIndex, previous: previous, entries: decodeEntries(r, previous, term)}
 	if decoded.hasProvenance = r.HasMore(); decoded.hasProvenance {
 		decoded.provenance = provenance{appendedAt: time.Duration(r.GetInt()) * time.Millisecond, isRecoverySource: r.GetBool()}
+		decoded.isLogDamaged = r.HasMore() && r.GetBool()
 	}
 	if r.Err != nil {
 		return fmt.Errorf("record %d: %w", position, r.Err)
@@ -165,6 +171,7 @@ type groupRecord struct {
 	previous          entryID
 	entries           []*raftpb.Entry
 	hasProvenance     bool
+	isLogDamaged      bool
 	provenance
 }
 
@@ -172,7 +179,7 @@ func (r groupRecord) startsReplica() bool { return r.term == 0 }
 
 func (g *group) replayRecord(record groupRecord) {
 	position, commitIndex, previous, entries := record.position, record.commitIndex, record.previous, record.entries
-	g.lastPosition, g.term = position, record.term
+	g.lastPosition, g.term, g.hasLoggedDamage = position, record.term, record.isLogDamaged
 	isNewReplica := record.startsReplica()
 	g.provenance, g.hasUnloggedDate = record.provenance, !record.hasProvenance && !isNewReplica
 	if isNewReplica {

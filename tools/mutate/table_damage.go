@@ -45,6 +45,8 @@ func listDamageMutants() []mutant {
 		newMutant("unknown-group-loses-its-log", disableCondition("consensus/sharedlog.go", "len(records) > 0")),
 		newMutant("unknown-group-loses-its-damaged-checkpoint", replaceText(damageFile, "damage = damage.SubtractRanges(GetKeyRange(id))", "_ = id")),
 		newMutant("lost-store-counts-as-damaged-log", replaceText("consensus/load.go", "h.logDamage.Position != 0", "true")),
+		newMutant("lost-store-forgets-damaged-log", replaceText(logDamageFile, "g.hasLoggedDamage && !g.isLogDamaged()", "false")),
+		newMutant("repaired-log-counts-as-damaged", replaceText(logDamageFile, "g.hasLoggedDamage && h.isDamageSaved()", "false")),
 		newMutant("idle-log-keeps-no-record", disableCondition("consensus/sharedlog.go", "g.retainedPosition != 0"),
 			replaceText("consensus/relocation.go", "(g.appliedIndex), g.lastPosition)", "(g.appliedIndex))")),
 		newMutant("busy-follower-omits-every-digest", disableCondition("consensus/group.go", "g.mustPostponeEntry(entry.Data)")),
