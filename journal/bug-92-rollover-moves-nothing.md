@@ -15,3 +15,8 @@
 **Cost.** The bookings are read once more. Those that all list one window take a transaction each, so the default timeout is now 10 minutes. The script needs less than the earlier minute.
 
 **Test.** `TestBatchesAreSmallAndShareNoWindow`.
+
+## One long booking ID stopped the rollover
+
+The model-labelled connectors tester booked an ID of 250 bytes, and `roll-over` moved none of ten bookings. The amendment's ID contained the booking's, and exceeded 256 bytes.
+It now contains that ID's SHA-256 digest. `TestRolloverMovesTheBookingsThatFit` has IDs of up to 256 bytes, and failed before.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -77,7 +78,8 @@ func moveBooking(ctx context.Context, tx *fencetx.Tx, bookingID string, source, 
 			booking.Slots[index].Site, booking.Slots[index].Voyage = target.Site, target.ID
 		}
 	}
-	amendment := freight.Amendment{ID: fmt.Sprintf("rollover/%s/%d", bookingID, current.Revision), Booking: booking}
+	// bookingID may already have the greatest length of an ID.
+	amendment := freight.Amendment{ID: fmt.Sprintf("rollover/%x/%d", sha256.Sum256([]byte(bookingID)), current.Revision), Booking: booking}
 	_, err = freight.AmendProcedure.Call(ctx, tx, fencetx.Key{}, amendment)
 	return err
 }

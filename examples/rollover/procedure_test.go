@@ -25,7 +25,9 @@ func TestRolloverMovesTheBookingsThatFit(t *testing.T) {
 		{Kind: freight.KindVoyage, Site: target.Site, ID: target.ID, Quantity: targetSlotCount},
 	}, nil))
 	for index := range bookingCount {
-		requireSuccess(client.Book(ctx, freight.Booking{ID: fmt.Sprint(index), Slots: []freight.SlotRequest{{Site: source.Site, Voyage: source.ID, Count: 1}}}))
+		// The last IDs have the greatest lengths that are valid.
+		id := fmt.Sprintf("%0*d", 256-(bookingCount-1)+index, index)
+		requireSuccess(client.Book(ctx, freight.Booking{ID: id, Slots: []freight.SlotRequest{{Site: source.Site, Voyage: source.ID, Count: 1}}}))
 	}
 	bookingIDs, err := listBookingIDs(ctx, client, source)
 	requireSuccess(nil, err)
