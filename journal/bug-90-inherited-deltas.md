@@ -11,8 +11,14 @@ subtrees give each other. An `Add` protects only concurrent entries.
 
 **Rejected, by reasoning.** Leaving inherited entries out of the old sum of bounds is unsafe: such an entry may be the only one that carries a running sibling's bound.
 
-**What still waits.** A running child's result stays protected against each sibling that has settled meanwhile, and against each `Add` of its parent, separately. A third `Add` may
-then wait for that child although those cancel out. Other transactions see a settlement only after the holder's next access to the record.
+**Settlements of an open transaction.** Others saw one only after the holder's next access to the record. An `Add` now applies those that the shard knows, for the record's first eight holders
+(`TestAddWaitsForSettledOffsettingAdds`). It skips a holder with a failed activity, whose losing alternative could otherwise keep its locks.
+
+**Still open,** as `add-waits-after-offsetting-adds`, with the expected failure `TestAddWaitsAfterOffsettingSiblings`. A running child's result stays protected against each sibling that has settled meanwhile,
+and against each `Add` of its parent, separately. A third `Add` may then wait for that child although those cancel out.
+
+**A failed attempt.** Protecting the child against only their sum removed that wait, and passed 3,000 runs of the model. It is unsafe: a shard applies settlements in the order of their paths, so a refund can
+seem to precede a take that really precedes it. `TestLaterRefundHidesBoundOfSibling` shows another transaction taking that unit. A fix needs the order of settlement, which no message has.
 
 **Cost.** The previous release restores a holder by the old rule. Below cluster version 5 a grant therefore still carries its siblings' bounds, and the refund at the limit of 64 bits is still refused.
 

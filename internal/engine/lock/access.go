@@ -79,6 +79,9 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	if table.ranges.root != nil && kind != protocol.OperationGet {
 		table.grantImpliedLocks(access)
 	}
+	if kind == protocol.OperationAdd && record.locks != nil && record.locks.totals.idle > 0 {
+		table.netSettledDeltas(record)
+	}
 	table.applyPendingFacts(t.findHolder(record))
 	e := evaluation{access: access, locks: record.locks, own: &emptySummary, view: &unlockedView, older: older, value: record.Value,
 		netsInheritedDeltas: table.NetsInheritedDeltas, addsBelowExclusive: table.AddsBelowExclusive}

@@ -2,11 +2,13 @@ package lock
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -193,4 +195,45 @@ func TestManySiblingsOnOneRecord(t *testing.T) {
 		successor.commitTransaction(restored)
 		successor.requireCounter(expected)
 	}
+}
+
+// Child 0 runs with one of two units. Its siblings take the other, return it and take it again, one after another.
+func TestAddWaitsAfterOffsettingSiblings(t *testing.T) {
+	f, parent := newFixture(t, 2), newTransaction(1)
+	f.requireResult(f.submitOperation(parent, newPath(0), newWithdrawal(1)), succeeded)
+	for index, amount := range []int64{1, -1} {
+		path := newPath(uint32(index + 1))
+		f.requireResult(f.submitOperation(parent, path, newWithdrawal(amount)), succeeded)
+		f.endChild(parent, path, nesting.Settled)
+	}
+	var violation error
+	if !f.submitOperation(parent, newPath(3), newWithdrawal(1)).isFinished {
+		violation = errors.New("an Add waits although it is in bounds under every outcome")
+	}
+	knownbug.ExpectFailure(t, "add-waits-after-offsetting-adds", violation)
+}
+
+// The children of an open transaction take the only unit without a floor, and return it. Its next call to the shard reports the second settlement.
+func TestAddWaitsForSettledOffsettingAdds(t *testing.T) {
+	f, holder := newFixture(t, 1), newTransaction(1)
+	holder.IsInteractive = true
+	f.requireResult(f.submitOperation(holder, newPath(0), newAdd(-1, math.MinInt64, math.MaxInt64)), succeeded)
+	f.endChild(holder, newPath(0), nesting.Settled)
+	f.requireResult(f.submitOperation(holder, newPath(1), newWithdrawal(-1)), succeeded)
+	f.requireResult(f.submitOperation(newTransaction(2), "", newWithdrawal(1)), txerror.Conflict)
+	f.endChild(holder, newPath(1), nesting.Settled)
+	f.requireResult(f.submitOperation(newTransaction(3), "", newWithdrawal(1)), succeeded)
+}
+
+// Child 2 may have settled before child 1 and precede it, although the table learns of them in the order of their paths.
+func TestLaterRefundHidesBoundOfSibling(t *testing.T) {
+	f, holder := newFixture(t, 2), newTransaction(1)
+	f.requireResult(f.submitOperation(holder, newPath(0), newAdd(-1, math.MinInt64, math.MaxInt64)), succeeded)
+	f.requireResult(f.submitOperation(holder, newPath(2), newWithdrawal(1)), succeeded)
+	f.endChild(holder, newPath(0), nesting.Settled)
+	f.requireResult(f.submitOperation(holder, newPath(1), newWithdrawal(-1)), succeeded)
+	f.endChild(holder, newPath(1), nesting.Settled)
+	f.endChild(holder, newPath(2), nesting.Settled)
+	f.table.applyPendingFacts(holder.findHolder(&f.record))
+	f.requireWaiting(f.submitOperation(newTransaction(2), "", newWithdrawal(1)))
 }

@@ -92,16 +92,32 @@ func (table *Table) reconcileAccess(record *Record) {
 	if record.locks == nil {
 		return
 	}
-	examined := make([]*holder, 0, maxExaminedHolders)
-	for h := range record.locks.iterateHolders() {
-		if len(examined) == maxExaminedHolders {
+	for _, h := range record.locks.getFirstHolders() {
+		if h != nil && h.transaction.isReleased {
+			table.reconcileHolder(h)
+		}
+	}
+}
+
+// getFirstHolders pads its result with nil.
+func (locks *recordLocks) getFirstHolders() (holders [maxExaminedHolders]*holder) {
+	count := 0
+	for h := range locks.iterateHolders() {
+		holders[count] = h
+		if count++; count == maxExaminedHolders {
 			break
 		}
-		examined = append(examined, h)
 	}
-	for _, h := range examined {
-		if h.transaction.isReleased {
-			table.reconcileHolder(h)
+	return holders
+}
+
+// netSettledDeltas applies the settlements of the open interactive transactions among the first holders of record, so that
+// deltas which cancel out block no Add. It skips a transaction with a failure, whose settled alternative may still lose its locks.
+func (table *Table) netSettledDeltas(record *Record) {
+	for _, h := range record.locks.getFirstHolders() {
+		if h != nil && h.summary.idle > 0 && !h.entries.hasOnly && !h.transaction.IsSweeping() && !h.transaction.hasLostObservations() &&
+			len(h.transaction.knowledge.GetFailures()) == 0 {
+			table.applyPendingFacts(h)
 		}
 	}
 }
