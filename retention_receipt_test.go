@@ -3,6 +3,7 @@ package fencetx_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
@@ -268,15 +270,12 @@ func TestFreeAcceptsFutureCutoff(t *testing.T) {
 	f.putVisit("a", "done")
 	service := f.dialService()
 	past := &rpc.RetentionCriteria{Rule: visitRule.Name, Before: timestamppb.New(testEpoch)}
-	plan, err := service.RaiseFloor(f.ctx, connect.NewRequest(&rpc.RaiseFloorRequest{Criteria: past}))
-	requireNoError(t, err)
-	page, err := service.ListFinished(f.ctx, connect.NewRequest(&rpc.ListFinishedRequest{Criteria: past, Cursor: plan.Msg.Cursors[0]}))
-	requireNoError(t, err)
+	cursor, page := f.listFirstPage(service, past)
 
 	future := &rpc.RetentionCriteria{Rule: visitRule.Name, Before: timestamppb.New(time.Now().Add(time.Hour))}
-	_, err = service.ListFinished(f.ctx, connect.NewRequest(&rpc.ListFinishedRequest{Criteria: future, Cursor: plan.Msg.Cursors[0]}))
+	_, err := service.ListFinished(f.ctx, connect.NewRequest(&rpc.ListFinishedRequest{Criteria: future, Cursor: cursor}))
 	checkError(t, connecterror.Decode(err, false), fencetx.ErrInvalidArgument)
-	_, err = service.FreeFinished(f.ctx, connect.NewRequest(&rpc.FreeFinishedRequest{Criteria: future, Tokens: [][]byte{page.Msg.Records[0].Token}}))
+	_, err = service.FreeFinished(f.ctx, connect.NewRequest(&rpc.FreeFinishedRequest{Criteria: future, Tokens: [][]byte{page.Records[0].Token}}))
 	checkError(t, connecterror.Decode(err, true), fencetx.ErrInvalidArgument)
 }
 
@@ -303,4 +302,70 @@ func (f *retentionFixture) dialService() rpc.TransactionServiceClient {
 	f.Cleanup(transport.CloseIdleConnections)
 	return rpc.NewTransactionServiceClient(&http.Client{Transport: transport}, f.cluster.GetURL(0),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(retryRequests)))
+}
+
+// The backup has the visit but not the receipt, so the repeat cannot tell which run has freed it.
+func TestResumedFileKeepsOutdatedLine(t *testing.T) {
+	t.Parallel()
+	source, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
+	source.putVisit("a", "done")
+	earlierBackup := writeBackup(source.ctx, t, source.client)
+	source.interruptBeforeCommit()
+	requireNoError(t, restoreBackup(target.ctx, target.client, earlierBackup, nil))
+	target.putVisit("a", "done-and-refunded")
+	requireNoError(t, target.archiveVisits(fencetx.RetentionRequest{}))
+	target.checkDocuments(map[string]string{"a": "done-and-refunded"})
+	target.directory = source.directory
+	requireNoError(t, target.archiveVisits(fencetx.RetentionRequest{}))
+	summary, err := fencetx.CheckArchive(target.ctx, target.directory)
+	requireNoError(t, err)
+	var violation error
+	if summary.RecordCount > 0 {
+		violation = errors.New("the resumed file has kept the line of a record that another run has archived")
+	}
+	knownbug.ExpectFailure(t, "archive-without-receipt-keeps-outdated-line", violation)
+}
+
+func TestServiceKeepsOutdatedDocument(t *testing.T) {
+	t.Parallel()
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	f.putVisit("a", "done")
+	service, criteria := f.dialService(), &rpc.RetentionCriteria{Rule: visitRule.Name, Before: timestamppb.New(testEpoch)}
+	_, page := f.listFirstPage(service, criteria)
+	f.putVisit("a", "done-and-refunded")
+	requireNoError(t, f.archiveVisits(fencetx.RetentionRequest{}))
+	freed, err := service.FreeFinished(f.ctx, connect.NewRequest(&rpc.FreeFinishedRequest{Criteria: criteria, Tokens: [][]byte{page.Records[0].Token}}))
+	requireNoError(t, err)
+	var violation error
+	if len(freed.Msg.ChangedIndexes) == 0 {
+		violation = errors.New("a record that another run has archived with another document counts as freed")
+	}
+	knownbug.ExpectFailure(t, "archive-without-receipt-keeps-outdated-line", violation)
+}
+
+func (f *retentionFixture) listFirstPage(service rpc.TransactionServiceClient, criteria *rpc.RetentionCriteria) (cursor string, _ *rpc.ListFinishedResponse) {
+	plan, err := service.RaiseFloor(f.ctx, connect.NewRequest(&rpc.RaiseFloorRequest{Criteria: criteria}))
+	requireNoError(f.T, err)
+	page, err := service.ListFinished(f.ctx, connect.NewRequest(&rpc.ListFinishedRequest{Criteria: criteria, Cursor: plan.Msg.Cursors[0]}))
+	requireNoError(f.T, err)
+	return plan.Msg.Cursors[0], page.Msg
+}
+
+func TestFutureFloorRefusesNewID(t *testing.T) {
+	t.Parallel()
+	f := newRetentionFixture(t, fencetxtest.Options{})
+	requireNoError(t, f.putOrder(newOldID(0), "done"))
+	stepClocks := func(step time.Duration) {
+		for index := range f.cluster.GetNodeCount() {
+			f.cluster.StepClock(index, step, 0)
+		}
+	}
+	stepClocks(2 * time.Hour)
+	f.archiveOrders(time.Now().Add(time.Hour), nil)
+	stepClocks(-2 * time.Hour)
+	err := f.putOrder(fencetx.NewID(), "open")
+	if err != nil {
+		checkError(t, err, fencetx.ErrIDExpired)
+	}
+	knownbug.ExpectFailure(t, "future-floor-refuses-new-ids", err)
 }

@@ -6,6 +6,10 @@
 
 **Cause and fix.** The cutoff is bounded by `Earliest`, which two sites could move. It now needs a majority of all sites: see [bug-45](bug-45-two-wrong-clocks.md), also for the cost.
 
-**What remains.** A floor that is already in the future stays. Records below it may have been deleted, so lowering it could let an ID take effect twice. IDs that are no UUIDv7 still work there.
+**Still open,** as `future-floor-refuses-new-ids`, with the expected failure `TestFutureFloorRefusesNewID`. A floor that is already in the future stays. Records below it may have been deleted, so lowering it could let an ID take effect twice. IDs that are no UUIDv7 still work there.
+Nothing records the highest deleted ID, so no lower floor is known to be safe.
+
+**An attempt, not kept.** Raising the floor only above the highest ID of each segment removed that test's failure, and passed the tests of floors and archives. It repairs no existing floor and not the service's `RaiseFloor`.
+It also breaks the released guarantee that no UUIDv7 from before the cutoff takes effect after the run, and it aborts a floor's readers once for each segment.
 
 **Test.** `TestClusterTimeFollowsMinority` in `test/hazards`.

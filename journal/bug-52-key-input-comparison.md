@@ -11,5 +11,8 @@ Accepting the earlier form alone would have kept the second bug for new keys, so
 
 **Tests.** `TestHashIgnoresEmptyListsAndMaps` and `TestHashTellsEmbeddedPointersApart` have new and stored keys, and fail at 9e281f6.
 
-**Left.** For a stored key the search covers eight list or map fields, each empty in all its occurrences or in none. It tells embedded pointers apart only if
-the first request had compact text. A digest allows no more than guessing.
+**A wider search.** It covered eight list or map fields, and told embedded pointers apart only if the first request had compact text. It now also tries each later field alone, all fields, and
+Python's spaces after commas and colons. That doubles the digests of a repeat that does not match. `TestStoredHashHasEmptyListBeyondEighth` and `TestStoredHashOfSpacedTextHidesEmbeddedPointer` failed before.
+
+**Still open,** as `old-key-input-misjudged`, with the expected failure `TestStoredHashIsMisjudged`. No search can close it. Only the digest of the first request's exact text shows whether its pointer
+was nil, and JSON has unboundedly many texts for one value. The sets of empty fields grow exponentially. Refusing every undecided repeat would refuse equal inputs, which `TestHashTellsEmbeddedPointersApart` forbids.

@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// maxEmptyFieldSets and maxEarlierBytes bound the work of IterateCanonicals.
-const maxEmptyFieldSets, maxEarlierBytes = 256, 8 << 20
+// maxCombinedFields and maxEarlierBytes bound the work of IterateCanonicals.
+const maxCombinedFields, maxEarlierBytes = 8, 8 << 20
 
 // EarlierForms derives from an input the texts whose digests earlier releases have stored with idempotency keys.
 type EarlierForms struct {
@@ -115,20 +115,31 @@ func (s encodingStyle) appendValue(text []byte, tree any, valueType reflect.Type
 }
 
 // IterateCanonicals yields the canonical forms that equal inputs had while those kept empty lists and maps, and ignored
-// embedded pointers: that of the input itself, and then one for each set of its fields that may have been empty.
+// embedded pointers: that of the input itself, and then those in which other fields were empty. These are each set of
+// the first maxCombinedFields, each later field alone, and all.
 func (f *EarlierForms) IterateCanonicals(yield func([]byte) bool) {
 	var fields []*jsonField
-	for mask := -1; mask < min(1<<min(len(fields), 16), maxEmptyFieldSets, maxEarlierBytes/len(f.data)); mask++ {
+	remainingCount := maxEarlierBytes / len(f.data)
+	yieldForm := func(keepsEmpty func(fieldIndex int, isEmpty bool) bool) (shouldContinue bool) {
 		tree, _ := parseTree(f.data)
 		remover := zeroRemover{keepsEmpty: func(field *jsonField, isEmpty bool) bool {
 			if !slices.Contains(fields, field) {
 				fields = append(fields, field)
 			}
-			return mask < 0 && isEmpty || mask >= 0 && mask>>slices.Index(fields, field)&1 != 0
+			return keepsEmpty(slices.Index(fields, field), isEmpty)
 		}}
 		remover.removeZeroMembers(tree, f.valueType)
-		if !yield(encodeTree(tree)) {
-			return
-		}
+		remainingCount--
+		return yield(encodeTree(tree)) && remainingCount >= 0
+	}
+	shouldContinue := yieldForm(func(_ int, isEmpty bool) bool { return isEmpty })
+	for mask := 0; shouldContinue && mask < 1<<min(len(fields), maxCombinedFields); mask++ {
+		shouldContinue = yieldForm(func(fieldIndex int, _ bool) bool { return mask>>fieldIndex&1 != 0 })
+	}
+	for index := maxCombinedFields; shouldContinue && index < len(fields); index++ {
+		shouldContinue = yieldForm(func(fieldIndex int, _ bool) bool { return fieldIndex == index })
+	}
+	if shouldContinue && len(fields) > maxCombinedFields {
+		yieldForm(func(int, bool) bool { return true })
 	}
 }

@@ -3,7 +3,10 @@ package idempotency
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 type Limit struct{ MaxAmount int64 }
@@ -84,5 +87,46 @@ func TestHashOfFirstReleaseMatchesRenamedMembers(t *testing.T) {
 				t.Errorf("%s after %s: the match is %t", repeat, first, isMatch)
 			}
 		}
+	}
+}
+
+// Python's json.dumps writes these spaces.
+func TestStoredHashOfSpacedTextHidesEmbeddedPointer(t *testing.T) {
+	const canonical, withoutLimit, withLimit = `{"Amount":500}`, `{"Amount": 500}`, `{"Amount": 500, "MaxAmount": 0}`
+	checkRepeats[limitedInput](t, []repeatCase{
+		{withoutLimit, canonical, withLimit, false},
+		{withLimit, canonical, withoutLimit, false},
+		{withLimit, canonical, `{"Amount":500,"MaxAmount":0}`, true},
+		{withoutLimit, canonical, canonical, true},
+	})
+	checkRepeats[testInput](t, []repeatCase{
+		{`{"Account": "a\",b:c"}`, "", `{"Account":"a\",b:c","Fee":0}`, true},
+		{`{"Account": "a, b"}`, "", `{"Account":"a,b"}`, false},
+	})
+}
+
+type wideInput struct{ A, B, C, D, E, F, G, H, I, J []int }
+
+func TestStoredHashHasEmptyListBeyondEighth(t *testing.T) {
+	const allEmpty = `{"A":[],"B":[],"C":[],"D":[],"E":[],"F":[],"G":[],"H":[],"I":[],"J":[]}`
+	checkRepeats[wideInput](t, []repeatCase{
+		{`{ "J":[]}`, `{"J":[]}`, `{}`, true},
+		{" " + allEmpty, allEmpty, `{}`, true},
+		{`{ "J":[]}`, `{"J":[]}`, `{"J":[0]}`, false},
+	})
+}
+
+func TestStoredHashIsMisjudged(t *testing.T) {
+	const twoEmpty = `{"I":[],"J":[]}`
+	for description, isWrong := range map[string]bool{
+		"an equal input is refused": !newInvocation[wideInput](`{}`).MatchesHash(computeStoredHash(" "+twoEmpty, twoEmpty)),
+		"an input with another embedded pointer matches": newInvocation[limitedInput](`{"Amount":500,"MaxAmount":0}`).
+			MatchesHash(computeStoredHash("{\n\t\"Amount\": 500\n}", `{"Amount":500}`)),
+	} {
+		var violation error
+		if isWrong {
+			violation = errors.New(description)
+		}
+		knownbug.ExpectFailure(t, "old-key-input-misjudged", violation)
 	}
 }

@@ -85,14 +85,30 @@ func (i *Invocation) findRecordedText(encoding []byte, recorded [sha256.Size]byt
 	maxCount := min(maxSearchCandidates, maxBytes/len(encoding))
 	for index := 0; index < len(candidates); index++ {
 		text, members := candidates[index].text, candidates[index].removableMembers
-		if digest := i.computeDigest([]byte(text)); bytes.Equal(digest[:halfHashBytes], recorded[:halfHashBytes]) {
-			return []byte(text)
+		for _, spelling := range [][]byte{[]byte(text), addSeparatorSpaces(text)} {
+			if digest := i.computeDigest(spelling); bytes.Equal(digest[:halfHashBytes], recorded[:halfHashBytes]) {
+				return spelling
+			}
 		}
 		for ; len(members) > 0 && len(candidates) < maxCount; members = members[1:] {
 			candidates = append(candidates, candidate{removeMember(text, members[0]), members[1:]})
 		}
 	}
 	return nil
+}
+
+// addSeparatorSpaces returns compact JSON with a space after each comma and colon, as Python writes it.
+func addSeparatorSpaces(text string) []byte {
+	spaced := make([]byte, 0, len(text)+len(text)/4)
+	isInString, isEscaped := false, false
+	for _, character := range []byte(text) {
+		spaced = append(spaced, character)
+		if !isInString && (character == ',' || character == ':') {
+			spaced = append(spaced, ' ')
+		}
+		isInString, isEscaped = isInString != (character == '"' && !isEscaped), character == '\\' && !isEscaped
+	}
+	return spaced
 }
 
 func removeMember(text, member string) string {
