@@ -44,7 +44,7 @@ func (h *Host) checkReplayedLogs(groups []*group) {
 		if g.lastPosition == 0 && (h.isStoreOld || g.isMachineEmpty) {
 			g.markLogDamaged("the damaged store had the only record of the replica's term and last entry")
 		}
-		if e := g.directoryEntry; g.hasLoggedDamage && !g.isLogDamaged() && (!e.wasStored || e.readError != nil || h.isStoreOld) {
+		if g.hasLoggedDamage && !g.isLogDamaged() && (g.directoryEntry.readError != nil || h.isStoreOld) {
 			g.markLogDamaged("the store was lost during the repair of the log")
 		}
 		if g.log.base.index <= g.manifest.last.index {
