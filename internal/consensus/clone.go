@@ -30,6 +30,7 @@ func (h *Host) recordOtherIncarnation(p *peer, incarnation uint64) {
 		h.otherIncarnations[incarnation] = h.allocateOrdinal()
 	}
 	p.namedOrdinal = max(p.namedOrdinal, h.otherIncarnations[incarnation])
+	p.hasNamedSuccessor = p.hasNamedSuccessor || !h.isPredecessor(incarnation)
 }
 
 // allocateOrdinal invalidates every earlier confirmation, including the echoes in flight.
@@ -45,7 +46,12 @@ func (h *Host) allocateOrdinal() int {
 }
 
 func (g *group) mayHaveMetClone(m *member) bool {
-	return g.recovery.hasJoined && m.peer.namedOrdinal > g.recovery.checkedOrdinal
+	return g.recovery.hasJoined && m.peer.namedOrdinal > g.recovery.checkedOrdinal && (m.peer.hasNamedSuccessor || !g.isChosenByOperator())
+}
+
+// isChosenByOperator reports that the replica continues from this disk, whatever a predecessor has done since.
+func (g *group) isChosenByOperator() bool {
+	return g.recovery.isDeclared || g.directoryEntry.isForcedHere
 }
 
 func (g *group) advanceCloneCheck() {
@@ -130,9 +136,23 @@ func (g *group) sendIncarnationNotices() {
 
 func (g *group) handleIncarnationNotice(m *member, r *wire.Reader) {
 	if incarnation := r.GetFixed(); r.Err == nil {
-		g.host.recordOtherIncarnation(m.peer, incarnation)
+		g.recordNotice(m.peer, incarnation)
 		g.beginMessage(m, kindIncarnationAck).PutFixed(incarnation)
 		g.sendMessage(m, false)
+	}
+}
+
+// recordNotice ignores a predecessor that the recovery covers. In a later session, the notice stems from a report that
+// followed the recovery, so even a known process may have resumed.
+func (g *group) recordNotice(p *peer, incarnation uint64) {
+	h, state := g.host, &g.recovery
+	isLaterSession := state.hasJoined && !slices.Contains(state.memberIncarnations, p.incarnation)
+	if h.isPredecessor(incarnation) && (!isLaterSession || g.isChosenByOperator()) {
+		return
+	}
+	h.recordOtherIncarnation(p, incarnation)
+	if isLaterSession && p.namedOrdinal <= state.checkedOrdinal {
+		p.namedOrdinal = h.allocateOrdinal()
 	}
 }
 

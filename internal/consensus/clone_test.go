@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
 func TestReplacedProcessVotesAgain(t *testing.T) { checkReplacedProcessStops(t, false) }
@@ -159,23 +160,126 @@ func TestLateNamedPredecessorNeedsNoRecovery(t *testing.T) {
 	c.waitForRecovery(1, 2, 4)
 }
 
-// Only node 3 knows the first process of node 1, and no other voter can confirm the second.
+// declareAfterRestart leaves node 3 alone with the knowledge of node 1's first process. No other voter can confirm the last.
+func (c *testCluster) declareAfterRestart(restartCount int) {
+	c.isolateNode(3)
+	c.crashNode(2)
+	for range restartCount {
+		c.restartNode(1, nil)
+		c.runFor(time.Second)
+	}
+	requireEqual(c.t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	c.healLinks()
+}
+
 func TestReturningPeerUndoesDeclaration(t *testing.T) {
+	for _, restartCount := range []int{1, 3} {
+		c := newSettledCluster(t, Config{})
+		c.declareAfterRestart(restartCount)
+		c.runFor(10 * time.Second)
+		c.commitProposals(c.waitForLeader(1, 3), 1)
+	}
+}
+
+// Node 3 returns as a learner, and crashes after its handshake.
+func TestReturningPeerUndoesForcedRecovery(t *testing.T) {
 	c := newSettledCluster(t, Config{})
 	c.isolateNode(3)
 	c.crashNode(2)
-	c.restartNode(1, c.getNode(1).disk)
-	declareCurrent := func() {
-		requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
-	}
-	declareCurrent()
+	c.restartNode(1, nil)
+	c.getNode(1).host.ForceRecovery(1)
+	c.waitForLeader(1)
+	c.changeMember(1, 3, learner)
 	c.healLinks()
+	c.waitUntil("node 3 names the first process", func() bool { return c.getNode(1).host.lastOrdinal > 0 })
+	c.crashNode(3)
+	c.runFor(10 * time.Second)
+	c.commitProposals(c.waitForLeader(1), 1)
+}
+
+// Node 1's first process has stored no incarnation, like one of an earlier release.
+func TestUnstoredPredecessorCountsAsClone(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.getNode(1).disk.GetStore().Commit(storage.Batch{Writes: []storage.Write{{Key: []byte(incarnationsKey)}}})
+	c.runFor(time.Second)
+	c.declareAfterRestart(1)
 	c.runFor(10 * time.Second)
 	var violation error
 	if c.getStatus(1).Leader == 0 {
 		violation = errors.New("two current voters have no leader")
 	}
-	knownbug.ExpectFailure(t, "returning-peer-undoes-declaration", violation)
-	declareCurrent()
+	knownbug.ExpectFailure(t, "unstored-predecessor-counts-as-clone", violation)
+	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
 	c.commitProposals(c.waitForLeader(1, 3), 1)
+}
+
+func TestDeclarationCoversLaterClone(t *testing.T) {
+	for _, isCloneReachable := range []bool{true, false} {
+		c := newClusterWithSpare(t, Config{})
+		c.restartNode(3, nil)
+		requireEqual(t, "error of DeclareCurrent", c.getNode(3).host.DeclareCurrent(1), nil)
+		c.runFor(3 * time.Second)
+		original := c.startClone()
+		if !isCloneReachable {
+			c.blockLink(3, 4)
+		}
+		c.moveReplica(1, 2, 4)
+		c.checkOriginalFormsNoQuorum(original)
+	}
+}
+
+// Node 2 alone knows node 1's first process, from a report. Its notice arrives after node 1 has joined, and node 3 is down.
+func TestLateNoticeStopsGroup(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.crashNode(1)
+	c.restartNode(2, nil)
+	c.runFor(time.Second)
+	c.restartNode(3, nil)
+	notices := c.capturePackets(func(p packet) bool { return p.getKind() == kindIncarnationNotice })
+	c.startNode(1)
+	c.runFor(time.Second)
+	requireEqual(t, "a notice was sent", len(*notices) > 0, true)
+	c.crashNode(3)
+	c.filter = nil
+	c.runFor(10 * time.Second)
+	c.commitProposals(c.waitForLeader(1, 2), 1)
+}
+
+// The original names a process of node 2 that no other peer remembers.
+func TestTwiceRestartedPeerExits(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	original := c.startClone()
+	for range 2 {
+		c.restartNode(2, nil)
+		c.waitForRecovery(2)
+	}
+	c.isolateNode(2)
+	c.commitProposals(1, 1)
+	c.crashNode(3)
+	c.nodes[2], c.packets, original.expectedErr = original, nil, ErrReplaced
+	c.healLinks()
+	c.isolateNode(1)
+	// The original starts the handshake, so node 2 completes it first.
+	c.filter = func(p *packet) bool { return p.from != 3 || p.getKind() == kindHello }
+	c.runFor(3 * time.Second)
+	c.filter = nil
+	c.requireNoLeader(10*time.Second, 2)
+	requireEqual(t, "the original has stopped", original.host == nil, true)
+}
+
+// The original replaces its paused clone, and node 4 joins without reaching either. Its notice names a process that the
+// clone has known since its start.
+func TestResumedPredecessorMissesNewPeer(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	original := c.startClone()
+	clone := c.getNode(3)
+	c.nodes[2], c.packets = original, nil
+	c.restartNode(1, nil)
+	c.restartNode(2, nil)
+	c.waitForRecovery(1, 2, 3)
+	c.waitForLeader(1)
+	c.blockLink(3, 4)
+	c.moveReplica(1, 2, 4)
+	c.resumeAfterCommit(clone)
+	c.requireNoElection()
 }

@@ -201,6 +201,7 @@ func (h *Host) rewriteNodeKeys(damage storage.DamageList) {
 	if h.config.ListNodeWrites != nil {
 		batch.Writes = h.config.ListNodeWrites()
 	}
+	batch.Writes = append(batch.Writes, h.encodeIncarnations())
 	for _, e := range h.directory.entries {
 		if e != nil {
 			batch.Writes = append(batch.Writes, e.encodeWrite())

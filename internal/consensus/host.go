@@ -35,6 +35,8 @@ type Host struct {
 
 	// incarnation distinguishes this process from every earlier one of the node.
 	incarnation uint64
+	// predecessors has the incarnations that the store listed at the start.
+	predecessors []uint64
 	// otherIncarnations numbers the other processes of this node from 1, in the order in which peers have named them.
 	otherIncarnations map[uint64]int
 	lastOrdinal       int
@@ -83,6 +85,7 @@ func NewHost(config Config) (*Host, error) {
 	if err := h.loadReplicas(); err != nil {
 		return nil, err
 	}
+	h.loadPredecessors()
 	h.checkDamage()
 	if h.err != nil {
 		return nil, h.err

@@ -31,6 +31,10 @@ type recovery struct {
 	copied entryID
 	// answeredPeers has the nodes that have sent a sole voter no later descriptor than its own.
 	answeredPeers []ident.NodeID
+	// isDeclared reports an operator's statement that the disk is current, so that its earlier processes have ended.
+	isDeclared bool
+	// memberIncarnations has the processes of the members when the replica joined Raft.
+	memberIncarnations []uint64
 	cloneCheck
 }
 
@@ -172,6 +176,7 @@ func (g *group) joinRaft() {
 	g.recovery.checkedOrdinal = g.host.lastOrdinal
 	for _, m := range g.members {
 		g.term = max(g.term, m.report.term)
+		g.recovery.memberIncarnations = append(g.recovery.memberIncarnations, m.peer.incarnation)
 	}
 	g.writeRecord(nil)
 	g.startNode()
@@ -207,6 +212,7 @@ func (h *Host) DeclareCurrent(group ident.GroupID) error {
 	if !g.recovery.isComplete {
 		g.logger.Warn("operator declared the disk current", "term", g.term, "last_index", g.log.getLastIndex())
 		g.recovery.isComplete = true
+		g.recovery.isDeclared = true
 		g.joinRaft()
 	}
 	return nil

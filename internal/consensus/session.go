@@ -31,6 +31,10 @@ type peer struct {
 	replaced []uint64
 	// otherSessionIncarnation is an incarnation, not yet accepted, that has had a session with another process of this node.
 	otherSessionIncarnation uint64
+	// hasMetPredecessor reports that this other process is in Host.predecessors, so the resumed process may be the peer's.
+	hasMetPredecessor bool
+	// hasNamedSuccessor reports that the peer has named a process that may have run since this one started.
+	hasNamedSuccessor bool
 	// namedOrdinal is the highest ordinal in Host.otherIncarnations that the peer has named. sessionOrdinal and
 	// confirmedOrdinal are the highest ones that existed at the start and at the last confirmation of the session.
 	namedOrdinal, sessionOrdinal, confirmedOrdinal int
@@ -124,8 +128,9 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	p.echo.handleAnswer(echoedChallenge)
 	h.recordOtherIncarnation(p, acceptedIncarnation)
 	if ordinal := h.otherIncarnations[acceptedIncarnation]; ordinal != 0 && incarnation != p.incarnation {
+		p.hasNamedSuccessor = p.hasNamedSuccessor || p.isConnected()
 		if hasChecksum && ordinal > p.sessionOrdinal {
-			p.otherSessionIncarnation = incarnation
+			p.otherSessionIncarnation, p.hasMetPredecessor = incarnation, h.isPredecessor(acceptedIncarnation)
 		} else if p.namedOrdinal <= p.sessionOrdinal {
 			// Either a predecessor of this process has resumed, or the sender has.
 			p.namedOrdinal = h.allocateOrdinal()
@@ -141,9 +146,13 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 		return
 	}
 	// A successor of an accepted incarnation has started after this process, so it has met none of this one's predecessors.
-	if echoedChallenge == ^p.challenge || isNew && p.isConnected() && incarnation == p.otherSessionIncarnation {
+	isEitherReplaced := isNew && p.isConnected() && incarnation == p.otherSessionIncarnation
+	if echoedChallenge == ^p.challenge || isEitherReplaced && !p.hasMetPredecessor {
 		h.reportFailure(fmt.Errorf("session with node %d: %w", p.id, ErrReplaced))
 		return
+	}
+	if isEitherReplaced {
+		p.namedOrdinal = h.allocateOrdinal()
 	}
 	if isNew {
 		if p.isConnected() && hasChecksum {

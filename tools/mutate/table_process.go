@@ -22,6 +22,18 @@ func listProcessMutants() []mutant {
 			withTestDirectory("internal/consensus"),
 		newMutant("restarted-peer-confirms-replaced-process", replaceText("consensus/clone.go", " || !m.isRecovered", "")).
 			withTestDirectory("internal/consensus"),
+		newMutant("returning-peer-undoes-declaration", replaceText("consensus/recovery.go", "g.recovery.isDeclared = true", "")).
+			withTestDirectory("internal/consensus"),
+		newMutant("returning-peer-undoes-forced-recovery", replaceText("consensus/clone.go", " || g.directoryEntry.isForcedHere", "")).
+			withTestDirectory("internal/consensus"),
+		newMutant("declaration-covers-later-clone", replaceText("consensus/clone.go", "m.peer.hasNamedSuccessor || ", "")).
+			withTestDirectory("internal/consensus"),
+		newMutant("late-notice-stops-group", replaceText("consensus/clone.go", "(!isLaterSession || g.isChosenByOperator())", "g.isChosenByOperator()")).
+			withTestDirectory("internal/consensus"),
+		newMutant("twice-restarted-peer-exits", replaceText("consensus/session.go", " && !p.hasMetPredecessor", "")).
+			withTestDirectory("internal/consensus"),
+		newMutant("resumed-predecessor-misses-new-peer", replaceText("consensus/clone.go", "isLaterSession && p.namedOrdinal <= state.checkedOrdinal", "false")).
+			withTestDirectory("internal/consensus"),
 		newMutant("cloned-node-takes-link",
 			insertBefore("transport/duplicate.go", "listeningID == 0 ||", "true || ")).withTestDirectory("internal/transport"),
 	}
