@@ -20,7 +20,11 @@ Otherwise the replica repeats its recovery after two election timeouts. This che
 
 **Cost.** Without a clone, a replica can wait for every member although it has a quorum. That needs a returning member that names an unknown predecessor, and no other recovered voter.
 
-**Not tested.** A peer that has restarted twice may not know the predecessor that the original names, and may still exit.
+**Later twins** are in [the entry on predecessors](bug-new-returning-peer-undoes-declaration.md).
 
 **Tests.** `TestReplacedProcessJoinsNewPeer` and four more tests in `clone_test.go` each have a mutant. `TestLateNamedPredecessorNeedsNoRecovery` checks availability without a clone.
 On processes the read is now `unavailable`, and the second booking is not acknowledged.
+`TestRestartedPeerConfirmsReplacedProcess` was seen failing without the condition `isRecovered` ("term of node 4 = 2, expected 1").
+
+**A masked mutant.** The check also stops a replica that joins before any session, so `old-disk-acknowledges-append` must remove it too. `old-disk-joins-after-one-report` changes
+rule F10 alone, and `TestOldDiskJoinsAfterOneReport` fails with it.

@@ -78,6 +78,23 @@ func TestOldDiskAcknowledgesAppend(t *testing.T) {
 	})
 }
 
+// Node 3 has a session with the deposed leader and its report, so no clone check applies. Only node 2 has the later term.
+func TestOldDiskJoinsAfterOneReport(t *testing.T) {
+	runWithLostDisks(t, func(t *testing.T, takeBackup func(*testNode) *memdisk.Disk) {
+		c := newSettledCluster(t, Config{})
+		backup, deposedHost := takeBackup(c.getNode(3)), c.getNode(1).host
+		c.getNode(1).host = nil
+		c.commitProposals(c.waitForLeader(2), 1)
+		c.isolateNode(2)
+		c.restartNode(3, backup)
+		c.getNode(1).host = deposedHost
+		c.proposeEntry(c.getNode(1), 0)
+		c.runFor(3 * time.Second)
+		requireEqual(t, "proposals applied by the deposed leader", c.getMachine(1).appliedCount, 3)
+		requireEqual(t, "WaitingFor is node 2", slices.Equal(c.getStatus(3).WaitingFor, []ident.NodeID{2}), true)
+	})
+}
+
 func TestOldDiskVotesTwice(t *testing.T) {
 	runWithLostDisks(t, func(t *testing.T, takeBackup func(*testNode) *memdisk.Disk) {
 		c := newSettledCluster(t, Config{})

@@ -220,6 +220,8 @@ func listRecoveryMutants() []mutant {
 		newMutant("old-disk-acknowledges-append", replaceText("consensus/recovery.go", "if hasAllReports {", "if true {"),
 			// A replica that joins before any session would take its predecessor for a clone.
 			replaceText("consensus/recovery.go", "checkedOrdinal = g.host.lastOrdinal", "checkedOrdinal = 1 << 30")).withTestDirectory(directory),
+		newMutant("old-disk-joins-after-one-report", replaceText("consensus/recovery.go", "if hasAllReports {",
+			"if hasAllReports || slices.ContainsFunc(g.members, (*member).hasReported) {")).withTestDirectory(directory),
 		newMutant("old-disk-votes-twice", replaceText("consensus/entrylog.go", "Vote: new(g.getRaftID())", "Vote: new(uint64(0))")).withTestDirectory(directory),
 		newMutant("restart-with-dead-member", replaceText("consensus/recovery.go", "g.recovery.isComplete = true", "")).withTestDirectory(directory),
 		newMutant("snapshot-that-omits-a-site", disableCondition("builtin/topologyrecord/record.go", "layout.FindSite(change.Site) == nil")).withTestDirectory("internal/simulation"),
