@@ -12,7 +12,7 @@
 
 | mutant | what happened | fix |
 | --- | --- | --- |
-| `returning-peer-undoes-forced-recovery` | After `recover`, a peer returned as a learner and died. The only voter then waited for it. Seen on processes. | `recover` covers predecessors too. |
+| `returning-peer-undoes-forced-recovery` | After `recover`, a peer returned as a learner and died. The only voter then waited for it. On processes, 5 groups repeated their recovery, and now none does. | `recover` covers predecessors too. |
 | `late-notice-stops-group` | A notice of a predecessor arrived after the last report, and the third voter died. | Such a notice is ignored in the session in which its sender reported. |
 | `twice-restarted-peer-exits` | A resumed original named a process of its peer from two restarts ago, and the peer exited. | A stored predecessor starts the check instead. |
 | `resumed-predecessor-misses-new-peer` | An original replaced its paused clone and committed. The clone resumed, and held an election with a new member, because the notice named a process that it knew. | A notice in a later session always starts the check. |
