@@ -1,7 +1,7 @@
 // The errors of docs/errors.md.
 
 import type { Error as ErrorDetail } from "./gen/fencetx/v1/error_pb.js";
-import { matchError } from "./operation.js";
+import { matchError } from "./reads.js";
 
 /** RetryClass tells a caller what it may repeat after an error. */
 export type RetryClass = "never" | "request" | "transaction" | "after_outcome_query";

@@ -1,13 +1,14 @@
 // Invariant: an error counts as received only if the application's code has run because of it. That a promise has a
 // handler proves nothing, because Promise.all, race and any attach one to each member, and drop all but one error.
+// A receipt is void if that code threw again, and a combinator then dropped the error.
 
 import { setImmediate as waitForNextTask } from "node:timers/promises";
 
-const errorPropertyNames = ["code", "reason", "retryClass", "name", "message"];
-/** The latest delivery of each error whose properties no code has read since. */
-const unreadErrors = new WeakMap<object, Observation>();
-/** Reads do not count while matchError runs its predicate. */
-let isMatching = false;
+import { observeReads } from "./reads.js";
+import { addUntracedHandlers, classifyRejection, expectWrapper, traceRejection, type PromiseNode } from "./trace.js";
+
+/** ErrorState is "unknown" if there is no evidence of a receipt, and none that a combinator has dropped the error. */
+export type ErrorState = "received" | "dropped" | "unknown";
 
 /** Observation records what the application has done with the promise of an operation. */
 export class Observation {
@@ -18,7 +19,15 @@ export class Observation {
   /** An await or a combinator has attached itself, which may or may not pass an error on. */
   hasBuiltinHandler = false;
   isErrorReceived = false;
+  /** The operation's promise, once it has rejected. */
+  rejectedNode: PromiseNode | undefined;
   #isDeliveringError = false;
+
+  /** classifyError returns the state of the error at the commit of transaction. */
+  classifyError(transaction: object): ErrorState {
+    const state = this.rejectedNode && classifyRejection(this.rejectedNode, transaction);
+    return state === "dropped" ? state : state === "caught" || this.isErrorReceived ? "received" : "unknown";
+  }
 
   /** deliverError rejects with error in a task of its own, so that whatever runs in that task is a consequence. */
   async deliverError(error: unknown): Promise<never> {
@@ -26,71 +35,14 @@ export class Observation {
     this.#isDeliveringError = true;
     // A tick that a microtask schedules follows all microtasks.
     process.nextTick(() => (this.#isDeliveringError = false));
-    if (typeof error === "object" && error !== null) {
-      observeReads(error, this);
-    }
+    // If operations share an error, a read counts only for the latest delivery.
+    observeReads(error, { onRead: () => (this.isErrorReceived = true), key: Observation });
     throw error;
   }
 
   /** recordSuccessor follows the start of another operation or of the commit, as in the catch block of an await. */
   recordSuccessor(): void {
     this.isErrorReceived ||= this.#isDeliveringError && this.hasBuiltinHandler && !this.isConcurrent;
-  }
-}
-
-/** matchError returns the result of predicate. Only a match counts as receipt, because code usually rethrows any other error. */
-export function matchError(error: Error, predicate: () => boolean): boolean {
-  isMatching = true;
-  try {
-    if (!predicate()) {
-      return false;
-    }
-  } finally {
-    isMatching = false;
-  }
-  void error.name;
-  return true;
-}
-
-/** observeReads gives error accessors until one of them is used. */
-function observeReads(error: object, observation: Observation): void {
-  const hasAccessors = unreadErrors.has(error);
-  unreadErrors.set(error, observation);
-  if (hasAccessors) {
-    return;
-  }
-  const original: object = Object.create(Object.getPrototypeOf(error), Object.getOwnPropertyDescriptors(error));
-  // Inherited properties do not count: a DOMException is the reason of a signal, which unrelated code also reads.
-  const names = errorPropertyNames.filter((name) => Object.getOwnPropertyDescriptor(error, name)?.writable);
-  const recordRead = () => {
-    const latest = unreadErrors.get(error);
-    if (isMatching || latest === undefined) {
-      return;
-    }
-    latest.isErrorReceived = true;
-    unreadErrors.delete(error);
-    for (const name of names) {
-      const descriptor = Object.getOwnPropertyDescriptor(original, name);
-      if (descriptor === undefined) {
-        Reflect.deleteProperty(error, name);
-      } else {
-        Reflect.defineProperty(error, name, descriptor);
-      }
-    }
-  };
-  for (const name of names) {
-    // This has no effect on a frozen object.
-    Reflect.defineProperty(error, name, {
-      configurable: true,
-      get: () => {
-        recordRead();
-        return Reflect.get(original, name, error);
-      },
-      set: (value: unknown) => {
-        recordRead();
-        Reflect.set(original, name, value, error);
-      },
-    });
   }
 }
 
@@ -108,13 +60,18 @@ export class ObservedPromise<Value> extends Promise<Value> {
   }
 
   constructor(source: Promise<Value>, observation: Observation) {
-    super((resolve, reject) => void source.then(resolve, reject));
+    super((resolve, reject) => {
+      void source.then(resolve, (error: unknown) => {
+        observation.rejectedNode ??= traceRejection(this);
+        reject(error);
+      });
+    });
     this.#observation = observation;
   }
 
   /** suppressUnhandledRejection is for a promise whose error the commit reports. */
   suppressUnhandledRejection(): this {
-    void super.then(undefined, () => undefined);
+    addUntracedHandlers(this, undefined, () => undefined);
     return this;
   }
 
@@ -143,3 +100,11 @@ export class ObservedPromise<Value> extends Promise<Value> {
     return new ObservedPromise(super.then().finally(onSettled), this.#observation);
   }
 }
+
+// A combinator reads this property of a member, and then wraps the instance of a subclass in a new promise.
+Object.defineProperty(ObservedPromise.prototype, "constructor", {
+  get: () => {
+    expectWrapper();
+    return ObservedPromise;
+  },
+});

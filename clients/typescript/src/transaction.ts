@@ -4,6 +4,7 @@
 // A transaction commits without a failed operation only if the application's code received that error.
 
 import { randomBytes } from "node:crypto";
+import { types } from "node:util";
 
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
@@ -11,12 +12,13 @@ import type { Channel } from "./channel.js";
 import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
-import { Observation, ObservedPromise } from "./operation.js";
+import { Observation, ObservedPromise, type ErrorState } from "./operation.js";
 import { KeyOrder } from "./order.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import type { Range } from "./query.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
 import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
+import { enableTracing, getReceivedErrors, recordBody, recordCommitCall } from "./trace.js";
 import { copyRequest } from "./validation.js";
 
 /** Key names a record. A record without a site is global. */
@@ -98,8 +100,8 @@ export class Transaction {
   #hasSentCommit = false;
   #commitTimestamp: bigint | undefined;
   #isAborted = false;
-  /** The application has ended the transaction with abort, so it need not receive the errors that follow. */
-  #isAbortRequested = false;
+  /** If the application has ended the transaction with abort, the errors that the caller had received. Later errors need no receipt. */
+  #abortCauses: ReadonlySet<unknown> | undefined;
   /** Set while a commit has been sent and its outcome is not known. */
   #unknownCommitError: FencetxError | undefined;
 
@@ -111,6 +113,9 @@ export class Transaction {
     this.#handle = handle;
     this.#isShared = parent === undefined && deadlineMs === undefined;
     this.signal = parent ? AbortSignal.any([parent.signal, this.#controller.signal]) : this.#controller.signal;
+    if (parent === undefined) {
+      enableTracing(this.signal);
+    }
     if (deadlineMs !== undefined) {
       renewer.addHandle(handle, deadlineMs, (cause) => this.#recordEnd(cause));
     }
@@ -250,10 +255,17 @@ export class Transaction {
     return this.#trackOperation(async () => runBody(await this.#sendBeginChild({}), body));
   }
 
-  /** #listErrors includes those of the concurrent results of beginChild. Any error of such a child shows that it has failed. */
-  #listErrors(): [Observation, error: unknown][] {
-    const childErrors = [...this.#children].filter((child) => child.#isConcurrent).map((child) => child.#listErrors());
-    return [...this.#errors, ...childErrors.filter((errors) => !errors.some(([{ isErrorReceived }]) => isErrorReceived)).flat()];
+  /** #listErrors includes those of the results of beginChild. Any received error of such a child shows that it has failed. */
+  #listErrors(committer: Transaction): { state: ErrorState; error: unknown }[] {
+    const childErrors = [...this.#children].flatMap((child) => {
+      const errors = child.#commitTimestamp === undefined ? child.#listErrors(committer) : [];
+      if (errors.some(({ state }) => state === "received")) {
+        return [];
+      }
+      const isDropped = child.#abortCauses?.size !== 0 && errors.every(({ state }) => state === "dropped");
+      return child.#isConcurrent || isDropped ? errors : [];
+    });
+    return [...[...this.#errors].map(([observation, error]) => ({ state: observation.classifyError(committer), error })), ...childErrors];
   }
 
   /**
@@ -263,6 +275,7 @@ export class Transaction {
    * It aborts instead if the application has not received an operation's error, or if other code still waits for one.
    */
   commit(options: RetryOptions = {}): Promise<bigint> {
+    recordCommitCall(this);
     const commit = this.#checkAndCommit(options);
     if (this.#parent === undefined || !this.#parent.#children.has(this)) {
       return commit;
@@ -281,8 +294,8 @@ export class Transaction {
     this.#activeCommitCount++;
     try {
       await Promise.allSettled(this.#pendingOperations.keys());
-      for (const [{ isErrorReceived }, error] of this.#listErrors()) {
-        if (!isErrorReceived) {
+      for (const { state, error } of this.#listErrors(this)) {
+        if (state !== "received") {
           this.#recordEnd(error);
         }
       }
@@ -321,7 +334,9 @@ export class Transaction {
     if (this.#isAborted) {
       return;
     }
-    this.#isAbortRequested ||= !this.signal.aborted;
+    if (!this.signal.aborted) {
+      this.#abortCauses = getReceivedErrors();
+    }
     this.#recordEnd(new FencetxError("aborted", "Transaction.abort was called"));
     let outcome: Outcome;
     try {
@@ -465,9 +480,9 @@ export class Transaction {
     return new ObservedPromise(operation, observation).suppressUnhandledRejection();
   }
 
-  /** #hasAbortRequest is #isAbortRequested for this transaction or an ancestor. */
+  /** #hasAbortRequest reports whether the application has aborted this transaction or an ancestor. */
   #hasAbortRequest(): boolean {
-    return this.#isAbortRequested || (this.#parent !== undefined && this.#parent.#hasAbortRequest());
+    return this.#abortCauses !== undefined || (this.#parent !== undefined && this.#parent.#hasAbortRequest());
   }
 
   #deliverError(observation: Observation, error: unknown): Promise<never> {
@@ -519,7 +534,12 @@ function newSharedHandleError(cause: FencetxError): FencetxError {
 /** runBody commits transaction if body returns, and aborts it if body or the commit throws. */
 export async function runBody<Result>(transaction: Transaction, body: (transaction: Transaction) => Promise<Result>, signal?: AbortSignal): Promise<Result> {
   try {
-    const result = await body(transaction);
+    const bodyPromise = body(transaction);
+    // Another function could return the promise of a combinator.
+    if (types.isAsyncFunction(body)) {
+      recordBody(bodyPromise, transaction);
+    }
+    const result = await bodyPromise;
     await transaction.commit({ signal });
     return result;
   } catch (error) {

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { constants } from "node:http2";
 import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -367,7 +368,31 @@ test("a dropped error that passed a finally block prevents the commit", async (t
       await transaction.getCounter(key);
     }
   });
-  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.equal(outcome, "out_of_bounds"));
+  assert.equal(outcome, "out_of_bounds");
+});
+
+test("an error that a helper has read and passed to a settled promise prevents the commit", async (t) => {
+  const { key } = await createCounter(t);
+  const outcome = await runWithDroppedError(t, async (transaction) => {
+    let rejectResult: (error: unknown) => void = () => {};
+    await new Promise((resolve, reject) => resolve(void (rejectResult = reject)));
+    try {
+      await transaction.addToCounter(key, -1n);
+    } catch (error) {
+      if ((error as FencetxError).code !== "not_found") rejectResult(error);
+    }
+  });
+  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
+});
+
+test("an error that a helper has read and throws again after the commit prevents that commit", async (t) => {
+  const { key } = await createCounter(t);
+  const transaction = await createClient(t).beginTransaction();
+  const debit = transaction.addToCounter(key, -1n);
+  const helper = debit.catch((error: unknown) => once(transaction.signal, "abort").then(() => Promise.reject(error)));
+  await Promise.race([helper, Promise.allSettled([debit])]);
+  const outcome = await transaction.commit().then(() => "committed", (error: FencetxError) => error.code);
+  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
 });
 
 test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
@@ -405,6 +430,19 @@ test("a transaction commits after a catch block that ignores its error and waits
       await sleep(1);
     }
   });
+  await run;
+});
+
+test("a transaction commits after a helper that ignores its error and waits", async (t) => {
+  const { key } = await createCounter(t);
+  const runHelper = async (transaction: Transaction) => {
+    try {
+      await transaction.addToCounter(key, -1n);
+    } catch {
+      await sleep(1);
+    }
+  };
+  const run = createClient(t).runTransaction(async (transaction) => await runHelper(transaction));
   const outcome = await run.then(() => "committed", (error: FencetxError) => error.code);
   expectFailure(t, "typescript-unread-error-aborts", () => assert.notEqual(outcome, "out_of_bounds"));
 });
@@ -468,6 +506,18 @@ test("concurrent operations on one record run in the order of their calls", asyn
     await Promise.all([transaction.putCounter(key, 1n), transaction.putCounter(key, 20n), transaction.addToCounter(key, 300n)]);
   });
   assert.equal(await readCounter(), 320n);
+});
+
+test("of two concurrent Adds of one sign, the later one fails at a bound", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  for (const [sign, expected] of [[1n, 5n], [-1n, 0n]] as const) {
+    await client.runTransaction(async (transaction) => {
+      proxy.delaysMs.push(100);
+      await Promise.all([5n, 3n].map((amount) => transaction.addToCounter(key, sign * amount, { ceiling: 5n }).catch(String)));
+    });
+    assert.equal(await readCounter(), expected);
+  }
 });
 
 test("the timeout of an operation includes its wait for an earlier one", async (t) => {
@@ -669,7 +719,8 @@ test("a stream beyond a GOAWAY is sent again and runs once", async (t) => {
   await client.describeCluster();
   await transaction.addToCounter(key, 1n);
   proxy.refusals.push("goaway");
-  await Promise.all(Array.from({ length: 20 }, () => transaction.addToCounter(key, 1n)));
+  // One Transaction would send these in turn.
+  await Promise.all(Array.from({ length: 20 }, () => client.resumeTransaction(transaction.handle).addToCounter(key, 1n)));
   await transaction.commit();
   assert.equal(await readCounter(), 22n);
 });
