@@ -419,12 +419,12 @@ export class Transaction {
       throw new FencetxError("invalid_argument", "the handle of the resumed transaction is empty");
     }
     const request = copyRequest(operation.input, input);
-    const { key, event, delta } = request as { key?: Key; event?: { key: string }; delta?: bigint };
+    const { key, event } = request as { key?: Key; event?: { key: string } };
     const send = (remaining: RetryOptions) => this.#sendRequest(operation, request, remaining);
     if (key === undefined && event === undefined) {
       return send(options);
     }
-    const kind = operation.localName === "get" ? "read" : delta === undefined ? undefined : delta < 0n ? "decrement" : "increment";
+    const kind = operation.localName === "get" ? "read" : undefined;
     return this.#keyOrder.runInOrder(JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]), kind, options, send);
   }
 
