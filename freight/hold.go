@@ -193,7 +193,7 @@ func (c *Client) abortSession(ctx context.Context, session *fencetx.Session) err
 func (c *Client) resumeHold(holdID string) (*fencetx.Session, error) {
 	session, err := c.cluster.Resume(fencetx.Handle(holdID))
 	if err != nil {
-		return nil, fmt.Errorf("holdId: %w", err)
+		return nil, newError(ErrInvalidField, "holdId %.64q is malformed", holdID)
 	}
 	return session, nil
 }

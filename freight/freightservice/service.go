@@ -93,7 +93,7 @@ func isUndecided(request any, err error) bool {
 	case *freightv1.BookRequest, *freightv1.ReserveRequest, *freightv1.HoldRequest:
 		return !errors.Is(err, freight.ErrIDReused) && !errors.Is(err, freight.ErrInvalidField)
 	case *freightv1.CommitHoldRequest, *freightv1.AbortHoldRequest:
-		return !errors.Is(err, fencetx.ErrAborted) && !errors.Is(err, fencetx.ErrExpired)
+		return !errors.Is(err, fencetx.ErrAborted) && !errors.Is(err, fencetx.ErrExpired) && !errors.Is(err, freight.ErrInvalidField)
 	}
 	return false
 }

@@ -208,9 +208,14 @@ func (a adminService) GetOverview(context.Context, *connect.Request[adminv1.GetO
 
 // InjectSiteFault exists because the dashboard may call only the node that served it.
 func (a adminService) InjectSiteFault(ctx context.Context, request *connect.Request[adminv1.InjectSiteFaultRequest]) (*connect.Response[adminv1.InjectSiteFaultResponse], error) {
-	s := a.server
+	s, layout := a.server, a.server.GetTopology()
+	if s.config.EnableFaults && layout.LacksSite(request.Msg.Site) {
+		if err := s.confirmSites(ctx, layout); err != nil {
+			return nil, err
+		}
+	}
 	return injectFault[adminv1.InjectSiteFaultResponse](s, request.Msg, func() error {
-		site := s.GetTopology().FindSite(request.Msg.Site)
+		site := layout.FindSite(request.Msg.Site)
 		if site == nil {
 			return fmt.Errorf("site %.64q is unknown", request.Msg.Site)
 		}

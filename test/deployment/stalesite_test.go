@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -99,4 +100,17 @@ func TestNodeThatMissedAnAddedSiteCallsItUnknown(t *testing.T) {
 		checkResponse(t, http.StatusServiceUnavailable, d.newHTTPClient("application"), d.getURL(staleIndex)+"/fencetx.v1.TransactionService/"+method, body)
 	}
 	checkResponse(t, http.StatusServiceUnavailable, d.newHTTPClient("operator"), d.getURL(staleIndex)+"/fencetx.v1.TransactionService/ReadRange", `{"site":"bremen"}`)
+	checkResponse(t, http.StatusServiceUnavailable, d.newHTTPClient("operator"), d.getURL(staleIndex)+"/fencetx.admin.v1.AdminService/InjectSiteFault", `{"site":"bremen","link":{}}`)
+
+	application, operator, backupPath := d.dialNode(1, "application"), d.dialNode(1, "operator"), filepath.Join(t.TempDir(), "backup")
+	waitUntil(t, func() error {
+		if _, err := freight.NewClient(application).Load(newWaitContext(t), []freight.Item{{Kind: freight.KindVoyage, Site: site, ID: "V1", Quantity: 1}}, nil); err != nil {
+			return err
+		}
+		var backup strings.Builder
+		_, err := operator.WriteBackup(newWaitContext(t), &backup, nil)
+		writeFile(t, backupPath, backup.String())
+		return err
+	})
+	runAtStaleNode(cli.ExitUnreachable, "operator", "restore", backupPath)
 }

@@ -80,6 +80,16 @@ func TestSkipOfAbortedChild(t *testing.T) {
 	s.beginRoot(nodeB).requireNoSkip()
 }
 
+func TestSkipOfHolderThatCannotCommit(t *testing.T) {
+	s := newScenario(t)
+	s.createCounters(0, y)
+	handle := s.openHold()
+	s.beginRoot(nodeB).requireSkip()
+	decrement := protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: y.shard, Operation: y.newRequiredDecrement()}
+	s.requireSetup(s.waitForResponse(s.submitRequest(nodeA, decrement)).Err != nil, "the required decrement has succeeded")
+	s.beginRoot(nodeB).requireNoSkip()
+}
+
 // A's clock is slow, so it has not noticed its successor, which reports the hold as aborted.
 func TestSkipConfirmedByDeposedCoordinator(t *testing.T) {
 	s := newScenario(t, withReplicas(shardX, nodeX, nodeY, nodeZ), withReplicas(coordinatorB, nodeB, nodeY, nodeZ))

@@ -24,6 +24,7 @@ func listSkipMutants() []mutant {
 			" if query.status == skipPending { table.HandleSkipAnswer(query.owner, query.number, true) };")),
 		newMutant("skip-of-ended-holder", replaceText("engine/lock/skip.go", "return skipPending", "return skipConfirmed")),
 		newMutant("skip-of-aborting-holder", replaceText("engine/activity/skip.go", "isOpen && t.hasSucceeded(query.Owner.Path)", "isOpen || exists")),
+		newMutant("skip-of-holder-that-cannot-commit", replaceText("engine/activity/skip.go", " && !t.top.hasRequiredFailure()", "")),
 		newMutant("skip-of-running-request", replaceText("engine/activity/skip.go", "!c.isRunning()", "true")),
 		newMutant("skip-of-running-procedure", replaceText("engine/activity/skip.go", " && !a.isBodyRunning", "")),
 		newMutant("skip-of-aborted-child", replaceText("engine/activity/skip.go", "FindFailure(path); hasFailed", "FindFailure(path); hasFailed && false")),

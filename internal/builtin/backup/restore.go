@@ -117,6 +117,12 @@ func retryScan(runScan func() error) error {
 func (c Cluster) checkInput(ctx context.Context, chain []io.ReadSeeker) (summary Summary, content digest, err error) {
 	summary, err = decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
 		if c.Layout.FindSite(site) == nil && slices.ContainsFunc(records, func(record protocol.Record) bool { return getOwner(site, record.Key) != "" }) {
+			// A snapshot opens only if c.Layout has every site of the cluster.
+			snapshot, err := scan.OpenIncompleteCluster(ctx, c.Run, c.Layout)
+			if err != nil {
+				return err
+			}
+			snapshot.Close()
 			return txerror.New(txerror.InvalidArgument, "the backup has records of site %.64q, which is not a site of this cluster", site)
 		}
 		content.addRecords(site, records)

@@ -9,7 +9,7 @@ import (
 // HandleSkipQuery answers after a read index, because a successor of leader reports the transaction as aborted (rule N2).
 func (r *Runtime) HandleSkipQuery(from ident.NodeID, leader *coordinator.Leader, query *protocol.SkipQuery) {
 	t, exists := leader.FindRoot(query.Owner.Transaction).(*root)
-	isOpen := exists && t.state == rootRunning && t.checkFence()
+	isOpen := exists && t.state == rootRunning && t.checkFence() && !t.top.hasRequiredFailure()
 	answer := &protocol.SkipAnswer{SkipQuery: *query, IsHeld: isOpen && t.hasSucceeded(query.Owner.Path)}
 	leader.SendAfterReadIndex(from, answer)
 }

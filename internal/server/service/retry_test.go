@@ -13,6 +13,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
@@ -166,4 +167,26 @@ func TestEqualRequestsWithoutIDBothRun(t *testing.T) {
 	checkRepeat("Run", `{"procedure": "echo", "arguments": "aGk="}`)
 	_, fields := postJSON(t, url, "Begin", `{}`)
 	checkRepeat("Emit", fmt.Sprintf(`{"handle": %q, "event": {"topic": "notes"}}`, fields["handle"]))
+}
+
+// A node receives the same bytes in TestEqualRequestsWithoutIDBothRun, so no node can pass both checks.
+func TestUnmarkedRepeatWithoutIDRunsTwice(t *testing.T) {
+	cluster := startCluster(t)
+	_, fields := postJSON(t, cluster.GetURL(0), "Begin", `{}`)
+	record := fmt.Sprintf(`"handle": %q, "key": {"name": "n"}`, fields["handle"])
+	postJSON(t, cluster.GetURL(0), "Put", `{`+record+`, "value": {"counter": 0}}`)
+	// The proxy loses the first response, and sends the client's only Add to the next node.
+	for node := range 2 {
+		postJSON(t, cluster.GetURL(node), "Add", `{`+record+`, "delta": 1}`)
+	}
+	_, fields = postJSON(t, cluster.GetURL(0), "Get", `{`+record+`}`)
+	value, hasValue := fields["value"].(map[string]any)
+	if !hasValue {
+		t.Fatalf("Get returned %v, expected a value", fields)
+	}
+	var violation error
+	if value["counter"] == "2" {
+		violation = errors.New("one Add of 1 has raised the counter from 0 to 2")
+	}
+	knownbug.ExpectFailure(t, "unmarked-repeat-without-id", violation)
 }
