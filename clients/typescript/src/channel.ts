@@ -50,11 +50,15 @@ export class Channel {
     this.#proxyMayRepeat = proxyMayRepeat;
   }
 
-  /** sendRequest rejects with a FencetxError, which has the code "outcome_unknown" if the response was lost. */
+  /**
+   * sendRequest rejects with a FencetxError, which has the code "outcome_unknown" if the response was lost. If a proxy
+   * may repeat the request and sendProxied is defined, it sends nothing, and returns the result of sendProxied.
+   */
   async sendRequest<I extends DescMessage, O extends DescMessage>(
     method: DescMethodUnary<I, O>,
     input: MessageInitShape<I>,
     attempt: Attempt,
+    sendProxied?: () => Promise<UnaryResponse<I, O>>,
   ): Promise<UnaryResponse<I, O>> {
     const request = copyRequest(method.input, input);
     const now = performance.now();
@@ -73,6 +77,10 @@ export class Channel {
         if (this.#proxyMayRepeat === false) {
           headers.set(mayRepeatHeader, "false");
         } else if (this.#proxyMayRepeat || transport.isProxied) {
+          if (sendProxied !== undefined) {
+            // Without an await, the catch block does not apply to it.
+            return sendProxied();
+          }
           headers.set(mayRepeatHeader, "true");
         }
         const response = await endpoint.sendRequest(transport, method, request, { ...attempt, headers });

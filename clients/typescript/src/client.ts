@@ -1,5 +1,5 @@
 import { create, type DescMethod, type DescService } from "@bufbuild/protobuf";
-import { createClient, type Client as ServiceClient, type Transport } from "@connectrpc/connect";
+import { createClient, type Client as ServiceClient, type Transport, type UnaryResponse } from "@connectrpc/connect";
 
 import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
@@ -40,6 +40,7 @@ export interface RunOptions extends TransactionOptions {
 export type TransactionState = { outcome: "committed"; timestamp: bigint } | { outcome: "open" | "aborted" | "unknown" };
 
 const { method } = TransactionService;
+type RunResult = UnaryResponse<typeof method.run.input, typeof method.run.output>;
 
 /** Client runs transactions on one cluster. It connects at its first request. Its requests reject with a FencetxError. */
 export class Client {
@@ -67,12 +68,14 @@ export class Client {
     const request = copyRequest(method.run.input, { procedure: procedure.name, arguments: procedure.input.encodeValue(input), idempotencyKey, snapshot });
     const effect = snapshot ? "none" : idempotent || idempotencyKey ? "idempotent" : "non_idempotent";
     const policy: RetryPolicy = idempotencyKey && !snapshot ? { effect, isUndecided: isTransientRefusal } : { effect };
-    const { message } = await runWithRetries(policy, options, (attempt) =>
-      this.#channel.sendRequest(method.run, { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs }, attempt).catch((error: FencetxError) => {
+    const sendRun = (attempt: Attempt, sendProxied?: () => Promise<RunResult>): Promise<RunResult> =>
+      this.#channel.sendRequest(method.run, { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs }, attempt, sendProxied).catch((error: FencetxError) => {
         request.age ||= BigInt(error.metadata.get("Fencetx-Age") ?? 0);
         throw error;
-      }),
-    );
+      });
+    // The caller of a built-in procedure may lack the right to begin a transaction.
+    const needsClaim = effect === "non_idempotent" && !request.procedure.startsWith("fencetx.");
+    const { message } = await runWithRetries(policy, options, (attempt) => sendRun(attempt, needsClaim ? () => this.#sendWithClaim(attempt, sendRun) : undefined));
     this.#channel.observeTimestamp(message.timestamp);
     // Every other code would tell the caller that nothing has committed.
     return decodeOutput(procedure, message.result, snapshot ? "internal" : "outcome_unknown");
@@ -189,6 +192,16 @@ export class Client {
 
   #createSnapshot(options: SnapshotOptions): Snapshot {
     return create(SnapshotSchema, { minTimestamp: this.getMinTimestamp(options), maxStalenessMs: options.maxStalenessMs });
+  }
+
+  /** #sendWithClaim adds the handle of a new transaction to a run. The first copy that reaches a node ends it, and no other copy runs. */
+  async #sendWithClaim(attempt: Attempt, sendRun: (attempt: Attempt) => Promise<RunResult>): Promise<RunResult> {
+    const deadline = performance.now() + attempt.timeoutMs;
+    const { message } = await runWithRetries({ effect: "none" }, { ...attempt, maxAttempts: 1 }, () => this.#channel.sendRequest(method.begin, {}, attempt));
+    const stopRenewal = () => this.#renewer.removeHandle(message.handle);
+    this.#renewer.addHandle(message.handle, message.deadlineMs, stopRenewal);
+    const timeoutMs = Math.max(Math.ceil(deadline - performance.now()), 1);
+    return sendRun({ ...attempt, timeoutMs, headers: new Headers({ "Fencetx-Claim": message.handle }) }).finally(stopRenewal);
   }
 
   /** #sendBegin sets priority.age at the first attempt. */

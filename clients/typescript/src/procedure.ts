@@ -80,7 +80,23 @@ function checkJsonInput(this: Record<string, unknown>, name: string, value: unkn
   if (["bigint", "function", "symbol"].includes(typeof unboxed) || opaqueTypeChecks.some((hasType) => hasType(unboxed))) {
     throw newFieldError(path, "has a type that JSON cannot encode");
   }
+  if (typeof unboxed === "object" && unboxed !== null && !Array.isArray(unboxed)) {
+    checkInheritedFields(path, unboxed);
+  }
   return checkJsonMember(name, unboxed);
+}
+
+/** checkInheritedFields refuses a getter or a field of a prototype of value, which JSON.stringify would omit. */
+function checkInheritedFields(path: string, value: object): void {
+  for (let prototype = Object.getPrototypeOf(value); prototype !== null && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype)) {
+    for (const [name, descriptor] of Object.entries(Object.getOwnPropertyDescriptors(prototype))) {
+      const isField = descriptor.get !== undefined || (descriptor.enumerable && typeof descriptor.value !== "function");
+      // The Object.prototype of another realm has the getter __proto__.
+      if (isField && name !== "__proto__" && !Object.hasOwn(value, name)) {
+        throw newFieldError(path, `inherits the property ${JSON.stringify(name)}, which JSON omits; pass a plain object or define toJSON`);
+      }
+    }
+  }
 }
 
 /** decodeOutput throws a FencetxError with code if the output of procedure does not decode. */

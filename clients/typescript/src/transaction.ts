@@ -19,7 +19,7 @@ import type { Range } from "./query.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
 import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { enableTracing, getReceivedErrors, recordBody, recordCommitCall } from "./trace.js";
-import { copyRequest } from "./validation.js";
+import { checkPresent, copyRequest } from "./validation.js";
 
 /** Key names a record. A record without a site is global. */
 export interface Key {
@@ -181,6 +181,7 @@ export class Transaction {
   /** addToCounter adds delta under an escrow lock. It fails with "out_of_bounds" if the result would leave its bounds. */
   addToCounter(key: Key, delta: bigint, options: AddOptions = {}): Promise<void> {
     return this.#trackOperation(async () => {
+      checkPresent("delta", delta);
       const { floor, ceiling, noWait } = options;
       await this.#sendOperation(method.add, { handle: this.#handle, key, delta, floor, ceiling, noWait }, options);
     });
@@ -189,6 +190,7 @@ export class Transaction {
   /** emitEvent adds an event, which enters the change feed if this transaction and all its ancestors commit. key selects its partition. */
   emitEvent<Content>(topic: Topic<Content>, key: string, value: Content, options: RetryOptions = {}): Promise<void> {
     return this.#trackOperation(async () => {
+      checkPresent("key", key);
       await this.#sendOperation(method.emit, { handle: this.#handle, event: { topic: topic.name, key, value: topic.codec.encodeValue(value) } }, options);
     });
   }
@@ -413,7 +415,8 @@ export class Transaction {
     options: RetryOptions,
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
-    checkOptionNames(options, ["noWait", "forUpdate", "floor", "ceiling", "at", "callTimeoutMs", "longRunning"]);
+    const boundNames = operation.localName === "put" ? [] : ["floor", "ceiling"];
+    checkOptionNames(options, ["noWait", "forUpdate", ...boundNames, "at", "callTimeoutMs", "longRunning"]);
     if (!this.#handle) {
       // A node would read a range from a snapshot, without a lock.
       throw new FencetxError("invalid_argument", "the handle of the resumed transaction is empty");

@@ -11,6 +11,13 @@ export function checkString(path: string, value: unknown): void {
   }
 }
 
+/** checkPresent refuses a missing argument, which the encoder would replace with a zero value. */
+export function checkPresent(path: string, value: unknown): void {
+  if (value === undefined || value === null) {
+    throw newFieldError(path, `is ${value}`);
+  }
+}
+
 /** newFieldError returns the error for the field at path. */
 export function newFieldError(path: string, problem: string): FencetxError {
   return new FencetxError("invalid_argument", `${path} ${problem}`);
@@ -45,7 +52,9 @@ export function checkMessage(path: string, schema: DescMessage, value: unknown, 
   }
   checkPlainObject(path, value);
   const fields = value as Record<string, unknown>;
-  for (const [name, content] of Object.entries(fields)) {
+  // The encoder also reads inherited properties.
+  for (const name of new Set([...Object.keys(fields), ...schema.members.map(({ localName }) => localName)])) {
+    const content = fields[name];
     if (name === "$typeName" || name === "$unknown" || content === undefined || content === null) {
       continue;
     }

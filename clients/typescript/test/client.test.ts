@@ -595,10 +595,18 @@ test("a run without a key that a proxy repeats takes effect once", async (t) => 
   proxy.onRepeat = () => createClient(t).runProcedure(finishJob, "repeated-job");
   const readPool = () => createClient(t).runProcedure(getPool, "site-03");
   const initialPool = await readPool();
-  await client.runProcedure(submitJob, { id: "repeated-job", sites: ["site-03"], cpuCount: 1, gpuCount: 0 });
+  await assert.rejects(client.runProcedure(submitJob, { id: "repeated-job", sites: ["site-03"], cpuCount: 1, gpuCount: 0 }), { code: "outcome_unknown" });
   const finalPool = await readPool();
   await createClient(t).runProcedure(finishJob, "repeated-job");
-  expectFailure(t, "unmarked-repeat-without-id", () => assert.deepEqual(finalPool, initialPool));
+  assert.deepEqual(finalPool, initialPool);
+});
+
+test("behind a proxy, a run without a key survives a lost Begin and a delay beyond the deadline", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  proxy.dropCounts.set("Begin", 1);
+  proxy.delaysMs.push(0, 0, 4000); // The deadline is 3 s.
+  await client.runProcedure(finishJob, "delayed-job");
+  assert.deepEqual([proxy.getBodies("Begin").length, proxy.getBodies("Run").length], [2, 1]);
 });
 
 test("behind a proxy, a run gets no key, which would disable RecordError", async (t) => {
@@ -690,6 +698,38 @@ test("a value that an encoder would change is refused", async (t) => {
   await assert.rejects(service.listFinished({ criteria: { before: new Date() as never } }), { message: /before is not a plain object/ });
 });
 
+test("an inherited field is encoded or refused", async (t) => {
+  class Job {
+    id = "inherited-job";
+    get cpuCount() {
+      return 1;
+    }
+  }
+  const codec = createJsonCodec();
+  for (const job of [new Job(), new (class extends Job {})(), Object.create({ cpuCount: 1 })]) {
+    assert.throws(() => codec.encodeValue([job]), { code: "invalid_argument", message: /cpuCount/ });
+  }
+  for (const job of [new (class { id = "a"; getId() {} })(), Object.assign(new Job(), { toJSON: () => ({ id: "a" }) }), { get id() { return "a"; } }]) {
+    assert.deepEqual(codec.decodeValue(codec.encodeValue(job)), { id: "a" });
+  }
+  const key: Key = Object.create({ name: "test/\ud83d" });
+  await assert.rejects(createClient(t).runTransaction((transaction) => transaction.getBytes(key)), { message: /name is not valid Unicode/ });
+});
+
+test("an operation refuses a missing argument, and a bound that it would ignore", async (t) => {
+  const { key } = await createCounter(t);
+  await createClient(t).runTransaction(async (transaction) => {
+    for (const missing of [undefined, null] as never[]) {
+      await assert.rejects(transaction.addToCounter(key, missing), { code: "invalid_argument", message: /delta/ });
+      await assert.rejects(transaction.emitEvent(defineTopic("notes"), missing, {}), { code: "invalid_argument", message: /key/ });
+      await assert.rejects(transaction.putCounter(key, missing), { code: "invalid_argument" });
+      await assert.rejects(transaction.putBytes(key, missing), { code: "invalid_argument" });
+      await assert.rejects(transaction.deleteRecord(missing), { code: "invalid_argument" });
+    }
+    await assert.rejects(transaction.putCounter(key, -1n, { floor: 0n } as object), { code: "invalid_argument", message: /floor/ });
+  });
+});
+
 test("the error of a replaced session does not end the process", async (t) => {
   const manager = new SessionManager(cluster.urls[0]!, { pingIntervalMs: 60_000 }, {});
   t.after(() => manager.abort(new Error("the test has ended")));
@@ -736,7 +776,7 @@ test("a refused stream that the proxy has forwarded does not run again", async (
 test("the reason of an aborted signal is not the node's answer", async (t) => {
   const { client, proxy } = await createProxiedClient(t);
   const controller = new AbortController();
-  proxy.onAnswer = () => controller.abort(new ConnectError("another service refuses", Code.PermissionDenied, { "Content-Type": "application/json" }));
+  proxy.onAnswer = () => proxy.getBodies("Run").length > 0 && controller.abort(new ConnectError("another service refuses", Code.PermissionDenied, { "Content-Type": "application/json" }));
   await assert.rejects(client.runProcedure(finishJob, "absent-job", { signal: controller.signal }), { code: "outcome_unknown" });
 });
 

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -18,6 +19,11 @@ import (
 func (s *Service) interceptRetry(ctx context.Context, message proto.Message, invoke func(context.Context) error) error {
 	if !connecterror.IsTransportRetry(ctx) {
 		announceStart(ctx, message)
+		if _, isRun := message.(*rpc.RunRequest); isRun {
+			if err := s.claimRun(ctx); err != nil {
+				return connecterror.Encode(err)
+			}
+		}
 		return convertUndelivered(ctx, message, invoke(ctx))
 	}
 	switch message := message.(type) {
@@ -31,6 +37,30 @@ func (s *Service) interceptRetry(ctx context.Context, message proto.Message, inv
 		return s.refuseRetry(ctx, message.GetHandle())
 	}
 	return invoke(ctx)
+}
+
+// headerClaim is a request header of Run. It has the handle of an empty transaction, which admits one copy of the request.
+const headerClaim = "Fencetx-Claim"
+
+// claimRun returns nil for at most one of the requests that have the same headerClaim, and for each request without it.
+// The handle's coordinator accepts an operation ID once, and only while the transaction is open.
+func (s *Service) claimRun(ctx context.Context) error {
+	call, isHandler := connect.CallInfoForHandlerContext(ctx)
+	if !isHandler || call.RequestHeader().Get(headerClaim) == "" {
+		return nil
+	}
+	handle, err := protocol.ParseHandle(call.RequestHeader().Get(headerClaim))
+	if err != nil {
+		return err
+	}
+	response := s.dispatchRequest(ctx, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: handle, OperationID: 1})
+	if response.Err != nil || response.Outcome != protocol.OutcomeOpen {
+		return txerror.New(txerror.OutcomeUnknown, "this copy of the Run did not run, but another may commit: %v",
+			cmp.Or(response.Err, txerror.New(txerror.Aborted, "the transaction of its header %s has ended", headerClaim)))
+	}
+	// If this abort fails, the transaction expires.
+	s.dispatchRequest(ctx, protocol.Request{Kind: protocol.RequestAbort, Handle: handle})
+	return nil
 }
 
 func isRepeatable(run *rpc.RunRequest) bool { return run.IdempotencyKey != "" || run.Snapshot != nil }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -189,4 +191,29 @@ func TestUnmarkedRepeatWithoutIDRunsTwice(t *testing.T) {
 		violation = errors.New("one Add of 1 has raised the counter from 0 to 2")
 	}
 	knownbug.ExpectFailure(t, "unmarked-repeat-without-id", violation)
+}
+
+func TestRepeatOfClaimedRunRunsTwice(t *testing.T) {
+	cluster := startCluster(t)
+	for firstNode := range 3 {
+		_, fields := postJSON(t, cluster.GetURL(0), "Begin", `{}`)
+		errs := make([]error, 7)
+		sendCopy := func(index int) {
+			request := connect.NewRequest(&rpc.RunRequest{Procedure: "echo", Arguments: []byte("hi")})
+			request.Header().Set("Fencetx-Claim", fmt.Sprint(fields["handle"]))
+			_, errs[index] = rpc.NewTransactionServiceClient(http.DefaultClient, cluster.GetURL((firstNode+index)%3)).Run(t.Context(), request)
+		}
+		var copies sync.WaitGroup
+		for index := range len(errs) - 1 {
+			copies.Go(func() { sendCopy(index) })
+		}
+		copies.Wait()
+		sendCopy(len(errs) - 1)
+		isUnknown := func(err error) bool {
+			return err != nil && errors.Is(connecterror.Decode(err, true), fencetx.ErrOutcomeUnknown)
+		}
+		if known := slices.DeleteFunc(errs, isUnknown); len(known) != 1 || known[0] != nil {
+			t.Errorf("the copies with a known outcome returned %v, expected one success", known)
+		}
+	}
 }
