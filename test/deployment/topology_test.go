@@ -138,6 +138,9 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 		violation = fmt.Errorf("a client sent its token to the removed node at %s", d.getURL(0))
 	}
 	knownbug.ExpectFailure(t, "removed-server-certificate", violation)
+	// The freight service must not retry at a removed node until its caller's timeout, which is a day.
+	checkResponse(t, http.StatusServiceUnavailable, d.newHTTPClient("application"), d.getURL(0)+"/fencetx.freight.v1.FreightService/GetBooking",
+		`{"bookingId": "booking-1"}`, "Connect-Timeout-Ms", "86400000")
 	// The replacement is one of every quorum.
 	d.signalNode(2, syscall.SIGKILL)
 	checkNoError(t, l.runBooking(newWaitContext(t), client, 2))

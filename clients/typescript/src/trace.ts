@@ -12,7 +12,7 @@ export class PromiseNode {
   readonly sequenceNumber = isWrapperExpected ? 0 : ++nodeCount;
   /** The promise to which then or await attached this one, until that reaction runs. */
   parent: PromiseNode | undefined;
-  /** If a combinator attached this promise, the combinator's result. isCombinatorResult decides that. */
+  /** If a combinator attached this promise, the combinator's result. getCombinatorName decides that. */
   combined: PromiseNode | undefined;
   /** The call stack when this promise first became the field combined of another. */
   caller: { stack?: unknown } | undefined;
@@ -123,9 +123,10 @@ function findCombinedNode(member: PromiseNode): PromiseNode | undefined {
   return newestNode;
 }
 
-/** isCombinatorResult also accepts a promise whose executor calls then, as a timeout wrapper does. */
-function isCombinatorResult({ caller }: PromiseNode): boolean {
-  return /\.then \(.*\n(.*\b(Function|Promise)\.(all|race|any)|.*\n.*new Promise) \(/.test(String(caller?.stack));
+/** getCombinatorName returns the method of Promise that created node, or "new" if the executor of node called then, as a timeout wrapper does. */
+function getCombinatorName(node: PromiseNode | undefined): string | undefined {
+  const match = /\.then \(.*\n(?:.*\b(?:Function|Promise)\.(all|allSettled|race|any)|.*\n.*(new) Promise) \(/.exec(String(node?.caller?.stack));
+  return match?.[1] ?? match?.[2];
 }
 
 function handleSettled(promise: Promise<unknown>): void {
@@ -303,8 +304,10 @@ export function classifyRejection(root: PromiseNode, transaction: object): "caug
       forwardedNodes?.forEach((node) => nodes.add(node));
       if (result === undefined) {
         const { combined } = consumer;
-        isDropped ||= combined?.outcome !== undefined && isCombinatorResult(combined) && !isReasonListed(combined.outcome, reason);
-        mayBeHandled ||= consumer.isErrorRead;
+        const name = getCombinatorName(combined);
+        // Any other reaction without an effect is a handler of the application.
+        mayBeHandled ||= name === undefined || consumer.isErrorRead;
+        isDropped ||= !mayBeHandled && name !== "allSettled" && combined?.outcome !== undefined && !isReasonListed(combined.outcome, reason);
       } else if (result.outcome?.status === "rejected" && !isUnrelatedError(consumer, result.outcome.reason, reason)) {
         nodes.add(result);
       } else if (result.outcome !== undefined && result === consumer.combined && isReasonListed(result.outcome, reason)) {

@@ -395,6 +395,20 @@ test("an error that a helper has read and throws again after the commit prevents
   expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
 });
 
+test("a rethrown error of a helper that a generator starts inside a combinator prevents the commit", async (t) => {
+  const { key } = await createCounter(t);
+  const outcome = await runWithDroppedError(t, async (transaction) => {
+    let helper: Promise<void> | undefined;
+    function* startMembers(): Generator<unknown> {
+      yield "timeout";
+      yield (helper = transaction.addToCounter(key, -1n).catch((error: unknown) => Promise.reject(error)));
+    }
+    await Promise.race(startMembers());
+    await Promise.allSettled([helper]);
+  });
+  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
+});
+
 test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
   const signal = AbortSignal.abort();
   const run = createClient(t).runTransaction(async (transaction) => {

@@ -87,6 +87,7 @@ const handlingCallers: typeof droppingCallers = {
   "a catch block": ignoreError,
   "a handler": (helper) => helper.catch(() => undefined),
   "a handler whose result is unused": (helper) => Promise.resolve(void helper.catch(() => undefined)),
+  "a handler beside a race": (helper) => Promise.race([helper, void helper.catch(() => undefined)]),
   "the first error of Promise.all": (helper) => ignoreError(Promise.all([helper, "other"])),
   "the error of Promise.any": (helper) => ignoreError(Promise.any([helper, Promise.allSettled([helper]).then(throwError)])),
   "the last member of Promise.allSettled": (helper) => Promise.allSettled(["other", helper]),
