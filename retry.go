@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -48,6 +49,8 @@ type retrier struct {
 	maxAttempts                    int
 	conflictTimeout, maxRetryAfter time.Duration
 	isIdempotent                   bool
+	// isInProcess means that every attempt goes to the same node, so its removal ends the attempts.
+	isInProcess bool
 	// budget is nil for a request of an open transaction.
 	budget *retryBudget
 
@@ -60,7 +63,7 @@ type retrier struct {
 
 func (c *Client) newRetrier(settings *runSettings) retrier {
 	return retrier{maxAttempts: settings.maxAttempts, conflictTimeout: settings.conflictTimeout,
-		maxRetryAfter: settings.maxRetryAfter, budget: &c.retryBudget, isIdempotent: settings.isIdempotent}
+		maxRetryAfter: settings.maxRetryAfter, budget: &c.retryBudget, isIdempotent: settings.isIdempotent, isInProcess: c.closeConnections == nil}
 }
 
 // awaitRetry returns nil, after a backoff, if the attempt that failed with err should be repeated.
@@ -76,6 +79,9 @@ func (r *retrier) awaitRetry(ctx context.Context, err error) error {
 			// The retryable error is why ctx ended, and its class tells the caller what to do next.
 			err = r.lastErr
 		}
+		return r.getFinalError(ctx, err)
+	}
+	if r.isInProcess && ctx.Value(hosting.RemoteCallerKey{}) != nil && protocol.IsRemovedNodeError(txerror.Convert(err)) {
 		return r.getFinalError(ctx, err)
 	}
 	r.lastErr = err

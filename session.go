@@ -278,7 +278,7 @@ func (s *Session) Abort(ctx context.Context) error {
 func (s *Session) sendUntilDecided(ctx context.Context, request protocol.Request, timeout time.Duration, unknownErr error) (protocol.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	retries := retrier{isIdempotent: true, unknownErr: unknownErr}
+	retries := retrier{isIdempotent: true, isInProcess: s.client.closeConnections == nil, unknownErr: unknownErr}
 	request.Handle, request.Principal = s.handle, s.getPrincipal(ctx)
 	for {
 		response := s.client.dispatcher.Dispatch(ctx, request)

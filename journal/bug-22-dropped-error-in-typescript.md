@@ -15,7 +15,7 @@ the next operation or the commit began in the task that delivered the error. Eac
 - The event `multipleResolves`, which is deprecated, and V8's promise hooks, whose answer would depend on which member settles last.
 - Requiring a read in every case, which would abort the ordinary `try { await a } catch { await b }`.
 
-**What remains.** The client cannot see what code does after it has received an error. A branch that reads it and throws it again, or whose `finally` block starts an operation, counts as receipt. A [later fix](bug-new-receipt-of-errors-in-typescript.md) narrows that, and [another rule](bug-new-handled-errors-in-typescript.md) has replaced both.
+**What remains.** The client cannot see what code does after it has received an error. A branch that reads it and throws it again, or whose `finally` block starts an operation, counts as receipt. A [later fix](bug-new-receipt-of-errors-in-typescript.md) narrows that, and [tracing](bug-new-rethrown-error-in-typescript.md) now voids most such receipts.
 
 **Cost.** A `catch` block that ignores its error aborts the transaction if the operation was concurrent, or if the block first waits for something else. `operation.catch(() => undefined)` replaces it.
 

@@ -13,3 +13,7 @@ sequence number would lengthen each message.
 
 **Cost.** A token has 86 random bits in place of 128, of which 40 guard the lookup of an outcome. One foreign handle in 16 million passes the checksum. Handles
 of earlier releases have none, so the check starts with cluster version 5, and an aborted one from before the upgrade is then unknown.
+
+**Still open** (`foreign-handle-counts-as-own`). Both gaps of the last paragraph give a wrong answer. At cluster version 4, a handle of 9e281f6 from the source of a backup has the same
+form as one that a node of the restored cluster issued before its upgrade. Calling both unknown was considered and not built: every transaction that a rolling upgrade interrupts would then end
+with `outcome_unknown` in place of a retry. A longer checksum would take its bits from the secret. `TestForeignHandleBeforeFinalizedUpgrade` is the expected failure. No test shows a collision.

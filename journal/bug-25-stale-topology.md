@@ -11,7 +11,7 @@ Freight took every error of `Locate` for an unknown site, and now passes a refus
 **Twins examined.** Ranges, indexes, scans, calls, retention, `freight.Client.Load`, and the commands `load`, `locks` and those on a transaction had the same mistake.
 `OpenSnapshot` and the topology commands already confirmed.
 `Dial` with a `HomeSite` got the confirmation later.
-The check before a restore and the dashboard's site faults still use the topology at hand.
+So did the check before a restore and the dashboard's site faults. Their checks in the first test below fail without it.
 
 **Rejected.** A mark on the transaction, checked at its root, needs a new field in replies, and lets the procedure act on the wrong answer first.
 

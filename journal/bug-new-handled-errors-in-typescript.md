@@ -7,7 +7,7 @@ A `catch` block that ignored its error and then waited made the transaction abor
 
 **Cause.** The rule asked whether code had run because of the error. That says nothing about how the code ends.
 
-**Still open,** as `typescript-rethrown-error-dropped` and `typescript-unread-error-aborts`, each with an expected failure in `client.test.ts`. The following rule was built (2193cbe, eb639e0) and [undone](#why-the-rule-was-undone).
+[Tracing](bug-new-rethrown-error-in-typescript.md) has since fixed most of both. Before it, the following rule was built (2193cbe, eb639e0) and [undone](#why-the-rule-was-undone).
 
 **The attempted rule** asks how the code ends: the `async` function or handler that the error was thrown into must have returned normally, or must await the commit. If it threw, the same applies to its own consumers.
 An `await` reads the promise's `constructor`, and V8 then creates a wrapper whose parent, in `v8.promiseHooks`, is the promise of the awaiting function. A hook that lasts for that one promise finds it.
@@ -29,6 +29,8 @@ The model-labelled connectors tester found a twin. A helper ran `beginChild`, `t
 This is fixed: a commit also checks the errors of such a child, including that of its commit, if the child has overlapped other work of its parent. One received error of the child suffices.
 A child that ran alone is exempt, because `catch { await child.abort() }` must keep committing. The test is "a dropped error in a concurrent child from beginChild prevents the commit, and a received one does not".
 The first version also counted the errors that the application's own `abort` of a slow child causes, and so aborted its parent on every attempt. The same tester found that, and it has its own test.
+Both tests were later run without their fixes. The first fails if the commit ignores concurrent children. The second, "a parent commits after it has aborted a concurrent child with a pending operation",
+fails for its grandchild if only the child's own `abort` counts.
 An error of the helper's own code is no failed operation, and the client does not see it.
 
 ## A regression: forwarded errors
@@ -41,12 +43,14 @@ The test is "a dropped error that a wrapper has passed to another promise preven
 ## Why the rule was undone
 
 The model-labelled tester of the clients' fixes showed that it was worse than the released rule in both directions. It committed a credit without its debit behind a queue that forwards an error in a later task, or to a shared `reject`.
-And it aborted plain programs, such as a handled error before `return transaction.commit()`, or before the cancellation of a timer. Left to try: keep the released rule as the permission, and use the hooks only to veto it after a rethrow.
+And it aborted plain programs, such as a handled error before `return transaction.commit()`, or before the cancellation of a timer.
 
 ## Three related leads
 
 A model-labelled tester read these from the code, and a test in `client.test.ts` reproduces each.
 
-- Two concurrent writes of one record ran in either order. They now run in the order of their calls, at one round trip each. Reads, and `Add`s of one sign, stay concurrent. At first the wait ignored `timeoutMs` and `signal`.
+- Two concurrent writes of one record ran in either order. They now run in the order of their calls, at one round trip each. Reads stay concurrent. At first the wait ignored `timeoutMs` and `signal`.
+  `Add`s of one sign also stayed concurrent at first, but at a bound their order decides which fails: the model-labelled tester of the clients' fixes saw the later debit win in 75 of 300 transactions.
+  They now take a round trip each too. "of two concurrent Adds of one sign, the later one fails at a bound" fails without that.
 - `resumeTransaction("")` read ranges from a snapshot without a lock. It now fails.
 - The recorded error of a keyed run inside a body passed for the answer to that transaction's earlier, unknown commit. It now counts only for a request that has an ID itself.

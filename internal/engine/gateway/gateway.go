@@ -103,7 +103,7 @@ func (g *Gateway) Submit(request *protocol.Request, done func(protocol.Response)
 		return nil
 	}
 	if self := g.env.Topology.GetNode(g.env.Self); self.IsRemoved {
-		done(protocol.Response{Err: txerror.New(txerror.Unavailable, "node %s is removed from the cluster", self.Name)})
+		done(protocol.Response{Err: protocol.NewRemovedNodeError(self.Name)})
 		return nil
 	}
 	switch request.Kind {

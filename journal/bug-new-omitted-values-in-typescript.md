@@ -1,0 +1,15 @@
+# TypeScript omitted a getter, and sent a missing delta as 0
+
+**Found by** the model-labelled connectors tester.
+
+**How it showed.** A booking whose class had `get payment()` committed through `runProcedure` without its payment. `addToCounter(key, undefined)` committed as an `Add` of 0, and `putCounter` ignored a `floor`.
+
+**Cause.** `JSON.stringify` omits inherited properties, protobuf encodes a missing field as zero, and all operations accepted one list of options.
+
+**Fix.** Each is `invalid_argument`. Encoding the getters was rejected, because a class's derived values would become unknown fields.
+
+**Twins.** `emitEvent` sent a missing key as empty. The protobuf encoder read inherited properties that the validation skipped.
+
+**Tests.** "an inherited field is encoded or refused" and "an operation refuses a missing argument, and a bound that it would ignore" fail without the fix.
+
+**Cost.** A JSON input whose class has any getter needs `toJSON`, or a copy in a plain object.

@@ -1,0 +1,32 @@
+# TypeScript committed past an error that a helper had read and thrown again
+
+**Found by** the model-labelled tester of the clients' fixes, as a remainder of [bug 22](bug-22-dropped-error-in-typescript.md).
+
+**How it showed.** A combinator dropped the error of a helper that had logged it or run a `finally` block, and the credit committed without its debit. A body that caught an error without reading it, and then waited, aborted.
+
+**Cause.** The rule of receipt saw that code had run because of an error, and not where the error ended.
+
+**Fix.** `trace.ts` follows each rejection with V8's promise hooks, through awaits, handlers, conversions and forwarded errors. The released rule remains the permission to commit. The trace voids it only on evidence:
+a combinator's reaction had no effect, its result lacks the error, and no other path may have handled it. The trace adds one permission: the error itself was thrown into the function that commits.
+An [earlier rule](bug-new-handled-errors-in-typescript.md) demanded proof of handling, so each path that it could not follow aborted. Here such a path leaves the released answer.
+
+**Wrong guesses.** The newest promise without a reaction seemed to identify a combinator's result. It also matched `void helper.catch(() => {})`, so a stack trace now confirms it.
+The first version also ignored such a handler beside a race, and aborted a program that the released client commits.
+
+**Tests.** `trace.test.ts` runs 10 helpers under 6 callers that drop the error and 10 that handle it. The 6, and the test of the committing function, fail without the fix. They ran on Node.js 20 and 26.
+
+**Cost.** While a transaction is open, in one run on a shared machine:
+
+| ns | Node.js 20, without and with hooks | Node.js 26 |
+| --- | --- | --- |
+| `await` of an empty function | 71, 165 | 79, 221 |
+| `Promise.all` of two | 578, 8,374 | 477, 4,875 |
+
+## Still open
+
+`client.test.ts` has three expected failures for `typescript-rethrown-error-dropped`, and one for `typescript-unread-error-aborts`.
+
+- A helper passes its error to the `reject` of a settled promise. That call fires no hook, so it equals a call of a logger. With a read, both commit. Without one, both abort, which is the second label.
+  Only the event `multipleResolves` reports it, and that is deprecated.
+- A helper throws again only after the commit. Until then it equals a worker that has handled the error and continues.
+- A lazy iterator starts the helper inside the combinator, whose result is then older than its member. Finding it would take a stack trace for most awaits of the process.
