@@ -13,4 +13,5 @@ aborted handles and 1 MB of events, below the 3 MiB of one record. A stored time
 **Tests.** `TestOwnFailuresExceedLimit` commits with 8,192 failures and is refused with 8,193. At 9e281f6 the second commits.
 
 **A twin.** `Knowledge.Add` moved the rest of a sorted slice for each merge. Accepting every second of 200,000 children in one step took 7.5 s in that function alone. A merge now moves the shorter side
-(`TestMergesInOrderDoNotMoveLaterRanges`, seen failing without that branch: 10,000 moves instead of at most 65). A failing activity with that many ranges undoes its finished children together with itself, which has no test of its own.
+(`TestMergesInOrderDoNotMoveLaterRanges`, seen failing without that branch: 10,000 moves instead of at most 65). A failing activity with that many ranges undoes its finished children together with itself (`TestFailureOfParentOfManyRangesExceedsLimit`).
+That test showed a fault of the first version. It counted the ranges for each child, and each acceptance lowered the count, so up to 8,192 children still failed one by one. The parent could then start no child. The count is now taken once.

@@ -10,7 +10,7 @@ too low values made the true round trip a delay for ever. The seed had no such p
 **Rejected.** The report suggested that every base expire. A lasting delay would then become normal, and the shards would return to the delayed node.
 
 **Tests.** `TestDistortedRoundTripsLeaveNoNodeSlow` has pauses, the seed's clock rate (repeated, because one such fault showed the bug on only one of seven harness seeds) and two other slow clocks. `TestLastingDelayKeepsNodeSlow` guards the other direction.
-The seed passes at 9e281f6 with only this change, but takes another course, so that is weak evidence.
+The seed passes at 9e281f6 with only this change, but takes another course, so that is weak evidence. With the change undone at 57c3b73, all four cases of the scripted test end in the seed's state.
 
 **Cost.** A node whose clock rate is in doubt detects no delay of its network.
 

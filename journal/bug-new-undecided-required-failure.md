@@ -10,7 +10,7 @@
 
 **Rejected, by reasoning.** A report without a retraction: the cancellation of a call whose selector had a winner would then prevent the commit.
 
-**Twin.** `RunChild` returned the timeout of a child with a required operation before the acknowledgement. It now waits too, without a test of its own.
+**Twin.** `RunChild` returned the timeout of a child with a required operation before the acknowledgement. It now waits too (`TestRunChildErrorPrecedesAcknowledgement`).
 
 **Cost.** One byte in a message of cluster version 6. A round trip to the root after such a failure, and another after the winner.
 

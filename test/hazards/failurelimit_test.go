@@ -9,14 +9,18 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+func (r record) newCall(operation protocol.Operation) activity.Call {
+	var arguments wire.Writer
+	protocol.PutOperation(&arguments, &operation)
+	return activity.Call{Shard: r.shard, IsOperation: true, Arguments: arguments.Data}
+}
+
 // cancelAlternateCalls starts all its calls before any fails, so that no start meets the limit on failed children.
 func (s *scenario) cancelAlternateCalls(root *actor, failureCount int) {
-	var arguments wire.Writer
 	var children []*activity.Child
 	for index := range 2 * failureCount {
-		arguments.Data = nil
-		protocol.PutOperation(&arguments, new(record{shardX, string(rune(index + 1))}.newGet()))
-		children = append(children, root.activity.StartCall(activity.Call{Shard: shardX, IsOperation: true, Arguments: arguments.Data}))
+		r := record{shardX, string(rune(index + 1))}
+		children = append(children, root.activity.StartCall(r.newCall(r.newGet())))
 		if index%1024 == 1023 {
 			s.runFor(deliveryDelay)
 		}
@@ -40,3 +44,33 @@ func TestOwnFailuresExceedLimit(t *testing.T) {
 		t.Fatalf("a transaction with %d failed children ended with %v, expected an invalid argument", limit+1, err)
 	}
 }
+
+// Every second subtransaction of child is accepted, so a failure for each of the others would exceed the limit.
+func TestFailureOfParentOfManyRangesExceedsLimit(t *testing.T) {
+	const rangeCount, batchSize = protocol.MaxFailedChildren + protocol.MaxRunningChildren, 1024
+	s := newScenario(t)
+	root := s.beginRoot(nodeA)
+	child := root.callShard(0)
+	child.activity.StartCall(y.newCall(y.newPut(1)))
+	for range rangeCount/batchSize + 1 {
+		batch := s.startTask(x, func() (_ protocol.Value, err error) {
+			for index := 0; index < batchSize && err == nil; index++ {
+				child.activity.StartCall(z.newCall(z.newGet()))
+				_, err = child.activity.RunChild(returnNoOutput)
+			}
+			return protocol.Value{}, err
+		})
+		s.runFor(deliveryDelay)
+		s.requireSetup(batch.err == nil, "a child failed: %v", batch.err)
+	}
+	child.returnFromBody(errApplication)
+	s.requireSetup(child.receiveReply() != nil, "the child succeeded")
+	root.writeRecords(1, x)
+	if err := root.tryCommit().Err; err != nil {
+		t.Fatalf("a transaction with one failed child ended with %v", err)
+	}
+	s.requireCommittedValue(1, x)
+	s.requireCommittedValue(0, y)
+}
+
+func returnNoOutput(*activity.Activity) ([]byte, error) { return nil, nil }

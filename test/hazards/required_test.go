@@ -265,3 +265,25 @@ func TestRequiredErrorPrecedesAcknowledgement(t *testing.T) {
 		t.Fatalf("the decrement has the result %v, expected out of bounds", err)
 	}
 }
+
+// The child's body never waits for its required operation, so RunChild is the first to report the failure.
+func TestRunChildErrorPrecedesAcknowledgement(t *testing.T) {
+	s := newScenario(t)
+	s.createCounters(0, y)
+	callee := s.beginRoot(nodeA).callShard(shardX)
+	releaseLinks := s.holdLinks(nodeA, nodeX)
+	pending := s.startTask(y, func() (protocol.Value, error) {
+		_, err := callee.activity.RunChild(func(child *activity.Activity) ([]byte, error) {
+			child.StartCall(y.newCall(y.newRequiredDecrement()))
+			return nil, nil
+		})
+		return protocol.Value{}, err
+	})
+	if s.runUntil(2*deliveryDelay, pending.isDone) {
+		t.Fatalf("RunChild returned %v before the root knew of the failure", pending.err)
+	}
+	releaseLinks()
+	if result := s.waitForResult(pending); !result.isDone() || result.err == nil {
+		t.Fatalf("RunChild has the result %v, expected the failure of the decrement", result.err)
+	}
+}

@@ -238,13 +238,15 @@ func (a *Activity) failActivity(err, childCause *txerror.Error) {
 	if a.self == nil && a.tree.root != nil {
 		a.tree.root.beginAbort()
 	}
+	// Each acceptance merges ranges, so the count falls during the loop.
+	hasManyRanges := len(a.tree.knowledge) > maxKnownFailures
 	for _, child := range a.children {
 		switch {
 		case child == nil:
 		case child.mayBeKnownToClient():
 			// A running sibling may have started after it. The failure of a undoes it, once that sibling is quiesced.
 			child.acceptChild()
-		case child.outcome.IsTentative() && len(a.tree.knowledge) > maxKnownFailures:
+		case child.outcome.IsTentative() && hasManyRanges:
 			// The failure of a undoes it too. A failure of its own would move all those facts.
 			child.acceptChild()
 		default:
