@@ -15,14 +15,16 @@ const (
 	exitMargin = 200 * time.Millisecond
 	// exitTimeout bounds the wait for peers that have no other route.
 	exitTimeout = 3 * time.Second
+	// stalledPeerTimeout outlasts an election and the start of a detour, either of which fails a stalled peer's calls.
+	stalledPeerTimeout = time.Second
 )
 
 // exitState is the last phase of a drain, in which the node still refuses calls and relays frames. A refused call is
 // sent again, but one that meets a closed connection aborts its transaction. The times are local.
 type exitState struct {
 	// announcedLeaders is nil before the phase.
-	announcedLeaders      map[ident.GroupID]ident.NodeID
-	startedAt, quietSince time.Duration
+	announcedLeaders                   map[ident.GroupID]ident.NodeID
+	startedAt, announcedAt, quietSince time.Duration
 	// inputCount is the number of calls and relayed frames at quietSince.
 	inputCount   uint64
 	hasWithdrawn bool
@@ -48,15 +50,31 @@ func (e *Engine) AdvanceDrain() (isDrained bool) {
 		inputCount += executor.callCount
 	}
 	defer e.unlockExecutors()
-	if hasAnnounced := e.announceLeaders(); hasAnnounced || inputCount != state.inputCount {
+	if hasAnnounced := e.announceLeaders(); hasAnnounced {
+		state.announcedAt, state.quietSince = now, now
+	}
+	if inputCount != state.inputCount {
 		state.inputCount, state.quietSince = inputCount, now
 	}
-	isQuiet := now-state.quietSince >= e.estimateLongestRoundTrip()+exitMargin
+	roundTrip := e.estimateLongestRoundTrip()
+	hasStalledPeer := now-state.startedAt < stalledPeerTimeout && e.probeUnheardPeers(state.announcedAt+roundTrip)
+	isQuiet := !hasStalledPeer && now-state.quietSince >= roundTrip+exitMargin
 	// A change of path delays frames, so it waits until no peer expects a refusal.
 	if isQuiet && !state.hasWithdrawn && e.router.WithdrawRelay() {
 		state.hasWithdrawn, state.quietSince, isQuiet = true, now, false
 	}
 	return isQuiet || now-state.startedAt >= exitTimeout
+}
+
+// probeUnheardPeers reports whether a connected peer has sent no frame since the local time since. Its calls may be in flight.
+func (e *Engine) probeUnheardPeers(since time.Duration) (exists bool) {
+	for _, node := range e.topology.ListMembers() {
+		if state := e.links.GetPeerState(node.ID); e.isPeer(node.ID) && state.Incarnation != 0 && state.LastHeard < since {
+			exists = true
+			e.host.ProbeNode(node.ID)
+		}
+	}
+	return exists
 }
 
 func hasWork(status Status) bool {

@@ -1,12 +1,10 @@
 package overload
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -66,9 +64,27 @@ func TestRestartOfDetourAbortsTransaction(t *testing.T) {
 	for _, site := range []int{1, 2, 4, 5} {
 		f.drainAndRestart(f.layout.Sites[site].Nodes[0])
 	}
-	var violation error
 	if summary := load.Summarize(start, f.GetTime()); summary.ErrorRatio > 0 {
-		violation = fmt.Errorf("%s, expected no error", summary)
+		t.Errorf("%s, expected no error", summary)
 	}
-	knownbug.ExpectFailure(t, "restart-of-detour-aborts-transactions", violation)
+}
+
+// The stall is too short for a detour or an election, and so aborts nothing by itself.
+func TestRestartAbortsTransactionOfStalledCaller(t *testing.T) {
+	const stallDuration = 420 * time.Millisecond
+	f := startFixture(t, 6, false)
+	load := f.startLoad(100, func() *txerror.Error { return f.runHotBooking(0) })
+	f.RunFor(2 * time.Second)
+	callee := f.getHomeNode(3).GetID()
+	link := f.GetLink(f.getHomeNode(0).GetID(), callee)
+	link.Hold()
+	f.Spawn(func() {
+		f.Sleep(stallDuration)
+		link.Release()
+	})
+	f.drainAndRestart(callee)
+	f.RunFor(4 * time.Second)
+	if summary := load.Summarize(0, f.GetTime()); summary.ErrorRatio > 0 {
+		t.Errorf("%s, expected no error", summary)
+	}
 }

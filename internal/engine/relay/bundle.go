@@ -122,6 +122,9 @@ func (r *Router) Receive(peer ident.NodeID, data []byte) {
 		case e.destination == r.config.Self:
 			r.deliverEnvelope(peer, e)
 		default:
+			if e.getProbeMarker() == minMarker|flagReply {
+				r.detourUsedUntil = r.config.GetElapsed() + pathTimeout
+			}
 			e.hopCount++
 			r.config.Counters.RelayedFrames++
 			r.routeEnvelope(e)

@@ -44,6 +44,9 @@ type detour struct {
 	// From drainingSince, unless that is 0, frames wait in held for a later probe to return through via.
 	drainingSince time.Duration
 	held          [][]byte
+	// successor, unless 0, has answered a probe since via withdrew, and replaces it after the drain.
+	successor           ident.NodeID
+	successorProbeCount int
 }
 
 // sendDirect sends a frame to a destination for which IsDirect holds.
@@ -104,11 +107,15 @@ func (r *Router) probeSilentPeer(n *neighbour, now time.Duration) {
 	if d.hasCandidate(now) {
 		r.sendPathProbe(n.id, d.candidate, now, flagProbe)
 	} else if d.attemptCount > 0 {
-		if candidates := r.listCandidates(n.id, now); len(candidates) > 0 {
-			r.sendPathProbe(n.id, candidates[getCandidateIndex(d.attemptCount-1, len(candidates))], now, flagProbe)
-		}
+		r.probeCandidate(n.id, d.attemptCount-1, now)
 	}
 	d.attemptCount++
+}
+
+func (r *Router) probeCandidate(peer ident.NodeID, attemptIndex int, now time.Duration) {
+	if candidates := r.listCandidates(peer, now); len(candidates) > 0 {
+		r.sendPathProbe(peer, candidates[getCandidateIndex(attemptIndex, len(candidates))], now, flagProbe)
+	}
 }
 
 // getCandidateIndex alternates, after the first candidateCount attempts, between those candidates and all others.
@@ -123,15 +130,15 @@ func getCandidateIndex(attemptIndex, count int) int {
 	return candidateCount + round%(count-candidateCount)
 }
 
-// listCandidates returns the connected nodes: the candidateCount with the shortest paths to peer, then those that
-// share a group with peer, and then the rest.
+// listCandidates returns the connected nodes that have not withdrawn: the candidateCount with the shortest paths to
+// peer, then those that share a group with peer, and then the rest.
 func (r *Router) listCandidates(peer ident.NodeID, now time.Duration) (candidates []ident.NodeID) {
 	layout := r.config.Topology
 	if layout.GetNode(peer).IsRemoved || layout.GetNode(r.config.Self).IsRemoved {
 		return nil
 	}
 	for _, n := range r.neighbours {
-		if n == nil || n.id == peer || !n.isConnected || n.detour.via != 0 || layout.GetNode(n.id).IsRemoved {
+		if n == nil || n.id == peer || !n.isConnected || n.detour.via != 0 || now < n.withdrawnUntil || layout.GetNode(n.id).IsRemoved {
 			continue
 		}
 		if n.detour.silentSince == 0 || now-n.detour.silentSince < silenceTimeout {
@@ -158,18 +165,24 @@ func (r *Router) listCandidates(peer ident.NodeID, now time.Duration) (candidate
 func (r *Router) checkDetour(n *neighbour, now time.Duration) {
 	d := &n.detour
 	if now >= d.viaUntil {
-		for _, frame := range d.held {
-			r.transmitData(n.id, frame)
+		held := d.held
+		*d = detour{via: d.successor, viaUntil: now + pathTimeout}
+		for _, frame := range held {
+			r.sendDirect(n.id, frame)
 		}
-		*d = detour{}
 		return
 	}
 	isDue := d.ticker.Fire(now, probeInterval)
 	if !isDue {
 		return
 	}
-	if d.drainingSince == 0 && now < d.directUntil && now-d.directSince >= directFailbackDelay {
+	switch isWithdrawn := now < r.getNeighbour(d.via).withdrawnUntil; {
+	case d.drainingSince != 0:
+	case d.successor != 0, now < d.directUntil && (isWithdrawn || now-d.directSince >= directFailbackDelay):
 		d.drainingSince = now
+	case isWithdrawn:
+		r.probeCandidate(n.id, d.successorProbeCount, now)
+		d.successorProbeCount++
 	}
 	r.sendPathProbe(n.id, n.id, now, flagProbe)
 	r.sendPathProbe(n.id, d.via, now, flagProbe)
@@ -183,12 +196,17 @@ func (r *Router) sendPathProbe(peer, via ident.NodeID, sentAt time.Duration, fla
 	r.queueEnvelope(via, envelope{source: r.config.Self, destination: peer, frame: frame[:]})
 }
 
+// getProbeMarker returns less than minMarker unless e is a path probe or its reply.
+func (e envelope) getProbeMarker() uint32 {
+	if len(e.frame) != pathProbeBytes {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(e.frame[pathProbeBytes-markerBytes:])
+}
+
 // deliverEnvelope handles an envelope for this node that has arrived from via.
 func (r *Router) deliverEnvelope(via ident.NodeID, e envelope) {
-	var marker uint32
-	if len(e.frame) == pathProbeBytes {
-		marker = binary.LittleEndian.Uint32(e.frame[pathProbeBytes-markerBytes:])
-	}
+	marker := e.getProbeMarker()
 	if marker < minMarker {
 		r.config.Deliver(e.source, e.frame)
 		return
@@ -214,6 +232,8 @@ func (r *Router) handlePathReply(n *neighbour, via ident.NodeID, sentAt time.Dur
 		d.viaUntil, r.pathTicker = 0, timer.Ticker{}
 	case via == d.via:
 		d.viaUntil = sentAt + pathTimeout
+	case d.via != 0 && d.drainingSince == 0 && now < r.getNeighbour(d.via).withdrawnUntil:
+		d.successor = cmp.Or(d.successor, via)
 	case d.via != 0 || d.silentSince == 0 || sentAt < d.silentSince:
 	case via == d.candidate && sentAt >= d.candidateAt && now-d.candidateAt >= probeInterval:
 		d.via, d.viaUntil, d.directUntil = via, sentAt+pathTimeout, 0

@@ -57,6 +57,8 @@ type Router struct {
 	heldPaths   []*path
 	relayTicker timer.Ticker
 	isWithdrawn bool
+	// detourUsedUntil is pathTimeout after the last reply to a path probe that this node has forwarded.
+	detourUsedUntil time.Duration
 	// heldBytes is the size of the frames in heldPaths, and queuedBytes the result of the last measureQueues.
 	heldBytes, queuedBytes int
 	// halfConnectedSince, unless 0, is the local time from which isHalfConnected has held.

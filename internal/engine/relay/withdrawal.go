@@ -12,9 +12,10 @@ import (
 // withdrawalMarker, alone in its frame, asks the receiver to use the sender as a relay only if it has no other path.
 const withdrawalMarker = minMarker - 1
 
-// WithdrawRelay makes the neighbours of a node that will stop take other paths. It reports whether the node is a relay.
+// WithdrawRelay makes the neighbours of a node that will stop take other paths. It reports whether the node is a relay,
+// or the third node of a detour.
 func (r *Router) WithdrawRelay() (isRelay bool) {
-	r.isWithdrawn = r.isRelay(r.config.Self)
+	r.isWithdrawn = r.isRelay(r.config.Self) || r.config.GetElapsed() < r.detourUsedUntil
 	return r.isWithdrawn
 }
 
