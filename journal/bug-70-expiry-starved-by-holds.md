@@ -22,4 +22,10 @@ and readers took the first one again. A `Cancel` or any other retried transactio
 **Failed attempt.** In d292637 a claimant that returned after its claim had expired got one for 1.5 times that interval, up to a minute. The model-labelled tester of the engine fixes showed that one late retry
 that then gave up blocked every hold of a free window for 45 s. That breaks the cleanup bound, as any claim above 5 s would, so it was undone.
 
+**Partial fix.** The 256 slots went to whichever timer asked first, so later timers could keep an older one out for ever. An older timer now replaces the youngest
+(`timerservice/conflict.go`, `TestYoungerTimersStarveOlderOne`). That matches the claims, of which a record keeps only the oldest.
+
+**Rejected, by reasoning.** With no claim, a slow retry finds the record held, so it must wait for the holds or abort them. The manual rules out both for one-shot work.
+A wait would also end after 1.5 s, and a queued writer beside a hold makes the record refuse every other one-shot `Add`, which a claim does not.
+
 **Test.** `TestClaimExpiresInEveryLongRetryCycle`, expected to fail as `slow-retry-starves`.

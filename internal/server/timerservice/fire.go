@@ -15,8 +15,6 @@ import (
 const (
 	// conflictRetryDelay is below the least time for which a refused transaction keeps its claim on a record.
 	conflictRetryDelay = 400 * time.Millisecond
-	// maxConflictCount bounds the timers that run again after conflictRetryDelay. Others wait as after any failure.
-	maxConflictCount = 256
 	// maxFailedCount bounds a failureSet.
 	maxFailedCount = 1 << 16
 )
@@ -68,11 +66,8 @@ func (s *Service) fireTimer(recordName string, acquired *pacer) (isGone bool) {
 	}
 	defer s.runningNames.Delete(recordName)
 	err := s.runAttempt(recordName, acquired)
-	if !isConflict(err) || !s.conflictSlots.TryAcquire(1) {
-		return err == nil
-	}
-	defer s.conflictSlots.Release(1)
-	for isConflict(err) && s.waitForConflictRetry() {
+	defer s.conflicts.removeTimer(recordName)
+	for isConflict(err) && s.conflicts.admitTimer(recordName, s.failures.getFailure(recordName).age) && s.waitForConflictRetry() {
 		err = s.runAttempt(recordName, s.retryPacer)
 		if long := s.retryPacer.withLongSlot(); s.failures.getFailure(recordName).needsLongTimeout && long.acquireSlot(s.ctx) == nil {
 			err = s.runAttempt(recordName, long)

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
@@ -53,7 +52,7 @@ type Service struct {
 	config Config
 	// pacer admits first attempts and retryPacer the others, so that timers which keep failing delay no new one.
 	pacer, retryPacer *pacer
-	conflictSlots     *semaphore.Weighted
+	conflicts         conflictSet
 	failures          failureSet
 	// ctx is that of Run.
 	ctx        context.Context
@@ -82,7 +81,7 @@ type shardQueues struct {
 // New returns a Service that has not started.
 func New(config Config) *Service {
 	return &Service{config: config, pacer: newPacer(maxOverflowCount), retryPacer: newPacer(maxOverflowCount),
-		conflictSlots: semaphore.NewWeighted(maxConflictCount), queues: map[ident.GroupID]shardQueues{}, clockWarning: rate.Sometimes{Interval: time.Minute}}
+		queues: map[ident.GroupID]shardQueues{}, clockWarning: rate.Sometimes{Interval: time.Minute}}
 }
 
 // GetStatistics is safe for concurrent use.
