@@ -12,3 +12,12 @@ The mark goes when the stream advances.
 **Cost.** Inquiries every 50 ms to such a coordinator, as in `hybrid`.
 
 **Tests.** `TestLazyWaitsForIntent` and `TestLazyIntentDropsReadLock`, each with a mutant.
+
+## The first seconds of a partition: open
+
+In every variant a prepared lock is an ordinary one until it is marked, and a request waits for it for up to half a deadline.
+
+**Rejected, by reasoning.** The mark of `lazy` in the other variants, after a waiter's unanswered question. A shard cannot tell a partition from a slow answer, so the waits of the first second would remain.
+An election at the coordinator would also turn waits that now succeed into conflicts.
+
+**Test.** `TestRequestWaitsForUnreachablePreparedWriter`, expected to fail as `wait-before-intent`.

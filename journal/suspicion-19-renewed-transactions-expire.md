@@ -2,7 +2,7 @@
 
 **Found by** a model-labelled audit of the manual and the journal.
 
-**Verdict.** Two causes are fixed, and one did not reproduce.
+**Verdict.** Three causes are fixed, one is open, and one did not reproduce.
 
 ## During a restoration: fixed
 
@@ -32,9 +32,29 @@ So a reply after half the deadline waits for its shards' acknowledgements, and o
 **A regression.** The model-labelled tester of the engine fixes saw a timely reply wait until the call's own timeout. A call whose timeout leaves a period is now exempt (`TestTimelyReplyTimesOut`).
 Its transaction still expires if the first round to its last nested call's shard takes longer than the rest of the deadline.
 
-**Cost.** One message of cluster version 6. A late reply may wait for one more round trip and 0.1 s. A one-shot root can still expire after a late call, and is then retried.
+**Cost.** One message of cluster version 6. A late reply may wait for one more round trip and 0.1 s.
 
 **Tests.** `TestRenewedTransactionOutlastsItsLateCall`, and with mutants `TestLateReplyExpiresRenewedTransaction` and `TestExpiredEarlyMembershipCounts`.
+
+## A one-shot root after a late call: fixed
+
+**Cause.** Only an interactive root enrolled before the reply.
+
+**Fix.** A one-shot root does so too, and its callees report their shards, after two thirds of the deadline. It defers no reply, because it may commit at once and then needs no round.
+A root of an earlier release only ends its period on such a report.
+
+**Cost.** A timer for each called procedure that waits or calls, and rounds for calls above 2 s. No format changes.
+
+**Test.** `TestLateReplyExpiresOneShotTransaction`, with a mutant. The bug was not shown on real processes.
+
+## A first use of a shard just before the reply: open
+
+That lock has the release time of the outer call, so the first round has only the rest of the deadline. This concerns the replies that are not deferred: those to a one-shot root, and the exempt ones.
+
+**Attempt.** Deferring the exempt ones caused the regression above. By reasoning, the remaining way is a later release time for the nested call. The root would have to grant it, to keep the cleanup bound,
+and a reply would need a release time for each shard. That change of two messages was not built.
+
+**Tests.** `TestLastNestedCallExpiresOneShotTransaction` and `TestLastNestedCallExpiresRenewedTransaction`, expected to fail as `late-nested-call-expires`.
 
 ## Near the limit of open transactions: not reproduced
 

@@ -65,7 +65,7 @@ func TestFailureOfParentOfManyRangesExceedsLimit(t *testing.T) {
 	}
 	child.returnFromBody(errApplication)
 	s.requireSetup(child.receiveReply() != nil, "the child succeeded")
-	root.writeRecords(1, x)
+	root.activity.StartCall(x.newCall(x.newPut(1)))
 	if err := root.tryCommit().Err; err != nil {
 		t.Fatalf("a transaction with one failed child ended with %v", err)
 	}

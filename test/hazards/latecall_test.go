@@ -1,9 +1,11 @@
 package hazards
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -84,4 +86,54 @@ func TestTimelyReplyTimesOut(t *testing.T) {
 	if err := s.waitForResponse(callee.request).Err; err != nil {
 		t.Fatalf("a call that replied before its timeout failed: %v", err)
 	}
+}
+
+// The rounds to Y are delayed from the reply until after the release time that the call carried.
+func (s *scenario) checkCommitAfterLateCall(isNestedCallLast bool) error {
+	root := s.beginRoot(nodeA)
+	callee := root.callShard(shardX)
+	if !isNestedCallLast {
+		callee.writeRecords(1, y)
+	}
+	s.runFor(deadline - cohortPeriod + 2*deliveryDelay)
+	releaseLinks := s.holdLinks(nodeY, nodeA)
+	callee.writeRecords(1, y)
+	callee.returnFromBody(nil)
+	s.requireSetup(callee.receiveReply() == nil, "the call failed")
+	s.runFor(cohortPeriod - 2*deliveryDelay)
+	releaseLinks()
+	s.runFor(deadline)
+	if err := root.tryCommit().Err; err != nil {
+		return err
+	}
+	s.requireCommittedValue(1, y)
+	return nil
+}
+
+func TestLateReplyExpiresOneShotTransaction(t *testing.T) {
+	if err := newScenario(t, withFixedPlacement).checkCommitAfterLateCall(false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLastNestedCallExpiresOneShotTransaction(t *testing.T) {
+	knownbug.ExpectFailure(t, "late-nested-call-expires", newScenario(t, withFixedPlacement).checkCommitAfterLateCall(true))
+}
+
+func TestLastNestedCallExpiresRenewedTransaction(t *testing.T) {
+	const timeout = 2 * time.Second
+	s := newScenario(t, withFixedPlacement)
+	handle := s.openHold()
+	callee := s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardX, Timeout: timeout}).waitUntilStarted()
+	s.requireSetup(s.renewFor(handle, timeout-4*deliveryDelay) == nil, "the transaction ended during its call")
+	releaseLinks := s.holdLinks(nodeY, nodeA)
+	callee.writeRecords(1, y)
+	callee.returnFromBody(nil)
+	cause := s.renewFor(handle, deadline/2)
+	releaseLinks()
+	var violation error
+	if cause = cmp.Or(cause, s.renewFor(handle, deadline)); cause != nil {
+		violation = cause
+	}
+	knownbug.ExpectFailure(t, "late-nested-call-expires", violation)
 }

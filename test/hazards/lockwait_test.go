@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 // prepareUnreachableWriter returns a running transaction that has read x2 and prepared a write of x, long after X has lost its coordinator.
@@ -31,6 +33,21 @@ func TestLazyWaitsForIntent(t *testing.T) {
 			s.requireCommittedValue(int64(expected), x)
 		})
 	}
+}
+
+// The coordinator has been silent for a third of the deadline, but the lock's release time has not passed.
+func TestRequestWaitsForUnreachablePreparedWriter(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	s.beginRoot(nodeA).writeRecords(1, x)
+	s.partitionNode(nodeX, nodeA)
+	s.runFor(deadline / 3)
+	read := s.beginRoot(nodeB).startAccess(x, x.newGet())
+	var violation error
+	if !s.runUntil(cohortPeriod, read.isDone) {
+		violation = fmt.Errorf("the read has no result after %s, expected a conflict", cohortPeriod)
+	}
+	s.requireSetup(s.waitForResult(read).err != nil, "the read passed a prepared write")
+	knownbug.ExpectFailure(t, "wait-before-intent", violation)
 }
 
 func TestLazyIntentDropsReadLock(t *testing.T) {

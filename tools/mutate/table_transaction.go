@@ -4,6 +4,7 @@ package main
 func listTransactionMutants() []mutant {
 	return []mutant{
 		newMutant("own-failures-exceed-limit", replaceText("engine/activity/failure.go", "const maxKnownFailures = ", "const maxKnownFailures = 1 + ")),
+		newMutant("failure-of-parent-of-many-ranges-exceeds-limit", disableCondition("engine/activity/activity.go", "len(a.tree.knowledge) > maxKnownFailures")),
 		newMutant("follower-keeps-inquiry", replaceText("engine/dispatch.go", "e.env.Links.Send(leader, &protocol.Inquiry{Pair: inquiry.Pair})", "")),
 		newMutant("prompt-counts-as-answer", disableCondition("engine/shard/outcomes.go", "message.Closed <= o.closed")),
 		newMutant("detour-tries-only-nearest-nodes", replaceText("engine/relay/detour.go", "(attemptIndex-candidateCount)%2 == 1", "true")).
@@ -16,6 +17,7 @@ func listTransactionMutants() []mutant {
 		newMutant("required-failure-without-winner-is-forgotten", replaceText("engine/activity/alternative.go", "a.markRequiredFailure()", "")),
 		newMutant("commit-after-required-failure-in-canceled-call", replaceText("engine/activity/access.go", "a.parkForFailureAck()", "")),
 		newMutant("required-error-precedes-acknowledgement", replaceText("engine/activity/requiredreport.go", "c.ensureExtra().needsFailureAck = true", "c.sendFailureAck()")),
+		newMutant("run-child-error-precedes-acknowledgement", replaceText("engine/activity/local.go", "a.parkForFailureAck()", "")),
 		newMutant("interrupted-alternative-ends-participation", replaceText("engine/activity/alternative.go", "&& !c.mayAccessInPlace()", "")),
 		newMutant("forgotten-vote-covers-later-write", replaceText("engine/activity/alternative.go", "&& !c.mayAccessInPlace()", ""),
 			countEarlierVote()),
@@ -26,6 +28,7 @@ func listTransactionMutants() []mutant {
 		newMutant("lazy-waits-for-intent", replaceText("engine/shard/unconfirmed.go", "l.table.SetUnreachable(&t.Transaction)", "")),
 		newMutant("lazy-intent-drops-read-lock", replaceText("engine/lock/transaction.go", " && !t.keepsObservations", "")),
 		newMutant("late-reply-expires-renewed-transaction", replaceText("engine/activity/reply.go", "c.deferLateReply(reply)", "false")),
+		newMutant("late-reply-expires-one-shot-transaction", replaceText("engine/activity/callstatus.go", "release.Add(-env.Policy.Deadline / 3)", "release")),
 		newMutant("expired-early-membership-counts", replaceText("engine/activity/latecall.go", "case now >= p.memberUntil:", "case false:")),
 		newMutant("canceled-call-hides-failed-alternative", replaceText("engine/activity/outcome.go", "c.resolveUndecidedFailure()", "c.setUndecidedFailure(false)")),
 		newMutant("failed-alternative-outlasts-winner", replaceText("engine/activity/requiredreport.go", "message.Status == protocol.RequiredUndecided", "true")),

@@ -24,7 +24,17 @@ type statusReporter struct {
 
 // reportsShards reports whether the root extends the shards of the tree's calls before the reply (rule F8).
 func (t *tree) reportsShards() bool {
-	return t.flags&(protocol.CallInteractive|protocol.CallTracked) == protocol.CallInteractive && t.runtime.env.Policy.ExpiresLocks
+	return t.flags&(protocol.CallSnapshot|protocol.CallTracked) == 0 && t.runtime.env.Policy.ExpiresLocks
+}
+
+// getSlowCallTime returns the time from which the root extends the shards of a call with the given release time. A
+// one-shot transaction waits longer, because it usually commits with the reply, and an overload makes all its calls slow.
+func (t *tree) getSlowCallTime(release clock.Timestamp) clock.Timestamp {
+	env := t.runtime.env
+	if t.flags&protocol.CallInteractive == 0 {
+		return release.Add(-env.Policy.Deadline / 3)
+	}
+	return release.Add(env.Settings.CohortPeriod - env.Policy.Deadline)
 }
 
 // isNearTimeout reports whether the caller's timeout may precede the conflict that ends a lock wait.
@@ -40,7 +50,7 @@ func (t *tree) scheduleStatus() {
 	env := t.runtime.env
 	now, due := env.Clock.GetNow(), clock.Never
 	if t.reportsShards() {
-		due = max(now, t.release.Add(env.Settings.CohortPeriod-env.Policy.Deadline))
+		due = max(now, t.getSlowCallTime(t.release))
 	}
 	if t.isNearTimeout(now) {
 		due = min(due, now.Add(t.timeoutAt.Sub(now)/waitReportDivisor))

@@ -6,19 +6,18 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
-// A reply brings locks into the root's view that expire one deadline after the call began. An interactive root
-// therefore enrols at the shards of a slow call while that runs, and applies a late reply only once they have
+// A reply brings locks into the root's view that expire one deadline after the call began. A root therefore
+// enrols at the shards of a slow call while that runs. An interactive one applies a late reply only once they have
 // acknowledged a round (rule F8). Until then they are not in its view, so their silence fails only the call.
 
 // expectSlowCalls sets isExpected of the participants.
 func (t *root) expectSlowCalls() {
-	env := t.runtime.env
-	now := env.Clock.GetNow()
+	now := t.runtime.env.Clock.GetNow()
 	for index := range t.participants {
 		t.participants[index].isExpected = false
 	}
 	t.top.visitCalls(func(c *Child) {
-		if c.isSent && !c.isLongRunning() && !c.isQuiescing() && c.release <= now.Add(env.Policy.Deadline-env.Settings.CohortPeriod) {
+		if c.isSent && !c.isLongRunning() && !c.isQuiescing() && now >= t.getSlowCallTime(c.release) {
 			t.addParticipant(c.shard, 0).isExpected = true
 			for _, shard := range c.getExtra().calleeShards {
 				t.addParticipant(shard, 0).isExpected = true
@@ -66,6 +65,10 @@ func (c *Child) deferLateReply(reply *protocol.Reply) (isDeferred bool) {
 		return false
 	}
 	t.expediteExtension()
+	if t.flags&protocol.CallInteractive == 0 {
+		// It may commit at once, and then needs no round.
+		return false
+	}
 	// A call with a shorter timeout of its own leaves time for a round, and must not reach that timeout after its reply.
 	if c.timeoutAt <= c.release.Add(-t.runtime.env.Settings.CohortPeriod) || c.hasExtendedShards(reply) {
 		return false
