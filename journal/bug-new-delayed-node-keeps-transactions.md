@@ -1,20 +1,12 @@
-# A slightly delayed node keeps a few transactions
+# A slightly delayed node kept a few transactions
 
-Open. It costs latency only.
+**Found by** [restoring](restored-checks.md) a test's limit. A node whose links have 20 ms of extra delay should host none of about 200 transactions. The limit had been raised to 40.
+In seeds 0 to 5 it hosted 0, 0, 1, 0, 6 and 9.
 
-## Found
+**Cause.** The node offloaded all its own requests. But a briefly busy neighbour took it as a target, because its queues were empty.
 
-By [restoring](restored-checks.md) a test's limit. A node whose links have 20 ms of extra delay should host none of about 200 transactions. The limit had been raised to 40.
-In seeds 0 to 5 it hosts 0, 0, 1, 0, 6 and 9. The service level holds in each.
+**Fix.** A busy node selects no target that offloads 90% or more of its own requests (`health/offload.go`).
 
-## Cause
+**Wrong guesses.** The former limit first seemed to hold, because the default seed passes. The cause was then taken to be the tuning of the node's own ratio, which a trace showed to stay at 1.
 
-Not examined. The limit was raised in 6bd0a4f, which changed when a node takes its work back. Only tuning of the offload could meet it, and none was tried.
-
-## Wrong guess
-
-The former limit first seemed to hold, because the default seed passes.
-
-## Tests
-
-`TestSlightlyDelayedNodeOffloadsAllTransactions` has the former limit over 12 seeds, as an expected failure.
+**Test.** `TestSlightlyDelayedNodeOffloadsAllTransactions` has the former limit over 12 seeds. The bug was not shown on real processes.

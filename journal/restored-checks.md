@@ -36,7 +36,7 @@ The changed engines were temporary, and are not in tools/mutate.
 | 18 | The scripted interleavings run a second time with adaptive placement, and all their assertions. | 18 failed, none on a view: each cuts or holds a link, which a detour bypasses. They and the other users of `newLossScenario` keep the fixed placement. |
 | 20 | Without a failover the limits cases repeat nothing, and CI runs them. `connections` fills the port with health checks and with other requests, and requires the status 200. An open transaction must write and commit while the heap is full. | Pass. The first write of a transaction at a shard may still be refused. |
 | 21 | Single attempts in the strict mode | Pass |
-| 22 | The cut link has 1.5 s again, and every neighbour at most a fifth of the load. | Pass. The delayed node's limit of no transaction is [an expected failure](bug-new-delayed-node-keeps-transactions.md). |
+| 22 | The cut link has 1.5 s again, and every neighbour at most a fifth of the load. | Pass. The delayed node's limit of no transaction [showed a bug](bug-new-delayed-node-keeps-transactions.md). |
 | 23 | `NodeSlow` and `LinkCut` must be absent in the strict mode. | Pass |
 | 24 | `test/faults/run` adds a service run with the default replacement delay. | 9,593 rounds under 74 faults pass. |
 | 26 | CI runs 1,000 seeds of test/nesting with restarts. | Pass, in 14 s |

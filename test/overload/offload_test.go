@@ -10,7 +10,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -125,7 +124,7 @@ func TestSlightlyDelayedNodeOffloadsItsTransactions(t *testing.T) {
 	}
 }
 
-// About half of the seeds leave a few transactions on the node.
+// In about half of the seeds a briefly busy neighbour offloads too, and must not select the node.
 func TestSlightlyDelayedNodeOffloadsAllTransactions(t *testing.T) {
 	const seedCount = 12
 	var runCount, commitCount atomic.Uint64
@@ -140,11 +139,9 @@ func TestSlightlyDelayedNodeOffloadsAllTransactions(t *testing.T) {
 	if runCount.Load() < seedCount {
 		return // The -short or -run flag may select a subset.
 	}
-	var violation error
 	if count := commitCount.Load(); count > 0 {
-		violation = fmt.Errorf("the delayed node hosted %d transactions in %d seeds, expected none", count, seedCount)
+		t.Errorf("the delayed node hosted %d transactions in %d seeds, expected none", count, seedCount)
 	}
-	knownbug.ExpectFailure(t, "delayed-node-keeps-transactions", violation)
 }
 
 func countCommitsOfDelayedNode(f *fixture) uint64 {

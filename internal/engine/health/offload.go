@@ -76,7 +76,7 @@ func (m *Monitor) isPreferredTarget(p *peer) bool {
 
 // isUsefulTarget reports a node at which a request would probably end sooner than here.
 func (m *Monitor) isUsefulTarget(p *peer) bool {
-	return m.report.SlowCause.isFault() || p.report.hasCapacity() && p.baseRoundTrip < m.peakQueueing
+	return m.report.SlowCause.isFault() || p.report.hasCapacity() && p.report.OffloadRatio < minAvoidedRatio && p.baseRoundTrip < m.peakQueueing
 }
 
 func (r *Report) hasCapacity() bool {
