@@ -40,6 +40,8 @@ type Config struct {
 	IsServedEntry func(data []byte) bool
 	// Clock may be nil. A forced recovery then gives up the entries that follow it too.
 	Clock Clock
+	// GetPeerWallTime, unless nil, returns the wall clock reading in the last frame of a node, or 0, and that frame's round trip.
+	GetPeerWallTime func(node ident.NodeID) (reading, roundTrip time.Duration)
 	// IsSlow, unless nil, reports a node to which no leadership should return.
 	IsSlow func(node ident.NodeID) bool
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again

@@ -58,6 +58,7 @@ func (h *Host) setWallOffset(wallOffset time.Duration) {
 		return
 	}
 	h.wallOffset += step
+	h.offsets.addStep(step)
 	for _, g := range h.groups {
 		if g.appendedAt != 0 {
 			g.appendedAt, g.hasUnloggedDate = g.appendedAt+step, true
@@ -65,13 +66,17 @@ func (h *Host) setWallOffset(wallOffset time.Duration) {
 	}
 	for _, e := range h.directory.entries {
 		if e != nil && e.forcedAt != 0 && step < 0 {
-			e.forcedAt += step
-			if e.minForcedAt != 0 {
-				e.minForcedAt += step
-			}
-			h.saveEntry(e)
+			h.shiftRecoveryTime(e, step)
 		}
 	}
+}
+
+func (h *Host) shiftRecoveryTime(e *directoryEntry, step time.Duration) {
+	e.forcedAt += step
+	if e.minForcedAt != 0 {
+		e.minForcedAt += step
+	}
+	h.saveEntry(e)
 }
 
 // checkStoredDates bounds the last entry by the replay if the log has no valid date. A date in the future shows that the
@@ -217,13 +222,14 @@ func (h *Host) handleAgeMessage(from ident.NodeID, kind messageKind, r *wire.Rea
 		return
 	}
 	if kind == kindAgeRequest {
+		h.compareClock(from, h.getWallTime(), false)
 		if e.minForcedAt != 0 {
 			w := h.beginAgeMessage(kindAgeAnswer, e, clockTag, requestedAt)
 			w.PutInt(int64(h.getWallTime() - e.minForcedAt))
 			h.config.Send(from, w.Data, false)
 		}
 	} else if age := time.Duration(r.GetInt()); r.Err == nil && clockTag == ownClockTag && e.forcedAt != 0 {
-		h.handleRecoveryTime(e, 0, requestedAt-age)
+		h.handleRecoveryTime(from, e, 0, requestedAt-age)
 	}
 }
 

@@ -128,7 +128,7 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 				// That voter answers an echo request only once it shares a group with this node. Until then the replica waits.
 				e.superseded.countedQueryAt = e.confirmation.nextQueryAt
 			}
-			h.handleRecoveryTime(e, forcedAt, minForcedAt)
+			h.handleRecoveryTime(from, e, forcedAt, minForcedAt)
 		}
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
@@ -141,7 +141,10 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 
 // handleRecoveryTime takes a voter's time of the last forced recovery, or 0. A delay only makes such a time later.
 // minForcedAt is a lower bound of it, or 0.
-func (h *Host) handleRecoveryTime(e *directoryEntry, forcedAt, minForcedAt time.Duration) {
+func (h *Host) handleRecoveryTime(voter ident.NodeID, e *directoryEntry, forcedAt, minForcedAt time.Duration) {
+	if minForcedAt != 0 && e.superseded != nil {
+		minForcedAt = h.subtractClockGain(voter, minForcedAt)
+	}
 	if forcedAt != 0 && (e.forcedAt == 0 || forcedAt < e.forcedAt-clockTolerance) {
 		e.forcedAt = forcedAt
 	}

@@ -46,6 +46,7 @@ type Host struct {
 	activeAt, quorumCheckedAt time.Duration
 	// wallOffset is the difference of the wall and monotonic clocks for which the node's dates are valid.
 	wallOffset    time.Duration
+	offsets       clockOffsets
 	nodeRecord    nodeRecord
 	wal           sharedLog
 	durableTicket storage.Ticket
@@ -82,6 +83,7 @@ func NewHost(config Config) (*Host, error) {
 	h.otherIncarnations = map[uint64]int{}
 	h.incarnation, h.wallOffset = h.generateNonce(), h.getWallOffset()
 	h.activeAt = h.getMonotonicTime()
+	h.offsets.startedAt = h.activeAt
 	if err := h.loadReplicas(); err != nil {
 		return nil, err
 	}

@@ -56,15 +56,17 @@ func newVersion4Scenario(t *testing.T) *scenario {
 }
 
 // X and Y stop before the recovery, so their return needs no operator.
-func TestUndatedRecoveryConflicts(t *testing.T) {
-	s := newVersion4Scenario(t)
+func TestUndatedRecoveryConflicts(t *testing.T) { newVersion4Scenario(t).requireUnaidedReturn() }
+
+func (s *scenario) requireUnaidedReturn() {
+	s.t.Helper()
 	s.recoverOnZ(func() {})
 	s.restartNode(nodeX)
 	s.restartNode(nodeY)
 	s.restoreLinks()
 	s.runFor(progressTimeout)
 	if replica := s.getReplica(nodeX); !replica.Role.IsVoter() {
-		t.Fatalf("X has not rejoined: %+v", replica)
+		s.t.Fatalf("X has not rejoined: %+v", replica)
 	}
 }
 
@@ -262,6 +264,64 @@ func TestBackwardStepHidesServingMajority(t *testing.T) {
 
 func TestClockGainWhileDownHidesServingMajority(t *testing.T) {
 	s := newLossScenario(t)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.restartWithClockStep(time.Minute, nodeX, nodeY)
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	s.requireMajorityKept()
+}
+
+// The clocks of X and Y are a minute behind, from before or during the partition, until they restart.
+func TestClockCorrectionHidesServingMajority(t *testing.T) {
+	for _, isEarlyStep := range []bool{true, false} {
+		t.Run(fmt.Sprint("isEarlyStep=", isEarlyStep), func(t *testing.T) {
+			s := newLossScenario(t)
+			if !isEarlyStep {
+				s.recoverAlone(nodeZ)
+			}
+			s.cluster.GetNode(nodeX).GetClock().StepWall(-time.Minute)
+			s.cluster.GetNode(nodeY).GetClock().StepWall(-time.Minute)
+			s.runFor(evidenceDelay)
+			if isEarlyStep {
+				s.recoverAlone(nodeZ)
+			}
+			s.commitWriter(x)
+			s.restartWithClockStep(time.Minute, nodeX, nodeY)
+			s.requireChoice(nodeX, nodeY, nodeZ)
+			s.requireCommittedValue(1, x)
+		})
+	}
+}
+
+// Z is down for longer than its clock loses, so none of its dates is in the future.
+func TestClockLossWhileDownHidesServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.runFor(evidenceDelay)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.partitionNode(nodeX, nodeY)
+	s.crashNode(nodeZ)
+	s.runFor(3 * progressTimeout)
+	s.restartWithClockStep(-2*progressTimeout, nodeZ)
+	s.requireChoice(nodeX, nodeY, nodeZ)
+	s.requireCommittedValue(1, x)
+}
+
+// X and Y stop before the recovery. Their clocks are ahead throughout.
+func TestConstantClockOffsetConflicts(t *testing.T) {
+	s := newLossScenario(t)
+	s.restartWithClockStep(time.Minute, nodeX, nodeY)
+	s.runFor(progressTimeout)
+	s.requireUnaidedReturn()
+}
+
+// The clock of Z gains as much before the recovery as those of X and Y gain after their commit.
+func TestEqualClockChangesHideServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.runFor(evidenceDelay)
+	s.partitionNode(nodeZ, nodeX, nodeY)
+	s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute)
 	s.recoverAlone(nodeZ)
 	s.commitWriter(x)
 	s.restartWithClockStep(time.Minute, nodeX, nodeY)

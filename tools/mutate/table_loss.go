@@ -8,6 +8,7 @@ func listLossMutants() []mutant {
 	const dating, gossip, pause = "consensus/dating.go", "consensus/gossip.go", "consensus/pause.go"
 	ignoreDates := disableCondition(superseded, "forcedAt < g.appendedAt+datingMargin")
 	ignoreDelay := disableCondition(superseded, "g.hasAppendedAfter(e.minForcedAt)")
+	ignoreClockGain := disableCondition(gossip, "minForcedAt != 0")
 	return []mutant{
 		newMutant("lost-entries-served", replaceText(history, "if m == (Mark{}) ||", "if true ||")),
 		newMutant("reply-without-evidence",
@@ -49,7 +50,7 @@ func listLossMutants() []mutant {
 			disableCondition(superseded, "e.forcedAt == 0 && g.appendedAt != 0"), ignoreDelay),
 		newMutant("restart-hides-commit-directly-after-recovery", replaceText(superseded, "g.appendedAt+datingMargin", "g.appendedAt-4*datingMargin")),
 		newMutant("undated-recovery-conflicts", replaceText(gossip, "h.sendDescriptorMessage(to, kindOptionalDescriptors, entries)", "")),
-		newMutant("clock-step-hides-serving-majority", disableCondition(dating, "g.appendedAt != 0")),
+		newMutant("clock-step-hides-serving-majority", disableCondition(dating, "g.appendedAt != 0"), ignoreClockGain),
 		newMutant("delayed-descriptor-hides-serving-majority", replaceText(gossip, " && e.descriptor.HasVoter(from)", ""), ignoreDelay),
 		newMutant("delayed-answer-hides-serving-majority", ignoreDelay),
 		newMutant("buffered-append-conflicts", replaceText(dating, "contact.isUnconfirmed = mayBeLate || ", "contact.isUnconfirmed = ")),
@@ -71,6 +72,10 @@ func listLossMutants() []mutant {
 		newMutant("isolated-recovery-serves-one-copy", disableCondition(guard, "!host.AllowsSingleCopy(g.group)")),
 		newMutant("removal-deletes-last-copy", disableCondition("consensus/directory.go", "e.awaitsDemotionCheck()")),
 		newMutant("backward-step-hides-serving-majority", disableCondition(dating, "step < 0"), replaceText(gossip, "age >= -clockTolerance", "true")),
+		newMutant("clock-gain-while-down-hides-serving-majority", ignoreClockGain),
+		newMutant("clock-loss-while-down-hides-serving-majority", replaceText("consensus/offsets.go", "h.shiftRecoveryTime(e, step)", "")),
+		newMutant("clock-correction-hides-serving-majority", replaceText(dating, "h.offsets.addStep(step)", "")),
+		newMutant("constant-clock-offset-conflicts", replaceText(evidence, "t.host.ReadClockOffsets(r)", "")),
 		newMutant("large-cluster-waives-witness", replaceText(guard, "g.askRemainingNodes()", "")),
 		newMutant("learner-resolves-conflict", disableCondition("admin/recovery_plan.go", "replicas.isRedundantCopy(source)")).
 			withTestDirectory("internal/admin"),
