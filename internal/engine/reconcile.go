@@ -65,7 +65,7 @@ func (e *Engine) reconcileGroup(m *machine, copyCount int) int {
 		return 0
 	}
 	reconciler := membership.Reconciler{Replication: replication, Topology: e.topology, Group: m.group, Leader: e.self,
-		Probe: e.host.ProbeNode, ReplacementDelay: e.settings.ReplacementDelay,
+		Probe: e.host.ProbeNode, ReplacementDelay: e.settings.ReplacementDelay, MayShareSite: e.host.AllowsSingleCopy(m.group),
 		MayAddLearner: copyCount < maxMoveCopies || copyCount < maxRepairCopies && e.lacksVoter(current)}
 	step := reconciler.PlanStep()
 	if step.WaitReason != state.step.WaitReason {

@@ -118,6 +118,42 @@ func TestLastSiteServesOneCopy(t *testing.T) {
 	knownbug.ExpectFailure(t, "last-site-has-one-copy", violation)
 }
 
+// recoverOnLastSite continues shard X on Q, while only the spare node of its site runs too.
+func recoverOnLastSite(t *testing.T) *scenario {
+	s := newScenario(t, func(config *harness.Config) { config.Topology = buildTopology(t, "spare") },
+		withFixedPlacement, withReplicas(shardX, nodeX, nodeY, nodeQ))
+	s.commitWriter(x)
+	s.runFor(evidenceDelay)
+	for node := nodeA; node < nodeQ; node++ {
+		s.crashNode(node)
+	}
+	s.runFor(stepTimeout)
+	s.runRecoverCommand("")
+	s.requireSetup(s.runUntil(2*progressTimeout, func() bool { return s.isServing(nodeQ) }), "Q does not serve")
+	return s
+}
+
+func TestLastSiteIgnoresSecondNode(t *testing.T) {
+	s := recoverOnLastSite(t)
+	if voters := s.getStatus(nodeQ).Topology.GetGroup(shardX).Replicas; len(voters) != 2 {
+		t.Fatalf("the shard serves with the voters %v, expected both nodes of the site", voters)
+	}
+}
+
+func TestLastSiteKeepsQuorum(t *testing.T) {
+	s := recoverOnLastSite(t)
+	s.restartNode(nodeX)
+	s.runFor(progressTimeout)
+	if voters := s.getStatus(nodeQ).Topology.GetGroup(shardX).Replicas; !slices.Equal(voters, []ident.NodeID{nodeX, nodeQ}) {
+		t.Fatalf("the voters are %v, expected one on each of two sites", voters)
+	}
+	for _, node := range []ident.NodeID{nodeA, nodeB, nodeY, nodeZ, nodeP} {
+		s.restartNode(node)
+	}
+	s.waitUntilSettled()
+	s.requireCommittedValue(1, x)
+}
+
 // The clocks of X and Y step forward between the commit and their restart.
 func TestClockStepHidesServingMajority(t *testing.T) {
 	s := newLossScenario(t)

@@ -70,6 +70,8 @@ func listLossMutants() []mutant {
 			withTestDirectory("internal/consensus"),
 		newMutant("promoted-copy-resolves-conflict", disableCondition("admin/recovery_plan.go", "other.IsRecoverySource")),
 		newMutant("isolated-recovery-serves-one-copy", disableCondition(guard, "!host.AllowsSingleCopy(g.group)")),
+		newMutant("last-site-ignores-second-node", disableCondition(guard, "t.host.AllowsSingleCopy(g.group)")),
+		newMutant("last-site-keeps-quorum", disableCondition("builtin/membership/reconciler.go", "d.Generation != 0")),
 		newMutant("removal-deletes-last-copy", disableCondition("consensus/directory.go", "e.awaitsDemotionCheck()")),
 		newMutant("backward-step-hides-serving-majority", disableCondition(dating, "step < 0"), replaceText(gossip, "age >= -clockTolerance", "true")),
 		newMutant("clock-gain-while-down-hides-serving-majority", ignoreClockGain),

@@ -171,20 +171,29 @@ func (g *Guard) hasVerifiedLog() bool {
 
 func (g *Guard) isSoleVoter() bool { return len(g.tracker.host.GetDescriptor(g.group).Voters) == 1 }
 
-// awaitsSecondVoter reports that a commit would have one copy, and that no operator has accepted that or another site
+// awaitsSecondVoter reports that a commit would have one copy, and that no operator has accepted that or another node
 // can take a second.
 func (g *Guard) awaitsSecondVoter() bool {
 	host := g.tracker.host
 	isReplicated := len(host.GetDescriptor(g.group).Placement) > 1
-	return g.isSoleVoter() && isReplicated && (g.reachesOtherSite() || !host.AllowsSingleCopy(g.group))
+	return g.isSoleVoter() && isReplicated && (g.reachesCopyTarget() || !host.AllowsSingleCopy(g.group))
+}
+
+// reachesCopyTarget counts the leader's own site only if no other has answered the operator.
+func (g *Guard) reachesCopyTarget() bool {
+	t, layout := g.tracker, g.tracker.config.Topology
+	return g.reachesOtherSite() || t.host.AllowsSingleCopy(g.group) && slices.ContainsFunc(layout.Sites[layout.GetNode(t.config.Self).Site].Nodes, g.reachesPeer)
 }
 
 func (g *Guard) reachesOtherSite() bool {
 	t, layout := g.tracker, g.tracker.config.Topology
 	return slices.ContainsFunc(t.listWitnesses(g.group), func(node ident.NodeID) bool {
-		return layout.GetNode(node).Site != layout.GetNode(t.config.Self).Site && !slices.Contains(g.unanswered, node) &&
-			!t.host.ProbeNode(node).IsSuspected
+		return layout.GetNode(node).Site != layout.GetNode(t.config.Self).Site && g.reachesPeer(node)
 	})
+}
+
+func (g *Guard) reachesPeer(node ident.NodeID) bool {
+	return node != g.tracker.config.Self && !slices.Contains(g.unanswered, node) && !g.tracker.host.ProbeNode(node).IsSuspected
 }
 
 // listAwaitedNodes returns the silent nodes that a leader needs for their evidence, or else for a second copy.
@@ -312,7 +321,7 @@ func (g *Guard) runTimers() {
 	case g.state == stateServing:
 		g.proposeDueTime()
 	default:
-		g.isIsolated = g.hasVerifiedLog() && g.awaitsSecondVoter() && !g.reachesOtherSite()
+		g.isIsolated = g.hasVerifiedLog() && g.awaitsSecondVoter() && !g.reachesCopyTarget()
 		g.yieldToContinuousPeer()
 		g.sendQueries()
 		g.startServingIfAllowed()
