@@ -18,6 +18,8 @@ type confirmation struct {
 	nextQueryAt time.Duration
 	// confirmedUntil is the end of the validity of the last answer.
 	confirmedUntil time.Duration
+	// servedVersion is the last version of the descriptor with which another node has served, or 0.
+	servedVersion uint64
 }
 
 // ConfirmDescriptor reports that the node authority, which may be this one, has the current descriptor of a group,
@@ -28,7 +30,7 @@ func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 		e.isDemotionUnchecked = false
 		h.markUnsettled(e)
 	}
-	if e == nil || !e.isGenerationUnknown && !e.isConflicting() {
+	if e == nil || !e.isGenerationUnknown && !e.isConflicting() && (e.descriptor.HasMember(h.config.Self) || !h.awaitsLoggedDescriptor(e)) {
 		return
 	}
 	e.confirmation.authority = authority
@@ -83,6 +85,10 @@ func (h *Host) recordConfirmation(e *directoryEntry, from ident.NodeID) {
 		return
 	}
 	e.confirmation.confirmedUntil = h.now + answeringTimeouts*h.config.ElectionTimeout
+	if e.descriptor.HasVoter(from) {
+		e.confirmation.servedVersion = e.descriptor.GetVersion()
+		h.markUnsettled(e)
+	}
 	if e.isGenerationUnknown {
 		e.isGenerationUnknown = false
 		h.saveEntry(e)

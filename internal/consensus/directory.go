@@ -197,10 +197,12 @@ func (h *Host) needsReplica(e *directoryEntry) bool {
 }
 
 // awaitsLoggedDescriptor keeps a replica with entries in epoch 0. The topology records voters without their generation,
-// so only the logged descriptor that they come from shows whether the replica conflicts.
+// so only the logged descriptor that they come from shows whether the replica conflicts. A leader that serves with these
+// voters shows that none exists: they have replaced a voter of a group that was just starting.
 func (h *Host) awaitsLoggedDescriptor(e *directoryEntry) bool {
 	g := h.groupsByID[e.id]
-	return e.descriptor.Epoch == 0 && g != nil && g.log.getLastIndex() > 0 &&
+	isServed := e.confirmation.servedVersion != 0 && e.confirmation.servedVersion == e.descriptor.GetVersion()
+	return e.descriptor.Epoch == 0 && g != nil && g.log.getLastIndex() > 0 && !isServed &&
 		(h.config.IsUnloggedMove == nil || !h.config.IsUnloggedMove(e.descriptor.Origin))
 }
 

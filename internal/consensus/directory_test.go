@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // Node 3 starts without the group, as after damage to its topology, and learns of its removal before a replica starts.
@@ -58,4 +59,19 @@ func TestRecordedVotersDeleteReplica(t *testing.T) {
 	host.SetDescriptor(1, recorded)
 	c.runFor(time.Second)
 	requireEqual(t, "node 3 has keys after a logged removal", host.hasStoredKeys(1), false)
+}
+
+// The topology replaces node 3 of a group that has just started, so no logged descriptor follows.
+func TestReplacedInitialVoterKeepsReplica(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	recorded := topology.NewDescriptor(1, 2, 4)
+	recorded.Origin = 1
+	for _, node := range c.nodes {
+		node.host.SetDescriptor(1, recorded)
+	}
+	for _, authority := range []ident.NodeID{3, c.waitForLeader(1, 2)} {
+		c.getNode(3).host.ConfirmDescriptor(1, authority)
+		c.runFor(time.Second)
+		requireEqual(t, "node 3 has a replica", c.hasReplica(3), authority == 3)
+	}
 }
