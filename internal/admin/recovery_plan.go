@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
 type locatedReplica struct {
@@ -82,9 +83,10 @@ func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 	for _, r := range replicas {
 		if r.hasData() && !replicas.isRedundantCopy(r) {
 			nodes = append(nodes, r.node)
-			// A binary without cluster version 5 reports no term.
-			mayDiffer := r.IsDivergent || r.LastTerm == 0 && r.LastIndex > 0 || r.Role == roleRemoved && best.Loss != nil
-			hasConflict = hasConflict || r.IsConflicting || mayDiffer && compareReplicas(r, best) < 0
+			// A binary without cluster version 5 reports no term, so two such replicas compare as equal.
+			isUnordered := r.LastTerm == 0 && r.LastIndex > 0 && r.node != best.node
+			mayDiffer := r.IsDivergent || r.Role == roleRemoved && best.Loss != nil
+			hasConflict = hasConflict || r.IsConflicting || isUnordered || mayDiffer && compareReplicas(r, best) < 0
 		}
 	}
 	if !hasConflict {
@@ -155,6 +157,16 @@ func ListConflictingGenerations(group string, nodes []*adminv1.NodeStatus) (gene
 // HasSeveralSites reports whether nodes can store two replicas of a group.
 func HasSeveralSites(nodes []*adminv1.NodeStatus) bool {
 	return slices.ContainsFunc(nodes, func(node *adminv1.NodeStatus) bool { return node.Site != nodes[0].Site })
+}
+
+// CheckSourceRelease fails if source would announce a recovery without its age. Every other replica on an upgraded node
+// would then conflict.
+func CheckSourceRelease(source *adminv1.NodeStatus) error {
+	if version.Number(source.MaxVersion) < version.V6 && version.Number(source.ClusterVersion) < version.V5 {
+		return fmt.Errorf("node %s supports cluster versions up to %d, and the source of a recovery needs %d; restart it with this release first",
+			source.Name, source.MaxVersion, version.V6)
+	}
+	return nil
 }
 
 // CheckRecovery fails if request would discard commits that its plan did not show: those of another recovery, of

@@ -114,3 +114,26 @@ func TestLearnerResolvesConflict(t *testing.T) {
 		t.Errorf("a recovery from the last copy of a generation has the error %v", err)
 	}
 }
+
+// A node of cluster version 4 reports no term, and the longer log may be that of a deposed leader.
+func TestReplicasWithoutTermsNeedNamedSource(t *testing.T) {
+	nodes := []*adminv1.NodeStatus{
+		{Name: "deposed", Replicas: []*adminv1.ReplicaStatus{{Group: "g", LastIndex: 90}}},
+		{Name: "current", Replicas: []*adminv1.ReplicaStatus{{Group: "g", LastIndex: 20}}},
+	}
+	if plan := PlanRecovery([]string{"g"}, nodes, "")[0]; len(plan.ConflictingNodes) != 2 {
+		t.Errorf("the plan is {%v}, expected a choice of both nodes", plan)
+	}
+	if plan := PlanRecovery([]string{"g"}, nodes[:1], "")[0]; len(plan.ConflictingNodes) != 0 {
+		t.Errorf("the plan for one replica is {%v}, expected no choice", plan)
+	}
+}
+
+func TestSourceMustSendRecoveryAge(t *testing.T) {
+	for versions, isAllowed := range map[[2]uint32]bool{{4, 4}: false, {4, 5}: false, {4, 6}: true, {5, 5}: true} {
+		err := CheckSourceRelease(&adminv1.NodeStatus{ClusterVersion: versions[0], MaxVersion: versions[1]})
+		if (err == nil) != isAllowed {
+			t.Errorf("ClusterVersion=%d and MaxVersion=%d have the error %v", versions[0], versions[1], err)
+		}
+	}
+}
