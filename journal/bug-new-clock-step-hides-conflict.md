@@ -13,16 +13,22 @@ The recovery's age became negative, so its date was in the future. A commit that
 A running node moves its stored dates with each step. A node that starts with a date in the future bounds its last entry by that start, and forgets the time of every recovery.
 A negative age counts as none. A replica conflicts if no voter has one.
 
+A second fix covers a change while the node is down. Every frame has its sender's wall clock, so a node stores its offset from each peer (`consensus/offsets.go`).
+For a recovery from before its start, a superseded replica subtracts what its clock has gained on the answering voter, and any node subtracts what its clock has lost on any peer.
+On real processes, with clocks that a restart corrects by 60 s, 38 of 38 bookings were deleted before that fix. With it the conflict is reported.
+
 ## Failed attempts and wrong guesses
 
-One case stays open: while a node is down, its clock changes by more than the majority has served after the recovery, and no stored date lies in the future afterwards.
+One case stays open: the majority's clocks gain while it is down, and the source's clock has gained as much between the partition and the recovery, so their offset is unchanged.
 The nodes' disks and messages can then equal those of a run in which the majority stopped before the recovery, and in which the manual lets its machines rejoin unaided.
 A rule without clocks must stop the group in both runs. The first attempt of bug-new-conflict-missed-before-finalize was close to that rule, and failed two tests and two seeds that require the unaided return.
 
 ## Cost
 
-A node that starts after a backward step may report a conflict without need.
+A node that starts after a backward step may report a conflict without need. So may one whose offset has changed by more than the time from its last entry to the recovery.
+None did in 900 simulated disasters after clock faults. The node's evidence record grows by about 3 bytes for each peer.
 
 ## Tests
 
-`TestBackwardStepHidesServingMajority` in test/hazards, with a mutant. `TestClockGainWhileDownHidesServingMajority` is an expected failure.
+`TestBackwardStepHidesServingMajority`, `TestClockGainWhileDownHidesServingMajority`, `TestClockLossWhileDownHidesServingMajority`, `TestClockCorrectionHidesServingMajority` and
+`TestConstantClockOffsetConflicts` in test/hazards, each with a mutant. `TestEqualClockChangesHideServingMajority` is an expected failure.

@@ -15,7 +15,9 @@ A voter answers from its own lower bound, so a delay on the way to it is covered
 
 ## Failed attempts and wrong guesses
 
-The earlier fix assumed that a voter's own message takes less than 500 ms. That assumption remains for a voter that runs an earlier release, which cannot answer the request.
+The earlier fix assumed that a voter's own message takes less than 500 ms. This one first kept that assumption for a voter of an earlier release, which cannot answer the request.
+Such a voter echoes the challenge of a hello, and its age now counts from that request (`TestDelayOfEarlierReleaseHidesConflict` in internal/consensus, on an emulation of that release).
+It answers only a node with which it shares a group. Until then the replica stays.
 
 ## Cost
 

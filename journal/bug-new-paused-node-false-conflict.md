@@ -15,7 +15,14 @@ After its leader was silent for an election timeout, and at least 500 ms, a foll
 ## Failed attempts and wrong guesses
 
 Dates on the leader alone, or from before the pause, were rejected: a late acknowledgement can commit an entry, and the leader's disk may then be lost.
-A pause that starts between the receipt of an append and its log record, within one iteration of the loop, still dates it late. That case has not been reproduced.
+
+## Twins
+
+Each was found by reading, and reproduced in internal/consensus/pause_test.go, with a mutant.
+
+- A pause between an append and its log record dated it late. The record now has the time of the receipt.
+- A descriptor in the same buffer confirmed the leader. It now counts only after the leader has echoed a new challenge, which every release does (`consensus/echo.go`).
+- The first append of a term was never dropped. It is if it has a served entry, as after a follower's restart, which costs that follower up to one heartbeat interval and two round trips.
 
 ## Cost
 

@@ -18,6 +18,8 @@ A move of release 0.1.0 is exempt, because no logged descriptor follows it. The 
 
 A node that was itself removed now keeps its conflicting replicas too, and logs that. It does not stop the group, because its peers must not act on a removed node's messages.
 They now answer its request for one descriptor, from which it learns the recovery's age.
+**Open,** as `removed-node-conflict-unreported`, with the expected failure `TestRemovedNodeHidesConflict`. Acting on its evidence was rejected by argument: the key of a removed node could then stop any recovered group,
+although its frames are promised to have no effect. No fix has been built.
 
 ## Cost
 

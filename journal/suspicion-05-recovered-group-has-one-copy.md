@@ -11,7 +11,8 @@ The only voter served at once, and added replicas only while it served.
 ## Fix
 
 After the acceptance the leader adds a second voter, and serves only then. It also waits if the other sites become silent after the command.
-**Open:** if only one site answers the command itself, that site serves until another answers (`last-site-has-one-copy`). That permission ends with the process, or with a second voter.
+If only one site answers the command itself, a second node of that site becomes the second voter, until another site replaces it.
+**Open:** if only one node answers, it serves until another does (`last-site-has-one-copy`). That permission ends with the process, or with a second voter.
 
 ## Twins
 
@@ -26,8 +27,8 @@ bug-10, bug-11 and bug-13, while the flag gave the same single copy. An operator
 
 ## Cost
 
-A recovery takes as long as one copy of the group, at up to 25 MB/s and four groups for each node.
+A recovery takes as long as one copy of the group, at up to 25 MB/s and four groups for each node. With two voters on the last site, the outage of either stops the group.
 
 ## Tests
 
-`TestRecoveredGroupCommitsOneCopy` and `TestIsolatedRecoveryServesOneCopy` in test/hazards, each with a mutant; the expected failure `TestLastSiteServesOneCopy`; `TestRecoverContinuesOnTheLastMachine` in test/cluster.
+`TestRecoveredGroupCommitsOneCopy`, `TestLastSiteIgnoresSecondNode`, `TestLastSiteKeepsQuorum` and `TestIsolatedRecoveryServesOneCopy` in test/hazards, each with a mutant; the expected failure `TestLastSiteServesOneCopy`; `TestRecoverContinuesOnTheLastMachine` in test/cluster.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -201,4 +203,23 @@ func TestEarlierReleaseDatesRecovery(t *testing.T) {
 	c.emulateVersion5(0)
 	c.requireConflict(2, false)
 	c.changeMember(3, 2, learner, voter)
+}
+
+// Nodes 1 and 2 emulate the release of cluster version 4, which deletes a replica when it learns of a later generation.
+func TestVersion4DeletesLaterCommits(t *testing.T) {
+	c := newDatedCluster(t)
+	c.isolateNode(3)
+	c.getNode(3).host.config.MayListGenerations = func() bool { return false }
+	c.recoverOnNode3()
+	c.commitProposals(1, 1)
+	var violation error
+	c.filter = func(p *packet) bool {
+		if p.from == 3 && p.to <= 2 && p.getKind() == kindDescriptors {
+			violation = errors.New("node 3 has sent its generation to a node that would delete a later commit")
+		}
+		return p.getKind() < kindDatedDescriptors
+	}
+	c.healLinks()
+	c.runFor(time.Second)
+	knownbug.ExpectFailure(t, "version-4-node-deletes-conflicting-replica", violation)
 }

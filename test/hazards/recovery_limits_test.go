@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -408,4 +409,29 @@ func TestBufferedAppendConflicts(t *testing.T) {
 		t.Fatalf("Y has not rejoined: %+v", replica)
 	}
 	s.requireCommittedValue(1, x)
+}
+
+// X and Y commit after the recovery on Z. Y is then lost, and X is removed before it returns.
+func TestRemovedNodeHidesConflict(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	layout := s.getStatus(nodeZ).Topology
+	voters := [topology.ReplicaCount]string(layout.GetNodeNames(layout.GetGroup(shardX).Replicas))
+	layout, err := layout.GetInitial().ApplyChanges(topology.Change{Kind: topology.ChangeRecordVoters, Group: "X", Voters: voters},
+		topology.Change{Kind: topology.ChangeRemoveNode, Node: "X"})
+	s.requireSetup(err == nil, "the removal of X is invalid: %v", err)
+	s.cluster.GetNode(nodeZ).SetClusterFile(layout)
+	s.restartNode(nodeZ)
+	s.runFor(progressTimeout)
+	s.restartNode(nodeX)
+	s.runFor(progressTimeout)
+	if replica := s.getReplica(nodeX); !replica.IsConflicting {
+		t.Fatalf("X has not kept a conflicting replica: %+v", replica)
+	}
+	knownbug.ExpectFailure(t, "removed-node-conflict-unreported", s.findStaleRead())
 }
