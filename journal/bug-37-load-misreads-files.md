@@ -42,6 +42,9 @@ The unit must be one that a quantity can have, so `5,200 reefers` loads.
 
 **Cost.** A note that is exactly `200` or `200 TEU` needs quotes if the file has no other amount among its notes.
 
+**Other spellings.** Beside a shorter row, the model-labelled operator tester still loaded `1,200TEU`, `1,200€`, `1,200 free slots`, `12,50 EUR` and other spaces. All are now refused (`TestReadRefusesUnitSpellingsBesideShorterRow`).
+An unknown unit without a space, or of several words, still loads, because it looks like the voyage number `123E` or the address `120 Harbour Road`.
+
 **Rejected, by reasoning.** Taking a column for text if other rows have words: numeric columns have `n/a` and `unknown`.
 
 **Still open,** as `grouped-quantity-loads-as-one`, with the expected failure `TestGroupedQuantityLoadsAsOne`. No reader can close it without refusing correct files:

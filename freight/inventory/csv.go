@@ -97,8 +97,8 @@ type digitGroupCheck struct {
 	groupedErr                  error
 }
 
-// groupedDigits matches a digit group with any fraction and unit, or a decimal comma.
-var groupedDigits = regexp.MustCompile(`^\+?[0-9]+,([0-9]{3}(\.[0-9]*)?( \S+)?|[0-9]{1,2})$`)
+// groupedDigits matches a digit group with any fraction and unit, or a decimal comma with any currency.
+var groupedDigits = regexp.MustCompile(`^\+?[0-9]+,([0-9]{3}(\.[0-9]*)?(\pZ+\PZ+)?` + optionalUnit + `|[0-9]{1,2}(?i:\pZ*(` + currencies + `))?)$`)
 
 func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) error {
 	if columns.separator != ',' || columns.quantityColumn < 0 {
@@ -140,7 +140,9 @@ type nextColumnCheck struct {
 }
 
 // optionalUnit matches a unit that a quantity can have. With any other word, as in "200 reefers", the cell is a note.
-const optionalUnit = `(?i: ?(teus?|feus?|slots|containers|units|cents|usd|eur|gbp|[$€£]))?`
+const optionalUnit = `(?i:\pZ*(teus?|feus?|slots|containers|units|cents|` + currencies + `))?`
+
+const currencies = `usd|eur|gbp|\p{Sc}`
 
 var (
 	groupedNumber  = regexp.MustCompile(`^\+?[1-9][0-9]*,[0-9]{3}(\.[0-9]*)?$`)

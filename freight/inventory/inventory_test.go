@@ -106,6 +106,7 @@ func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 func TestGroupedQuantityLoadsAsOne(t *testing.T) {
 	for _, content := range []string{
 		"kind,site,id,quantity,vessel,owner\nvoyage,site-01,V,1,200,\nvoyage,site-01,W,500,Aurora,port\n",
+		"kind,site,id,quantity,vessel\nvoyage,site-01,V,1,200pcs\nvoyage,site-01,W,500\n",
 		"kind,site,id,quantity,vessel\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,Aurora\n",
 	} {
 		var violation error
@@ -113,6 +114,18 @@ func TestGroupedQuantityLoadsAsOne(t *testing.T) {
 			violation = errors.New("1,200 has loaded as 1")
 		}
 		knownbug.ExpectFailure(t, "grouped-quantity-loads-as-one", violation)
+	}
+}
+
+func TestReadRefusesUnitSpellingsBesideShorterRow(t *testing.T) {
+	for cells, isRefused := range map[string]bool{
+		"1,200TEU": true, "1,200\u00a0TEU": true, "1,200  boxes": true, "1,200 free slots": true, "1,200€": true, "12,50 EUR": true,
+		"5,123E": false, "5,40HC": false, "5,40 TEU": false, "5,3 March": false, "5,120 Harbour Road": false,
+	} {
+		items, err := Read(strings.NewReader("kind,site,id,quantity,other\nvoyage,site-01,V,"+cells+"\nvoyage,site-01,W,5\n"), sites)
+		if (err != nil) != isRefused {
+			t.Errorf("%q: read %v with error %v, expected isRefused=%t", cells, items, err, isRefused)
+		}
 	}
 }
 
