@@ -155,6 +155,7 @@ func (b *Batch) Run(ctx context.Context) {
 			b.addFailure(index, err)
 		}
 	}
+	b.tx.updateCommitGuard(ctx)
 }
 
 // recordRequiredError returns the result of FailRequirement if the error of a required step needs that.

@@ -120,6 +120,7 @@ func (p *Procedure[In, Out]) Start(ctx context.Context, tx *Tx, at Key, input In
 	var zero In
 	*pooled = zero
 	p.inputs.Put(pooled)
+	defer tx.updateCommitGuard(ctx)
 	if err != nil {
 		return &Future[Out]{child: tx.executor.AddFailedChild(err)}
 	}

@@ -120,6 +120,9 @@ func (p *Procedure[In, Out]) getFallbackOutput(batch *Batch, index int) (zero Ou
 	if err != nil {
 		// The sequence has been accepted, so its writes can be undone only with its parent's.
 		batch.tx.executor.AddFailedChild(err)
+		if e, isSession := batch.tx.executor.(sessionExecutor); isSession {
+			e.session.updateCommitGuard(e.session.ctx, nil)
+		}
 	}
 	return target.getResult(err)
 }

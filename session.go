@@ -2,6 +2,7 @@ package fencetx
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,7 @@ type Session struct {
 	// renewalLink belongs to the renewer of client.
 	renewalLink container.Link[*Session]
 	receipts    receiptList
+	commitGuard commitGuard
 
 	mutex sync.Mutex
 	// failure is why the Session must not commit.
@@ -170,10 +172,14 @@ func (s *Session) GetHandle() Handle {
 		}
 	}
 	s.mutex.Lock()
-	isShared := s.isShared.Load() || !s.hasUnknownContent && !s.hasRequiredFailure.Load()
+	wasShared := s.isShared.Load()
+	isShared := wasShared || !s.hasUnknownContent && !s.hasRequiredFailure.Load()
 	s.isShared.Store(isShared)
 	s.mutex.Unlock()
-	if !isShared && s.confirmAbort(s.ctx) != nil {
+	s.updateCommitGuard(s.ctx, nil)
+	// A Session that has failed opens no guard.
+	lacksGuard := !wasShared && s.ctx.Err() != nil && slices.ContainsFunc(s.listChildren(), (*sessionChild).mayFailParent) && !s.hasBegunCommit.Load()
+	if (!isShared || lacksGuard) && s.confirmAbort(s.ctx) != nil {
 		return ""
 	}
 	return Handle(protocol.EncodeHandle(s.handle))

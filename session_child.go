@@ -62,6 +62,9 @@ func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild
 		c.runErr = err
 		cancel()
 		close(c.done)
+		if s.commitGuard.isOpen() {
+			s.updateCommitGuard(s.ctx, nil)
+		}
 	})
 	return c
 }
@@ -149,6 +152,7 @@ func (c *sessionChild) Wait(ctx context.Context) ([]byte, error) { return c.Wait
 // WaitAndDecode implements hosting.Child.
 func (c *sessionChild) WaitAndDecode(ctx context.Context, decoder hosting.Decoder) ([]byte, error) {
 	result, err := c.receiveResult(ctx, decoder)
+	defer c.parent.updateCommitGuard(ctx, c.caller)
 	if err != nil {
 		return result, err
 	}
@@ -197,6 +201,7 @@ func (c *sessionChild) rejectOutput(err error) {
 
 // Cancel implements hosting.Child.
 func (c *sessionChild) Cancel() {
+	defer c.parent.updateCommitGuard(c.parent.ctx, c.caller)
 	c.lockOutcome()
 	defer c.unlockOutcome()
 	c.outcome.MarkCanceled()
@@ -259,5 +264,6 @@ func (s *Session) awaitChildren(ctx context.Context) {
 			s.recordFailure(err)
 		}
 	}
+	s.updateCommitGuard(ctx, nil)
 	s.hasBegunCommit.Store(true)
 }

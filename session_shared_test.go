@@ -129,3 +129,68 @@ func TestOtherHolderOvertakesReceipt(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherHolderCommitsAfterUnreadError(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client, service := cluster.Dial(0), cluster.Dial(1)
+	_, key, _ := newKeys(t)
+	debitCounter := func(ctx context.Context, tx *fencetx.Tx) error { return tx.Add(ctx, key, -1, 0, 1) }
+	canceledContext, cancel := context.WithCancel(ctx)
+	cancel()
+	newCallStarter := func(callContext context.Context, at fencetx.Key) func(*fencetx.Tx) func() {
+		return func(tx *fencetx.Tx) func() {
+			future := closureProcedure.Start(callContext, tx, at, storeClosure(debitCounter))
+			return func() { _, _ = future.Wait(ctx) }
+		}
+	}
+	for name, startFailure := range map[string]func(*fencetx.Tx) (readError func()){
+		"call":          newCallStarter(ctx, key),
+		"unsent call":   newCallStarter(canceledContext, key),
+		"invalid call":  newCallStarter(ctx, fencetx.Key{Site: "absent", Name: "a"}),
+		"running child": func(tx *fencetx.Tx) func() { return tx.StartChild(ctx, debitCounter).Cancel },
+		"batch": func(tx *fencetx.Tx) func() {
+			batch := tx.NewBatch()
+			batch.QueueAdd(key, -1, 0, 1)
+			batch.Run(ctx)
+			return func() { _ = batch.GetError(0) }
+		},
+	} {
+		for _, sharing := range []string{"top-level handle", "child handle", "later GetHandle"} {
+			t.Run(name+"/"+sharing, func(t *testing.T) {
+				worker, err := client.Begin(ctx)
+				requireNoError(t, err)
+				defer func(top *fencetx.Session) { _ = top.Abort(ctx) }(worker)
+				if sharing == "child handle" {
+					worker, err = worker.BeginChild(ctx)
+					requireNoError(t, err)
+				}
+				if sharing != "later GetHandle" {
+					worker = resumeSession(t, service, worker.GetHandle())
+				}
+				readError := startFailure(worker.Tx)
+				committer := resumeSession(t, client, worker.GetHandle())
+				_, err = committer.Commit(ctx)
+				checkError(t, err, fencetx.ErrInvalidArgument)
+				readError()
+				_, err = committer.Commit(ctx)
+				requireNoError(t, err)
+			})
+		}
+	}
+	t.Run("success without Wait", func(t *testing.T) {
+		for _, isOtherHolder := range []bool{false, true} {
+			worker := beginWithWrite(ctx, t, client, key)
+			committer := resumeSession(t, service, worker.GetHandle())
+			worker.StartChild(ctx, debitCounter)
+			if !isOtherHolder {
+				committer = worker
+			}
+			_, err := committer.Commit(ctx)
+			for isOtherHolder && errors.Is(err, fencetx.ErrInvalidArgument) {
+				_, err = committer.Commit(ctx)
+			}
+			requireNoError(t, err)
+			checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 0})
+		}
+	})
+}

@@ -12,6 +12,7 @@ func listClientMutants() []mutant {
 			withTestDirectory("internal/server/service"),
 		newMutant("other-holder-commits-after-required-error", replaceText("engine/activity/interactive.go", "a = &t.top", "")).withTestDirectory("."),
 		newMutant("other-holder-overtakes-receipt", replaceText("../session_receipt.go", "!s.needsReceiptFlush.Load()", "true")).withTestDirectory("."),
+		newMutant("other-holder-commits-after-unread-error", replaceText("../session_guard.go", "!s.isShared.Load()", "true")).withTestDirectory("."),
 		newMutant("other-holder-commits-lost-operation", replaceText("../session_failure.go", "if s.isShared.Load() {", "if false {")).withTestDirectory("."),
 		newMutant("repeat-of-claimed-run-runs-twice", replaceText("server/service/retry.go", "response.Err != nil || response.Outcome != protocol.OutcomeOpen", "false")).withTestDirectory("internal/server/service"),
 		newMutant("unmarked-repeat-runs-twice", replaceText("engine/activity/interactive.go", "case s.operationIDs[id]:", "case false:")).

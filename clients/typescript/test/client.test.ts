@@ -409,6 +409,14 @@ test("a rethrown error of a helper that a generator starts inside a combinator p
   expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
 });
 
+test("an unreceived error prevents the commit of another holder of the handle", async (t) => {
+  const { key } = await createCounter(t);
+  const transaction = await createClient(t).beginTransaction();
+  await Promise.allSettled([createClient(t).resumeTransaction(transaction.handle).addToCounter(key, -1n)]);
+  const outcome = await transaction.commit().then(() => "committed", (error: FencetxError) => error.code);
+  expectFailure(t, "shared-handle-hides-unread-error", () => assert.notEqual(outcome, "committed"));
+});
+
 test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
   const signal = AbortSignal.abort();
   const run = createClient(t).runTransaction(async (transaction) => {

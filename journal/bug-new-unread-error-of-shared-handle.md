@@ -1,0 +1,17 @@
+# Another holder of a handle committed past an error that no code had read
+
+**Found by** the model-labelled core tester.
+
+**How it showed.** A Go session started a debit as a future, a child or a batch step, and never read its error. Another holder of the handle committed the credit alone, in 9 of 9 cases.
+
+**Cause.** Only the `Session` that started a child checked it, in its own `Commit`.
+
+**Fix.** A shared session keeps an empty subtransaction open while a child runs or would fail its `Commit`. Every release's coordinator refuses a commit then, and leaves the transaction open.
+A check of receipts at the coordinator was rejected by reasoning: it misses a call that failed in the client or has yet to arrive, and released clients send no receipt for an error.
+
+**Test.** `TestOtherHolderCommitsAfterUnreadError` fails without the fix, and has a mutant.
+
+**Cost.** In a shared session, one request when the first future starts or a batch step fails, and one when the last is resolved. Each such period counts toward the limit of 65,536 subtransactions.
+
+**Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A Go session that reaches no coordinator can neither open that subtransaction nor abort.
+For TypeScript the same guard was considered and not built. A receipt there is a read of a property, which cannot wait for a request, so the other holder's commit would race with the end of the guard after each handled error.
