@@ -197,6 +197,33 @@ func TestLoserReadsWinnersWrite(t *testing.T) {
 	s.requireCommittedValue(1, x)
 }
 
+// X learns the facts of the selector's tree without a message.
+func TestLoserReadsWinnersWriteAtHostingShard(t *testing.T) {
+	for name, winnerShard := range map[string]ident.GroupID{"local winner": 0, "remote winner": shardZ} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			root := s.beginRoot(nodeA)
+			caller := root.callShard(shardX)
+			callees := caller.startAlternatives(winnerShard, shardY)
+			callees[0].writeRecords(1, x, z)
+			pending := callees[1].callShard(shardX).startAccess(x, x.newGet())
+			s.runFor(4 * deliveryDelay)
+			s.requireSetup(!pending.isDone(), "the loser does not wait for the winner's lock")
+			callees[0].returnFromBody(nil)
+			if read := s.waitForResult(pending); read.err == nil {
+				t.Fatalf("the cancelled alternative has the result %+v, expected an error", read)
+			}
+			s.requireSetup(callees[0].receiveReply() == nil, "the selector failed")
+			if first, second := caller.readRecord(x), caller.readRecord(z); first.value != 1 || second.value != 1 {
+				t.Fatalf("the caller read x=%d and z=%d, expected the winner's 1", first.value, second.value)
+			}
+			caller.returnFromBody(nil)
+			root.requirePromptCommit()
+			s.requireCommittedValue(1, x, z)
+		})
+	}
+}
+
 func TestLostAlternativeAbortsTransaction(t *testing.T) {
 	s := newScenario(t)
 	root := s.beginRoot(nodeA)

@@ -3,6 +3,7 @@ package main
 func listFirstMutants() []mutant {
 	const orphanFile, firstFile = "engine/activity/orphan.go", "engine/activity/first.go"
 	skipCleanup := replaceText("engine/shard/outcomes.go", "l.partialRevocations.Push(revoked)", "")
+	settleWinner := replaceText("engine/activity/outcome.go", "if c.parent.isSelector {", "if false {")
 	return []mutant{
 		newMutant("revoked-call-not-fenced", replaceText("engine/activity/tree.go", "CoversActivity(t.top.getID())", "Covers(t.id)"), skipCleanup),
 		newMutant("revocation-skips-descendants", replaceText("engine/revocation/subtree.go", `for id.Path != "" {`, `if id.Path != "" {`)),
@@ -16,7 +17,8 @@ func listFirstMutants() []mutant {
 			withTestDirectory("internal/engine/shard"),
 		newMutant("revoked-call-keeps-locks", skipCleanup),
 		newMutant("commit-waits-for-losers", disableCondition("engine/activity/quiesce.go", "c.mayRevoke()")),
-		newMutant("loser-reads-winners-write", disableCondition("engine/activity/outcome.go", "c.parent.isSelecting && c.extra != nil")),
+		newMutant("loser-reads-winners-write", settleWinner),
+		newMutant("loser-reads-winners-write-at-hosting-shard", settleWinner),
 		newMutant("second-alternative-accepted", replaceText(firstFile, "a.discardChildren(errOtherAlternative)", "")),
 		newMutant("lost-alternative-aborts-transaction", replaceText("engine/activity/call.go", "c.mayFail = a.isHedged", "")),
 		newMutant("partial-revocations-unbounded", replaceText(orphanFile, "GetPartialCount() < limit", "GetPartialCount() < 4*limit")),

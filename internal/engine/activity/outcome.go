@@ -59,10 +59,6 @@ func (c *Child) completeChild(result []byte) {
 		c.result.Output = result
 	}
 	c.stopChild()
-	if c.parent.isSelecting && c.extra != nil {
-		// Only losers wait for c. An answer could overtake their cancellation, and they would read its writes.
-		c.extra.questions = nil
-	}
 	if !c.defersAcceptance || !isParentRunning || c.blocksRelative() {
 		c.acceptChild()
 	}
@@ -96,6 +92,10 @@ func (c *Child) acceptChild() {
 	c.parent.hasWrites = c.parent.hasWrites || c.hasWrites
 	c.inheritParticipants()
 	c.inheritEvents()
+	if c.parent.isSelector {
+		// Only losers could use the fact that c has settled, to read its writes. All others inherit from the selector.
+		return
+	}
 	c.settleChild(nesting.Settled)
 }
 
