@@ -74,7 +74,8 @@ func (tx *Tx) newInsertion(key Key, existing protocol.Value) (Insertion, error) 
 // RecordError makes err a final answer. It returns an error that wraps err, for the top-level procedure that
 // made the insert to return. Its transaction then commits value in the inserted record and no other write,
 // with no further round trip to a shard, and only then does Procedure.Run return err. A record that existed
-// keeps its value. So a request that inserts its ID can reject that ID for every delayed copy of itself.
+// before the transaction keeps its value, even after a Delete.
+// So a request that inserts its ID can reject that ID for every delayed copy of itself.
 //
 // Nothing is recorded for a conflict, a timeout or another error that says nothing about the request, nor in a
 // subtransaction, whose parent decides the answer.

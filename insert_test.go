@@ -18,6 +18,7 @@ func TestFinalAnswers(t *testing.T) {
 	for name, runCase := range map[string]func(context.Context, *testing.T, *fencetx.Client){
 		"recorded error":          testRecordedError,
 		"unrecorded errors":       testUnrecordedErrors,
+		"error after a delete":    testRecordedErrorAfterDelete,
 		"keyed answers":           testKeyedAnswers,
 		"keyed output sizes":      testKeyedOutputSizes,
 		"keyed Tx after the body": testKeyedTxAfterBody,
@@ -180,4 +181,28 @@ func testSkipAndRelease(ctx context.Context, t *testing.T, client *fencetx.Clien
 	requireNoError(t, errors.Join(session.Abort(ctx), client.WaitForRelease(ctx, session.GetHandle())))
 	requireNoError(t, runRoot(ctx, client, takeRecord, fencetx.WithMaxAttempts(1)))
 	checkRecord(ctx, t, client, key, "second")
+}
+
+// The deletion is discarded with the other writes, so the insert has created no record.
+func testRecordedErrorAfterDelete(ctx context.Context, t *testing.T, client *fencetx.Client) {
+	_, id, _ := newKeys(t)
+	deleteID := func(ctx context.Context, tx *fencetx.Tx) error { return tx.Delete(ctx, id) }
+	for _, deleteRecord := range []txFunc{
+		deleteID,
+		func(ctx context.Context, tx *fencetx.Tx) error { return tx.RunChild(ctx, deleteID) },
+		func(ctx context.Context, tx *fencetx.Tx) error { return callAt(ctx, tx, id, deleteID) },
+	} {
+		requireNoError(t, runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error { return tx.Put(ctx, id, []byte("existing")) }))
+		checkError(t, runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
+			if err := deleteRecord(ctx, tx); err != nil {
+				return err
+			}
+			insertion, err := tx.Insert(ctx, id, []byte("accepted"))
+			if err != nil {
+				return err
+			}
+			return insertion.RecordError([]byte("rejected"), errSoldOut)
+		}), errSoldOut)
+		checkRecord(ctx, t, client, id, "existing")
+	}
 }

@@ -70,13 +70,14 @@ func (h *holder) installWrites(decision Decision, onWrite WriteHandler) {
 
 // applyReplacement changes the tentative writes of h as a decision specifies (rule N5).
 func (h *holder) applyReplacement(replacement *protocol.Replacement) {
-	switch {
-	case h.record.Key == replacement.Key:
+	// An insert also succeeds after the transaction has deleted the record, which keeps its value if that deletion is discarded.
+	switch discardsWrites := replacement.IsOnlyWrite; {
+	case h.record.Key == replacement.Key && (h.record.Value.Kind == protocol.ValueAbsent || !discardsWrites):
 		// No failure covers the root's path.
 		replaced := newEntry("", modeExclusive|modeValue)
 		replaced.value = &protocol.Value{Kind: protocol.ValueBytes, Bytes: replacement.Value}
 		h.entries = entrySet{only: replaced, hasOnly: true}
-	case replacement.IsOnlyWrite:
+	case discardsWrites:
 		h.entries = entrySet{}
 	}
 }
