@@ -113,14 +113,16 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 	d.waitUntilSettled()
 	client, url := d.newHTTPClient("application"), d.getURL(0)+transactionPath
 	value := base64.StdEncoding.EncodeToString(make([]byte, 512<<10))
-	var open struct{ Handle string }
-	_, begun := sendRequest(client, url+"Begin", "{}")
-	checkNoError(t, json.Unmarshal([]byte(begun), &open))
-	writeInOpenTransaction := func(name string) {
-		checkResponse(t, http.StatusOK, client, url+"Put", fmt.Sprintf(
-			`{"handle": %q, "key": {"site": %q, "name": "example/%s"}, "value": {"data": "AA=="}}`, open.Handle, sites[0], name))
+	var open, unused struct{ Handle string }
+	for _, response := range []any{&open, &unused} {
+		_, begun := sendRequest(client, url+"Begin", "{}")
+		checkNoError(t, json.Unmarshal([]byte(begun), response))
 	}
-	writeInOpenTransaction("before")
+	writeInOpenTransaction := func(handle, name string) {
+		checkResponse(t, http.StatusOK, client, url+"Put", fmt.Sprintf(
+			`{"handle": %q, "key": {"site": %q, "name": "example/%s"}, "value": {"data": "AA=="}}`, handle, sites[0], name))
+	}
+	writeInOpenTransaction(open.Handle, "before")
 	var handles []string
 	for {
 		status, text := sendRequest(client, url+"Begin", "{}")
@@ -131,14 +133,12 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 		var response struct{ Handle string }
 		checkNoError(t, json.Unmarshal([]byte(text), &response))
 		handles = append(handles, response.Handle)
-		status, text = sendRequest(client, url+"Put", fmt.Sprintf(
+		checkResponse(t, http.StatusOK, client, url+"Put", fmt.Sprintf(
 			`{"handle": %q, "key": {"site": %q, "name": "example/%d"}, "value": {"data": %q}}`, response.Handle, sites[0], len(handles), value))
-		if status != http.StatusOK {
-			// The transaction is new to its shard.
-			checkContains(t, text, "memory limit")
-		}
 	}
-	writeInOpenTransaction("during")
+	writeInOpenTransaction(open.Handle, "during")
+	writeInOpenTransaction(unused.Handle, "first")
+	checkResponse(t, http.StatusOK, client, url+"Commit", fmt.Sprintf(`{"handle": %q}`, unused.Handle))
 	checkResponse(t, http.StatusOK, client, url+"Commit", fmt.Sprintf(`{"handle": %q}`, open.Handle))
 	for _, handle := range handles {
 		checkResponse(t, http.StatusOK, client, url+"Abort", fmt.Sprintf(`{"handle": %q}`, handle))

@@ -1,7 +1,10 @@
 package lock
 
 import (
+	"time"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -11,6 +14,9 @@ const BytesPerUnit = 128
 // A transaction with at most these locks and bytes is exempt from the limits on a shard's total, so that large
 // transactions cannot exclude it. Table.MemoryPressure bounds the sum of such.
 const maxSmallLockCount, maxSmallBytes = 16, 4 << 10
+
+// pressureGracePeriod allows for a gateway that samples the memory pressure at another time than the table, and for clock skew.
+const pressureGracePeriod = time.Second
 
 var errMemoryFull = &txerror.Error{Code: txerror.Overloaded, RetryAfter: protocol.MemoryRetryDelay,
 	Message: "the shard takes no new transaction, because its node is near its memory limit"}
@@ -47,10 +53,23 @@ func (table *Table) isFull() bool {
 	return limits.MaxBytes > 0 && table.changedBytes > limits.MaxBytes || limits.MaxLocks > 0 && table.holderCount >= limits.MaxLocks
 }
 
+// SetMemoryPressure records the pressure of the table's node at now.
+func (table *Table) SetMemoryPressure(pressure protocol.MemoryPressure, now clock.Timestamp) {
+	if table.MemoryPressure == protocol.MemoryNormal {
+		table.maxExemptAge = now.Add(pressureGracePeriod)
+	}
+	table.MemoryPressure = pressure
+}
+
+// precedesMemoryPressure reports whether t was open before the pressure began. It is then exempt from MemoryHigh.
+func (table *Table) precedesMemoryPressure(t *Transaction) bool {
+	return table.MemoryPressure == protocol.MemoryHigh && t.Age <= table.maxExemptAge
+}
+
 // checkLimits returns an error if t may take no further lock.
 func (table *Table) checkLimits(t *Transaction) *txerror.Error {
 	switch {
-	case table.MemoryPressure.RefusesTransaction(t.IsInteractive) && !t.HasLocks():
+	case table.MemoryPressure.RefusesTransaction(t.IsInteractive) && !t.HasLocks() && !table.precedesMemoryPressure(t):
 		return errMemoryFull
 	case t.changedBytes <= maxSmallBytes && len(t.holders) < maxSmallLockCount:
 		return nil

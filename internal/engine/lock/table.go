@@ -19,6 +19,8 @@ type Table struct {
 	// The owner sets Limits and MemoryPressure.
 	Limits         protocol.ShardLimits
 	MemoryPressure protocol.MemoryPressure
+	// maxExemptAge is the last Transaction.Age that precedes the current MemoryPressure.
+	maxExemptAge clock.Timestamp
 	// IsExpired, unless nil, reports whether a key is an ID below its floor. It must not call the table.
 	IsExpired func(key protocol.Key) bool
 	// EpochPeriod is the interval at which a scarce counter admits increases. With 0, no counter becomes scarce.

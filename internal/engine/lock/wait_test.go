@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -153,6 +154,23 @@ func TestFullShardRefusesOnlyLargeTransactions(t *testing.T) {
 	f.requireResult(f.submitOperation(large[0], "", newGet()), succeeded)
 	f.table.MemoryPressure = protocol.MemoryCritical
 	f.requireResult(f.submitOperation(large[0], "", newGet()), txerror.Conflict)
+}
+
+func TestHighMemoryPressureAdmitsOpenTransaction(t *testing.T) {
+	f := newFixture(t, 0)
+	requireFirstLock := func(age clock.Timestamp, expected txerror.Code) {
+		interactive := newTransaction(int(age))
+		interactive.IsInteractive = true
+		f.requireResult(f.submitOperation(interactive, "", newGet()), expected)
+	}
+	start := clock.Timestamp(100)
+	later := start.Add(2 * pressureGracePeriod)
+	f.table.SetMemoryPressure(protocol.MemoryHigh, start)
+	f.table.SetMemoryPressure(protocol.MemoryHigh, later)
+	requireFirstLock(start-1, succeeded)
+	requireFirstLock(later, txerror.Overloaded)
+	f.table.SetMemoryPressure(protocol.MemoryCritical, later)
+	requireFirstLock(start-2, txerror.Overloaded)
 }
 
 func TestMemoryPressureRefusesOnlyNewTransactions(t *testing.T) {

@@ -270,7 +270,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	if l.inspectionTicker.Fire(l.env.Clock.GetElapsed(), inspectionInterval) {
 		now := l.env.Clock.GetNow()
 		if l.env.GetMemoryPressure != nil {
-			l.table.MemoryPressure = l.env.GetMemoryPressure()
+			l.table.SetMemoryPressure(l.env.GetMemoryPressure(), now)
 		}
 		l.table.Inspect(now, (*inquirer)(l))
 		l.expireDirectReads(now)
