@@ -110,6 +110,9 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	var granted entry
 	if e.others.writers == 0 && e.decideGrant(&granted) {
 		granted.checkObservation(access)
+		if kind == protocol.OperationAdd && e.view.hasBlindWrite {
+			granted.removeReadLock()
+		}
 		table.grantLock(t, e.holder, record, &granted)
 		access.HasWritten = granted.mode&modeValue != 0 || granted.delta != 0
 		if record.isClaimed {

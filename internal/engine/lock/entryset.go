@@ -91,6 +91,8 @@ func (s *entrySet) undoSubtree(path ident.Path) (hasRemovedEntry bool) {
 		bounds := subtree.getTotals().bounds
 		return subtree.filterNodes(func(n *entryNode) bool {
 			if n.isBlindWrite() {
+				// The escrow results of its descendants depend only on the discarded value.
+				n.descendants = n.descendants.filterNodes(func(descendant *entryNode) bool { return descendant.mode != 0 })
 				hasRemovedEntry = true
 				return false
 			}

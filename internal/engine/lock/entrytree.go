@@ -115,13 +115,18 @@ func (n *entryNode) getTotals() *subtreeTotals {
 // getOwnTotals covers n and its descendants, which commit only if n does.
 func (n *entryNode) getOwnTotals() subtreeTotals {
 	inner := n.descendants.getTotals()
-	return subtreeTotals{
+	totals := subtreeTotals{
 		effect: inner.effect.addOffset(n.exactDelta).includeZero(),
 		bounds: inner.getBounds().subtractInterval(n.margin).intersectInterval(n.bounds),
 		sum:    inner.sum.addWide(n.exactDelta),
 		count:  inner.count + 1,
 		traits: inner.traits | n.getTraits(),
 	}
+	if n.isBlindWrite() {
+		// The bounds apply to the written value, and not to the one before it.
+		totals.bounds = unbounded
+	}
+	return totals
 }
 
 func (n *entryNode) updateTotals() *entryNode {

@@ -14,6 +14,8 @@ type entryView struct {
 	levels []viewLevel
 	// descendants covers those of the activity.
 	descendants subtreeTotals
+	// hasBlindWrite reports that the activity's own entry is a blind write.
+	hasBlindWrite bool
 }
 
 // viewLevel is one treap on the way to an activity.
@@ -31,7 +33,7 @@ var unlockedView = entryView{levels: []viewLevel{{}}}
 
 // buildView sets view to that of the activity at path.
 func (s *entrySet) buildView(path ident.Path, view *entryView) {
-	view.levels, view.descendants = append(view.levels[:0], viewLevel{}), subtreeTotals{}
+	*view = entryView{levels: append(view.levels[:0], viewLevel{})}
 	root := s.root
 	if e := &s.only; s.hasOnly {
 		root = &entryNode{entry: *e, exactDelta: newWide(e.delta), bounds: newInterval(e.low, e.high)}
@@ -50,7 +52,7 @@ func (v *entryView) addNodes(n *entryNode, path ident.Path, followsDescendant, p
 		level.concurrent.addConcurrent(n.left.getTotals())
 		level.concurrent.addConcurrent(n.right.getTotals())
 		if n.owner == path {
-			v.descendants = *n.descendants.getTotals()
+			v.descendants, v.hasBlindWrite = *n.descendants.getTotals(), n.isBlindWrite()
 			return
 		}
 		v.levels = append(v.levels, viewLevel{})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -236,4 +237,35 @@ func TestLaterRefundHidesBoundOfSibling(t *testing.T) {
 	f.endChild(holder, newPath(2), nesting.Settled)
 	f.table.applyPendingFacts(holder.findHolder(&f.record))
 	f.requireWaiting(f.submitOperation(newTransaction(2), "", newWithdrawal(1)))
+}
+
+// The Add has read only the value of the Put, so no committed value can change its result.
+func TestUndoneAddBelowBlindWriteKeepsNoLock(t *testing.T) {
+	for _, path := range []ident.Path{newPath(0), newPath(0, 0), newPath(0, 0, 0)} {
+		for _, isSettled := range []bool{false, true} {
+			f, holder := newFixture(t, 5), newTransaction(1)
+			f.table.AddsBelowExclusive = true
+			f.requireResult(f.submitOperation(holder, newPath(0), newPut(100)), succeeded)
+			f.requireResult(f.submitOperation(holder, path, newWithdrawal(50)), succeeded)
+			if isSettled && path != newPath(0) {
+				f.endChild(holder, path, nesting.Settled)
+			}
+			f.endChild(holder, newPath(0), nesting.Undone)
+			if !f.submitOperation(newTransaction(2), "", newWithdrawal(1)).isFinished {
+				t.Errorf("an Add waits for the undone Add of %s, isSettled=%t", path, isSettled)
+			}
+		}
+	}
+}
+
+// Only the first Add has read the committed value.
+func TestUndoneBlindWriteKeepsBoundOfEarlierAdd(t *testing.T) {
+	f, holder := newFixture(t, 5), newTransaction(1)
+	f.table.AddsBelowExclusive = true
+	f.requireResult(f.submitOperation(holder, newPath(0), newWithdrawal(2)), succeeded)
+	f.requireResult(f.submitOperation(holder, newPath(0, 0), newPut(100)), succeeded)
+	f.requireResult(f.submitOperation(holder, newPath(0, 0, 0), newWithdrawal(50)), succeeded)
+	f.endChild(holder, newPath(0), nesting.Undone)
+	f.requireResult(f.submitOperation(newTransaction(2), "", newWithdrawal(3)), succeeded)
+	f.requireWaiting(f.submitOperation(newTransaction(3), "", newWithdrawal(1)))
 }

@@ -58,8 +58,8 @@ func (e *entry) mergeEntry(later *entry) {
 	if later.mode&modeValue != 0 {
 		e.value, e.delta = later.value, 0
 	}
-	if (e.mode == 0) != (later.mode == 0) {
-		// An escrow result shows at least that the counter exists.
+	if (e.mode == 0) != (later.mode == 0) && !e.isBlindWrite() {
+		// An escrow result shows at least that the counter exists, unless it follows a blind write.
 		e.mode |= modeShared
 	}
 	e.mode |= later.mode
@@ -69,6 +69,13 @@ func (e *entry) mergeEntry(later *entry) {
 
 // isBlindWrite reports whether the entry has a write and protects no observation.
 func (e *entry) isBlindWrite() bool { return e.mode == modeExclusive|modeValue }
+
+// removeReadLock applies to the grant of an Add that has read only its owner's blind write. Both are undone together.
+func (e *entry) removeReadLock() {
+	if e.mode &^= modeShared; e.mode&modeValue == 0 {
+		e.mode = 0
+	}
+}
 
 // undoWrites discards the entry's writes and keeps its observations.
 func (e *entry) undoWrites() {

@@ -98,6 +98,13 @@ func (o *modelOperation) isEscrow() bool {
 	return o.Kind == protocol.OperationAdd && (o.code == succeeded || o.code == txerror.OutOfBounds)
 }
 
+// addsToUndoneWrite reports whether o is an Add whose input comes from a Put that has been undone with it.
+func (o *modelOperation) addsToUndoneWrite() bool {
+	return o.Kind == protocol.OperationAdd && slices.ContainsFunc(o.visible, func(earlier *modelOperation) bool {
+		return earlier.Kind == protocol.OperationPut && earlier.owner.hasFailed()
+	})
+}
+
 // listInputs returns the values that o may find in a serial order of its transaction's activities, if the
 // operations that certainly precede it leave record. The Adds of one activity have one outcome.
 func (o *modelOperation) listInputs(record protocol.Value) (inputs []protocol.Value) {
@@ -163,6 +170,16 @@ func (o *modelOperation) executeOperation(record protocol.Value) (value protocol
 	return protocol.Value{}, 0, newCounter(sum.Int64())
 }
 
+// applyEffect returns record after o, which has succeeded. It ignores the bounds of an Add: the history need not be in
+// a serial order, and replayHistory checks them on the inputs of that Add itself.
+func (o *modelOperation) applyEffect(record protocol.Value) protocol.Value {
+	if o.Kind == protocol.OperationAdd && record.Kind == protocol.ValueCounter {
+		return newCounter(record.Counter + o.Delta)
+	}
+	_, _, next := o.executeOperation(record)
+	return next
+}
+
 // replayHistory runs one transaction on state and returns the next state. It fails if a result that
 // is in some view differs from the serial one.
 func replayHistory(state modelState, history []*modelOperation) (modelState, error) {
@@ -174,7 +191,7 @@ func replayHistory(state modelState, history []*modelOperation) (modelState, err
 		name := operation.Key.Name
 		record := state[name]
 		for _, earlier := range operation.visible {
-			_, _, record = earlier.executeOperation(record)
+			record = earlier.applyEffect(record)
 		}
 		for _, input := range operation.listInputs(record) {
 			if value, code, _ := operation.executeOperation(input); code != operation.code || !isEqualValue(value, operation.value) {
@@ -183,7 +200,7 @@ func replayHistory(state modelState, history []*modelOperation) (modelState, err
 			}
 		}
 		if !operation.owner.hasFailed() && operation.code == 0 {
-			_, _, next[name] = operation.executeOperation(next[name])
+			next[name] = operation.applyEffect(next[name])
 		}
 	}
 	return next, nil
@@ -199,7 +216,7 @@ func findSiblingConflict(history []*modelOperation, operation *modelOperation) *
 		if earlier.isEscrow() && operation.isEscrow() {
 			return false
 		}
-		if earlier.Kind == protocol.OperationPut && earlier.owner.hasFailed() {
+		if earlier.Kind == protocol.OperationPut && earlier.owner.hasFailed() || earlier.addsToUndoneWrite() {
 			return false
 		}
 		return operation.Kind != protocol.OperationGet || (earlier.Kind == protocol.OperationPut && !earlier.owner.hasFailed())
