@@ -20,6 +20,10 @@ and against each `Add` of its parent, separately. A third `Add` may then wait fo
 **A failed attempt.** Protecting the child against only their sum removed that wait, and passed 3,000 runs of the model. It is unsafe: a shard applies settlements in the order of their paths, so a refund can
 seem to precede a take that really precedes it. `TestLaterRefundHidesBoundOfSibling` shows another transaction taking that unit. A fix needs the order of settlement, which no message has.
 
+The model's check could see that, but its generator almost never drew it. `TestEscrowNetsSettledSiblings` gives the same model one tree on one counter, and after each step tries the largest
+deltas that another transaction could commit. It fails within 100 trees on that netting, which is the mutant `escrow-nets-settled-siblings`.
+Its only failure on the real table was the model's: it applied the bounds of inherited `Add`s in the order of their grants, which need not be a serial order.
+
 **Cost.** The previous release restores a holder by the old rule. Below cluster version 5 a grant therefore still carries its siblings' bounds, and the refund at the limit of 64 bits is still refused.
 
 **Tests.** `TestEscrowSeparatesInheritedDeltas` in `internal/engine/lock` compares each verdict with an enumeration of the outcomes of two trees, in both directions. Its parents add only

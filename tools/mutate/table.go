@@ -250,6 +250,8 @@ func listLockMutants() []mutant {
 		newMutant("escrow-separates-inherited-deltas", replaceText("engine/lock/entrytree.go", "inner.effect.addOffset(n.exactDelta).includeZero()",
 			"inner.effect.addInterval(interval{n.exactDelta, n.exactDelta}.includeZero())")).withTestDirectory(directory),
 		newMutant("escrow-forgets-settled-sibling", replaceText("engine/lock/entrytree.go", "delta := added.exactDelta", "delta := wide{}")).withTestDirectory(directory),
+		newMutant("escrow-nets-settled-siblings", replaceText("engine/lock/entrytree.go", "n.margin = n.margin.addInterval(interval{delta, delta}.includeZero())",
+			"sum := n.margin.low.addWide(n.margin.high).addWide(delta); n.margin = interval{sum, sum}.includeZero()")).withTestDirectory(directory),
 		newMutant("escrow-undo-forgets-siblings", replaceText("engine/lock/entryset.go", "n.exactDelta, n.bounds = wide{}", "n.exactDelta, _ = wide{}")).withTestDirectory(directory),
 		newMutant("grant-omits-bound-of-sibling", replaceText("engine/lock/escrow.go", "success = required", "")).withTestDirectory(directory),
 		newMutant("restored-deltas-overflow-range", insertBefore("engine/lock/record.go", "value := newWide(committed)",

@@ -164,11 +164,12 @@ func (m *machine) drawOperation() protocol.Operation {
 }
 
 func (m *machine) accessRecord(t *testTransaction) {
-	owner := m.drawRunning(t)
-	if owner == nil {
-		return
+	if owner := m.drawRunning(t); owner != nil {
+		m.submitOperation(t, owner, m.drawOperation())
 	}
-	operation := m.drawOperation()
+}
+
+func (m *machine) submitOperation(t *testTransaction, owner *modelActivity, operation protocol.Operation) {
 	wait := &testWait{transaction: t, owner: owner}
 	wait.Access = Access{Transaction: t.locks, Path: owner.path, Record: m.records[operation.Key.Name], Operation: operation}
 	// The table executes waiters before it reports any, so only an idle table gives the order of execution.
@@ -223,9 +224,15 @@ func (m *machine) recordResult(wait *testWait) {
 
 func (m *machine) startChild(t *testTransaction) {
 	if parent := m.drawRunning(t); parent != nil && len(t.activities) < maxActivities {
-		t.activities = append(t.activities, &modelActivity{parent: parent, path: parent.path.AppendChild(parent.children)})
-		parent.children++
+		t.addChild(parent)
 	}
+}
+
+func (t *testTransaction) addChild(parent *modelActivity) *modelActivity {
+	child := &modelActivity{parent: parent, path: parent.path.AppendChild(parent.children)}
+	t.activities = append(t.activities, child)
+	parent.children++
+	return child
 }
 
 func (m *machine) cancelWaits(isSelected func(*testWait) bool) {
@@ -258,9 +265,12 @@ func (m *machine) endActivity(t *testTransaction, a *modelActivity) {
 	if a.parent == nil || status != nesting.Aborted || m.drawIndex(2, "timeout") == 0 {
 		m.cancelWaits(func(wait *testWait) bool { return wait.owner == a })
 	}
-	if a.parent == nil {
-		return
+	if a.parent != nil {
+		m.recordEnd(t, a, status)
 	}
+}
+
+func (m *machine) recordEnd(t *testTransaction, a *modelActivity, status nesting.Status) {
 	m.Logf("transaction %s%s ends with status %d", t.locks.ID, a.path, status)
 	a.hasEnded, a.status = true, status
 	a.parent.steps = append(a.parent.steps, modelStep{child: a})
