@@ -117,7 +117,7 @@ func (c *Client) renewHandles(ctx context.Context, handles []protocol.Handle, re
 // sendQuery repeats a request that changes no outcome, until it succeeds or cannot.
 func (c *Client) sendQuery(ctx context.Context, request protocol.Request) (protocol.Response, error) {
 	request.Principal = auth.GetCaller(ctx).GetPrincipal()
-	var retries retrier
+	retries := retrier{isInProcess: c.closeConnections == nil}
 	for {
 		response := c.dispatcher.Dispatch(ctx, request)
 		if response.Err == nil {

@@ -6,7 +6,7 @@
 
 **Cause.** The gateway refused at once, but the service's in-process client retried that `unavailable` at the same node.
 
-**Fix.** In a handler, an in-process client does not retry the refusal of a removed node.
+**Fix.** In a handler, an in-process client does not retry the refusal of a removed node. The first version missed the retry loop of renewals, which the tester's script showed.
 
 **Test.** `TestFailedMachineIsReplaced` fails without the fix.
 

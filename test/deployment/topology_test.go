@@ -139,8 +139,13 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "removed-server-certificate", violation)
 	// The freight service must not retry at a removed node until its caller's timeout, which is a day.
-	checkResponse(t, http.StatusServiceUnavailable, d.newHTTPClient("application"), d.getURL(0)+"/fencetx.freight.v1.FreightService/GetBooking",
-		`{"bookingId": "booking-1"}`, "Connect-Timeout-Ms", "86400000")
+	session, err := client.Begin(newWaitContext(t))
+	checkNoError(t, err)
+	for method, body := range map[string]string{"GetBooking": `{"bookingId": "booking-1"}`,
+		"KeepAlive": fmt.Sprintf(`{"holdIds": [%q]}`, session.GetHandle()), "CommitHold": fmt.Sprintf(`{"holdId": %q}`, session.GetHandle())} {
+		_, text := sendRequest(d.newHTTPClient("application"), d.getURL(0)+"/fencetx.freight.v1.FreightService/"+method, body, "Connect-Timeout-Ms", "86400000")
+		checkContains(t, text, "node-0 is removed from the cluster")
+	}
 	// The replacement is one of every quorum.
 	d.signalNode(2, syscall.SIGKILL)
 	checkNoError(t, l.runBooking(newWaitContext(t), client, 2))
