@@ -12,4 +12,7 @@ Nothing records the highest deleted ID, so no lower floor is known to be safe.
 **An attempt, not kept.** Raising the floor only above the highest ID of each segment removed that test's failure, and passed the tests of floors and archives. It repairs no existing floor and not the service's `RaiseFloor`.
 It also breaks the released guarantee that no UUIDv7 from before the cutoff takes effect after the run, and it aborts a floor's readers once for each segment.
 
+**A second attempt, not kept.** `Client.FreeFinished` refused a cutoff more than 10 s ahead of its own clock. That stopped the test's run, and passed the other tests of retention.
+But a configured run uses its node's wrong clock, and the service's `RaiseFloor` has no second clock, so the bug would remain. It would also refuse an application's test that ages its records with `StepClock`.
+
 **Test.** `TestClusterTimeFollowsMinority` in `test/hazards`.

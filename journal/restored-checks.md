@@ -9,7 +9,7 @@ This entry has them under the audit's numbers. No restored check has shown a wro
 | --- | --- | --- | --- |
 | 1 | The simulated operator avoided a second source for a recovery. | It runs the selection and the refusals of `recover` itself. | No random seed was tried. [Scripted tests](bug-13-recover-on-both-sides.md) force the race. |
 | 2 | Emptied nodes got the current cluster file. | They start with their own, and get the current one only after the reads. | No random seed was tried. [Its bug](bug-12-new-instance-beside-data.md) has scripted tests. |
-| 3 | Nothing was read after a forced recovery, which repeated every 5 s. | A group with a current survivor must keep its counter, and one recovery must suffice. If all groups have one, every record is read. The share of seeds is still 25%. | Seeds 7401602 and 7402986, below |
+| 3 | Nothing was read after a forced recovery, which repeated every 5 s. | A group with a current survivor must keep its counter, and one recovery must suffice. All records of such shards are read and checked against the history. Every seed has the restore, and the disaster if it has four nodes. | Seeds 7401602 and 7402986, below |
 | 4 | Any late answer could lack its windows and revision, and windows were unchecked after archiving. | Only a booking with a document may. The competing booking is read, and is a tombstone exactly if it has a document. Each window is quoted and asked for again. | Four wrong histories in `TestArchiveAnomalies` |
 | 5 | After any lost disk, descriptors and divergences were unchecked. | Only a group that lost two members' disks may diverge, and its known descriptors are forgotten once. Divergences outlast a restart. | [Memberships that diverge](suspicion-04-memberships-diverge.md) |
 | 6 | A deadline's tolerance summed every clock step of the run. | It counts the faults that overlap the group, and the residual error of earlier ones until the node's restart. | Three in `TestLifecycleAnomalies` |
@@ -34,7 +34,7 @@ The changed engines were temporary, and are not in tools/mutate.
 | 16 | The outage waits for no earlier fault. A scheduled restart skips the stopped node. | [The cause is fixed](bug-75-two-voters-during-replacement.md). A variant that begins every outage amid frames delayed by 1 to 4 s passed 746 seeds. |
 | 17 | A second deadlock needs both the engine's report of a concurrent sibling and a cause that the workload knows: alternatives, a timeout, half a deadline or a faulty clock. | 1,200 seeds with 1,289 serial retries pass. |
 | 18 | The scripted interleavings run a second time with adaptive placement, and all their assertions. | 18 failed, none on a view: each cuts or holds a link, which a detour bypasses. They and the other users of `newLossScenario` keep the fixed placement. |
-| 20 | Without a failover the limits cases repeat nothing, and CI runs them. `connections` fills the port with health checks and with other requests, and requires the status 200. An open transaction must write and commit while the heap is full. | Pass. The first write of a transaction at a shard may still be refused. |
+| 20 | Without a failover the limits cases repeat nothing, and CI runs them. `connections` fills the port with health checks and with other requests, and requires the status 200. Every write of an open transaction must succeed while the heap fills. | Pass. The first write at a shard [showed a bug](bug-new-full-heap-refuses-open-transaction.md). |
 | 21 | Single attempts in the strict mode | Pass |
 | 22 | The cut link has 1.5 s again, and every neighbour at most a fifth of the load. | Pass. The delayed node's limit of no transaction [showed a bug](bug-new-delayed-node-keeps-transactions.md). |
 | 23 | `NodeSlow` and `LinkCut` must be absent in the strict mode. | Pass |
@@ -49,7 +49,7 @@ The strict mode in real time is a CI stage of its own, of about 3 minutes. The t
 | --- | --- |
 | Three limits of `test/overload` were lowered. | [Expected failures](suspicion-18-collapse-under-load.md) at full strictness |
 | One cleanup bound was measured on the fence clock. | CI also measures it in real time. |
-| Nothing showed on processes that a stale table is caught. | `TestTableWithStaleContentIsNeverServed` |
+| Nothing showed on processes that a stale table is caught. | `TestTableWithStaleContentIsNeverServed` builds the stale table itself. Without the page checksums it shows IDs that are booked twice. The original script needs two real tables of equal size, and no compaction in the next seconds. In 7 of 8 runs one of those conditions failed, and the other run passed. |
 | CI does not run `test/limits -full`. | Unchanged. It takes over 5 minutes alone, and [failed three cases](suspicion-17-elections-at-the-limits.md) on a busy machine. |
 | Timers and ID floors are not in the random simulator. | Unchanged |
 
@@ -77,6 +77,7 @@ Two hazard tests failed on other seeds and timer phases, both by their own fault
 | --- | --- |
 | Six fault runs on processes, of 30 s to 4 minutes, on 3 to 5 sites: 323 faults, 4,040 groups, 1,588 archived bookings | Verified |
 | 4,927 fresh seeds at ba97af0 | 7401602 and 7402986 report that a group needs a second recovery. In the first, the operator repeated it 1 s after the recovered leader had reported its loss. Not examined further. |
+| 1,000 seeds with the restore and the disaster in each | Pass |
 | 876 seeds with no wait before the outage | One more of that kind, and one whose node counted its network as slow for 90 s |
 | 903 seeds with the most cancels and errors | In one, in `lazy`, four waits for a release had no answer for 90 s. One node was isolated, two others had restarted in turn, and a site's groups did not serve. |
 

@@ -163,14 +163,14 @@ func (w *workload) initializeRecords() {
 	w.runUntilCommitted(w.drawNode(), false, newParallelBody(writes))
 }
 
-// readAllRecords reads every record through node, under exclusive locks or from a snapshot.
-func (w *workload) readAllRecords(node *harness.Node, isSnapshot bool) {
+// readAllRecords reads records through node, under exclusive locks or from a snapshot.
+func (w *workload) readAllRecords(node *harness.Node, records []*record, isSnapshot bool) {
 	operation := protocol.Operation{Kind: protocol.OperationGetForUpdate}
 	if isSnapshot {
 		operation.Kind = protocol.OperationGet
 	}
 	var reads []access
-	for _, target := range w.records.all {
+	for _, target := range records {
 		reads = append(reads, newAccess(target, operation))
 	}
 	w.runUntilCommitted(node, isSnapshot, newParallelBody(reads))

@@ -85,8 +85,8 @@ func (s *simulation) runDisaster() {
 	s.readDurableCounters(2, true, nil)
 	if len(hasSurvivor) == len(s.faults.topology.Groups) {
 		s.faults.counts["recovery_without_loss"]++
-		s.checkFinalState(s.cluster.GetNodes())
 	}
+	s.checkFinalRecords(s.cluster.GetNodes(), slices.DeleteFunc(slices.Clone(w.records.all), func(r *record) bool { return !hasSurvivor[r.shard] }))
 	s.waitUntilAbsent(func() string { return findLeak(s.cluster.GetNodes()) })
 	isOver = true
 }

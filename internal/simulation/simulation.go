@@ -33,8 +33,6 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// minCommitCount is the number of random transactions that must commit after the faults stop.
 	minCommitCount = 20
-	// The shares of the seeds that end with a restore, and with the loss of two or three disks.
-	restoreProbability, disasterProbability = 0.15, 0.25
 )
 
 // Result describes one simulation.
@@ -154,11 +152,9 @@ func (s *simulation) runPhases() error {
 		s.checkFinalState(cluster.GetNodes())
 	}
 	s.runTask("the whole change feed", w.readWholeFeed)
-	if w.drawBool(restoreProbability) {
-		s.runRestore()
-	}
+	s.runRestore()
 	// Evidence must survive on a node outside the group.
-	if len(s.faults.topology.ListMembers()) > topology.ReplicaCount && w.drawBool(disasterProbability) {
+	if len(s.faults.topology.ListMembers()) > topology.ReplicaCount {
 		s.runDisaster()
 	}
 	return s.checkHistory()
@@ -232,14 +228,19 @@ func (s *simulation) waitUntilSettled() {
 // checkFinalState verifies that nodes drop all transaction state without any further traffic, and then
 // appends transactions that read every record to the history.
 func (s *simulation) checkFinalState(nodes []*harness.Node) {
+	s.checkFinalRecords(nodes, s.workload.records.all)
+}
+
+// checkFinalRecords is checkFinalState for a subset of the records.
+func (s *simulation) checkFinalRecords(nodes []*harness.Node, records []*record) {
 	s.cluster.Tracef("waiting for the cleanup")
 	s.waitUntilAbsent(func() string { return findLeak(nodes) })
 	s.faults.checkIntegrity()
 	s.runTask("the final state", func() {
 		isRemoved := func(node *harness.Node) bool { return s.faults.topology.GetNode(node.GetID()).IsRemoved }
 		node := drawElement(s.faults.generator, slices.DeleteFunc(slices.Clone(nodes), isRemoved)...)
-		s.workload.readAllRecords(node, false)
-		s.workload.readAllRecords(node, true)
+		s.workload.readAllRecords(node, records, false)
+		s.workload.readAllRecords(node, records, true)
 	})
 }
 
