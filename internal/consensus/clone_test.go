@@ -94,6 +94,37 @@ func TestUnreachedCloneBeforeFinalize(t *testing.T) {
 	knownbug.ExpectFailure(t, "unreached-clone-before-finalize", violation)
 }
 
+// electsOriginalAfterRestart restarts node 2 while it reaches the original and node 1, which still accepts the clone.
+func electsOriginalAfterRestart(t *testing.T, isFinalized bool) bool {
+	c := newSettledCluster(t, Config{MayReportIncarnations: func() bool { return isFinalized }})
+	original := c.startClone()
+	clone := c.getNode(3)
+	c.nodes[2], c.packets = original, nil
+	c.blockLink(1, 3)
+	c.restartNode(2, nil)
+	c.waitForRecovery(2)
+	c.nodes[2], c.packets = clone, nil
+	c.healLinks()
+	c.isolateNode(2)
+	c.runFor(time.Second)
+	c.commitProposals(c.waitForLeader(1), 1)
+	c.nodes[2], c.packets = original, nil
+	c.healLinks()
+	c.isolateNode(1)
+	term := c.getStatus(2).Term
+	c.runFor(10 * time.Second)
+	return c.getStatus(2).Term != term
+}
+
+func TestRestartedPeerMissesClone(t *testing.T) {
+	requireEqual(t, "election without the last commit", electsOriginalAfterRestart(t, true), false)
+	var violation error
+	if electsOriginalAfterRestart(t, false) {
+		violation = errors.New("the original and node 2 hold an election without the last commit")
+	}
+	knownbug.ExpectFailure(t, "unreached-clone-before-finalize", violation)
+}
+
 // Both peers restart while the clone is paused, and accept the original again.
 func TestReplacedProcessReplacesClone(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})

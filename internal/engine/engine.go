@@ -65,6 +65,8 @@ type Config struct {
 	// AdoptPeerVersion, if not nil, raises the cluster version to that of a peer of the same instance. The engine calls it
 	// before it accepts a message of that peer's process.
 	AdoptPeerVersion func(ident.NodeID) error
+	// GetPeerMaxVersion, if not nil, returns the highest version of a peer's binary, or 0 without a direct connection.
+	GetPeerMaxVersion func(ident.NodeID) version.Number
 	// GetClusterVersion is Environment.GetClusterVersion.
 	GetClusterVersion func() version.Number
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
@@ -128,7 +130,10 @@ type Engine struct {
 	saveInstance     func(instance.ID) error
 	adoptPeerVersion func(ident.NodeID) error
 	knowsAllPeers    func() bool
-	progress         *progress.Tracker
+	// peerMaxVersions has the result of getPeerMaxVersion at each peer's last announcement before the node had an instance.
+	peerMaxVersions   map[ident.NodeID]version.Number
+	getPeerMaxVersion func(ident.NodeID) version.Number
+	progress          *progress.Tracker
 
 	health      *health.Monitor
 	offload     health.Offload
@@ -178,6 +183,7 @@ func New(config Config) (*Engine, error) {
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed, MaySendWithdrawal: hasVersion5})
 	e.instance.Own, e.saveInstance, e.adoptPeerVersion = config.Instance, config.SaveInstance, config.AdoptPeerVersion
+	e.peerMaxVersions, e.getPeerMaxVersion = map[ident.NodeID]version.Number{}, config.GetPeerMaxVersion
 	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5})

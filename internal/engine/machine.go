@@ -92,7 +92,9 @@ func (m *machine) BecomeLeader(term uint64) {
 	if m.shard != nil {
 		m.shard.SetEnvironment(&m.port.executor.env)
 	} else {
-		m.port.executor.findCoordinator(m.group).MinCompleteTerm = m.engine.progress.GetMinTerm(m.group)
+		replica := m.port.executor.findCoordinator(m.group)
+		replica.MinCompleteTerm = m.engine.progress.GetMinTerm(m.group)
+		replica.ChecksumTerms = append(m.engine.progress.ListChecksumTerms(m.group), term)
 	}
 	m.replica.BecomeLeader(term)
 	m.port.executor.wakeLoop()

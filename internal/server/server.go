@@ -183,7 +183,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.saveInstance,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake, GetClusterVersion: s.GetClusterVersion,
 		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.knowsAllPeers,
-		AdoptPeerVersion: s.adoptPeerVersion,
+		AdoptPeerVersion: s.adoptPeerVersion, GetPeerMaxVersion: s.transport.GetWireVersion,
 	}
 	s.knownNodeCount = s.readKnownNodeCount()
 	engineConfig.IsClusterFileOutdated = s.isTopologyOutdated()

@@ -49,6 +49,14 @@ func (t *Transport) GetPeerMinVersion(peer ident.NodeID) version.Number {
 	return t.getPeerHello(peer).MinVersion
 }
 
+// GetWireVersion is GetPeerTimers for the highest version that both binaries support.
+func (t *Transport) GetWireVersion(peer ident.NodeID) version.Number {
+	if l := t.links[peer]; l != nil && l.connection != nil {
+		return l.connection.wireVersion
+	}
+	return 0
+}
+
 func (t *Transport) getPeerHello(peer ident.NodeID) helloBody {
 	if l := t.links[peer]; l != nil && l.connection != nil {
 		return l.connection.peerHello

@@ -29,6 +29,9 @@ func TestMain(m *testing.M) {
 	if release == "2" {
 		version.Supported.Max++
 	}
+	if release == "0" {
+		version.Supported.Max, release = version.V5, "1"
+	}
 	root := cli.NewCommand("application", newApplication(release), cli.Options{RegisterFaultProcedures: bench.RegisterProcedures})
 	root.AddCommand(append(freightcli.NewCommands(), bench.NewCommand())...)
 	os.Exit(cli.Execute(root))

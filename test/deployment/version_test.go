@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 func (d *deployment) restartNode(index int, release string) {
@@ -79,6 +81,41 @@ func TestReplacedDiskKeepsClusterVersion(t *testing.T) {
 	d.stopNode(1)
 	replaceDisk()
 	waitUntil(t, checkVersion)
+}
+
+func TestClusterOfTwoReleasesStartsWithCommonVersion(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "", 0)
+	for index, release := range []string{"1", "1", "0"} {
+		d.startNode(index, release)
+	}
+	checkNoError(t, d.checkInitialVersion(version.V5))
+	d.waitUntilSettled()
+}
+
+// Node 4 is no relay, and shares no group with node 0, which creates the instance.
+func TestCreatorMissesReleaseBehindRelay(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "", 3)
+	for index, n := range d.nodes {
+		path := filepath.Join(n.directory, "cluster.toml")
+		parts := strings.Split(readFile(t, path), "[[sites]]\n")
+		for site := range sites {
+			parts[site+1] = fmt.Sprintf("relays = ['node-%d']\n", site) + parts[site+1]
+		}
+		writeFile(t, path, strings.Join(parts, "[[sites]]\n"))
+		if index != 0 && index != 4 {
+			d.startNode(index, "1")
+		}
+	}
+	d.startNode(4, "0")
+	d.startNode(0, "1")
+	knownbug.ExpectFailure(t, "creator-misses-release-behind-relay", d.checkInitialVersion(version.V5))
+}
+
+func (d *deployment) checkInitialVersion(expected version.Number) error {
+	d.waitForLog(0, "joined the cluster", 1)
+	return checkClusterVersion(d.t, admin.NewClientWith(d.newPeerClient(1), d.getURL(0)), uint32(expected))
 }
 
 func checkClusterVersion(t *testing.T, client *admin.Client, expected uint32) error {

@@ -1,13 +1,15 @@
 package hazards
 
 import (
-	"fmt"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -109,17 +111,45 @@ func TestHandleOfUnknownCoordinatorCountsAsEnded(t *testing.T) {
 	}
 }
 
-// The checksums of a token have no secret key, and do not cover the transaction ID.
+// forgeChecksums computes the checksums of a nonce, which have no secret key.
+func forgeChecksums(handle protocol.Handle, principal string) protocol.Handle {
+	var id wire.Writer
+	protocol.PutTransactionID(&id, handle.Transaction)
+	secret, nonce := handle.Token[:8], handle.Token[8:]
+	binary.LittleEndian.PutUint32(nonce, 0)
+	hash := sha256.Sum256(slices.Concat(nonce, secret, id.Data, []byte(principal)))
+	copy(nonce[2:4], hash[2:])
+	hash = sha256.Sum256(slices.Concat(nonce, secret, []byte(principal)))
+	copy(nonce[:2], hash[:])
+	return handle
+}
+
 func TestForgedHandleLearnsAbort(t *testing.T) {
+	checkForgedHandles(t, false, protocol.OutcomeUnknown, txerror.NotFound)
+}
+
+func TestForgedChecksumLearnsAbort(t *testing.T) {
+	checkForgedHandles(t, true, protocol.OutcomeAborted, 0)
+}
+
+// checkForgedHandles requires one answer for an open, a committed and an aborted transaction, under two leaders.
+func checkForgedHandles(t *testing.T, forgesChecksums bool, outcome protocol.Outcome, code txerror.Code) {
 	s := newScenario(t)
-	owned, forged := s.beginSession("owner"), s.beginSession("other")
-	forged.Transaction = owned.Transaction
-	s.crashNode(nodeA)
-	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: owned, Principal: "owner"}, protocol.OutcomeAborted, 0)
-	response := s.waitForResponse(s.submitRequest(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: forged, Principal: "other"}))
-	var violation error
-	if response.Outcome == protocol.OutcomeAborted {
-		violation = fmt.Errorf("another principal has learned the abort of transaction %s", owned.Transaction)
+	open, committed, aborted, forged := s.beginSession("owner"), s.beginSession("owner"), s.beginSession("owner"), s.beginSession("other")
+	s.requireSetup(forgeChecksums(forged, "other") == forged, "forgeChecksums changes an issued handle")
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: committed, Principal: "owner"})
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: aborted, Principal: "owner"})
+	checkAnswers := func() {
+		for _, owned := range []protocol.Handle{open, committed, aborted} {
+			if forged.Transaction = owned.Transaction; forgesChecksums {
+				forged = forgeChecksums(forged, "other")
+			}
+			s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: forged, Principal: "other"}, outcome, code)
+		}
 	}
-	knownbug.ExpectFailure(t, "forged-handle-learns-abort", violation)
+	checkAnswers()
+	s.crashNode(nodeA)
+	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: open, Principal: "owner"}, protocol.OutcomeAborted, 0)
+	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: committed, Principal: "owner"}, protocol.OutcomeCommitted, 0)
+	checkAnswers()
 }

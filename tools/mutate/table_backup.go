@@ -12,6 +12,7 @@ func listBackupMutants() []mutant {
 		newMutant("legacy-clusters-share-backups", replaceText("builtin/backup/lineage.go", "cmp.Or(h.LegacyID, h.Instance)", "cmp.Or(h.Instance)")).withTestDirectory("test/format"),
 		newMutant("legacy-clusters-share-archives", replaceText("builtin/backup/identity.go", "len(receipt) > 0", "len(receipt) >= 0")).withTestDirectory("test/format"),
 		newMutant("unrelated-cluster-continues-chain", disableCondition("builtin/backup/lineage.go", "root != previousRoot")).withTestDirectory("."),
+		newMutant("restore-without-ancestors-continues-chain", disableCondition("builtin/backup/lineage.go", `next.Ancestors == ""`)).withTestDirectory("internal/builtin/backup"),
 		newMutant("unrelated-restored-cluster-finishes-file",
 			replaceText("builtin/backup/identity.go", "slices.Contains(current.getLineage(), origin.Identity)", `current.RestoredID != ""`)).withTestDirectory("."),
 		newMutant("output-replaces-only-copy", disableCondition("../cli/file.go", "archivefile.IsFileName(name)")).withTestDirectory("cli"),

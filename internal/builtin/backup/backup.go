@@ -97,11 +97,7 @@ func (c Cluster) newHeader(ctx context.Context, snapshot *scan.Snapshot, base *b
 		header.LegacyID, err = c.ensureLegacyID(ctx)
 	}
 	if err == nil && header.BaseID != "" {
-		successor := header
-		if len(base.sorted) == 0 {
-			successor = header.AssumeRestoredFrom(base.header)
-		}
-		err = successor.CheckSuccessor(base.header)
+		err = base.checkIncrement(header)
 	}
 	return header, err
 }

@@ -38,7 +38,11 @@ type pageVisitor func(done Summary, site string, records []protocol.Record) erro
 
 // decodeChain calls visit for the records at the timestamp of the last backup of chain. The summary has that backup's
 // header, the number of those records, and the bytes of all backups. Only a nil error shows that the pages are complete.
-func decodeChain[Input io.Reader](chain []Input, visit pageVisitor) (total Summary, _ error) {
+func decodeChain[Input io.Reader](chain []Input, visit pageVisitor) (Summary, error) {
+	return decodeChainWithHeaders(chain, func(Header) {}, visit)
+}
+
+func decodeChainWithHeaders[Input io.Reader](chain []Input, visitHeader func(Header), visit pageVisitor) (total Summary, _ error) {
 	if len(chain) == 0 {
 		return total, newDamaged("the chain has no backup")
 	}
@@ -55,6 +59,7 @@ func decodeChain[Input io.Reader](chain []Input, visit pageVisitor) (total Summa
 		case later.BaseID != d.summary.ID:
 			return Summary{}, newDamaged("backup %s is not based on backup %s, which precedes it in the chain", later.ID, d.summary.ID)
 		}
+		visitHeader(d.summary.Header)
 		removals, err := d.readPages(func(site string, records []protocol.Record) error {
 			if len(isRemoved) > 0 {
 				records = slices.DeleteFunc(records, func(record protocol.Record) bool { return isRemoved[f.computeFingerprint(site, record)] })
@@ -80,6 +85,8 @@ func decodeChain[Input io.Reader](chain []Input, visit pageVisitor) (total Summa
 type baseState struct {
 	fingerprinter
 	header Header
+	// backupIDs has the ID of each backup of the chain.
+	backupIDs []string
 	// sorted has the fingerprints, and isUnchanged an element for each.
 	sorted      []fingerprint
 	isUnchanged []bool
@@ -91,7 +98,8 @@ func (c Cluster) readBase(ctx context.Context, chain []io.Reader) (*baseState, e
 	if len(chain) == 0 {
 		return base, nil
 	}
-	summary, err := decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
+	addID := func(h Header) { base.backupIDs = append(base.backupIDs, h.ID) }
+	summary, err := decodeChainWithHeaders(chain, addID, func(done Summary, site string, records []protocol.Record) error {
 		for _, record := range records {
 			base.sorted = append(base.sorted, base.computeFingerprint(site, record))
 		}

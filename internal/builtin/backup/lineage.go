@@ -78,3 +78,19 @@ func (h Header) AssumeRestoredFrom(empty Header) Header {
 func (h Header) IncludesCommits(previous Header) bool {
 	return previous.getIdentity() > legacyNonce && h.getIdentity() == previous.getIdentity() || h.RestoredID == previous.ID
 }
+
+// checkIncrement is CheckSuccessor for the next backup of a chain. An earlier release records no ancestors in a restore, so
+// only the restored backup's ID shows that such a cluster is related to a chain whose own ancestors are known.
+func (b *baseState) checkIncrement(next Header) error {
+	if len(b.sorted) == 0 {
+		next = next.AssumeRestoredFrom(b.header)
+	}
+	if err := next.CheckSuccessor(b.header); err != nil || next.hasSameInstance(b.header) {
+		return err
+	}
+	if lineage := b.header.getLineage(); lineage[len(lineage)-1] > legacyNonce && next.Ancestors == "" && !slices.Contains(b.backupIDs, next.RestoredID) {
+		return txerror.New(txerror.InvalidArgument, "backup %s stays, because it is of another cluster, and an earlier release has restored this one "+
+			"from backup %s, which is not in its chain; choose another path", b.header.ID, next.RestoredID)
+	}
+	return nil
+}

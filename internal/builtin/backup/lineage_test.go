@@ -33,3 +33,12 @@ func TestSuccessorOfClusterWhoseClockWasAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreWithoutAncestorsContinuesChain(t *testing.T) {
+	base := &baseState{header: Header{ID: "last", Instance: 6}, backupIDs: []string{"last", "first"}, sorted: make([]fingerprint, 1)}
+	for _, restoredID := range []string{"first", "last", "unrelated"} {
+		if err := base.checkIncrement(Header{Instance: 7, RestoredID: restoredID}); (err == nil) == (restoredID == "unrelated") {
+			t.Errorf("checkIncrement returned %v after the restore of %q", err, restoredID)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -34,7 +35,7 @@ type session struct {
 func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol.Request) protocol.Response {
 	t := r.beginRoot(leader, request, request.Timeout, protocol.CallInteractive)
 	t.session = &session{principal: request.Principal, secret: r.newSecret()}
-	t.session.token = r.newToken(t.session, 0)
+	t.session.token = r.newToken(t.id, t.session, 0)
 	t.observeStart("", request.TraceParent)
 	t.renewDeadline()
 	return protocol.Response{Handle: protocol.Handle{Transaction: t.id, Token: t.session.token}, Age: t.age,
@@ -52,7 +53,7 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 	if t, exists := leader.FindRoot(id).(*root); exists {
 		s := t.session
 		if s == nil || s.principal != principal || (handle.Token != s.token && s.children[handle.Token] == nil) {
-			return nil, r.refuseHandle(handle)
+			return nil, r.answerMismatch(leader, handle, principal)
 		}
 		if t.state != rootCommitting && (t.state == rootAborting || !t.checkFence()) {
 			return nil, protocol.Response{Err: t.top.err, Outcome: protocol.OutcomeAborted, Age: t.age}
@@ -68,7 +69,7 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 	describesHandle := kind != protocol.RequestGetOutcome && kind != protocol.RequestAwaitRelease
 	switch cause := r.abortCauses.causes.Get(id); {
 	case outcome == protocol.OutcomeCommitted && retained.Secret != secret, cause.err != nil && cause.secret != secret:
-		return nil, r.refuseHandle(handle)
+		return nil, r.answerMismatch(leader, handle, principal)
 	case outcome == protocol.OutcomeCommitted && describesHandle && retained.HasDroppedNonces && !r.isRootToken(handle.Token):
 		return nil, protocol.Response{
 			Err: txerror.New(txerror.OutcomeUnknown, "transaction %s has committed, and the outcomes of its subtransactions are no longer retained", id)}
@@ -80,14 +81,34 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 		response.Outcome, response.Err = protocol.OutcomeAborted, cause.err
 	case r.isForeignToken(handle.Token) || r.hasOtherPrincipal(handle.Token, principal):
 		return nil, r.refuseHandle(handle)
-	case outcome == protocol.OutcomeAborted:
+	case leader.RequiresIDChecksum(id) && !r.hasAllChecksums(handle, principal):
+		return nil, r.refuseHandle(handle)
+	default:
+		response = describePresumedOutcome(leader, id)
+	}
+	return nil, response
+}
+
+// answerMismatch answers a handle that its transaction does not have. If the checksums are forged, a refusal
+// would reveal that the transaction is known, so the answer is that for an ID without a transaction.
+func (r *Runtime) answerMismatch(leader *coordinator.Leader, handle protocol.Handle, principal string) protocol.Response {
+	if r.hasAllChecksums(handle, principal) {
+		return describePresumedOutcome(leader, handle.Transaction)
+	}
+	return r.refuseHandle(handle)
+}
+
+func describePresumedOutcome(leader *coordinator.Leader, id ident.TransactionID) protocol.Response {
+	response := protocol.Response{Outcome: leader.GetPresumedOutcome(id)}
+	switch response.Outcome {
+	case protocol.OutcomeAborted:
 		response.Err = txerror.New(txerror.Aborted, "transaction %s has aborted, or its coordinator's leader has changed", id)
-	case outcome == protocol.OutcomeOpen:
+	case protocol.OutcomeOpen:
 		response.Err = txerror.New(txerror.Unavailable, "transaction %s is of a later term than the coordinator's leader in term %d", id, leader.GetTerm())
 	default:
 		response.Err = txerror.New(txerror.OutcomeUnknown, "the outcome of transaction %s is no longer retained", id)
 	}
-	return nil, response
+	return response
 }
 
 func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
@@ -242,7 +263,7 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	if env := t.runtime.env; request.Timeout > 0 {
 		env.Timers.Set(&c.ensureExtra().timer, addTimeout(env.Clock.GetNow(), request.Timeout), (*childTimeout)(c))
 	}
-	token := t.runtime.newToken(t.session, childBit)
+	token := t.runtime.newToken(t.id, t.session, childBit)
 	if t.session.children == nil {
 		t.session.children = map[[16]byte]*Activity{}
 	}

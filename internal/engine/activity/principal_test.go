@@ -5,6 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -17,7 +18,7 @@ func TestHandleKeepsItsPrincipalAcrossTheUpgrade(t *testing.T) {
 		{name, name, name}, {name, withFingerprint, name}, {withFingerprint, withFingerprint, withFingerprint}, {withFingerprint, name, ""},
 	} {
 		for range 32 {
-			token := r.newToken(&session{principal: testCase.atBegin, secret: r.newSecret()}, 0)
+			token := r.newToken(ident.TransactionID{}, &session{principal: testCase.atBegin, secret: r.newSecret()}, 0)
 			actual, err := r.adaptPrincipal(token, testCase.atRequest)
 			if actual != testCase.expected || (err != nil && err.Code == txerror.Unavailable) != (testCase.expected == "") {
 				t.Fatalf("%+v: the principal is %q, %v", testCase, actual, err)

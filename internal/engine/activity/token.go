@@ -7,6 +7,8 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -17,6 +19,8 @@ const (
 	instanceMask = 1<<24 - 1
 	// principalMask selects the bits of a nonce that are a checksum of the others and of the principal.
 	principalMask = 1<<16 - 1
+	// idMask selects the bits of a nonce that are a checksum of the higher ones, of the transaction ID and of the principal.
+	idMask = principalMask << 16
 	// childBit is set in the nonce of a subtransaction.
 	childBit = 1 << 63
 	// fingerprintBit is set in the nonces of a transaction whose principal has a fingerprint.
@@ -35,18 +39,30 @@ func (r *Runtime) newSecret() uint64 {
 }
 
 // newToken returns a token that s does not have yet. kindBit is childBit or 0.
-func (r *Runtime) newToken(s *session, kindBit uint64) (token [16]byte) {
+func (r *Runtime) newToken(id ident.TransactionID, s *session, kindBit uint64) (token [16]byte) {
 	binary.LittleEndian.PutUint64(token[:], s.secret)
 	if _, hasFingerprint := protocol.GetPrincipalName(s.principal); hasFingerprint {
 		kindBit |= fingerprintBit
 	}
 	for {
-		nonce := setChecksum(r.env.Random.Uint64()&^(childBit|fingerprintBit)|kindBit, principalMask, s.secret, s.principal)
+		nonce := setNonceChecksums(r.env.Random.Uint64()&^(childBit|fingerprintBit)|kindBit, s.secret, id, s.principal)
 		binary.LittleEndian.PutUint64(token[8:], nonce)
 		if s.children[token] == nil {
 			return token
 		}
 	}
+}
+
+func setNonceChecksums(nonce, secret uint64, id ident.TransactionID, principal string) uint64 {
+	w := wire.Writer{Data: make([]byte, 0, 32)}
+	protocol.PutTransactionID(&w, id)
+	return setChecksum(setChecksum(nonce&^principalMask, idMask, secret, string(w.Data)+principal), principalMask, secret, principal)
+}
+
+// hasAllChecksums reports that handle was either issued to principal or computed on purpose. The checksums have no key.
+func (r *Runtime) hasAllChecksums(handle protocol.Handle, principal string) bool {
+	nonce := getNonce(handle.Token)
+	return r.hasChecksums(handle.Token) && nonce == setNonceChecksums(nonce, getSecret(handle.Token), handle.Transaction, principal)
 }
 
 func getSecret(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[:]) }

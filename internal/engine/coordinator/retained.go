@@ -117,16 +117,26 @@ func (c *retainedCommits) trimCommits(cutoff clock.Timestamp) {
 // FindOutcome returns the outcome of an interactive transaction that has no Entry. It is
 // OutcomeOpen for one of a later term, of which this leader knows nothing.
 func (l *Leader) FindOutcome(id ident.TransactionID) (protocol.Outcome, Retained) {
-	commits := &l.replica.retained
-	retained, isCommitted := commits.byID[id]
-	switch {
-	case isCommitted:
+	if retained, isCommitted := l.replica.retained.byID[id]; isCommitted {
 		return protocol.OutcomeCommitted, retained
-	case id.Term > l.term:
-		return protocol.OutcomeOpen, retained
-	case id.Compare(commits.forgotten) <= 0 || uint64(id.Term) < l.replica.MinCompleteTerm:
-		return protocol.OutcomeUnknown, retained
-	default:
-		return protocol.OutcomeAborted, retained
 	}
+	return l.GetPresumedOutcome(id), Retained{}
+}
+
+// GetPresumedOutcome returns the result that FindOutcome has unless the commit of id is retained.
+func (l *Leader) GetPresumedOutcome(id ident.TransactionID) protocol.Outcome {
+	switch commits := &l.replica.retained; {
+	case id.Term > l.term:
+		return protocol.OutcomeOpen
+	case id.Compare(commits.forgotten) <= 0 || uint64(id.Term) < l.replica.MinCompleteTerm:
+		return protocol.OutcomeUnknown
+	default:
+		return protocol.OutcomeAborted
+	}
+}
+
+// RequiresIDChecksum reports that every issued handle of id has a checksum of id.
+func (l *Leader) RequiresIDChecksum(id ident.TransactionID) bool {
+	_, exists := slices.BinarySearch(l.replica.ChecksumTerms, uint64(id.Term))
+	return exists
 }

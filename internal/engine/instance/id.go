@@ -30,6 +30,16 @@ var joining = ID{CreatedAt: 1}
 // NewID returns the ID of a cluster that starts with version 6.
 func NewID(createdAt int64, random uint64) ID { return ID{CreatedAt: createdAt, Nonce: random&^3 | 4} }
 
+// LimitInitialVersion returns a variant of a result of NewID that a binary with maxVersion can join.
+func (id ID) LimitInitialVersion(maxVersion version.Number) ID {
+	if maxVersion <= version.V4 {
+		id.Nonce |= 1
+	} else if maxVersion == version.V5 {
+		id.Nonce |= 2
+	}
+	return id
+}
+
 // GetInitialVersion returns the cluster version with which the instance was created.
 func (id ID) GetInitialVersion() version.Number {
 	switch {

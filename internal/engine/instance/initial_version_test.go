@@ -12,6 +12,9 @@ func TestNonceGivesInitialVersion(t *testing.T) {
 		expectedVersions[ID{Nonce: random | 1}] = version.V4
 		expectedVersions[ID{Nonce: random&^1 | 2}] = version.V5
 		expectedVersions[NewID(1, random)] = version.V6
+		for _, maxVersion := range []version.Number{version.V4, version.V5, version.V6} {
+			expectedVersions[NewID(int64(maxVersion), random).LimitInitialVersion(maxVersion)] = maxVersion
+		}
 	}
 	for id, expected := range expectedVersions {
 		if actual := id.GetInitialVersion(); actual != expected {

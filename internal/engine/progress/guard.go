@@ -110,7 +110,7 @@ func (g *Guard) BeginCheckpoint() ([][]byte, iter.Seq[storage.Write]) {
 // BecomeLeader implements consensus.Machine.
 func (g *Guard) BecomeLeader(term uint64) {
 	t := g.tracker
-	g.leadership = leadership{state: stateWaiting, term: term, nonce: t.config.Random.Uint32() | 1, electedAt: t.config.Clock.GetElapsed()}
+	g.leadership = leadership{state: stateWaiting, term: term, nonce: t.config.Random.Uint32()&^1 | 2, electedAt: t.config.Clock.GetElapsed()}
 	g.inheritContinuity()
 	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() || !g.isContinuous() || g.isSoleVoter() {
 		g.resetWitnesses()
