@@ -28,3 +28,17 @@ On processes the read is now `unavailable`, and the second booking is not acknow
 
 **A masked mutant.** The check also stops a replica that joins before any session, so `old-disk-acknowledges-append` must remove it too. `old-disk-joins-after-one-report` changes
 rule F10 alone, and `TestOldDiskJoinsAfterOneReport` fails with it.
+
+## Why `unreached-clone-before-finalize` stays
+
+**Failed attempt.** Below version 6, a voter ignored Raft until it had a session with every voter. One cut link then stopped the group in the middle of a move.
+It also missed a variant without a move: node 2 restarts and reaches only the original and node 1, while the clone keeps its old session (`TestRestartedPeerMissesClone`, which passes from version 6).
+
+**Argument.** Take that variant with the messages of versions 4 and 5, in which a hello names only the processes of its two ends.
+
+1. Node 1 and the clone see what they would without an original, if node 2 had restarted behind a cut link. They are a majority, so they must commit.
+2. Node 2 and the original see what they would without a clone, if node 3 were cut off from node 1 and node 1 then died. They are a majority, so they must elect a leader.
+
+One of the pairs must therefore stop after an ordinary fault, or node 1 must tell node 2 which process it has accepted. Version 6 is that message, and no change reaches a node of an earlier release.
+
+**Left to try.** Send it below version 6 between nodes whose binaries have it. That narrows the issue to clusters that still run an earlier release, but breaks the rule that the cluster version alone selects formats.

@@ -22,3 +22,11 @@ and the volume's single attachment and the directory's lock, not the controller,
 
 **An invalid `clients.toml` keeps a revoked token valid: as promised.** The manual says that a node keeps the previous clients and logs an error. It cannot tell a broken edit from a copy in progress,
 which would otherwise revoke every token. `TestAuthenticatedCluster/RevocationEndsOpenStreams` requires that behaviour.
+
+## Why `removed-server-certificate` has no fix
+
+Compare two runs. In one, node X is cut off, and is still a member. In the other, X is cut off and the others remove it. In both, a new client has the CA, a token and only X's URL.
+X has the same files and receives nothing, so it sends the same handshake. The client has the same inputs, so it sends its token in both runs or in neither.
+
+"Neither" needs a fresh proof of membership from other nodes, before the first request. A stock gRPC or HTTP client sends its token with that request, and checks only the certificate's chain, name and dates.
+So the proof would be a short-lived certificate, which still leaves its lifetime, and needs the CA's key on a running machine. Certificates that are already issued stay valid for 10 years until the client's CA changes.
