@@ -17,3 +17,5 @@ of earlier releases have none, so the check starts with cluster version 5, and a
 **Still open** (`foreign-handle-counts-as-own`). Both gaps of the last paragraph give a wrong answer. At cluster version 4, a handle of 9e281f6 from the source of a backup has the same
 form as one that a node of the restored cluster issued before its upgrade. Calling both unknown was considered and not built: every transaction that a rolling upgrade interrupts would then end
 with `outcome_unknown` in place of a retry. A longer checksum would take its bits from the secret. `TestForeignHandleBeforeFinalizedUpgrade` is the expected failure. No test shows a collision.
+
+The [checksum of the transaction ID](bug-58-other-token-learns-abort.md) has since closed both gaps for the terms in which this release has served. The expected failure is now `TestForeignHandleOfEarlierRelease`, on a stored fixture.

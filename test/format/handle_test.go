@@ -14,7 +14,17 @@ import (
 // The fixture's handles have no checksum of their transaction ID.
 func TestForgedHandleOfEarlierRelease(t *testing.T) {
 	t.Parallel()
-	directory := extractFixture(t, readFile(t, "testdata/cluster-version-6.zip"))
+	knownbug.ExpectFailure(t, "forged-handle-of-earlier-release", checkUnissuedHandle(t, "testdata/cluster-version-6.zip"))
+}
+
+// The fixture's handles have no checksum at all, so another cluster's look the same.
+func TestForeignHandleOfEarlierRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "foreign-handle-counts-as-own", checkUnissuedHandle(t, "testdata/version-2.zip"))
+}
+
+func checkUnissuedHandle(t *testing.T, fixturePath string) error {
+	directory := extractFixture(t, readFile(t, fixturePath))
 	var expected expectation
 	requireNoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, expectedFileName)), &expected))
 	forged, err := protocol.ParseHandle(string(expected.Commits[0].Handle))
@@ -23,9 +33,8 @@ func TestForgedHandleOfEarlierRelease(t *testing.T) {
 	c := startCluster(t, directory, 0)
 	_, _, err = c.client.GetOutcome(c.ctx, expected.Commits[0].Handle)
 	requireNoError(t, err)
-	var violation error
 	if outcome, _, err := c.client.GetOutcome(c.ctx, fencetx.Handle(protocol.EncodeHandle(forged))); err == nil && outcome == fencetx.OutcomeAborted {
-		violation = fmt.Errorf("a forged handle has learned that transaction %s has not committed", forged.Transaction)
+		return fmt.Errorf("transaction %s is reported as aborted for a handle that the cluster has not issued", forged.Transaction)
 	}
-	knownbug.ExpectFailure(t, "forged-handle-of-earlier-release", violation)
+	return nil
 }

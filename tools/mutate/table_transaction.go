@@ -47,7 +47,7 @@ func listTransactionMutants() []mutant {
 		newMutant("deposed-leader-describes-session", replaceText("engine/coordinator/confirmation.go", "(l.isEnded ||", "(true ||")),
 		newMutant("foreign-handle-counts-as-aborted", disableCondition("engine/activity/token.go", "r.env.HasVersion(version.V5)")),
 		newMutant("other-principal-learns-abort", disableCondition("engine/activity/interactive.go", "r.hasOtherPrincipal(handle.Token, principal)"),
-			replaceText("engine/activity/token.go", "string(w.Data)+principal", "string(w.Data)")),
+			disableCondition("engine/activity/interactive.go", "leader.RequiresIDChecksum(id)")),
 		newMutant("forged-handle-learns-abort", disableCondition("engine/activity/interactive.go", "leader.RequiresIDChecksum(id)")),
 		newMutant("forged-checksum-learns-abort", replaceText("engine/activity/interactive.go", "if r.hasAllChecksums(handle, principal) {", "if false {")),
 		newMutant("lost-decision-counts-as-aborted", disableCondition("engine/coordinator/retained.go", "uint64(id.Term) < l.replica.MinCompleteTerm")),
