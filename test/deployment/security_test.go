@@ -45,10 +45,11 @@ func TestAuthenticatedCluster(t *testing.T) {
 		"FreightRecordsNeedPublicProcedures": checkRecordProtection,
 		"RevocationEndsOpenStreams":          checkRevocation,
 		"RevocationEndsRequestsAndHandles":   checkRevokedRequests,
-		"CommandsTakeCredentials":            checkCommands,
 	} {
 		t.Run(name, func(t *testing.T) { check(&deployment{t: t, directory: d.directory, nodes: d.nodes}) })
 	}
+	// This check is last, because its bookings have random IDs, and checkRevokedRequests needs an empty partition of the feed.
+	t.Run("CommandsTakeCredentials", func(t *testing.T) { checkCommands(&deployment{t: t, directory: d.directory, nodes: d.nodes}) })
 }
 
 func checkEndpointRights(d *deployment) {
