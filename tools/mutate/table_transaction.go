@@ -49,6 +49,7 @@ func listTransactionMutants() []mutant {
 		newMutant("other-principal-learns-abort", disableCondition("engine/activity/interactive.go", "r.hasOtherPrincipal(handle.Token, principal)"),
 			disableCondition("engine/activity/interactive.go", "leader.RequiresIDChecksum(id)")),
 		newMutant("forged-handle-learns-abort", disableCondition("engine/activity/interactive.go", "leader.RequiresIDChecksum(id)")),
+		newMutant("foreign-handle-before-finalized-upgrade", replaceText("engine/progress/term.go", "mark.Nonce%2 == 0", "false")),
 		newMutant("forged-checksum-learns-abort", replaceText("engine/activity/interactive.go", "if r.hasAllChecksums(handle, principal) {", "if false {")),
 		newMutant("lost-decision-counts-as-aborted", disableCondition("engine/coordinator/retained.go", "uint64(id.Term) < l.replica.MinCompleteTerm")),
 		newMutant("aborted-children-evict-commits", replaceText("engine/coordinator/replica.go", "c.retained.trimNonces()", "")).
