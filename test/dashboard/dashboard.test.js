@@ -176,6 +176,14 @@ test("a lost response is an unknown outcome, and its repeat charges once", async
   assert.equal(await readBalance(), initialBalance - 2 * 1250);
 });
 
+test("the form refuses an amount with a thousands separator", async (t) => {
+  const page = await createPage(t);
+  await page.goto(cluster.url);
+  await page.getByLabel("Amount").fill("1.000");
+  await clickButton(page, "Book");
+  assert.match(await page.locator("#application-forms output").innerText(), /Not sent: Amount/);
+});
+
 test("bookings from the form appear as goodput, latency and hot records", async (t) => {
   const page = await createPage(t);
   await page.goto(cluster.url);

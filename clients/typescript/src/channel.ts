@@ -1,9 +1,11 @@
-import type { DescMessage, DescMethodUnary, MessageInitShape } from "@bufbuild/protobuf";
+import { isMessage, type DescMessage, type DescMethodUnary, type MessageInitShape } from "@bufbuild/protobuf";
 import type { UnaryResponse } from "@connectrpc/connect";
 
 import { loadCredentials, type CredentialOptions } from "./credentials.js";
 import { Endpoint, type Attempt } from "./endpoint.js";
 import { FencetxError, isFencetxError } from "./errors.js";
+import { KeepAliveResponseSchema } from "./gen/fencetx/freight/v1/freight_pb.js";
+import { Outcome, RenewResponseSchema } from "./gen/fencetx/v1/transaction_pb.js";
 import { copyRequest } from "./validation.js";
 
 /** ClientOptions describe how to reach a cluster. */
@@ -22,12 +24,25 @@ const endpointBackoffMs = 5000;
 const instanceHeader = "Fencetx-Instance";
 const anyInstance = "0";
 const mayRepeatHeader = "Fencetx-May-Repeat";
+/** A larger burst in one task of the event loop would delay pings and renewals. */
+const maxStartsPerTask = 64;
+
+/** hasUnreachableCoordinator reports whether message is a renewal that another node may be able to complete. */
+function hasUnreachableCoordinator(message: unknown): boolean {
+  if (isMessage(message, RenewResponseSchema)) {
+    return message.failures.some(({ outcome }) => outcome === Outcome.OPEN);
+  }
+  return isMessage(message, KeepAliveResponseSchema) && message.unreachable.length > 0;
+}
 
 /** Channel sends each request to the most preferred node that works. No node receives a request twice. */
 export class Channel {
   readonly #endpoints: Endpoint[];
   readonly #spareEndpoints: Endpoint[];
   readonly #proxyMayRepeat: boolean | undefined;
+  /** The requests that have started in the current task, or that wait in #startQueue. */
+  #startCount = 0;
+  readonly #startQueue: (() => void)[] = [];
   #isClosed = false;
   #latestTimestamp = 0n;
   /** That of the first successful response. Timestamps and handles are valid only there. */
@@ -61,6 +76,15 @@ export class Channel {
     sendProxied?: () => Promise<UnaryResponse<I, O>>,
   ): Promise<UnaryResponse<I, O>> {
     const request = copyRequest(method.input, input);
+    const queueTime = performance.now();
+    const start = ["renew", "keepAlive"].includes(method.localName) ? undefined : this.#scheduleStart();
+    if (start !== undefined) {
+      await start;
+      attempt = { ...attempt, timeoutMs: Math.ceil(attempt.timeoutMs - (performance.now() - queueTime)) };
+      if (attempt.timeoutMs <= 0) {
+        throw new FencetxError("canceled", "timeoutMs ended while earlier requests were being sent");
+      }
+    }
     const now = performance.now();
     const candidates = attempt.usesSpareConnection ? this.#spareEndpoints : this.#endpoints;
     const endpoints = candidates.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
@@ -85,6 +109,9 @@ export class Channel {
         }
         const response = await endpoint.sendRequest(transport, method, request, { ...attempt, headers });
         this.#instance ??= response.header.get(instanceHeader);
+        if (hasUnreachableCoordinator(response.message)) {
+          endpoint.backoffDeadline = performance.now() + endpointBackoffMs;
+        }
         return response;
       } catch (error) {
         // Such a request has not run, and the next node may belong to the right instance.
@@ -116,6 +143,23 @@ export class Channel {
     this.#isClosed = true;
     for (const endpoint of [...this.#endpoints, ...this.#spareEndpoints]) {
       endpoint.closeConnection();
+    }
+  }
+
+  /** #scheduleStart returns undefined if a request may start in the current task, and otherwise a promise of its start. */
+  #scheduleStart(): Promise<void> | undefined {
+    if (this.#startCount++ === 0) {
+      setImmediate(() => this.#startQueuedRequests());
+    }
+    return this.#startCount <= maxStartsPerTask ? undefined : new Promise((resolve) => this.#startQueue.push(resolve));
+  }
+
+  #startQueuedRequests(): void {
+    const starts = this.#startQueue.splice(0, maxStartsPerTask);
+    this.#startCount = starts.length + this.#startQueue.length;
+    starts.forEach((startRequest) => startRequest());
+    if (starts.length > 0) {
+      setImmediate(() => this.#startQueuedRequests());
     }
   }
 

@@ -64,6 +64,15 @@ export interface Alternative<Input> extends Pick<CallOptions, "at" | "callTimeou
 }
 
 const { method } = TransactionService;
+/** The options of each method, apart from RetryOptions. */
+const optionNames: Record<string, string[]> = {
+  get: ["noWait", "forUpdate"],
+  readRange: ["noWait"],
+  put: ["noWait"],
+  delete: ["noWait"],
+  add: ["noWait", "floor", "ceiling"],
+  call: ["at", "callTimeoutMs", "longRunning"],
+};
 const commitTimeoutMs = 10_000;
 const abortTimeoutMs = 1000;
 /** Inside a transaction, only a request that did not start may be sent again. */
@@ -415,8 +424,7 @@ export class Transaction {
     options: RetryOptions,
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
-    const boundNames = operation.localName === "put" ? [] : ["floor", "ceiling"];
-    checkOptionNames(options, ["noWait", "forUpdate", ...boundNames, "at", "callTimeoutMs", "longRunning"]);
+    checkOptionNames(options, optionNames[operation.localName] ?? []);
     if (!this.#handle) {
       // A node would read a range from a snapshot, without a lock.
       throw new FencetxError("invalid_argument", "the handle of the resumed transaction is empty");

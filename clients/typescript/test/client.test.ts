@@ -10,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 
+import { Endpoint } from "../src/endpoint.js";
 import { BookingSchema, createFreightClient, type Booking } from "../src/freight.js";
 import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema, TransactionService } from "../src/gen/fencetx/v1/transaction_pb.js";
 import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, isFencetxError, type Key, type Transaction } from "../src/index.js";
@@ -738,7 +739,7 @@ test("an inherited field is encoded or refused", async (t) => {
   await assert.rejects(createClient(t).runTransaction((transaction) => transaction.getBytes(key)), { message: /name is not valid Unicode/ });
 });
 
-test("an operation refuses a missing argument, and a bound that it would ignore", async (t) => {
+test("an operation refuses a missing argument, and an option that it would ignore", async (t) => {
   const { key } = await createCounter(t);
   await createClient(t).runTransaction(async (transaction) => {
     for (const missing of [undefined, null] as never[]) {
@@ -749,7 +750,29 @@ test("an operation refuses a missing argument, and a bound that it would ignore"
       await assert.rejects(transaction.deleteRecord(missing), { code: "invalid_argument" });
     }
     await assert.rejects(transaction.putCounter(key, -1n, { floor: 0n } as object), { code: "invalid_argument", message: /floor/ });
+    await assert.rejects(transaction.readRange({ prefix: "test/" }, { forUpdate: true } as object), { message: /option forUpdate/ });
+    await assert.rejects(transaction.callProcedure(finishJob, "absent-job", { noWait: true } as object), { message: /option noWait/ });
   });
+});
+
+test("renewals leave a node that reaches no coordinator", async (t) => {
+  const proxy = new FaultProxy();
+  t.after(() => proxy.stopProxy());
+  const client = createClient(t, [await proxy.startProxy(cluster.urls[0]!), cluster.urls[1]!]);
+  const transaction = await client.beginTransaction();
+  proxy.isPartitioned = true;
+  await sleep(4000); // The deadline is 3 s.
+  await transaction.commit();
+});
+
+test("a burst of requests does not keep the event loop from running", async (t) => {
+  const client = createClient(t);
+  const openConnection = t.mock.method(Endpoint.prototype, "openConnection");
+  const requests = Array.from({ length: 1000 }, () => client.describeCluster());
+  await new Promise(setImmediate);
+  const startCount = openConnection.mock.callCount();
+  await Promise.all(requests);
+  assert.ok(startCount < 500, `${startCount} of 1000 requests started before the next task`);
 });
 
 test("the error of a replaced session does not end the process", async (t) => {

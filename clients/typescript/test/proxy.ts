@@ -5,10 +5,14 @@ import { basename } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
+import { encodeEnvelope } from "@connectrpc/connect/protocol";
 import { setTrailerStatus } from "@connectrpc/connect/protocol-grpc";
+import { trailerFlag } from "@connectrpc/connect/protocol-grpc-web";
 
 import { ErrorSchema } from "../src/gen/fencetx/v1/error_pb.js";
+import { Outcome, RenewRequestSchema, RenewResponseSchema } from "../src/gen/fencetx/v1/transaction_pb.js";
 
 const envelopeBytes = 5;
 
@@ -31,6 +35,8 @@ export class FaultProxy {
   onRepeat = async () => {};
   /** The error codes that replace the node's answers, by method name, as if a second node had refused a repeat. */
   readonly refusalCodes = new Map<string, string>();
+  /** Each Renew is answered as by a node that reaches no coordinator. */
+  isPartitioned = false;
   /** How the next streams are refused without being forwarded. */
   readonly refusals: ("reset" | "goaway")[] = [];
   readonly #drainingSessions = new WeakSet<object>();
@@ -67,6 +73,12 @@ export class FaultProxy {
     const methodName = basename(request.url);
     const body = await buffer(request);
     this.requests.push({ methodName, headers: request.headers, body });
+    if (this.isPartitioned && methodName === "Renew") {
+      const failures = fromBinary(RenewRequestSchema, body.subarray(envelopeBytes)).handles.map((handle) => ({ handle, outcome: Outcome.OPEN }));
+      const message = encodeEnvelope(0, toBinary(RenewResponseSchema, create(RenewResponseSchema, { failures })));
+      response.writeHead(200, { "Content-Type": "application/grpc-web+proto" }).end(Buffer.concat([message, encodeEnvelope(trailerFlag, Buffer.from("grpc-status: 0\r\n"))]));
+      return;
+    }
     const headers = Object.entries(request.headers).flatMap(([name, value]): [string, string][] => (/^(content-type|grpc-timeout|fencetx-)/.test(name) ? [[name, String(value)]] : []));
     const sendRequest = () => fetch(this.#targetUrl + request.url, { method: "POST", headers, body });
     if (this.delaysMs.length > 0) {

@@ -94,6 +94,12 @@ export class ApplicationForm {
    * @param {string} path
    */
   async #runAction(button, path) {
+    // A node reads "1.000" as the integer 1. It refuses any other grouped number.
+    const grouped = this.#inputs.find(({ field, input }) => /^\d+$/.test(field.value ?? "0") && /^-?\d{1,3}\.000$/.test(input.value.trim()));
+    if (grouped) {
+      showOutput(this.#output, "failure", `Not sent: ${grouped.field.label} is ambiguous. Write only digits.`);
+      return;
+    }
     this.#setPending(true);
     showOutput(this.#output, "", "Sending…");
     await this.#sendRequest(button, path);
