@@ -10,6 +10,6 @@
 
 **Twins.** `emitEvent` sent a missing key as empty. The protobuf encoder read inherited properties that the validation skipped.
 
-**Tests.** "an inherited field is encoded or refused" and "an operation refuses a missing argument, and a bound that it would ignore" fail without the fix.
+**Tests.** "an inherited field is encoded or refused" and "an operation refuses a missing argument, and an option that it would ignore" fail without the fix.
 
-**Cost.** A JSON input whose class has any getter needs `toJSON`, or a copy in a plain object.
+**Cost.** A JSON input whose class has any getter needs `toJSON`, or a copy in a plain object. Operations can no longer share an options object with a field that one of them lacks.

@@ -68,6 +68,8 @@ func (c *consumer) consumeFeed(ctx context.Context) error {
 			return ctx.Err()
 		case errors.Is(err, fencetx.ErrCursorExpired), errors.Is(err, fencetx.ErrCursorInvalid):
 			return fmt.Errorf("partition %d needs a reconciliation with an export: %w", c.partition, err)
+		case errors.Is(err, fencetx.ErrUnauthenticated), errors.Is(err, fencetx.ErrPermissionDenied):
+			return err
 		case err != nil:
 			slog.Warn("a page failed and is retried", "partition", c.partition, "error", err)
 			time.Sleep(retryDelay)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -170,5 +171,25 @@ func TestEachPaymentIsBilledOnceUnderFaults(t *testing.T) {
 	}
 	if createSchema(ctx, database, 3) == nil {
 		t.Error("another partition count was accepted")
+	}
+}
+
+func TestReplacedClusterEndsConsumer(t *testing.T) {
+	postgres := startServer(t)
+	cluster := fencetxtest.Start(t, freightservice.NewApplication(), fencetxtest.Options{LogLevel: slog.LevelError})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	database, err := pgxpool.New(ctx, postgres.getURL())
+	requireNoError(t, err)
+	defer database.Close()
+	requireNoError(t, createSchema(ctx, database, 1))
+	c := consumer{client: freight.NewClient(cluster.Dial(0)), database: database, partitionCount: 1}
+	for _, changeNode := range []func(int){cluster.WipeNode, cluster.RestartNode} {
+		for index := range 3 {
+			changeNode(index)
+		}
+	}
+	if err := c.consumeFeed(ctx); !errors.Is(err, fencetx.ErrUnauthenticated) {
+		t.Errorf("consumeFeed returned %v, expected ErrUnauthenticated", err)
 	}
 }

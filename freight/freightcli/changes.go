@@ -3,17 +3,20 @@ package freightcli
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/freight/freightv1"
 )
 
 const (
 	// followWaitMs is how long a node waits for a change with --follow.
-	followWaitMs = 5000
-	timeLayout   = "2006-01-02T15:04:05.000Z07:00"
+	followWaitMs     = 5000
+	followRetryDelay = 200 * time.Millisecond
+	timeLayout       = "2006-01-02T15:04:05.000Z07:00"
 )
 
 func newChangesCommand() *cobra.Command {
@@ -52,11 +55,19 @@ With --json, each line is one response of the ReadChanges method. An expired or 
 
 // printChanges returns at the end of the feed, unless request has a WaitMs.
 func printChanges(command *cobra.Command, remote *cli.Remote, request *freightv1.ReadChangesRequest) error {
+	var lastPageTime time.Time
 	for {
 		response, err := callService(command, remote, freightv1.FreightServiceClient.ReadChanges, request, false)
-		if err != nil {
+		// With --follow, a node that has answered before may restart within --timeout.
+		mayRetry := request.WaitMs > 0 && !lastPageTime.IsZero() && command.Context().Err() == nil &&
+			(remote.Timeout == 0 || time.Since(lastPageTime) < remote.Timeout)
+		if err != nil && mayRetry && fencetx.GetRetryClass(err) != fencetx.RetryNever {
+			time.Sleep(followRetryDelay)
+			continue
+		} else if err != nil {
 			return err
 		}
+		lastPageTime = time.Now()
 		isLast := request.Limit > 0 || request.WaitMs == 0 && !response.HasMore
 		if isLast || len(response.Changes) > 0 {
 			err = cli.PrintResult(command, response, formatChanges(response))

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/cli"
@@ -57,5 +58,28 @@ func TestRefusedCopyOfABookingHasAnUnknownOutcome(t *testing.T) {
 		if code := cli.Execute(root); code != step.expectedCode {
 			t.Errorf("%s: exit code %d with output %q, expected %d", step.arguments, code, &output, step.expectedCode)
 		}
+	}
+}
+
+// The server loses the second request, as a node that restarts does, and refuses the third for its token.
+func TestFollowedChangesSurviveRestart(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch requestCount.Add(1) {
+		case 1:
+			writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+		case 2:
+			panic(http.ErrAbortHandler)
+		default:
+			limit.WriteError(writer, request, txerror.New(txerror.Unauthenticated, "the token is revoked"))
+		}
+	}))
+	defer server.Close()
+	root := cli.NewCommand("fencetx", freightservice.NewApplication(), cli.Options{})
+	root.AddCommand(freightcli.NewCommands()...)
+	root.SetErr(io.Discard)
+	root.SetArgs([]string{"changes", "--follow", "--url", server.URL})
+	if code := cli.Execute(root); code == 0 || requestCount.Load() != 3 {
+		t.Errorf("exit code %d after %d requests, expected a failure after 3", code, requestCount.Load())
 	}
 }
