@@ -10,3 +10,6 @@ a replica with entries waits for a logged descriptor after such a change, and he
 **Fix.** The wait also ends when a leader that serves, and has checked the node's evidence, sends the same descriptor.
 
 **Test.** `TestReplacedInitialVoterKeepsReplica` in internal/consensus. The seed passed with the fix.
+
+Fresh simulator seeds found it again in 3 of 11,717 on 57c3b73: the removals of 709086618382386 and 709086618382791 never ended, and 709086618386845 left the replica on a removed node.
+With the fix enabled only 40 s after a node's start, each reached the same state, then deleted the replica and passed.

@@ -191,7 +191,11 @@ func (g *group) scheduleCheckpoint() {
 }
 
 func (g *group) isCheckpointDue() bool {
-	if g.checkpoint != nil || g.isInstallingSnapshot() || g.isMachineEmpty || g.isDigestProposed && g.isDigestOmitted {
+	if g.checkpoint != nil || g.isInstallingSnapshot() || g.isMachineEmpty {
+		return false
+	}
+	// A requested checkpoint does not wait for the digest entry, whose quorum may need that checkpoint as a snapshot.
+	if g.isDigestProposed && g.isDigestOmitted && !g.isCheckpointRequested {
 		return false
 	}
 	if g.appliedIndex == g.manifest.last.index && g.firstPosition == g.log.getPositionAfter(g.appliedIndex) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
 // checkRepairWithSlowStores expects the repair of a wrong record on diverged, under load, while each of slowNodes
@@ -47,4 +48,25 @@ func TestLateDigestIsNeverCompared(t *testing.T) {
 			t.Run(fmt.Sprint(slowNodes, diverged), func(t *testing.T) { checkRepairWithSlowStores(t, 3*time.Second, diverged, slowNodes...) })
 		}
 	}
+}
+
+// The leader has omitted a digest. Its next digest entry cannot commit before node 3 has a snapshot, which needs a checkpoint.
+func TestPendingDigestBlocksSnapshot(t *testing.T) {
+	config := smallLimits
+	config.DigestInterval, config.CheckpointBytes, config.RetainedBytes = 5*time.Second, 1<<20, 8
+	c := newSettledCluster(t, config)
+	leader := c.getGroup(1)
+	c.isolateNode(2)
+	c.proposalRate, c.proposalBytes = 1, 1000
+	c.getNode(1).isStoreStalled = true
+	c.waitUntil("the leader writes a checkpoint", func() bool { return leader.checkpoint != nil })
+	leader.proposeEntry([]byte{digestEntryTag})
+	c.waitUntil("the leader omits a digest", func() bool { return leader.isDigestOmitted })
+	c.getNode(1).isStoreStalled = false
+	c.waitUntil("the leader proposes a digest entry", func() bool { return leader.isDigestProposed })
+	c.proposalRate = 0
+	requireEqual(t, "the log in memory starts after the checkpoint", leader.log.base.index > leader.manifest.last.index, true)
+	c.restartNode(3, memdisk.New())
+	c.healLinks()
+	c.waitUntilSettled()
 }

@@ -51,6 +51,7 @@ func listDamageMutants() []mutant {
 			replaceText("consensus/relocation.go", "(g.appliedIndex), g.lastPosition)", "(g.appliedIndex))")),
 		newMutant("busy-follower-omits-every-digest", disableCondition("consensus/group.go", "g.mustPostponeEntry(entry.Data)")),
 		newMutant("busy-leader-omits-every-digest", disableCondition("consensus/checkpoint.go", "g.isDigestProposed")),
+		newMutant("pending-digest-blocks-snapshot", replaceText("consensus/checkpoint.go", " && !g.isCheckpointRequested", "")),
 		newMutant("late-digest-is-never-compared", disableCondition("consensus/digest.go", "slices.ContainsFunc(g.members, g.owesDigest)")),
 		newMutant("diverged-replica-stays", disableCondition("consensus/digest.go", "g.countVoters(m.digest) > g.getRemoteQuorum()")),
 		newMutant("truncation-before-relocation-is-durable",
