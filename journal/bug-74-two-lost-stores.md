@@ -33,6 +33,17 @@ One small record for an idle replica, at most every 10 s or 32 MiB.
 Once the damaged segment was truncated, only the store recorded the damage. In `TestLostStoreForgetsDamagedLog`, two nodes lose a committed entry and then their stores. The third node was elected without that entry.
 
 Each record of a damaged log now ends with one more byte. The log retains a replica's last record, so it always has the damaged segment or that byte. A start believes the byte
-if the store's entry is damaged or the store is old. Believing it for an absent entry too hid the mutant `record-before-damage-is-saved`. The repair ends with a record without it, or else an idle group would have the original bug again (`TestRepairedLogCountsAsDamaged`). Both tests have mutants.
+if the store's entry is absent, damaged or old. The repair ends with a record without it, or else an idle group would have the original bug again (`TestRepairedLogCountsAsDamaged`). Both tests have mutants.
 
 Retaining the damaged segment was rejected, by reasoning: a group that waits for an operator would keep the shared log from being truncated. Earlier releases ignore the byte.
+
+## A group of an added site forgot the damage
+
+**Found by** the model-labelled tester of that fix. A read lacked an acknowledged commit, and no replica reported a loss.
+
+**Cause.** The check had been narrowed to damaged entries, only because believing the byte beside an absent one hid the mutant `record-before-damage-is-saved`. That was a mistake.
+A group that `cluster.toml` lacks loads late, after the store's repair has turned its damaged entry into an absent one.
+
+**Fix.** The check is restored. `TestRecordBeforeDamageIsSaved` also runs with a stored entry, which detects its mutant. A damaged log whose last record lacks the byte, as after an earlier release, now gets a record at once.
+
+**Tests.** `TestLateGroupForgetsDamagedLog` and `TestIdleLogOmitsDamage`, with mutants.

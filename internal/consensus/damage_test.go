@@ -257,13 +257,17 @@ func TestDamagedReplicaDeclaredCurrent(t *testing.T) {
 // loseCommittedEntries commits entries on nodes 1 and 2 alone, and removes them from both logs.
 func loseCommittedEntries(t *testing.T) *testCluster {
 	c := newSettledCluster(t, rareCheckpoints)
+	c.commitAndLoseEntries()
+	return c
+}
+
+func (c *testCluster) commitAndLoseEntries() {
 	c.isolateNode(3)
 	c.commitProposals(1, 5)
 	for _, id := range []ident.NodeID{1, 2} {
 		c.restartDamaged(id, func(disk *memdisk.Disk) { disk.DamageLog(1, 0) })
 	}
 	c.healLinks()
-	return c
 }
 
 func TestQuorumOfDamagedLogsElects(t *testing.T) {
@@ -276,12 +280,20 @@ func TestQuorumOfDamagedLogsElects(t *testing.T) {
 }
 
 func TestRecordBeforeDamageIsSaved(t *testing.T) {
-	c := loseCommittedEntries(t)
-	c.getNode(1).isStoreStalled = true
-	c.requireNoLeaderFor(time.Second)
-	c.restartNode(1, c.getNode(1).disk.Clone())
-	c.getNode(1).isStoreStalled = false
-	c.requireNoLeaderFor(3 * time.Second)
+	// Beside an intact directory entry, a start ignores the damage byte of a record.
+	for _, hasStoredEntry := range []bool{false, true} {
+		c := newSettledCluster(t, rareCheckpoints)
+		if host := c.getNode(1).host; hasStoredEntry {
+			host.saveEntry(host.directory.findEntry(1))
+		}
+		c.commitAndLoseEntries()
+		requireEqual(t, "setup: wasStored", c.getNode(1).host.directory.findEntry(1).wasStored, hasStoredEntry)
+		c.getNode(1).isStoreStalled = true
+		c.requireNoLeaderFor(time.Second)
+		c.restartNode(1, c.getNode(1).disk.Clone())
+		c.getNode(1).isStoreStalled = false
+		c.requireNoLeaderFor(3 * time.Second)
+	}
 }
 
 func TestLogsWithDifferentGapsRepairEachOther(t *testing.T) {

@@ -44,7 +44,8 @@ func (h *Host) checkReplayedLogs(groups []*group) {
 		if g.lastPosition == 0 && (h.isStoreOld || g.isMachineEmpty) {
 			g.markLogDamaged("the damaged store had the only record of the replica's term and last entry")
 		}
-		if g.hasLoggedDamage && !g.isLogDamaged() && (g.directoryEntry.readError != nil || h.isStoreOld) {
+		// For loadLateGroup, rewriteNodeKeys may have turned a damaged entry into an absent one.
+		if e := g.directoryEntry; g.hasLoggedDamage && !g.isLogDamaged() && (!e.wasStored || e.readError != nil || h.isStoreOld) {
 			g.markLogDamaged("the store was lost during the repair of the log")
 		}
 		if g.log.base.index <= g.manifest.last.index {
@@ -89,6 +90,9 @@ func (g *group) advanceLogRepair() {
 		g.detached, g.repairedIndex = nil, g.log.getLastIndex()
 		g.repairCount++
 		g.saveDamage(replicaDamage{checkpoint: damage.checkpoint})
+	} else if !g.hasLoggedDamage && g.term != 0 && h.isDamageSaved() && g.inbound == nil && g.detached == nil {
+		// Otherwise only the store records the damage, as after an earlier release. A record with term 0 would start a replica.
+		g.writeRecord(nil)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -41,4 +42,38 @@ func TestRepairedLogCountsAsDamaged(t *testing.T) {
 	c.waitForRecovery(2)
 	c.runFor(100 * time.Millisecond)
 	requireEqual(t, "the last record reports damage", c.getNode(2).host.groupsByID[1].hasLoggedDamage, false)
+}
+
+// storeLogDamage leaves node 3 isolated, with damage that only its store records, as under an earlier release.
+func storeLogDamage(t *testing.T) *testCluster {
+	c := newSettledCluster(t, rareCheckpoints)
+	c.isolateNode(3)
+	c.restartNode(3, nil)
+	c.runFor(time.Second)
+	node := c.getNode(3)
+	node.host.groupsByID[1].markLogDamaged("a segment is missing")
+	node.disk.CompleteStore()
+	c.restartNode(3, node.disk.Clone())
+	c.runFor(time.Second)
+	requireEqual(t, "setup: the log is damaged", node.host.groupsByID[1].isLogDamaged(), true)
+	return c
+}
+
+func TestIdleLogOmitsDamage(t *testing.T) {
+	c := storeLogDamage(t)
+	c.restartDamaged(3, damageWholeStore)
+	requireEqual(t, "the log is damaged", c.getNode(3).host.groupsByID[1].isLogDamaged(), true)
+}
+
+func TestLateGroupForgetsDamagedLog(t *testing.T) {
+	c := storeLogDamage(t)
+	node := c.getNode(3)
+	damageWholeStore(node.disk)
+	c.restartWithoutGroups(3)
+	node.disk.Scrub()
+	c.runFor(time.Second)
+	node.host.SetDescriptor(1, topology.NewDescriptor(1, 2, 3))
+	g := node.host.groupsByID[1]
+	requireEqual(t, "setup: the entry is absent", !g.directoryEntry.wasStored && g.directoryEntry.readError == nil, true)
+	requireEqual(t, "the log is damaged", g.isLogDamaged(), true)
 }

@@ -46,6 +46,8 @@ func listDamageMutants() []mutant {
 		newMutant("unknown-group-loses-its-damaged-checkpoint", replaceText(damageFile, "damage = damage.SubtractRanges(GetKeyRange(id))", "_ = id")),
 		newMutant("lost-store-counts-as-damaged-log", replaceText("consensus/load.go", "h.logDamage.Position != 0", "true")),
 		newMutant("lost-store-forgets-damaged-log", replaceText(logDamageFile, "g.hasLoggedDamage && !g.isLogDamaged()", "false")),
+		newMutant("late-group-forgets-damaged-log", replaceText(logDamageFile, "!e.wasStored || ", "")),
+		newMutant("idle-log-omits-damage", replaceText(logDamageFile, "!g.hasLoggedDamage && g.term != 0", "false")),
 		newMutant("repaired-log-counts-as-damaged", replaceText(logDamageFile, "g.hasLoggedDamage && h.isDamageSaved()", "false")),
 		newMutant("idle-log-keeps-no-record", disableCondition("consensus/sharedlog.go", "g.retainedPosition != 0"),
 			replaceText("consensus/relocation.go", "(g.appliedIndex), g.lastPosition)", "(g.appliedIndex))")),
