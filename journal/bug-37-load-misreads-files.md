@@ -44,6 +44,8 @@ The unit must be one that a quantity can have, so `5,200 reefers` loads.
 
 **Other spellings.** Beside a shorter row, the model-labelled operator tester still loaded `1,200TEU`, `1,200€`, `1,200 free slots`, `12,50 EUR` and other spaces. All are now refused (`TestReadRefusesUnitSpellingsBesideShorterRow`).
 An unknown unit without a space, or of several words, still loads, because it looks like the voyage number `123E` or the address `120 Harbour Road`.
+The model-labelled tester of that fix found that the quoted note `"20 EUR"` was refused too, because this check ignored quotes. Quoting either value now loads the row (same test).
+An unquoted `1200,20 EUR` stays refused beside a shorter row: it is also a price with a decimal comma.
 
 **Rejected, by reasoning.** Taking a column for text if other rows have words: numeric columns have `n/a` and `unknown`.
 

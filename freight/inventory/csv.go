@@ -62,7 +62,8 @@ func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error 
 		}
 		fields := row{getCell(cells, columns.kindColumn), unescapeCell(getCell(cells, columns.siteColumn)),
 			unescapeCell(getCell(cells, columns.idColumn)), getCell(cells, columns.quantityColumn)}
-		if err := cmp.Or(addRow(line, fields), groups.checkRow(columns, line, cells)); err != nil {
+		isQuoted := func(column int) bool { return bytes.HasPrefix(getCellSource(reader, rowSource, column), []byte(`"`)) }
+		if err := cmp.Or(addRow(line, fields), groups.checkRow(columns, line, cells, isQuoted)); err != nil {
 			return err
 		}
 		if columns.canSplitQuantity() && columns.quantityColumn+1 < len(cells) {
@@ -100,15 +101,16 @@ type digitGroupCheck struct {
 // groupedDigits matches a digit group with any fraction and unit, or a decimal comma with any currency.
 var groupedDigits = regexp.MustCompile(`^\+?[0-9]+,([0-9]{3}(\.[0-9]*)?(\pZ+\PZ+)?` + optionalUnit + `|[0-9]{1,2}(?i:\pZ*(` + currencies + `))?)$`)
 
-func (c *digitGroupCheck) checkRow(columns header, line int, cells []string) error {
+func (c *digitGroupCheck) checkRow(columns header, line int, cells []string, isQuoted func(column int) bool) error {
 	if columns.separator != ',' || columns.quantityColumn < 0 {
 		return nil
 	}
 	c.shortestCount = min(cmp.Or(c.shortestCount, len(cells)), len(cells))
 	if next := getCell(cells, columns.quantityColumn+1); next != "" && len(cells) > c.groupedCount {
-		if text := cells[columns.quantityColumn] + "," + strings.TrimSpace(next); groupedDigits.MatchString(text) {
+		text := cells[columns.quantityColumn] + "," + strings.TrimSpace(next)
+		if groupedDigits.MatchString(text) && !isQuoted(columns.quantityColumn) && !isQuoted(columns.quantityColumn+1) {
 			c.groupedCount, c.groupedErr = len(cells), &LineError{line, fmt.Errorf("%q may be one quantity or two values, because the rows differ in length; "+
-				"write only digits in a quantity, or give every row as many values as the header", text)}
+				"write only digits in a quantity, quote the value after it, or give every row as many values as the header", text)}
 		}
 	}
 	if max(c.groupedCount, columns.columnCount) > c.shortestCount {

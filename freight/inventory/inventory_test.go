@@ -121,6 +121,7 @@ func TestReadRefusesUnitSpellingsBesideShorterRow(t *testing.T) {
 	for cells, isRefused := range map[string]bool{
 		"1,200TEU": true, "1,200\u00a0TEU": true, "1,200  boxes": true, "1,200 free slots": true, "1,200€": true, "12,50 EUR": true,
 		"5,123E": false, "5,40HC": false, "5,40 TEU": false, "5,3 March": false, "5,120 Harbour Road": false,
+		`1200,"20 EUR"`: false, `1200, "200 reefer containers"`: false, `"1200",100 extra slots`: false, `5,"200"`: false,
 	} {
 		items, err := Read(strings.NewReader("kind,site,id,quantity,other\nvoyage,site-01,V,"+cells+"\nvoyage,site-01,W,5\n"), sites)
 		if (err != nil) != isRefused {
