@@ -78,6 +78,8 @@ type zeroRemover struct {
 	removed map[string]bool
 	// keepsEmpty is nil except in EarlierForms.IterateCanonicals. It decides whether a list or map without elements is present.
 	keepsEmpty func(field *jsonField, isEmpty bool) bool
+	// hasZeroEmbedded accompanies keepsEmpty. It becomes true if an embedded pointer is nil or has only zero and empty members.
+	hasZeroEmbedded *bool
 }
 
 // removeZeroMembers changes tree, which is the parsed encoding of a valueType.
@@ -107,7 +109,7 @@ func (s zeroRemover) removeZeroMembers(tree any, valueType reflect.Type) {
 
 func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 	var embeddedPointers []string
-	var kept []*jsonField
+	var kept, nonzero []*jsonField
 	for name, member := range object {
 		var memberType reflect.Type
 		field := info.findField(name)
@@ -116,6 +118,9 @@ func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 			s.removeZeroMembers(member, memberType)
 		}
 		text := getZeroText(member, memberType)
+		if text == nil && s.keepsEmpty != nil {
+			nonzero = append(nonzero, field)
+		}
 		if text == nil || s.keepsEmpty != nil && field != nil && isEmptyTree(member, memberType) && s.keepsEmpty(field, true) {
 			kept = append(kept, field)
 			continue
@@ -126,7 +131,7 @@ func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 		delete(object, name)
 	}
 	if s.keepsEmpty != nil {
-		s.addEmptyFields(object, info, kept)
+		s.addEmptyFields(object, info, kept, nonzero)
 		return
 	}
 	for _, name := range embeddedPointers {
@@ -137,8 +142,15 @@ func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 }
 
 // addEmptyFields adds the lists and maps that s.keepsEmpty selects, unless their fields are in kept.
-func (s zeroRemover) addEmptyFields(object map[string]any, info *typeInfo, kept []*jsonField) {
+// nonzero is kept without the empty ones.
+func (s zeroRemover) addEmptyFields(object map[string]any, info *typeInfo, kept, nonzero []*jsonField) {
 	for _, field := range info.fields {
+		provesAllocation := func(other *jsonField) bool {
+			return other != nil && strings.HasPrefix(other.embeddedPointer+"\x00", field.embeddedPointer+"\x00")
+		}
+		if field.omission == "" && field.embeddedPointer != "" && !slices.ContainsFunc(nonzero, provesAllocation) {
+			*s.hasZeroEmbedded = true
+		}
 		if field.omission != "" || slices.Contains(kept, field) {
 			continue
 		}

@@ -116,13 +116,15 @@ func (s encodingStyle) appendValue(text []byte, tree any, valueType reflect.Type
 
 // IterateCanonicals yields the canonical forms that equal inputs had while those kept empty lists and maps, and ignored
 // embedded pointers: that of the input itself, and then those in which other fields were empty. These are each set of
-// the first maxCombinedFields, each later field alone, and all.
+// the first maxCombinedFields, each later field alone, and all. An input with a nil or zero embedded pointer has only the
+// first form, because the search for exact texts, which alone tells those apart, does not vary the empty fields.
 func (f *EarlierForms) IterateCanonicals(yield func([]byte) bool) {
 	var fields []*jsonField
+	var hasZeroEmbedded bool
 	remainingCount := maxEarlierBytes / len(f.data)
 	yieldForm := func(keepsEmpty func(fieldIndex int, isEmpty bool) bool) (shouldContinue bool) {
 		tree, _ := parseTree(f.data)
-		remover := zeroRemover{keepsEmpty: func(field *jsonField, isEmpty bool) bool {
+		remover := zeroRemover{hasZeroEmbedded: &hasZeroEmbedded, keepsEmpty: func(field *jsonField, isEmpty bool) bool {
 			if !slices.Contains(fields, field) {
 				fields = append(fields, field)
 			}
@@ -132,7 +134,7 @@ func (f *EarlierForms) IterateCanonicals(yield func([]byte) bool) {
 		remainingCount--
 		return yield(encodeTree(tree)) && remainingCount >= 0
 	}
-	shouldContinue := yieldForm(func(_ int, isEmpty bool) bool { return isEmpty })
+	shouldContinue := yieldForm(func(_ int, isEmpty bool) bool { return isEmpty }) && !hasZeroEmbedded
 	for mask := 0; shouldContinue && mask < 1<<min(len(fields), maxCombinedFields); mask++ {
 		shouldContinue = yieldForm(func(fieldIndex int, _ bool) bool { return mask>>fieldIndex&1 != 0 })
 	}

@@ -60,6 +60,28 @@ func TestHashTellsEmbeddedPointersApart(t *testing.T) {
 	})
 }
 
+type TaggedLimit struct {
+	Max  int
+	Tags []string
+}
+
+type annotatedInput struct {
+	*TaggedLimit
+	Amount int
+	Notes  []string
+}
+
+func TestStoredHashWithEmptyListHidesEmbeddedPointer(t *testing.T) {
+	const withoutLimit = `{"Amount":5,"Notes":null}`
+	checkRepeats[annotatedInput](t, []repeatCase{
+		{`{"Max":0,"Tags":[],"Amount":5,"Notes":null}`, `{"Amount":5,"Tags":[]}`, withoutLimit, false},
+		{`{"Max":0,"Tags":null,"Amount":5,"Notes":[]}`, `{"Amount":5,"Notes":[]}`, withoutLimit, false},
+		{`{"Amount":5,"Notes":[]}`, `{"Amount":5,"Notes":[]}`, `{"Max":0,"Tags":null,"Amount":5,"Notes":null}`, false},
+		{`{ "Tags":[],"Amount":5}`, `{"Amount":5,"Tags":[]}`, `{"Max":0,"Tags":[],"Amount":5,"Notes":null}`, true},
+		{`{"Max":1,"Tags":[],"Amount":5,"Notes":null}`, `{"Amount":5,"Max":1,"Tags":[]}`, `{"Max":1,"Amount":5}`, true},
+	})
+}
+
 type namedKind uint8
 
 func (namedKind) MarshalText() ([]byte, error) { return []byte("voyage"), nil }
@@ -122,6 +144,10 @@ func TestStoredHashIsMisjudged(t *testing.T) {
 		"an equal input is refused": !newInvocation[wideInput](`{}`).MatchesHash(computeStoredHash(" "+twoEmpty, twoEmpty)),
 		"an input with another embedded pointer matches": newInvocation[limitedInput](`{"Amount":500,"MaxAmount":0}`).
 			MatchesHash(computeStoredHash("{\n\t\"Amount\": 500\n}", `{"Amount":500}`)),
+		"an equal input with a nil embedded pointer is refused": !newInvocation[annotatedInput](`{"Amount":5,"Notes":null}`).
+			MatchesHash(computeStoredHash(`{"Notes":[],"Amount":5}`, `{"Amount":5,"Notes":[]}`)),
+		"a list with another embedded pointer in one element matches": newInvocation[[]limitedInput](`[{"Amount":1},{"Amount":2}]`).
+			MatchesHash(computeStoredHash(`[{"Amount":1,"MaxAmount":0},{"Amount":2}]`, `[{"Amount":1},{"Amount":2}]`)),
 	} {
 		var violation error
 		if isWrong {
