@@ -177,6 +177,11 @@ func skipRaisedFloors(ctx context.Context, tx *Tx, change floorChange) ([]int, e
 }
 
 func raiseFloorAtShard(ctx context.Context, tx *Tx, change floorChange) (struct{}, error) {
+	// The lock of this absent record serializes a shard's raises, which would deadlock in the upgrade of their shared locks.
+	mutexKey := protocol.Key{Space: protocol.SpaceMetadata, Name: idfloor.GetKey(change.Partitions[0]).Name}
+	if _, err := tx.accessLocalKey(ctx, "", protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: mutexKey}); err != nil {
+		return struct{}{}, err
+	}
 	partitions, err := skipRaisedFloors(ctx, tx, change)
 	if err != nil {
 		return struct{}{}, err

@@ -31,6 +31,8 @@ Short transactions so finish first. A raise goes on to its other floors after a 
 
 **Fix.** It reads a shard's floors under shared locks, up to the first that must rise. A floor only rises, so that result stays true.
 
-**Cost.** One more read at each shard. Concurrent raises upgrade a lock: four of them took as long as before, about 1 s with the cluster's start.
+**Cost.** Two more reads at each shard. At first, concurrent raises deadlocked in the upgrade of the shared lock: a model-labelled tester's 96 raw `RaiseFloor` requests, 4 to 12 at a time, got `conflict` 142 times,
+against 17 at 57c3b73. A raise now first takes an exclusive lock that only raises use. One run of that script then counted 23, and one without the lock 123. No test asserts that number, which depends on timing.
+The early read also hid the mutant `floor-falls`, which now disables both comparisons.
 
 **Tests.** `TestUnchangedFloorAbortsReader` in `freight`, with a mutant, and `TestConcurrentRaisesFinish`.
