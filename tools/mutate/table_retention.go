@@ -5,9 +5,12 @@ func listRetentionMutants() []mutant {
 	return []mutant{
 		inRootPackage("slot-ignores-floor", disableCondition("engine/shard/slot.go", "l.table.CreatesExpiredID(access)")),
 		inRootPackage("lock-ignores-floor", disableCondition("engine/lock/access.go", "table.CreatesExpiredID(access)")),
+		newMutant("insert-ignores-pending-floor", replaceText("engine/lock/expired.go", "table.IsBelowPendingFloor != nil", "false")).
+			withTestDirectory("internal/engine/shard"),
 		inRootPackage("expiry-precedes-pending-insert", replaceText("engine/lock/access.go", "e.others.writers == 0 && e.value.Kind", "e.value.Kind")),
 		inRootPackage("leader-keeps-cached-floor", replaceText("engine/shard/store.go", "s.floors = nil", "")),
-		inRootPackage("floor-falls", replaceText("protocol/idfloor/idfloor.go", "max(current, floor)", "max(0*current, floor)")),
+		inRootPackage("floor-falls", replaceText("protocol/idfloor/idfloor.go", "max(current, floor)", "max(0*current, floor)"),
+			replaceText("../retention_procedures.go", "< change.Floor", "!= change.Floor")),
 		inRootPackage("deletion-precedes-floor", disableCondition("../retention_procedures.go", "!isExpired[index]")),
 		newMutant("open-transaction-locks-floor", replaceText("engine/lock/wait.go", "table.abortFloorReaders(now, inquirer)", "")).withTestDirectory("internal/engine/lock"),
 		newMutant("unchanged-floor-aborts-reader", replaceText("../retention_procedures.go", "protocol.OperationGet, Key", "protocol.OperationGetForUpdate, Key")).

@@ -6,7 +6,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -104,7 +103,7 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 	}
 	// A pending insert of another transaction may precede the floor, so its outcome comes first.
 	if e.others.writers == 0 && e.value.Kind == protocol.ValueAbsent && table.CreatesExpiredID(access) {
-		access.Err = idfloor.NewExpiredError(idfloor.ExtractUUID(record.Key))
+		access.Err = table.newFloorError(access)
 		return verdictFinished
 	}
 	var granted entry

@@ -23,6 +23,8 @@ type Table struct {
 	maxExemptAge clock.Timestamp
 	// IsExpired, unless nil, reports whether a key is an ID below its floor. It must not call the table.
 	IsExpired func(key protocol.Key) bool
+	// IsBelowPendingFloor, unless nil, is the same for a floor that another transaction has written, and that is not yet applied.
+	IsBelowPendingFloor func(key protocol.Key, t *Transaction) bool
 	// EpochPeriod is the interval at which a scarce counter admits increases. With 0, no counter becomes scarce.
 	EpochPeriod time.Duration
 	// NetsInheritedDeltas is false while a release that treats all entries of a holder as independent may restore the

@@ -1,9 +1,8 @@
 package shard
 
 import (
-	"errors"
-
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
@@ -11,7 +10,7 @@ import (
 
 // floorCache has the applied floors of each partition, or nil for one that was not read. A write of any floor discards it.
 //
-// The applied floors suffice. A transaction that deletes an ID's record has read the floor under a lock, and this
+// The applied floors protect a freed ID. A transaction that deletes an ID's record has read the floor under a lock, and this
 // shard votes for it only after it has applied that lock's entry, which follows the floor's.
 type floorCache [topology.PartitionCount]*idfloor.Floors
 
@@ -22,16 +21,34 @@ func (l *Leader) isExpired(key protocol.Key) bool {
 		return false
 	}
 	floors, err := l.replica.loadFloors(id.Partition)
-	if err == nil && !floors.Covers(id) {
-		return false
+	if err != nil {
+		l.reportFailure(err)
+		return true
 	}
-	marker, markerErr := l.replica.GetRestoreMarker()
-	if err != nil || markerErr != nil {
-		l.reportFailure(errors.Join(err, markerErr))
+	return floors.Covers(id) && l.enforcesFloors()
+}
+
+func (l *Leader) enforcesFloors() bool {
+	marker, err := l.replica.GetRestoreMarker()
+	if err != nil {
+		l.reportFailure(err)
 		return true
 	}
 	// A restore writes the floors and the remaining records of older IDs in any order, and nothing else runs meanwhile.
 	return !marker.IsUnfinished()
+}
+
+// isBelowPendingFloor reports whether key is an ID below a floor that the leader has in memory, apart from a write of t.
+// A coordinator acknowledges a raise before the shards apply it.
+func (l *Leader) isBelowPendingFloor(key protocol.Key, t *lock.Transaction) bool {
+	id, hasEpoch := idfloor.ParseKey(key)
+	if !hasEpoch {
+		return false
+	}
+	floorKey := idfloor.GetKey(id.Partition)
+	record := l.cache.findRecord(floorKey, hashKey(floorKey))
+	coversID := func(value protocol.Value) bool { return idfloor.Floors(value.Bytes).Covers(id) }
+	return record != nil && record.HasMatchingValue(t, coversID) && l.enforcesFloors()
 }
 
 func (s *Replica) loadFloors(partition int) (idfloor.Floors, error) {

@@ -124,7 +124,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l.table.ShardName = l.getName()
 	l.table.Limits = env.Settings.ShardLimits
 	l.table.EpochPeriod = env.Settings.GetEpochPeriod()
-	l.table.IsExpired = l.isExpired
+	l.table.IsExpired, l.table.IsBelowPendingFloor = l.isExpired, l.isBelowPendingFloor
 	l.continuePredecessor()
 	l.beginRestoration()
 	return l
