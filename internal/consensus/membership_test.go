@@ -451,6 +451,23 @@ func TestProbeNeedsBothDirections(t *testing.T) {
 	}
 }
 
+// The last call before a pause sends no probe, and the pause is slightly shorter than watchTimeouts.
+func TestUnprobedNodeIsNotSuspected(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	host := c.getNode(1).host
+	c.waitUntil("node 4 answers", func() bool { return host.ProbeNode(4).IsAnswering })
+	c.runFor(200 * time.Millisecond)
+	host.ProbeNode(4)
+	c.runFor(2900 * time.Millisecond)
+	requireEqual(t, "liveness after the pause", host.ProbeNode(4), Liveness{})
+	c.crashNode(4)
+	for range 3 {
+		c.runFor(time.Second)
+		host.ProbeNode(4)
+	}
+	requireEqual(t, "liveness after a crash", host.ProbeNode(4), Liveness{Silence: 3 * time.Second, IsSuspected: true})
+}
+
 func TestYieldedLeadershipReturnsAfterTheTimeout(t *testing.T) {
 	c := newSettledCluster(t, Config{})
 	c.getNode(1).host.YieldLeadership(1)

@@ -37,10 +37,14 @@ func (h *Host) ProbeNode(id ident.NodeID) Liveness {
 		w = &watch{startedAt: h.now, probedAt: distantPast, answeredAt: distantPast}
 		h.watches[id] = w
 	}
-	w.usedAt = h.now
 	if p := h.peersByID[id]; p != nil {
 		w.answeredAt = max(w.answeredAt, p.answeredAt)
 	}
+	if h.now-w.usedAt > answeringTimeouts*timeout && w.answeredAt >= w.probedAt {
+		// No probe was outstanding since the last call, so that time is no silence.
+		w.startedAt = h.now
+	}
+	w.usedAt = h.now
 	if h.now-max(w.answeredAt, w.probedAt) >= timeout {
 		w.probedAt = h.now
 		h.config.Send(id, h.beginPayload(kindProbe).Data, false)
