@@ -11,5 +11,9 @@ a replica with entries waits for a logged descriptor after such a change, and he
 
 **Test.** `TestReplacedInitialVoterKeepsReplica` in internal/consensus. The seed passed with the fix.
 
-Fresh simulator seeds found it again in 3 of 11,717 on 57c3b73: the removals of 709086618382386 and 709086618382791 never ended, and 709086618386845 left the replica on a removed node.
+Fresh simulator seeds found it again in 4 of 11,717 on 57c3b73: the removals of 709086618382386 and 709086618382791 never ended, and 709086618386845 left the replica on a removed node.
 With the fix enabled only 40 s after a node's start, each reached the same state, then deleted the replica and passed.
+So did 709086618392364, where the replaced voter had led.
+
+**Twin.** A node that was also removed still kept the replica. It waited for the check of its evidence, which the leader ignores.
+A removed node now needs only the descriptor of a leader that serves. `TestReplacedInitialVoterDeletesReplicas` in internal/simulation covers a member and a removed node on whole engines.

@@ -182,3 +182,42 @@ func TestRemovedNodeIsTrusted(t *testing.T) {
 		t.Errorf("error = %v at the removed node, expected unavailable", err)
 	}
 }
+
+// The topology replaces the leader of a new site's groups, which a controller took for unstarted. No logged descriptor follows.
+func TestReplacedInitialVoterDeletesReplicas(t *testing.T) {
+	t.Parallel()
+	for name, isRemoved := range map[string]bool{"member": false, "removed during a partition": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t, protocol.NewSettings())
+			source := s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-1", "site-2"}})
+			s.RunFor(time.Second)
+			var links []*harness.Link
+			for id := ident.NodeID(1); id <= siteCount; id++ {
+				links = append(links, s.GetLink(id, source.GetID()), s.GetLink(source.GetID(), id))
+			}
+			for _, link := range links {
+				link.Cut()
+			}
+			voters := [...]string{"node-3", "node-1", "node-2"}
+			changes := []topology.Change{{Kind: topology.ChangeRecordVoters, Group: "added/shard-1", Voters: voters},
+				{Kind: topology.ChangeRecordVoters, Group: "added/coordinator-1", Voters: voters}}
+			if isRemoved {
+				changes = append(changes, topology.Change{Kind: topology.ChangeRemoveNode, Node: "source"})
+			}
+			for _, change := range changes {
+				if err := s.proposeChange(s.GetNode(1).GetEngine().GetTopology(), change); err != nil {
+					t.Fatal(err)
+				}
+				s.RunFor(2 * time.Second)
+			}
+			for _, link := range links {
+				link.Restore()
+			}
+			s.waitUntil("the deletion of the replicas", func() bool { return len(source.GetEngine().GetStatus().Groups) == 0 })
+			if d := s.GetNode(1).GetEngine().GetTopology().FindGroup("added/shard-1").Descriptor; d.Epoch != 0 {
+				t.Errorf("the shard has descriptor %+v, expected epoch 0", d)
+			}
+		})
+	}
+}
