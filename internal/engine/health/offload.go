@@ -71,7 +71,16 @@ func (m *Monitor) findResponsiveReport(node ident.NodeID) *Report {
 
 // isPreferredTarget reports a near node that has capacity without offloading much itself.
 func (m *Monitor) isPreferredTarget(p *peer) bool {
-	return p.report.hasCapacity() && p.baseRoundTrip <= nearRoundTrip && p.report.OffloadRatio <= m.report.OffloadRatio/2
+	return p.report.hasCapacity() && m.isNearAndLessBusy(p)
+}
+
+// isFasterNeighbour reports a near node whose smoothed step delay is far below this node's, whatever its last window had.
+func (m *Monitor) isFasterNeighbour(p *peer) bool {
+	return m.isNearAndLessBusy(p) && p.report.StepDelay < busyDelay && busyFactor*p.report.StepDelay < m.report.StepDelay
+}
+
+func (m *Monitor) isNearAndLessBusy(p *peer) bool {
+	return p.baseRoundTrip <= nearRoundTrip && p.report.OffloadRatio <= m.report.OffloadRatio/2
 }
 
 // isUsefulTarget reports a node at which a request would probably end sooner than here.
@@ -106,6 +115,9 @@ func (m *Monitor) PlanOffload() Offload {
 	plan.Targets = m.listTargets(m.isPreferredTarget)
 	if len(plan.Targets) < minTargetCount {
 		plan.Targets = m.listTargets(func(p *peer) bool { return m.isPreferredTarget(p) || m.isUsefulTarget(p) })
+	}
+	if len(plan.Targets) == 0 {
+		plan.Targets = m.listTargets(m.isFasterNeighbour)
 	}
 	return plan
 }
