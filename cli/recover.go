@@ -69,7 +69,7 @@ type recovery struct {
 	// instance is that of the node at --url.
 	instance string
 	// reachableNodes has the nodes whose status the plan in report used.
-	reachableNodes []string
+	reachableNodes []*adminv1.NodeStatus
 	report         *adminv1.RecoveryReport
 }
 
@@ -117,7 +117,7 @@ func (r *recovery) planGroups(ctx context.Context) error {
 	start, outageStarts := time.Now(), map[string]time.Time{}
 	return r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
 		r.report.Groups = admin.PlanRecovery(candidates, nodes, r.sourceNode)
-		r.reachableNodes = container.ConvertSlice(nodes, (*adminv1.NodeStatus).GetName)
+		r.reachableNodes = nodes
 		isDone = time.Since(start) >= minObservationTime
 		previous := outageStarts
 		outageStarts = map[string]time.Time{}
@@ -148,8 +148,15 @@ func (r *recovery) startRecovery(ctx context.Context, group *adminv1.GroupRecove
 	if group.IsEmpty && len(r.groups) == 0 {
 		return fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group)
 	}
+	names := container.ConvertSlice(r.reachableNodes, (*adminv1.NodeStatus).GetName)
+	// The node at --url may run a release without this check.
+	if index := slices.Index(names, group.Node); index >= 0 {
+		if err := admin.CheckSourceRelease(r.reachableNodes[index]); err != nil {
+			return err
+		}
+	}
 	return r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node,
-		Generation: group.Generation, ReachableNodes: r.reachableNodes, IsSourceNamed: r.sourceNode != ""})
+		Generation: group.Generation, ReachableNodes: names, IsSourceNamed: r.sourceNode != ""})
 }
 
 func (r *recovery) recoverGroups(ctx context.Context) (err error) {
