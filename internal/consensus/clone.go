@@ -30,7 +30,6 @@ func (h *Host) recordOtherIncarnation(p *peer, incarnation uint64) {
 		h.otherIncarnations[incarnation] = h.allocateOrdinal()
 	}
 	p.namedOrdinal = max(p.namedOrdinal, h.otherIncarnations[incarnation])
-	p.hasNamedSuccessor = p.hasNamedSuccessor || !h.isPredecessor(incarnation)
 }
 
 // allocateOrdinal invalidates every earlier confirmation, including the echoes in flight.
@@ -46,12 +45,7 @@ func (h *Host) allocateOrdinal() int {
 }
 
 func (g *group) mayHaveMetClone(m *member) bool {
-	return g.recovery.hasJoined && m.peer.namedOrdinal > g.recovery.checkedOrdinal && (m.peer.hasNamedSuccessor || !g.isChosenByOperator())
-}
-
-// isChosenByOperator reports that the replica continues from this disk, whatever a predecessor has done since.
-func (g *group) isChosenByOperator() bool {
-	return g.recovery.isDeclared || g.directoryEntry.isForcedHere
+	return g.recovery.hasJoined && m.peer.namedOrdinal > g.recovery.checkedOrdinal
 }
 
 func (g *group) advanceCloneCheck() {
@@ -147,7 +141,7 @@ func (g *group) handleIncarnationNotice(m *member, r *wire.Reader) {
 func (g *group) recordNotice(p *peer, incarnation uint64) {
 	h, state := g.host, &g.recovery
 	isLaterSession := state.hasJoined && !slices.Contains(state.memberIncarnations, p.incarnation)
-	if h.isPredecessor(incarnation) && (!isLaterSession || g.isChosenByOperator()) {
+	if h.isPredecessor(incarnation) && !isLaterSession && !state.isDeclared {
 		return
 	}
 	h.recordOtherIncarnation(p, incarnation)

@@ -191,25 +191,26 @@ func TestLateNamedPredecessorNeedsNoRecovery(t *testing.T) {
 	c.waitForRecovery(1, 2, 4)
 }
 
-// declareAfterRestart leaves node 3 alone with the knowledge of node 1's first process. No other voter can confirm the last.
-func (c *testCluster) declareAfterRestart(restartCount int) {
-	c.isolateNode(3)
-	c.crashNode(2)
-	for range restartCount {
-		c.restartNode(1, nil)
-		c.runFor(time.Second)
+// checkLeaderIsKnown returns an error if node 1 has no leader after 10 s.
+func (c *testCluster) checkLeaderIsKnown() error {
+	if c.runFor(10 * time.Second); c.getStatus(1).Leader == 0 {
+		return errors.New("a quorum of current voters has no leader")
 	}
-	requireEqual(c.t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
-	c.healLinks()
+	return nil
 }
 
+// Only node 3 knows the first process of node 1, and no other voter can confirm the second.
 func TestReturningPeerUndoesDeclaration(t *testing.T) {
-	for _, restartCount := range []int{1, 3} {
-		c := newSettledCluster(t, Config{})
-		c.declareAfterRestart(restartCount)
-		c.runFor(10 * time.Second)
-		c.commitProposals(c.waitForLeader(1, 3), 1)
-	}
+	c := newSettledCluster(t, Config{})
+	c.isolateNode(3)
+	c.crashNode(2)
+	c.restartNode(1, nil)
+	c.runFor(time.Second)
+	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	c.healLinks()
+	knownbug.ExpectFailure(t, "returning-peer-undoes-declaration", c.checkLeaderIsKnown())
+	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	c.commitProposals(c.waitForLeader(1, 3), 1)
 }
 
 // Node 3 returns as a learner, and crashes after its handshake.
@@ -224,24 +225,48 @@ func TestReturningPeerUndoesForcedRecovery(t *testing.T) {
 	c.healLinks()
 	c.waitUntil("node 3 names the first process", func() bool { return c.getNode(1).host.lastOrdinal > 0 })
 	c.crashNode(3)
-	c.runFor(10 * time.Second)
+	knownbug.ExpectFailure(t, "returning-peer-undoes-declaration", c.checkLeaderIsKnown())
+	c.getNode(1).host.ForceRecovery(1)
 	c.commitProposals(c.waitForLeader(1), 1)
 }
 
-// Node 1's first process has stored no incarnation, like one of an earlier release.
-func TestUnstoredPredecessorCountsAsClone(t *testing.T) {
-	c := newSettledCluster(t, Config{})
-	c.getNode(1).disk.GetStore().Commit(storage.Batch{Writes: []storage.Write{{Key: []byte(incarnationsKey)}}})
-	c.runFor(time.Second)
-	c.declareAfterRestart(1)
-	c.runFor(10 * time.Second)
-	var violation error
-	if c.getStatus(1).Leader == 0 {
-		violation = errors.New("two current voters have no leader")
+// electsDeclaredCopy declares a current copy of node 3's disk. The original then commits with node 1 while the copy is paused.
+func (c *testCluster) electsDeclaredCopy(meetsPeerFirst bool) bool {
+	original := c.getNode(3)
+	clone := &testNode{id: 3, disk: original.disk.Clone()}
+	c.nodes[2], c.packets = clone, nil
+	c.blockLink(1, 3)
+	if !meetsPeerFirst {
+		c.isolateNode(3)
 	}
-	knownbug.ExpectFailure(t, "unstored-predecessor-counts-as-clone", violation)
-	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	c.startNode(3)
+	c.runFor(time.Second)
+	requireEqual(c.t, "error of DeclareCurrent", clone.host.DeclareCurrent(1), nil)
+	c.nodes[2], c.packets = original, nil
+	c.healLinks()
+	c.isolateNode(2)
 	c.commitProposals(c.waitForLeader(1, 3), 1)
+	c.crashNode(3)
+	c.crashNode(1)
+	c.nodes[2], c.packets = clone, nil
+	c.healLinks()
+	term := c.getStatus(2).Term
+	for deadline := c.now + 10*time.Second; c.now < deadline && c.getStatus(2).Term == term; {
+		c.runStep()
+	}
+	return c.getStatus(2).Term != term
+}
+
+func TestDeclaredCopyIgnoresOriginal(t *testing.T) {
+	requireEqual(t, "election without the last commit", newSettledCluster(t, Config{}).electsDeclaredCopy(false), false)
+}
+
+func TestDeclaredCopyFormsSecondQuorum(t *testing.T) {
+	var violation error
+	if newSettledCluster(t, Config{}).electsDeclaredCopy(true) {
+		violation = errors.New("the declared copy and node 2 hold an election without the last commit")
+	}
+	knownbug.ExpectFailure(t, "declared-copy-forms-second-quorum", violation)
 }
 
 func TestDeclarationCoversLaterClone(t *testing.T) {
@@ -259,9 +284,26 @@ func TestDeclarationCoversLaterClone(t *testing.T) {
 	}
 }
 
-// Node 2 alone knows node 1's first process, from a report. Its notice arrives after node 1 has joined, and node 3 is down.
 func TestLateNoticeStopsGroup(t *testing.T) {
 	c := newSettledCluster(t, Config{})
+	c.deliverLateNotice()
+	c.runFor(10 * time.Second)
+	c.commitProposals(c.waitForLeader(1, 2), 1)
+}
+
+// Node 1's first process has stored no incarnation, like one of an earlier release.
+func TestUnstoredPredecessorCountsAsClone(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.getNode(1).disk.GetStore().Commit(storage.Batch{Writes: []storage.Write{{Key: []byte(incarnationsKey)}}})
+	c.runFor(time.Second)
+	c.deliverLateNotice()
+	knownbug.ExpectFailure(t, "unstored-predecessor-counts-as-clone", c.checkLeaderIsKnown())
+	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	c.commitProposals(c.waitForLeader(1, 2), 1)
+}
+
+// Node 2 alone knows node 1's first process, from a report. Its notice arrives after node 1 has joined, and node 3 is down.
+func (c *testCluster) deliverLateNotice() {
 	c.crashNode(1)
 	c.restartNode(2, nil)
 	c.runFor(time.Second)
@@ -269,11 +311,9 @@ func TestLateNoticeStopsGroup(t *testing.T) {
 	notices := c.capturePackets(func(p packet) bool { return p.getKind() == kindIncarnationNotice })
 	c.startNode(1)
 	c.runFor(time.Second)
-	requireEqual(t, "a notice was sent", len(*notices) > 0, true)
+	requireEqual(c.t, "a notice was sent", len(*notices) > 0, true)
 	c.crashNode(3)
 	c.filter = nil
-	c.runFor(10 * time.Second)
-	c.commitProposals(c.waitForLeader(1, 2), 1)
 }
 
 // The original names a process of node 2 that no other peer remembers.

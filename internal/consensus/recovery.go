@@ -31,7 +31,7 @@ type recovery struct {
 	copied entryID
 	// answeredPeers has the nodes that have sent a sole voter no later descriptor than its own.
 	answeredPeers []ident.NodeID
-	// isDeclared reports an operator's statement that the disk is current, so that its earlier processes have ended.
+	// isDeclared reports an operator's statement that the disk is current. A silent member may still accept a predecessor.
 	isDeclared bool
 	// memberIncarnations has the processes of the members when the replica joined Raft.
 	memberIncarnations []uint64

@@ -33,8 +33,6 @@ type peer struct {
 	otherSessionIncarnation uint64
 	// hasMetPredecessor reports that this other process is in Host.predecessors, so the resumed process may be the peer's.
 	hasMetPredecessor bool
-	// hasNamedSuccessor reports that the peer has named a process that may have run since this one started.
-	hasNamedSuccessor bool
 	// namedOrdinal is the highest ordinal in Host.otherIncarnations that the peer has named. sessionOrdinal and
 	// confirmedOrdinal are the highest ones that existed at the start and at the last confirmation of the session.
 	namedOrdinal, sessionOrdinal, confirmedOrdinal int
@@ -128,7 +126,6 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	p.echo.handleAnswer(echoedChallenge)
 	h.recordOtherIncarnation(p, acceptedIncarnation)
 	if ordinal := h.otherIncarnations[acceptedIncarnation]; ordinal != 0 && incarnation != p.incarnation {
-		p.hasNamedSuccessor = p.hasNamedSuccessor || p.isConnected()
 		if hasChecksum && ordinal > p.sessionOrdinal {
 			p.otherSessionIncarnation, p.hasMetPredecessor = incarnation, h.isPredecessor(acceptedIncarnation)
 		} else if p.namedOrdinal <= p.sessionOrdinal {

@@ -22,13 +22,9 @@ func listProcessMutants() []mutant {
 			withTestDirectory("internal/consensus"),
 		newMutant("restarted-peer-confirms-replaced-process", replaceText("consensus/clone.go", " || !m.isRecovered", "")).
 			withTestDirectory("internal/consensus"),
-		newMutant("returning-peer-undoes-declaration", replaceText("consensus/recovery.go", "g.recovery.isDeclared = true", "")).
+		newMutant("declared-copy-ignores-original", insertBefore("consensus/clone.go", "m.peer.namedOrdinal > g.recovery.checkedOrdinal", "!g.recovery.isDeclared && ")).
 			withTestDirectory("internal/consensus"),
-		newMutant("returning-peer-undoes-forced-recovery", replaceText("consensus/clone.go", " || g.directoryEntry.isForcedHere", "")).
-			withTestDirectory("internal/consensus"),
-		newMutant("declaration-covers-later-clone", replaceText("consensus/clone.go", "m.peer.hasNamedSuccessor || ", "")).
-			withTestDirectory("internal/consensus"),
-		newMutant("late-notice-stops-group", replaceText("consensus/clone.go", "(!isLaterSession || g.isChosenByOperator())", "g.isChosenByOperator()")).
+		newMutant("late-notice-stops-group", disableCondition("consensus/clone.go", "h.isPredecessor(incarnation)")).
 			withTestDirectory("internal/consensus"),
 		newMutant("twice-restarted-peer-exits", replaceText("consensus/session.go", " && !p.hasMetPredecessor", "")).
 			withTestDirectory("internal/consensus"),
