@@ -19,3 +19,16 @@ form as one that a node of the restored cluster issued before its upgrade. Calli
 with `outcome_unknown` in place of a retry. A longer checksum would take its bits from the secret. `TestForeignHandleBeforeFinalizedUpgrade` is the expected failure. No test shows a collision.
 
 The [checksum of the transaction ID](bug-58-other-token-learns-abort.md) has since closed both gaps for the terms in which this release has served. The expected failure is now `TestForeignHandleOfEarlierRelease`, on a stored fixture.
+
+## A restored commit got `not_found`
+
+**Found by** the model-labelled tester of the membership fixes, for 27 of 27 holds on real processes at cluster version 4. That code says that nothing changed.
+
+**Cause.** `refuseHandle` answered `outcome_unknown` only from version 5. `TestForeignHandleBeforeFinalizedUpgrade` compared only the outcome, which is unknown for every error.
+
+**Fix.** A refused handle without the instance's checksum gets `outcome_unknown` at every version, also if its ID is that of a local transaction. A twin at every version: the gateway answered `not_found` if the
+handle's coordinator was none in the restored cluster. That was seen only in simulated time.
+
+**Cost.** At version 4, another token that presents a handle of 9e281f6 gets `outcome_unknown` in place of `not_found`, as it does after the upgrade. So does an invented handle.
+
+**Tests.** That test now requires the code. It and `TestForeignHandleNamesNoCoordinator` fail without their fixes.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -14,12 +15,36 @@ func TestForeignHandleBeforeFinalizedUpgrade(t *testing.T) {
 	s := newScenario(t, func(config *harness.Config) {
 		config.GetClusterVersion = func() version.Number { return version.V4 }
 	})
-	handle := protocol.Handle{Transaction: s.beginSession("").Transaction, Token: [16]byte{1}}
+	open, committed, aborted, unissued := s.beginSession(""), s.beginSession(""), s.beginSession(""), s.beginSession("")
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: committed})
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: aborted})
+	unissued.Transaction.Sequence += 1 << 20
+	checkAnswers := func() {
+		for _, handle := range []protocol.Handle{unissued, open, committed, aborted} {
+			handle.Token[0]++
+			for _, kind := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestAbort, protocol.RequestGetOutcome} {
+				s.requireOutcome(nodeP, protocol.Request{Kind: kind, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
+			}
+		}
+	}
+	checkAnswers()
 	s.crashNode(nodeA)
-	s.runFor(deadline)
-	response := s.waitForResponse(s.submitRequest(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: handle}))
-	s.requireSetup(response.Err == nil || response.Err.Code != txerror.Unavailable, "no leader has answered: %v", response.Err)
-	if response.Outcome != protocol.OutcomeUnknown {
-		t.Errorf("a foreign handle has the outcome %d, expected unknown", response.Outcome)
+	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: open}, protocol.OutcomeAborted, 0)
+	checkAnswers()
+}
+
+// The target of a restore may have other numbers of shards and coordinators than its source.
+func TestForeignHandleNamesNoCoordinator(t *testing.T) {
+	s := newScenario(t)
+	handle := s.beginSession("")
+	handle.Token[0]++
+	for _, handle.Transaction.Coordinator = range []ident.GroupID{shardZ, shardZ + 1} {
+		for _, kind := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestAbort, protocol.RequestGetOutcome} {
+			s.requireOutcome(nodeP, protocol.Request{Kind: kind, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
+		}
+		ended := s.executeRequest(nodeP, protocol.Request{Kind: protocol.RequestRenew, Handles: []protocol.Handle{handle}}).Ended
+		if len(ended) != 1 || ended[0].Outcome != protocol.OutcomeUnknown || ended[0].Cause.Code != txerror.OutcomeUnknown {
+			t.Errorf("the renewal reports %+v, expected an unknown outcome", ended)
+		}
 	}
 }

@@ -80,6 +80,9 @@ func TestOtherPrincipalLearnsAbort(t *testing.T) {
 	s.requireOutcome(nodeP, request, protocol.OutcomeAborted, 0)
 	request.Principal = "other"
 	s.requireOutcome(nodeP, request, protocol.OutcomeUnknown, txerror.NotFound)
+	// Like the term of an earlier release's leader, term 0 requires no checksum of the transaction ID.
+	request.Handle.Transaction.Term = 0
+	s.requireOutcome(nodeP, request, protocol.OutcomeUnknown, txerror.NotFound)
 }
 
 func TestLostDecisionCountsAsAborted(t *testing.T) {

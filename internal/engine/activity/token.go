@@ -90,6 +90,18 @@ func (r *Runtime) MayHaveIssuedHandle(request *protocol.Request) bool {
 	return isOwn(request.Handle) || slices.ContainsFunc(request.Handles, isOwn)
 }
 
+// RefuseCoordinator answers a request for a group that is no coordinator. It may be one in the source of a backup.
+func (r *Runtime) RefuseCoordinator(group ident.GroupID, request *protocol.Request) protocol.Response {
+	code := txerror.NotFound
+	isForeign := func(handle protocol.Handle) bool {
+		return handle.Transaction.Coordinator != 0 && !r.hasChecksums(handle.Token)
+	}
+	if isForeign(request.Handle) || slices.ContainsFunc(request.Handles, isForeign) {
+		code = txerror.OutcomeUnknown
+	}
+	return protocol.Response{Err: protocol.NewUnknownHandleError(code, "the handle names coordinator %d, which does not exist", group)}
+}
+
 // adaptPrincipal returns principal in the form that it had when the transaction of token began.
 func (r *Runtime) adaptPrincipal(token [16]byte, principal string) (string, *txerror.Error) {
 	name, hasFingerprint := protocol.GetPrincipalName(principal)
@@ -107,9 +119,10 @@ func (r *Runtime) hasOtherPrincipal(token [16]byte, principal string) bool {
 	return r.hasChecksums(token) && getNonce(token) != setChecksum(getNonce(token), principalMask, getSecret(token), principal)
 }
 
-// refuseHandle answers a request whose token is not that of its transaction and principal.
+// refuseHandle answers a request whose token is not that of its transaction and principal. At every cluster version,
+// such a token without checksums may have committed in another cluster.
 func (r *Runtime) refuseHandle(handle protocol.Handle) protocol.Response {
-	if r.isForeignToken(handle.Token) {
+	if !r.hasChecksums(handle.Token) {
 		return protocol.Response{Err: txerror.New(txerror.OutcomeUnknown,
 			"the outcome of transaction %s is unknown: its handle is from another cluster, or from before a restore or an upgrade", handle.Transaction)}
 	}

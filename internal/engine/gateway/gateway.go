@@ -182,7 +182,7 @@ func (g *Gateway) submitTo(group ident.GroupID, request *protocol.Request, done 
 		return nil
 	}
 	if !g.env.HasRole(group, topology.RoleCoordinator) {
-		done(protocol.Response{Err: protocol.NewUnknownHandleError(txerror.NotFound, "the handle names coordinator %d, which does not exist", group)})
+		done(g.runtime.RefuseCoordinator(group, request))
 		return nil
 	}
 	if leader := g.findLeader(group, request); leader != nil {
@@ -226,7 +226,7 @@ func (g *Gateway) submitRenew(request *protocol.Request, done func(protocol.Resp
 func appendEnded(merged []protocol.Ended, response *protocol.Response, indexes []int) []protocol.Ended {
 	if response.Err != nil {
 		outcome := protocol.OutcomeOpen
-		if response.Err.Code == txerror.NotFound {
+		if response.Err.Code == txerror.NotFound || response.Err.Reason == protocol.ReasonUnknownHandle {
 			outcome = protocol.OutcomeUnknown
 		}
 		for _, index := range indexes {
