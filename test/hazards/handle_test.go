@@ -65,7 +65,10 @@ func TestForeignHandleCountsAsAborted(t *testing.T) {
 	t.Run("other cluster", func(t *testing.T) {
 		s := newScenario(t, func(config *harness.Config) { config.Seed++ })
 		s.requireSetup(s.beginSession("").Transaction == handles[0].Transaction, "the clusters have no transaction ID in common")
-		for _, handle := range handles {
+		// Like the term of an earlier release's leader, term 0 requires no checksum of the transaction ID.
+		earlier := handles[0]
+		earlier.Transaction.Term = 0
+		for _, handle := range append(handles, earlier) {
 			for _, kind := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestAbort, protocol.RequestGetOutcome} {
 				s.requireOutcome(nodeA, protocol.Request{Kind: kind, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
 			}
