@@ -181,6 +181,8 @@ func TestGroupWithoutDataIsRecoveredOnlyByName(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{SiteCount: 4})
 	url := c.Nodes[3].URL
+	// The replies give the fourth node evidence. Without traffic, its first mark can take 500 ms.
+	c.checkInventory(3, nil)
 	c.wipeNodes(0, 1, 2)
 	c.waitForStatusText(3, "site-02/shard-1 refuses service until the recover command accepts that all commits may be lost")
 	c.killNodes(0, 1, 2)
