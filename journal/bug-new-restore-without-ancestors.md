@@ -11,3 +11,6 @@
 **Cost.** A true successor needs a new directory if an earlier release restored it from a backup outside the directory's last chain. It still refuses its predecessor's `.pending` files.
 
 **Test.** `TestRestoreWithoutAncestorsContinuesChain` fails with its mutant. On processes the command now exits with 2, and still succeeds after a restore of the chain's earlier point.
+
+**A twin,** found by the model-labelled tester of the membership fixes on processes. After one increment of such a true successor, the directory accepted any restored cluster, and a cluster restored from it
+continued any directory. Only the last header was consulted. Its ancestors now follow from the restored backup's header in the chain, for an increment and for a restore. `TestChainForgetsKnownAncestors` fails with its mutant.

@@ -13,6 +13,7 @@ func listBackupMutants() []mutant {
 		newMutant("legacy-clusters-share-archives", replaceText("builtin/backup/identity.go", "len(receipt) > 0", "len(receipt) >= 0")).withTestDirectory("test/format"),
 		newMutant("unrelated-cluster-continues-chain", disableCondition("builtin/backup/lineage.go", "root != previousRoot")).withTestDirectory("."),
 		newMutant("restore-without-ancestors-continues-chain", disableCondition("builtin/backup/lineage.go", `next.Ancestors == ""`)).withTestDirectory("internal/builtin/backup"),
+		newMutant("chain-forgets-known-ancestors", replaceText("builtin/backup/chain.go", "total.Ancestors = ", "_ = ")).withTestDirectory("internal/builtin/backup"),
 		newMutant("unrelated-restored-cluster-finishes-file",
 			replaceText("builtin/backup/identity.go", "slices.Contains(current.getLineage(), origin.Identity)", `current.RestoredID != ""`)).withTestDirectory("."),
 		newMutant("output-replaces-only-copy", disableCondition("../cli/file.go", "archivefile.IsFileName(name)")).withTestDirectory("cli"),

@@ -37,7 +37,8 @@ func (f *fingerprinter) computeFingerprint(site string, record protocol.Record) 
 type pageVisitor func(done Summary, site string, records []protocol.Record) error
 
 // decodeChain calls visit for the records at the timestamp of the last backup of chain. The summary has that backup's
-// header, the number of those records, and the bytes of all backups. Only a nil error shows that the pages are complete.
+// header with the ancestors that the chain shows, the number of those records, and the bytes of all backups.
+// Only a nil error shows that the pages are complete.
 func decodeChain[Input io.Reader](chain []Input, visit pageVisitor) (Summary, error) {
 	return decodeChainWithHeaders(chain, func(Header) {}, visit)
 }
@@ -48,6 +49,7 @@ func decodeChainWithHeaders[Input io.Reader](chain []Input, visitHeader func(Hea
 	}
 	var f fingerprinter
 	var later Header
+	var headers []Header
 	isRemoved := map[fingerprint]bool{}
 	for _, input := range slices.Backward(chain) {
 		d, err := newDecoder(input)
@@ -60,6 +62,7 @@ func decodeChainWithHeaders[Input io.Reader](chain []Input, visitHeader func(Hea
 			return Summary{}, newDamaged("backup %s is not based on backup %s, which precedes it in the chain", later.ID, d.summary.ID)
 		}
 		visitHeader(d.summary.Header)
+		headers = append(headers, d.summary.Header)
 		removals, err := d.readPages(func(site string, records []protocol.Record) error {
 			if len(isRemoved) > 0 {
 				records = slices.DeleteFunc(records, func(record protocol.Record) bool { return isRemoved[f.computeFingerprint(site, record)] })
@@ -78,6 +81,7 @@ func decodeChainWithHeaders[Input io.Reader](chain []Input, visitHeader func(Hea
 	if later.BaseID != "" {
 		return Summary{}, newDamaged("backup %s is incremental, and its base %s is missing; give the directory that has the whole chain", later.ID, later.BaseID)
 	}
+	total.Ancestors = findAncestors(headers)
 	return total, nil
 }
 

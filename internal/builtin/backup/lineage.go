@@ -21,6 +21,19 @@ func (h Header) getLineage() []uint64 {
 	return append([]uint64{h.getIdentity()}, decodeIdentities(data)...)
 }
 
+// findAncestors returns Header.Ancestors for the first of headers, which are those of a chain, newest first. If an
+// earlier release has recorded none, they follow from the restored backup, provided that the chain has it.
+func findAncestors(headers []Header) string {
+	newest, earlier := headers[0], headers[1:]
+	index := slices.IndexFunc(earlier, func(h Header) bool { return h.ID == newest.RestoredID })
+	if newest.Ancestors != "" || index < 0 {
+		return newest.Ancestors
+	}
+	restored := earlier[index]
+	restored.Ancestors = findAncestors(earlier[index:])
+	return hex.EncodeToString(encodeIdentities(restored.getLineage()...))
+}
+
 // hasSameInstance reports whether h, which is being written, may be of the cluster that previous is of.
 func (h Header) hasSameInstance(previous Header) bool {
 	if previous.getIdentity() > legacyNonce && h.getIdentity() != 0 {

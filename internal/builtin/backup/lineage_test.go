@@ -1,6 +1,10 @@
 package backup
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
 	"testing"
 	"time"
 )
@@ -40,5 +44,29 @@ func TestRestoreWithoutAncestorsContinuesChain(t *testing.T) {
 		if err := base.checkIncrement(Header{Instance: 7, RestoredID: restoredID}); (err == nil) == (restoredID == "unrelated") {
 			t.Errorf("checkIncrement returned %v after the restore of %q", err, restoredID)
 		}
+	}
+}
+
+// An earlier release has restored the instances 7 and 8, and has recorded no ancestors.
+func TestChainForgetsKnownAncestors(t *testing.T) {
+	var chain []io.Reader
+	for _, header := range []Header{{ID: "first", Instance: 6}, {ID: "second", BaseID: "first", Instance: 7, RestoredID: "first"},
+		{ID: "third", BaseID: "second", Instance: 8, RestoredID: "second"}, {ID: "fourth", BaseID: "third", Instance: 8, RestoredID: "second"}} {
+		var output bytes.Buffer
+		e, err := newEncoder(&output, header)
+		if err = errors.Join(err, e.writeRecords("site", samplePages[0]), e.writeTrailer()); err != nil {
+			t.Fatal(err)
+		}
+		chain = append(chain, &output)
+	}
+	base, err := Cluster{OnProgress: func(Phase, int64, int64) {}}.readBase(t.Context(), chain)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := base.header.getLineage(), []uint64{8, 7, 6}; !slices.Equal(actual, expected) {
+		t.Errorf("the lineage is %v, expected %v", actual, expected)
+	}
+	if base.checkIncrement(Header{Instance: 9, RestoredID: "unrelated"}) == nil {
+		t.Error("checkIncrement accepted an unrelated cluster")
 	}
 }
