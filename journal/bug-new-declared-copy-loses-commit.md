@@ -10,7 +10,10 @@
 
 **Cost.** The wait is back.
 
-**Test.** `TestDeclaredCopyIgnoresOriginal` fails without the fix.
+**Test.** `TestDeclaredCopyIgnoresOriginal` fails without the fix. The tester's script passes in 3 of 3 runs.
+
+**With `recover`** in place of the declaration, processes behave as at 57c3b73. A copy that has reached no peer serves nothing. One that has reached a peer serves without the commit, as `--accept-loss` allows,
+and reports the conflict when the other peer returns.
 
 **Open,** as `declared-copy-forms-second-quorum`, and also in 57c3b73. If the copy reaches one peer before the declaration, it forms a quorum with that peer, and the original with the other.
 No message crosses between the two, and the copy's side sees exactly what it would after a restart beside a dead member, which is the purpose of the command. So no fix was built. The test is `TestDeclaredCopyFormsSecondQuorum`.

@@ -14,22 +14,30 @@ import (
 // The fixture's handles have no checksum of their transaction ID.
 func TestForgedHandleOfEarlierRelease(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "forged-handle-of-earlier-release", checkUnissuedHandle(t, "testdata/cluster-version-6.zip"))
+	knownbug.ExpectFailure(t, "forged-handle-of-earlier-release", checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 0))
 }
 
 // The fixture's handles have no checksum at all, so another cluster's look the same.
 func TestForeignHandleOfEarlierRelease(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "foreign-handle-counts-as-own", checkUnissuedHandle(t, "testdata/version-2.zip"))
+	knownbug.ExpectFailure(t, "foreign-handle-counts-as-own", checkUnissuedHandle(t, "testdata/version-2.zip", 0))
 }
 
-func checkUnissuedHandle(t *testing.T, fixturePath string) error {
+// Only the checksum of the principal protects the fixture's handles from another token.
+func TestOtherPrincipalOfEarlierRelease(t *testing.T) {
+	t.Parallel()
+	requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 1))
+}
+
+// checkUnissuedHandle inverts the bits of principalMask in the handle's checksum of its principal.
+func checkUnissuedHandle(t *testing.T, fixturePath string, principalMask byte) error {
 	directory := extractFixture(t, readFile(t, fixturePath))
 	var expected expectation
 	requireNoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, expectedFileName)), &expected))
 	forged, err := protocol.ParseHandle(string(expected.Commits[0].Handle))
 	requireNoError(t, err)
 	forged.Transaction.Sequence += 1 << 20
+	forged.Token[8] ^= principalMask
 	c := startCluster(t, directory, 0)
 	_, _, err = c.client.GetOutcome(c.ctx, expected.Commits[0].Handle)
 	requireNoError(t, err)

@@ -46,6 +46,7 @@ func listTransactionMutants() []mutant {
 		newMutant("key-forgets-permanent-abort", replaceText("engine/activity/keyed.go", "k.abortCause != nil ||", "true ||")).withTestDirectory("."),
 		newMutant("deposed-leader-describes-session", replaceText("engine/coordinator/confirmation.go", "(l.isEnded ||", "(true ||")),
 		newMutant("foreign-handle-counts-as-aborted", disableCondition("engine/activity/token.go", "r.env.HasVersion(version.V5)")),
+		newMutant("foreign-handle-names-no-coordinator", replaceText("engine/activity/token.go", "code = txerror.OutcomeUnknown", "")),
 		newMutant("other-principal-learns-abort", disableCondition("engine/activity/interactive.go", "r.hasOtherPrincipal(handle.Token, principal)")),
 		newMutant("forged-handle-learns-abort", disableCondition("engine/activity/interactive.go", "leader.RequiresIDChecksum(id)")),
 		newMutant("foreign-handle-before-finalized-upgrade", replaceText("engine/progress/term.go", "mark.Nonce%2 == 0", "false")),
