@@ -13,3 +13,6 @@ A `Get` after the write keeps its lock, and so does an `Add` before it.
 
 **Tests.** `TestUndoneAddBelowBlindWriteKeepsNoLock` and `TestUndoneBlindWriteKeepsBoundOfEarlierAdd` failed without the fix. The lock model required that a sibling waits for such an undone `Add`.
 It now exempts it as it does the undone `Put`, and still replays its result.
+
+**A false alarm of the model.** The model-labelled tester of the lock fixes found that `TestEscrowNetsSettledSiblings` failed with the rapid seed 373687. The model let an `Add`
+that ran after the child's failure come between that child's `Put` and its `Add`, which no serial order allows. It now omits that order. 12,000 further checks pass.

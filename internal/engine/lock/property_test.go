@@ -214,7 +214,8 @@ func (m *machine) recordResult(wait *testWait) {
 		if earlier.code == succeeded {
 			operation.concurrent = append(operation.concurrent, earlier)
 		}
-		if operation.code == succeeded {
+		// No later Add can come between an undone Put and the Adds to its value.
+		if operation.code == succeeded && !earlier.addsToUndoneWrite() {
 			earlier.concurrent = append(earlier.concurrent, operation)
 		}
 	}
