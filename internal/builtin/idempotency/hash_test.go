@@ -49,7 +49,7 @@ func TestHashMatchesEqualInputs(t *testing.T) {
 }
 
 func TestExactRepeatRefusedAsReuse(t *testing.T) {
-	for _, arguments := range []string{`{"Ceiling":0,"Amount":1}`, `{"Ceiling": 0, "Amount": 1}`} {
+	for _, arguments := range []string{`{"Ceiling":0,"Amount":1}`, `{"Ceiling": 0, "Amount": 1}`, `{ "Ceiling" : 0, "Amount" : 1 }`} {
 		if !newInvocation[struct{ Amount int }](arguments).MatchesHash(newInvocation[testInput](arguments).ComputeHash()) {
 			t.Error("a node whose type lacks a field takes the same bytes for another input")
 		}
