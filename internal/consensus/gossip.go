@@ -123,8 +123,12 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 			e.forcedAt, e.minForcedAt = forcedAt, 0
 		}
 		h.SetDescriptor(id, descriptor)
+		e.recordSource(&descriptor)
 		if descriptor.Generation == e.descriptor.Generation && e.descriptor.HasVoter(from) && e.forced == nil {
-			if isEarlierRelease && minForcedAt == 0 && e.superseded != nil {
+			if !e.isKnownSource(from) {
+				// An earlier release dates a recovery by the receipt of its descriptor, however late that is.
+				minForcedAt = 0
+			} else if isEarlierRelease && minForcedAt == 0 {
 				// That voter answers an echo request only once it shares a group with this node. Until then the replica waits.
 				e.superseded.countedQueryAt = e.confirmation.nextQueryAt
 			}

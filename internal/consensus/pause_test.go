@@ -153,6 +153,9 @@ func TestBufferedDescriptorConfirmsLeader(t *testing.T) {
 	c.requireConflict(2, false)
 }
 
+// TestUnconfirmedAppendConflicts gives a second mutant the scenario of TestLateFirstAppendConflicts.
+func TestUnconfirmedAppendConflicts(t *testing.T) { TestLateFirstAppendConflicts(t) }
+
 // The first append that node 2 receives after its restart has the entry that it has missed.
 func TestLateFirstAppendConflicts(t *testing.T) {
 	c := newDatedCluster(t)
@@ -166,10 +169,10 @@ func TestLateFirstAppendConflicts(t *testing.T) {
 	c.requireConflict(2, false)
 }
 
-// emulateVersion5 makes node 3 neither answer a kindAgeRequest nor announce that, and delays its packets.
+// emulateVersion5 makes nodes 3 and 4 neither answer a kindAgeRequest nor announce that, and delays their packets.
 func (c *testCluster) emulateVersion5(delay time.Duration) {
 	c.filter = func(p *packet) bool {
-		if p.from != 3 {
+		if p.from < 3 {
 			return true
 		}
 		if p.getKind() == kindDatedDescriptors {
@@ -195,6 +198,50 @@ func TestDelayOfEarlierReleaseHidesConflict(t *testing.T) {
 	c.changeMember(3, 2, learner)
 	c.runFor(10 * time.Second)
 	c.requireConflict(2, true)
+}
+
+// Node 4 dates the recovery after the commit of node 2, as an earlier release does after a delayed descriptor.
+func TestEarlierVoterRelaysLateAge(t *testing.T) {
+	c := newDatedCluster(t)
+	c.isolateNode(3)
+	c.recoverOnNode3()
+	c.commitProposals(1, 1)
+	c.crashNode(1)
+	resumeNode := c.pauseNode(2)
+	c.healLinks()
+	c.changeMember(3, 4, learner, voter)
+	c.changeMember(3, 2, learner)
+	c.runFor(4 * time.Second)
+	relay := c.getNode(4).host
+	c.crashNode(3)
+	c.runFor(time.Second)
+	relay.directory.findEntry(1).forcedAt = relay.getWallTime()
+	c.emulateVersion5(0)
+	resumeNode()
+	relay.SendDescriptor(2, 1)
+	c.runFor(time.Minute)
+	requireEqual(t, "IsConflicting", c.getNode(2).host.IsConflicting(1), true)
+}
+
+// steppedClock is ahead of Clock by step.
+type steppedClock struct {
+	Clock
+	step time.Duration
+}
+
+func (c steppedClock) GetWall() time.Duration { return c.Clock.GetWall() + c.step }
+
+// The clock of node 1 steps forward after its commit. It has no stored offset that could reveal the step.
+func TestClockStepAgesLastEntry(t *testing.T) {
+	c := newDatedCluster(t)
+	c.isolateNode(3)
+	c.recoverOnNode3()
+	c.commitProposals(1, 1)
+	c.crashNode(2)
+	c.runFor(10 * time.Second)
+	config := &c.getNode(1).host.config
+	config.Clock = steppedClock{Clock: config.Clock, step: time.Minute}
+	c.requireConflict(1, true)
 }
 
 func TestEarlierReleaseDatesRecovery(t *testing.T) {

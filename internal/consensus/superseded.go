@@ -12,7 +12,7 @@ import (
 // A replica is superseded once its node knows a later generation. It takes no part in the group, and stays as a source
 // for another forced recovery until that generation shows that it has data: by a full set of voters, or by the report
 // of another member if the node is one. A conflicting replica stays until a forced recovery names its generation.
-// Any other stays until a voter of that generation has dated the recovery after the replica's last served entry.
+// Any other stays until the source of that generation has dated the recovery after the replica's last served entry.
 
 // maxUndatedAnswers is the number of answers after which no voter is expected to know the time of the recovery.
 const maxUndatedAnswers = 20
@@ -30,6 +30,20 @@ type supersession struct {
 	// countedQueryAt is the confirmation.nextQueryAt of the last one.
 	inconclusiveQueryCount int
 	countedQueryAt         time.Duration
+	// source is the node on which the group's generation was forced, or 0 if no descriptor has shown it.
+	source ident.NodeID
+}
+
+// recordSource relies on a replicated group having a sole voter only from its recovery until its first promotion.
+func (e *directoryEntry) recordSource(d *topology.Descriptor) {
+	hasOnlySource := len(d.Voters) == 1 && (len(d.Placement) > 1 || d.Epoch == d.Generation)
+	if e.superseded != nil && d.Generation == e.descriptor.Generation && hasOnlySource {
+		e.superseded.source = d.Voters[0]
+	}
+}
+
+func (e *directoryEntry) isKnownSource(node ident.NodeID) bool {
+	return e.superseded != nil && e.superseded.source == node
 }
 
 func (g *group) isSuperseded() bool { return g.directoryEntry.superseded != nil }

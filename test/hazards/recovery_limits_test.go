@@ -367,6 +367,36 @@ func TestEqualClockChangesHideServingMajority(t *testing.T) {
 	knownbug.ExpectFailure(t, "clock-change-while-down-hides-conflict", s.findStaleRead())
 }
 
+// The clocks of all nodes but the source gain a minute: those of the new voters before the recovery.
+func TestVoterClockGainHidesServingMajority(t *testing.T) {
+	s := newLossScenario(t)
+	s.runFor(evidenceDelay)
+	for _, node := range append([]ident.NodeID{nodeZ}, lossWitnesses...) {
+		s.partitionNode(node, nodeX, nodeY)
+	}
+	s.restartWithClockStep(time.Minute, lossWitnesses...)
+	s.runFor(stepTimeout)
+	s.forceRecovery(nodeZ, shardX)
+	s.runFor(progressTimeout)
+	voters := s.getStatus(nodeZ).Topology.GetGroup(shardX).Replicas
+	s.requireSetup(len(voters) > 1, "the voters are %v", voters)
+	// The entry of a new leadership is a served entry, and needs no coordinator.
+	s.partitionNode(nodeX, nodeY)
+	s.runFor(stepTimeout)
+	s.restoreLinks()
+	for _, node := range append([]ident.NodeID{nodeZ}, lossWitnesses...) {
+		s.partitionNode(node, nodeX, nodeY)
+	}
+	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.isServing(nodeX) || s.isServing(nodeY) }), "X and Y do not serve")
+	s.runFor(time.Second)
+	s.restartWithClockStep(time.Minute, nodeX, nodeY)
+	s.restoreLinks()
+	s.runFor(3 * progressTimeout)
+	if replica := s.getReplica(nodeX); !replica.IsConflicting {
+		t.Fatalf("X has not kept a conflicting replica: %+v", replica)
+	}
+}
+
 // The frames of Z, the only voter of the new generation, reach X and Y with a delay that exceeds the recovery's lead.
 func TestDelayedAnswerHidesServingMajority(t *testing.T) {
 	s := newLossScenario(t)

@@ -68,6 +68,13 @@ func listLossMutants() []mutant {
 			withTestDirectory("internal/consensus"),
 		newMutant("delay-of-earlier-release-hides-conflict", replaceText(gossip, "minSentAt - age", "forcedAt")).
 			withTestDirectory("internal/consensus"),
+		newMutant("unconfirmed-append-conflicts", replaceText(dating, "return !contact.isUnconfirmed", "return true")).
+			withTestDirectory("internal/consensus"),
+		newMutant("clock-step-ages-last-entry", replaceText(dating, "g.appendedAt+step", "g.appendedAt")).
+			withTestDirectory("internal/consensus"),
+		newMutant("earlier-voter-relays-late-age", disableCondition(gossip, "!e.isKnownSource(from)")).
+			withTestDirectory("internal/consensus"),
+		newMutant("voter-clock-gain-hides-serving-majority", replaceText(dating, " && g.isRecoverySource", "")),
 		newMutant("promoted-copy-resolves-conflict", disableCondition("admin/recovery_plan.go", "other.IsRecoverySource")),
 		newMutant("isolated-recovery-serves-one-copy", disableCondition(guard, "!host.AllowsSingleCopy(g.group)")),
 		newMutant("last-site-ignores-second-node", disableCondition(guard, "t.host.AllowsSingleCopy(g.group)")),
