@@ -14,6 +14,7 @@ const (
 	V4 Number = 4
 	V5 Number = 5
 	V6 Number = 6
+	V7 Number = 7
 )
 
 // Range is the versions from Min to Max, inclusive.
@@ -21,7 +22,7 @@ type Range struct{ Min, Max Number }
 
 // Supported is the range of this binary. A release that adds a format raises Max, and one that deletes the code of
 // an old format raises Min. Only tests assign it, before they start a node.
-var Supported = Range{Min: V4, Max: V6}
+var Supported = Range{Min: V4, Max: V7}
 
 // Intersect returns the versions that are in both r and other.
 func (r Range) Intersect(other Range) Range {

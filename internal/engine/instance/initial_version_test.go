@@ -11,8 +11,9 @@ func TestNonceGivesInitialVersion(t *testing.T) {
 	for random := range uint64(16) {
 		expectedVersions[ID{Nonce: random | 1}] = version.V4
 		expectedVersions[ID{Nonce: random&^1 | 2}] = version.V5
-		expectedVersions[NewID(1, random)] = version.V6
-		for _, maxVersion := range []version.Number{version.V4, version.V5, version.V6} {
+		expectedVersions[ID{Nonce: random&^3 | 4}] = version.V6
+		expectedVersions[NewID(1, random)] = version.V7
+		for _, maxVersion := range []version.Number{version.V4, version.V5, version.V6, version.V7} {
 			expectedVersions[NewID(int64(maxVersion), random).LimitInitialVersion(maxVersion)] = maxVersion
 		}
 	}
