@@ -36,6 +36,8 @@ type Config struct {
 	MayListGenerations func() bool
 	// MayReportIncarnations, unless nil, reports whether every node answers kindIncarnationNotice.
 	MayReportIncarnations func() bool
+	// MaySendSourceLogs reports whether every node reads kindSourceLogs. If it is nil, none is sent.
+	MaySendSourceLogs func() bool
 	// IsServedEntry, unless nil, is false for a proposal of a machine that refuses to serve.
 	IsServedEntry func(data []byte) bool
 	// Clock may be nil. A forced recovery then gives up the entries that follow it too.

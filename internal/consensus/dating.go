@@ -116,10 +116,11 @@ func (g *group) dateEntries(entries []*raftpb.Entry) {
 }
 
 func (h *Host) hasServedEntry(entries []*raftpb.Entry, term uint64) bool {
-	isServedEntry := h.config.IsServedEntry
-	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
-		return entry.GetTerm() == term && isProposal(entry.Data) && (isServedEntry == nil || isServedEntry(entry.Data))
-	})
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetTerm() == term && h.isServedEntry(entry.Data) })
+}
+
+func (h *Host) isServedEntry(data []byte) bool {
+	return isProposal(data) && (h.config.IsServedEntry == nil || h.config.IsServedEntry(data))
 }
 
 func (g *group) setAppendTime(monotonic time.Duration) {

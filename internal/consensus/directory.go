@@ -68,8 +68,10 @@ type directoryEntry struct {
 	replacedGenerations []uint64
 	// isForcedHere reports that this process has forced the generation of descriptor, from the present replica.
 	isForcedHere bool
-	// allowsSingleCopy is the result of AllowsSingleCopy.
-	allowsSingleCopy bool
+	// allowsSingleCopy and hasSecondNode are the arguments of SetSingleCopy.
+	allowsSingleCopy, hasSecondNode bool
+	// sourceLog is that of the latest generation for which the node knows one.
+	sourceLog sourceLog
 }
 
 func getDirectoryKey(id ident.GroupID) []byte {

@@ -56,11 +56,16 @@ func (h *Host) mayListGenerations() bool {
 func (h *Host) IsForcedHere(id ident.GroupID) bool { return h.directory.findEntry(id).isForcedHere }
 
 // SetSingleCopy follows ForceRecovery, and records whether the operator accepts commits that have one copy.
-func (h *Host) SetSingleCopy(id ident.GroupID, isAllowed bool) {
-	h.directory.findEntry(id).allowsSingleCopy = isAllowed
+// With hasSecondNode, the operator accepts only that both copies are on one site.
+func (h *Host) SetSingleCopy(id ident.GroupID, isAllowed, hasSecondNode bool) {
+	e := h.directory.findEntry(id)
+	e.allowsSingleCopy, e.hasSecondNode = isAllowed, hasSecondNode
 }
 
-// AllowsSingleCopy returns the argument of SetSingleCopy, until the process ends or the group has another voter.
+// HasSecondNode returns that argument of SetSingleCopy.
+func (h *Host) HasSecondNode(id ident.GroupID) bool { return h.directory.findEntry(id).hasSecondNode }
+
+// AllowsSingleCopy returns isAllowed of SetSingleCopy, until the process ends or the group has another voter.
 func (h *Host) AllowsSingleCopy(id ident.GroupID) bool {
 	return h.directory.findEntry(id).allowsSingleCopy
 }
@@ -98,10 +103,11 @@ func (h *Host) adoptForcedDescriptors() {
 	for _, e := range h.directory.forced {
 		if e.ticket <= h.durableTicket {
 			next := *e.forced
-			e.forced, e.isForcedHere, e.superseded, e.isGenerationUnknown = nil, true, nil, false
 			if g := h.groupsByID[e.id]; g != nil {
 				g.isRecoverySource = true
+				g.recordSourceLog(next.Generation)
 			}
+			e.forced, e.isForcedHere, e.superseded, e.isGenerationUnknown = nil, true, nil, false
 			h.adoptDescriptor(e, next)
 		}
 	}

@@ -59,6 +59,7 @@ func (h *Host) publishChanges() {
 }
 
 func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
+	h.sendSourceLogs(to, entries)
 	switch {
 	case !slices.ContainsFunc(entries, func(e *directoryEntry) bool { return e.forcedAt != 0 }):
 		h.sendDescriptorMessage(to, kindDescriptors, entries)
@@ -124,6 +125,7 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 		}
 		h.SetDescriptor(id, descriptor)
 		e.recordSource(&descriptor)
+		h.releaseContainedReplica(e)
 		if descriptor.Generation == e.descriptor.Generation && e.descriptor.HasVoter(from) && e.forced == nil {
 			if !e.isKnownSource(from) {
 				// An earlier release dates a recovery by the receipt of its descriptor, however late that is.

@@ -44,6 +44,8 @@ type Host struct {
 	now, nextTickAt time.Duration
 	// activeAt is the last result of detectPause. When now reaches quorumCheckedAt, each leader has heard a quorum since the last pause.
 	activeAt, quorumCheckedAt time.Duration
+	// hasChangedSourceLogs holds from a change of a sourceLog until PutSourceLogs.
+	hasChangedSourceLogs bool
 	// wallOffset is the difference of the wall and monotonic clocks for which the node's dates are valid.
 	wallOffset    time.Duration
 	offsets       clockOffsets
@@ -109,6 +111,8 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 		h.handleDescriptors(from, kind, &reader)
 	case kindAgeRequest, kindAgeAnswer:
 		h.handleAgeMessage(from, kind, &reader)
+	case kindSourceLogs:
+		h.ReadSourceLogs(&reader)
 	case kindDescriptorRequest:
 		h.handleDescriptorRequest(from, &reader)
 	case kindDirectoryDigests:

@@ -43,6 +43,8 @@ const (
 	// kindAgeRequest and kindAgeAnswer bound the age of a forced recovery. They start with the header of group 0.
 	kindAgeRequest
 	kindAgeAnswer
+	// kindSourceLogs has the sourceLog of recovered groups. It needs cluster version 7.
+	kindSourceLogs
 )
 
 // emptyHeaderBytes is the length of a tag, a group ID and a descriptor version that are all 0.

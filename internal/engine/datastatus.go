@@ -65,6 +65,8 @@ type RecoveryOptions struct {
 	ReplacedGenerations []uint64
 	// AllowsSingleCopy lets the group serve with one replica while no node of another site answers.
 	AllowsSingleCopy bool
+	// HasSecondNode reports that another node has answered the operator, so the group waits for a second copy in any case.
+	HasSecondNode bool
 }
 
 // ForceRecovery is the operator's decision that a known group continues from this node's replica, or from an
@@ -83,7 +85,7 @@ func (e *Engine) ForceRecovery(group ident.GroupID, options RecoveryOptions) err
 	}
 	e.logger.Warn("an operator forced the recovery of a group from this node", "group", name)
 	e.host.ForceRecovery(group, options.ReplacedGenerations...)
-	e.host.SetSingleCopy(group, options.AllowsSingleCopy)
+	e.host.SetSingleCopy(group, options.AllowsSingleCopy, options.HasSecondNode)
 	e.wakeDriver()
 	return nil
 }

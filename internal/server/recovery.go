@@ -75,7 +75,8 @@ func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, reque
 		return err
 	}
 	return s.engine.ForceRecovery(group.ID,
-		engine.RecoveryOptions{ReplacedGenerations: admin.ListConflictingGenerations(group.Name, nodes), AllowsSingleCopy: !admin.HasSeveralSites(nodes)})
+		engine.RecoveryOptions{ReplacedGenerations: admin.ListConflictingGenerations(group.Name, nodes), AllowsSingleCopy: !admin.HasSeveralSites(nodes),
+			HasSecondNode: len(nodes) > 1})
 }
 
 // fetchRequiredNodes does not take a node that is merely slow for a lost one, because it may be recovering the group.

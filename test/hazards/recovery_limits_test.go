@@ -51,9 +51,18 @@ func (s *scenario) requireMajorityKept() {
 	s.requireCommittedValue(1, x)
 }
 
-func newVersion4Scenario(t *testing.T) *scenario {
+func newVersion4Scenario(t *testing.T) *scenario { return newVersionedLossScenario(t, version.V4) }
+
+// runAtVersions6And7 covers both rules for a replica without lost commits: its date, and its log position.
+func runAtVersions6And7(t *testing.T, run func(*testing.T, *scenario)) {
+	for _, number := range []version.Number{version.V6, version.V7} {
+		t.Run(fmt.Sprint("version=", number), func(t *testing.T) { run(t, newVersionedLossScenario(t, number)) })
+	}
+}
+
+func newVersionedLossScenario(t *testing.T, number version.Number) *scenario {
 	return newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...),
-		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return version.V4 } })
+		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return number } })
 }
 
 // X and Y stop before the recovery, so their return needs no operator.
@@ -119,8 +128,8 @@ func TestLastSiteServesOneCopy(t *testing.T) {
 	knownbug.ExpectFailure(t, "last-site-has-one-copy", violation)
 }
 
-// recoverOnLastSite continues shard X on Q, while only the spare node of its site runs too.
-func recoverOnLastSite(t *testing.T) *scenario {
+// newLastSiteScenario stops all nodes but Q, which has a replica of shard X, and the spare node of its site.
+func newLastSiteScenario(t *testing.T) *scenario {
 	s := newScenario(t, func(config *harness.Config) { config.Topology = buildTopology(t, "spare") },
 		withFixedPlacement, withReplicas(shardX, nodeX, nodeY, nodeQ))
 	s.commitWriter(x)
@@ -129,15 +138,44 @@ func recoverOnLastSite(t *testing.T) *scenario {
 		s.crashNode(node)
 	}
 	s.runFor(stepTimeout)
+	return s
+}
+
+func recoverOnLastSite(t *testing.T) *scenario {
+	s := newLastSiteScenario(t)
 	s.runRecoverCommand("")
 	s.requireSetup(s.runUntil(2*progressTimeout, func() bool { return s.isServing(nodeQ) }), "Q does not serve")
 	return s
 }
 
 func TestLastSiteIgnoresSecondNode(t *testing.T) {
-	s := recoverOnLastSite(t)
+	recoverOnLastSite(t).requireSecondVoter()
+}
+
+// The spare node has not answered the operator, but Q reaches it.
+func TestLastSiteIgnoresReachableNode(t *testing.T) {
+	s := newLastSiteScenario(t)
+	s.forceRecoveryWith(nodeQ, shardX, withSingleCopy)
+	s.requireSecondVoter()
+}
+
+// The spare node answers the operator, and Q then cannot reach it.
+func TestLastSiteWaivesPartitionedNode(t *testing.T) {
+	s := newLastSiteScenario(t)
+	s.runRecoverCommand("")
+	s.partitionNode(nodeQ, nodeQ+1)
+	if s.runUntil(2*progressTimeout, func() bool { return s.isServing(nodeQ) }) {
+		t.Fatal("Q serves with the only copy of the shard")
+	}
+	s.restoreLinks()
+	s.requireSecondVoter()
+}
+
+func (s *scenario) requireSecondVoter() {
+	s.t.Helper()
+	s.requireSetup(s.runUntil(2*progressTimeout, func() bool { return s.isServing(nodeQ) }), "Q does not serve")
 	if voters := s.getStatus(nodeQ).Topology.GetGroup(shardX).Replicas; len(voters) != 2 {
-		t.Fatalf("the shard serves with the voters %v, expected both nodes of the site", voters)
+		s.t.Fatalf("the shard serves with the voters %v, expected both nodes of the site", voters)
 	}
 }
 
@@ -346,8 +384,9 @@ func TestClockLossWhileDownHidesServingMajority(t *testing.T) {
 }
 
 // X and Y stop before the recovery. Their clocks are ahead throughout.
-func TestConstantClockOffsetConflicts(t *testing.T) {
-	s := newLossScenario(t)
+func TestConstantClockOffsetConflicts(t *testing.T) { runAtVersions6And7(t, checkConstantClockOffset) }
+
+func checkConstantClockOffset(_ *testing.T, s *scenario) {
 	s.restartWithClockStep(time.Minute, nodeX, nodeY)
 	s.runFor(progressTimeout)
 	s.requireUnaidedReturn()
@@ -397,6 +436,59 @@ func TestVoterClockGainHidesServingMajority(t *testing.T) {
 	}
 }
 
+// findFalseConflict returns an error if X does not rejoin after a lossless recovery on Z and a call of stepClock.
+func (s *scenario) findFalseConflict(stepClock func(*scenario)) error {
+	s.recoverOnZ(func() {})
+	s.restoreLinks()
+	s.runFor(stepTimeout)
+	stepClock(s)
+	s.runFor(stepTimeout)
+	s.restartNode(nodeX)
+	s.restartNode(nodeY)
+	s.runFor(time.Minute)
+	if replica := s.getReplica(nodeX); replica.IsConflicting || !replica.Role.IsVoter() || !slices.ContainsFunc(lossMembers, s.isServing) {
+		return fmt.Errorf("the shard does not serve with node X: %+v", replica)
+	}
+	return nil
+}
+
+func stepSourceClockBack(s *scenario) { s.cluster.GetNode(nodeZ).GetClock().StepWall(-time.Minute) }
+
+func TestPeerClockStepConflicts(t *testing.T) {
+	for name, stepClock := range map[string]func(*scenario){
+		"source": stepSourceClockBack,
+		"witness during the source's restart": func(s *scenario) {
+			s.crashNode(nodeZ)
+			s.cluster.GetNode(nodeA).GetClock().StepWall(time.Minute)
+			s.restartNode(nodeZ)
+		},
+		"source before a restart of all nodes": func(s *scenario) {
+			stepSourceClockBack(s)
+			s.runFor(stepTimeout)
+			s.restartWithClockStep(0, append([]ident.NodeID{nodeZ}, lossWitnesses...)...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := newLossScenario(t).findFalseConflict(stepClock); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestPeerClockStepBeforeFinalize(t *testing.T) {
+	knownbug.ExpectFailure(t, "undated-replica-conflicts", newVersionedLossScenario(t, version.V6).findFalseConflict(stepSourceClockBack))
+}
+
+// X and Y commit after the recovery, in the term in which the log of Z ends.
+func TestLongerLogCountsAsContained(t *testing.T) {
+	s := newLossScenario(t)
+	s.runFor(evidenceDelay)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.requireChoice(nodeX, nodeY, nodeZ)
+}
+
 // The frames of Z, the only voter of the new generation, reach X and Y with a delay that exceeds the recovery's lead.
 func TestDelayedAnswerHidesServingMajority(t *testing.T) {
 	s := newLossScenario(t)
@@ -419,8 +511,9 @@ func TestDelayedAnswerHidesServingMajority(t *testing.T) {
 }
 
 // X leads, and its appends reach Y only after X has stopped and Z has continued the shard.
-func TestBufferedAppendConflicts(t *testing.T) {
-	s := newLossScenario(t)
+func TestBufferedAppendConflicts(t *testing.T) { runAtVersions6And7(t, checkBufferedAppend) }
+
+func checkBufferedAppend(t *testing.T, s *scenario) {
 	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.isServing(nodeX) }), "X does not lead")
 	s.partitionNode(nodeY, append([]ident.NodeID{nodeZ}, lossWitnesses...)...)
 	releaseLink := s.holdLinks(nodeY, nodeX)

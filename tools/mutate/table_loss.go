@@ -9,6 +9,8 @@ func listLossMutants() []mutant {
 	ignoreDates := disableCondition(superseded, "forcedAt < g.appendedAt+datingMargin")
 	ignoreDelay := disableCondition(superseded, "g.hasAppendedAfter(e.minForcedAt)")
 	ignoreClockGain := disableCondition(gossip, "minForcedAt != 0")
+	ignoreReachableNode := disableCondition(guard, "t.host.AllowsSingleCopy(g.group)")
+	waivePartitionedNode := disableCondition(guard, "host.HasSecondNode(g.group)")
 	return []mutant{
 		newMutant("lost-entries-served", replaceText(history, "if m == (Mark{}) ||", "if true ||")),
 		newMutant("reply-without-evidence",
@@ -77,7 +79,11 @@ func listLossMutants() []mutant {
 		newMutant("voter-clock-gain-hides-serving-majority", replaceText(dating, " && g.isRecoverySource", "")),
 		newMutant("promoted-copy-resolves-conflict", disableCondition("admin/recovery_plan.go", "other.IsRecoverySource")),
 		newMutant("isolated-recovery-serves-one-copy", disableCondition(guard, "!host.AllowsSingleCopy(g.group)")),
-		newMutant("last-site-ignores-second-node", disableCondition(guard, "t.host.AllowsSingleCopy(g.group)")),
+		newMutant("last-site-ignores-second-node", ignoreReachableNode, waivePartitionedNode),
+		newMutant("last-site-ignores-reachable-node", ignoreReachableNode),
+		newMutant("last-site-waives-partitioned-node", waivePartitionedNode),
+		newMutant("peer-clock-step-conflicts", replaceText(gossip, "h.releaseContainedReplica(e)", "")),
+		newMutant("longer-log-counts-as-contained", replaceText("consensus/sourcelog.go", " && end.index >= last.index", "")),
 		newMutant("last-site-keeps-quorum", disableCondition("builtin/membership/reconciler.go", "d.Generation != 0")),
 		newMutant("removal-deletes-last-copy", disableCondition("consensus/directory.go", "e.awaitsDemotionCheck()")),
 		newMutant("backward-step-hides-serving-majority", disableCondition(dating, "step < 0"), replaceText(gossip, "age >= -clockTolerance", "true")),

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The stored table is evidenceVersion, a list with the Evidence of each group, and the host's clock offsets.
+	// The stored table is evidenceVersion, a list with the Evidence of each group, and the host's clock offsets and source logs.
 	evidenceVersion = 1
 	// The table is written at most once per minStoreInterval, and a large one at most once per byte and storeDelayPerByte.
 	minStoreInterval  = 500 * time.Millisecond
@@ -34,18 +34,20 @@ func (t *Tracker) loadEvidence() error {
 	}
 	t.evidence = wire.GetList(r, readEvidence)
 	t.host.ReadClockOffsets(r)
+	t.host.ReadSourceLogs(r)
 	return r.Err
 }
 
 func (t *Tracker) storeDueEvidence() {
 	now := t.config.Clock.GetElapsed()
-	t.isDirty = t.host.CompareClocks(t.members) || t.isDirty
+	t.isDirty = t.host.CompareClocks(t.members) || t.host.HasChangedSourceLogs() || t.isDirty
 	if !t.isDirty || now < t.nextStoreAt {
 		return
 	}
 	w := &wire.Writer{Data: []byte{evidenceVersion}}
 	wire.PutList(w, t.evidence, putEvidence)
 	t.host.PutClockOffsets(w)
+	t.host.PutSourceLogs(w)
 	t.host.WriteNodeRecord(w.Data)
 	t.isDirty, t.nextStoreAt = false, now+max(minStoreInterval, time.Duration(len(w.Data))*storeDelayPerByte)
 }

@@ -176,7 +176,7 @@ func (g *Guard) isSoleVoter() bool { return len(g.tracker.host.GetDescriptor(g.g
 func (g *Guard) awaitsSecondVoter() bool {
 	host := g.tracker.host
 	isReplicated := len(host.GetDescriptor(g.group).Placement) > 1
-	return g.isSoleVoter() && isReplicated && (g.reachesCopyTarget() || !host.AllowsSingleCopy(g.group))
+	return g.isSoleVoter() && isReplicated && (g.reachesCopyTarget() || !host.AllowsSingleCopy(g.group) || host.HasSecondNode(g.group))
 }
 
 // reachesCopyTarget counts the leader's own site only if no other has answered the operator.

@@ -52,7 +52,8 @@ func (o Operator) RecoverGroup(plan *adminv1.GroupRecovery, isSourceNamed bool) 
 	}
 	source := o.nodes[index].GetEngine()
 	return source.ForceRecovery(source.GetTopology().FindGroup(plan.Group).ID, engine.RecoveryOptions{
-		ReplacedGenerations: admin.ListConflictingGenerations(plan.Group, statuses), AllowsSingleCopy: !admin.HasSeveralSites(statuses)})
+		ReplacedGenerations: admin.ListConflictingGenerations(plan.Group, statuses), AllowsSingleCopy: !admin.HasSeveralSites(statuses),
+		HasSecondNode: len(statuses) > 1})
 }
 
 // HasPendingRecovery reports whether a recover command would still be waiting for a node's disk.
