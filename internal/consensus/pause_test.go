@@ -200,8 +200,8 @@ func TestDelayOfEarlierReleaseHidesConflict(t *testing.T) {
 	c.requireConflict(2, true)
 }
 
-// Node 4 dates the recovery after the commit of node 2, as an earlier release does after a delayed descriptor.
-func TestEarlierVoterRelaysLateAge(t *testing.T) {
+// findDeletionByLateAge lets only node 4 answer node 2, and date the recovery after the last commit of that node.
+func findDeletionByLateAge(t *testing.T, emulateRelease func(*testCluster)) error {
 	c := newDatedCluster(t)
 	c.isolateNode(3)
 	c.recoverOnNode3()
@@ -215,12 +215,28 @@ func TestEarlierVoterRelaysLateAge(t *testing.T) {
 	relay := c.getNode(4).host
 	c.crashNode(3)
 	c.runFor(time.Second)
-	relay.directory.findEntry(1).forcedAt = relay.getWallTime()
-	c.emulateVersion5(0)
+	e := relay.directory.findEntry(1)
+	e.forcedAt, e.minForcedAt = relay.getWallTime(), relay.getWallTime()
+	emulateRelease(c)
 	resumeNode()
 	relay.SendDescriptor(2, 1)
 	c.runFor(time.Minute)
-	requireEqual(t, "IsConflicting", c.getNode(2).host.IsConflicting(1), true)
+	if !c.getNode(2).host.IsConflicting(1) {
+		return errors.New("node 2 has given up a commit from after the recovery")
+	}
+	return nil
+}
+
+func TestEarlierVoterRelaysLateAge(t *testing.T) {
+	if err := findDeletionByLateAge(t, func(c *testCluster) { c.emulateVersion5(0) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// In the release of cluster version 6, every voter answers a kindAgeRequest as the source does.
+func TestVersion6VoterRelaysLateAge(t *testing.T) {
+	knownbug.ExpectFailure(t, "version-6-voter-dates-recovery",
+		findDeletionByLateAge(t, func(c *testCluster) { c.getNode(4).host.groupsByID[1].isRecoverySource = true }))
 }
 
 // steppedClock is ahead of Clock by step.
