@@ -90,7 +90,7 @@ func listLossMutants() []mutant {
 		newMutant("clock-gain-while-down-hides-serving-majority", ignoreClockGain),
 		newMutant("clock-loss-while-down-hides-serving-majority", replaceText("consensus/offsets.go", "h.shiftRecoveryTime(e, step)", "")),
 		newMutant("clock-correction-hides-serving-majority", replaceText(dating, "h.offsets.addStep(step)", "")),
-		newMutant("constant-clock-offset-conflicts", replaceText(evidence, "t.host.ReadClockOffsets(r)", "")),
+		newMutant("constant-clock-offset-conflicts", replaceText(evidence, "t.host.ReadClockOffsets(r)", "r.Data = nil")),
 		newMutant("large-cluster-waives-witness", replaceText(guard, "g.askRemainingNodes()", "")),
 		newMutant("learner-resolves-conflict", disableCondition("admin/recovery_plan.go", "replicas.isRedundantCopy(source)")).
 			withTestDirectory("internal/admin"),
