@@ -15,3 +15,7 @@ aborted handles and 1 MB of events, below the 3 MiB of one record. A stored time
 **A twin.** `Knowledge.Add` moved the rest of a sorted slice for each merge. Accepting every second of 200,000 children in one step took 7.5 s in that function alone. A merge now moves the shorter side
 (`TestMergesInOrderDoNotMoveLaterRanges`, seen failing without that branch: 10,000 moves instead of at most 65). A failing activity with that many ranges undoes its finished children together with itself (`TestFailureOfParentOfManyRangesExceedsLimit`).
 That test showed a fault of the first version. It counted the ranges for each child, and each acceptance lowered the count, so up to 8,192 children still failed one by one. The parent could then start no child. The count is now taken once.
+
+**A gap.** The model-labelled tester of engine fixes showed on real processes that a failed child with 4,097 to 8,192 finished futures still failed its transaction. The threshold was 8,192 ranges, but the next child is refused above 4,096 failures.
+It is now 256, because a threshold of 4,096 would let one failed child use up the whole limit. The same test has a case with 5,120 ranges, seen failing before.
+Cost: above 256 ranges, the locks of finished futures are undone with their failing parent, not before it.

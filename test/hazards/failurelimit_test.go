@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -47,7 +48,14 @@ func TestOwnFailuresExceedLimit(t *testing.T) {
 
 // Every second subtransaction of child is accepted, so a failure for each of the others would exceed the limit.
 func TestFailureOfParentOfManyRangesExceedsLimit(t *testing.T) {
-	const rangeCount, batchSize = protocol.MaxFailedChildren + protocol.MaxRunningChildren, 1024
+	for _, rangeCount := range []int{protocol.MaxFailedChildren, protocol.MaxFailedChildren + protocol.MaxRunningChildren} {
+		t.Run(strconv.Itoa(rangeCount), func(t *testing.T) { checkFailureOfParent(t, rangeCount) })
+	}
+}
+
+// checkFailureOfParent fails a child whose number of ranges is the first multiple of batchSize above rangeCount.
+func checkFailureOfParent(t *testing.T, rangeCount int) {
+	const batchSize = 1024
 	s := newScenario(t)
 	root := s.beginRoot(nodeA)
 	child := root.callShard(0)

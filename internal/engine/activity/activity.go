@@ -239,7 +239,7 @@ func (a *Activity) failActivity(err, childCause *txerror.Error) {
 		a.tree.root.beginAbort()
 	}
 	// Each acceptance merges ranges, so the count falls during the loop.
-	hasManyRanges := len(a.tree.knowledge) > maxKnownFailures
+	hasManyRanges := len(a.tree.knowledge) > maxRangesForSeparateUndo
 	for _, child := range a.children {
 		switch {
 		case child == nil:

@@ -10,6 +10,10 @@ import (
 // reached protocol.MaxFailedChildren may still fail.
 const maxKnownFailures = protocol.MaxFailedChildren + protocol.MaxRunningChildren
 
+// maxRangesForSeparateUndo is the size of a tree's knowledge above which a failing activity records no failures for its
+// finished children. It is far below protocol.MaxFailedChildren, because those failures count against that limit.
+const maxRangesForSeparateUndo = protocol.MaxFailedChildren / 16
+
 // recordFailure schedules the report of a new failure, so that the locks which it covers go while the tree runs on.
 func (t *tree) recordFailure(failure nesting.Fact) {
 	if t.top.err != nil {
