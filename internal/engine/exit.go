@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/relay"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -51,17 +52,17 @@ func (e *Engine) AdvanceDrain() (isDrained bool) {
 	}
 	defer e.unlockExecutors()
 	if hasAnnounced := e.announceLeaders(); hasAnnounced {
-		state.announcedAt, state.quietSince = now, now
+		state.announcedAt, state.quietSince = now, max(now, state.quietSince)
 	}
 	if inputCount != state.inputCount {
-		state.inputCount, state.quietSince = inputCount, now
+		state.inputCount, state.quietSince = inputCount, max(now, state.quietSince)
 	}
 	roundTrip := e.estimateLongestRoundTrip()
 	hasStalledPeer := now-state.startedAt < stalledPeerTimeout && e.probeUnheardPeers(state.announcedAt+roundTrip)
 	isQuiet := !hasStalledPeer && now-state.quietSince >= roundTrip+exitMargin
 	// A change of path delays frames, so it waits until no peer expects a refusal.
 	if isQuiet && !state.hasWithdrawn && e.router.WithdrawRelay() {
-		state.hasWithdrawn, state.quietSince, isQuiet = true, now, false
+		state.hasWithdrawn, state.quietSince, isQuiet = true, now+relay.HandoverDelay, false
 	}
 	return isQuiet || now-state.startedAt >= exitTimeout
 }

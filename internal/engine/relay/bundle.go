@@ -122,7 +122,7 @@ func (r *Router) Receive(peer ident.NodeID, data []byte) {
 		case e.destination == r.config.Self:
 			r.deliverEnvelope(peer, e)
 		default:
-			if e.getProbeMarker() == minMarker|flagReply {
+			if e.getProbeMarker() != minMarker|flagProbe {
 				r.detourUsedUntil = r.config.GetElapsed() + pathTimeout
 			}
 			e.hopCount++

@@ -130,19 +130,24 @@ func getCandidateIndex(attemptIndex, count int) int {
 	return candidateCount + round%(count-candidateCount)
 }
 
-// listCandidates returns the connected nodes that have not withdrawn: the candidateCount with the shortest paths to
-// peer, then those that share a group with peer, and then the rest.
+// listCandidates returns the connected nodes: the candidateCount with the shortest paths to peer, then those that
+// share a group with peer, and then the rest. Withdrawn nodes come last, and only if peer has no detour.
 func (r *Router) listCandidates(peer ident.NodeID, now time.Duration) (candidates []ident.NodeID) {
 	layout := r.config.Topology
 	if layout.GetNode(peer).IsRemoved || layout.GetNode(r.config.Self).IsRemoved {
 		return nil
 	}
+	var withdrawn []ident.NodeID
 	for _, n := range r.neighbours {
-		if n == nil || n.id == peer || !n.isConnected || n.detour.via != 0 || now < n.withdrawnUntil || layout.GetNode(n.id).IsRemoved {
+		if n == nil || n.id == peer || !n.isConnected || n.detour.via != 0 || layout.GetNode(n.id).IsRemoved {
 			continue
 		}
-		if n.detour.silentSince == 0 || now-n.detour.silentSince < silenceTimeout {
+		switch {
+		case n.detour.silentSince != 0 && now-n.detour.silentSince >= silenceTimeout:
+		case now >= n.withdrawnUntil:
 			candidates = append(candidates, n.id)
+		case r.GetDetour(peer) == 0:
+			withdrawn = append(withdrawn, n.id)
 		}
 	}
 	getRoundTrip := func(via ident.NodeID) time.Duration {
@@ -159,7 +164,7 @@ func (r *Router) listCandidates(peer ident.NodeID, now time.Duration) (candidate
 		}
 	}
 	slices.SortStableFunc(candidates[min(len(candidates), candidateCount):], func(left, right ident.NodeID) int { return ranks[left] - ranks[right] })
-	return candidates
+	return append(candidates, withdrawn...)
 }
 
 func (r *Router) checkDetour(n *neighbour, now time.Duration) {

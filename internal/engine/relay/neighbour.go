@@ -20,6 +20,8 @@ const (
 	failbackDelay = 10 * time.Second
 	// A node without a working relay sends the other sites a bundle in each announcementInterval.
 	announcementInterval, announcementLifetime = 500 * time.Millisecond, 2 * time.Second
+	// ingressNodeCount bounds the other nodes of a site that a relay dials to bypass a failed hop in that site.
+	ingressNodeCount = 2
 )
 
 // neighbour is the state of one direct connection.
@@ -35,8 +37,8 @@ type neighbour struct {
 	trustedAt   time.Duration
 	probeTicker timer.Ticker
 	detour      detour
-	// withdrawnUntil is announcementLifetime after the last withdrawalMarker.
-	withdrawnUntil time.Duration
+	// withdrawnUntil is announcementLifetime after the last withdrawalMarker, and withdrawnSince the time of the first.
+	withdrawnSince, withdrawnUntil time.Duration
 	// These are the paths of the frames whose destination is id.
 	ownPath, forwardedPath path
 

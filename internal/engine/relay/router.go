@@ -57,7 +57,7 @@ type Router struct {
 	heldPaths   []*path
 	relayTicker timer.Ticker
 	isWithdrawn bool
-	// detourUsedUntil is pathTimeout after the last reply to a path probe that this node has forwarded.
+	// detourUsedUntil is pathTimeout after the last frame or reply to a path probe that this node has forwarded.
 	detourUsedUntil time.Duration
 	// heldBytes is the size of the frames in heldPaths, and queuedBytes the result of the last measureQueues.
 	heldBytes, queuedBytes int
@@ -174,14 +174,29 @@ func (r *Router) selectNextHop(destination ident.NodeID) ident.NodeID {
 	if n := r.neighbours[destination]; n != nil && r.config.GetElapsed() < n.heardUntil && r.selectRelay([]ident.NodeID{destination}) != 0 {
 		return destination
 	}
-	if next := r.findWithdrawnRelay(candidates); next != 0 {
+	withdrawn, localRelays := r.findWithdrawnRelay(candidates), r.getRelays(r.site)
+	index := slices.Index(localRelays, r.config.Self)
+	if index < 0 || withdrawn == destination || withdrawn != 0 && !r.isHandoverDue(withdrawn, candidates) {
+		return cmp.Or(withdrawn, fallback)
+	}
+	if next := cmp.Or(r.selectRelay(localRelays[index+1:]), withdrawn); next != 0 {
 		return next
 	}
-	localRelays := r.getRelays(r.site)
-	if index := slices.Index(localRelays, r.config.Self); index >= 0 {
-		return cmp.Or(r.selectRelay(localRelays[index+1:]), fallback)
+	return cmp.Or(r.selectIngressNode(r.config.Topology.GetNode(destination).Site), fallback)
+}
+
+// selectIngressNode returns a node of site that forwards the frames for a hop there that this relay cannot reach, or 0.
+func (r *Router) selectIngressNode(site int) ident.NodeID {
+	if !r.config.AllowsDetours {
+		return 0
 	}
-	return fallback
+	candidates := make([]ident.NodeID, 0, ingressNodeCount)
+	for _, id := range r.config.Topology.Sites[site].Nodes {
+		if len(candidates) < ingressNodeCount && !r.isRelay(id) {
+			candidates = append(candidates, id)
+		}
+	}
+	return cmp.Or(r.selectRelay(candidates), r.findWithdrawnRelay(candidates))
 }
 
 // announceSelf lets the relays of other sites reach this node, whose own site has no working relay.

@@ -12,6 +12,10 @@ import (
 // withdrawalMarker, alone in its frame, asks the receiver to use the sender as a relay only if it has no other path.
 const withdrawalMarker = minMarker - 1
 
+// HandoverDelay is how long a relay keeps using a withdrawn relay before it tries a standby of its own site. If the other
+// site has no working relay left, of which the standby may be unaware, its nodes announce themselves within this time.
+const HandoverDelay = 4 * probeInterval
+
 // WithdrawRelay makes the neighbours of a node that will stop take other paths. It reports whether the node is a relay,
 // or the third node of a detour.
 func (r *Router) WithdrawRelay() (isRelay bool) {
@@ -80,8 +84,20 @@ func (r *Router) confirmFailures(hops []ident.NodeID, now time.Duration) (haveAl
 }
 
 func (r *Router) handleWithdrawal(peer ident.NodeID) {
-	r.getNeighbour(peer).withdrawnUntil = r.config.GetElapsed() + announcementLifetime
+	n, now := r.getNeighbour(peer), r.config.GetElapsed()
+	if now >= n.withdrawnUntil {
+		n.withdrawnSince = now
+	}
+	n.withdrawnUntil = now + announcementLifetime
 	r.selectLocalRelay()
+}
+
+// isHandoverDue reports whether frames should leave withdrawn for a later relay of this site, which may reach one of
+// candidates that this node does not.
+func (r *Router) isHandoverDue(withdrawn ident.NodeID, candidates []ident.NodeID) bool {
+	now := r.config.GetElapsed()
+	return now-r.getNeighbour(withdrawn).withdrawnSince >= HandoverDelay &&
+		slices.ContainsFunc(candidates, func(id ident.NodeID) bool { return r.getNeighbour(id).hasFailed(now) })
 }
 
 // findWithdrawnRelay returns the first of candidates that has withdrawn and still works, or 0.

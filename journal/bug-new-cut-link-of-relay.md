@@ -1,0 +1,14 @@
+# A cut link of a relay aborts transactions
+
+**Found by** the model-labelled tester of engine fixes, on real processes. The third case was its lead from the code.
+
+| symptom | cause | fix | tests, seen failing before |
+| --- | --- | --- | --- |
+| With a cut between two first relays, SIGTERM of a second relay aborted transactions in 8 of 10 restarts. | `selectNextHop` preferred a withdrawn relay to its own site's standby. | It takes the standby 400 ms after the withdrawal, if another relay of the remote site has failed. | `TestPathLeavesWithdrawnRelayBesideCutLink` |
+| With one relay a site, a cut between two relays, or between a node and its relay, was not bypassed. | The last relay dropped the frames, or sent them on the cut link. | It sends them through another node of the receiver's site, which withdraws before it exits. | `TestCutLinkBetweenOnlyRelaysIsBypassed`, `TestCutLinkToOnlyLocalRelayIsBypassed` |
+| No detour started through a withdrawn node, even the only third node. | `listCandidates` excluded it. | It is the last candidate for a new detour. | `TestWithdrawnNodeIsDetourOfLastResort` |
+
+**Rejected, by reasoning.** An immediate change to the standby: it may be unaware that the other remote relay is down (`TestWithdrawalOfLastWorkingRelayLosesNoFrame`).
+A path through a third site's relay: frames for a dead site would circulate up to the hop limit.
+
+**Cost.** A node that withdraws drains for up to 400 ms longer, within the same 3 s. A relay dials up to two more nodes of an unreachable site. A silent relay link still takes 1.5 s to count as failed. No message changes.
