@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -84,4 +86,30 @@ func TestCutLinkToOnlyLocalRelayIsBypassed(t *testing.T) {
 	n := newCutNetwork(t, 11, destinationID)
 	n.limitRelays(1)
 	n.requirePath(t, replyTimeout+3*probeInterval, 5, 11, 8, destinationID)
+}
+
+// Node 11 is the only node of its site, and the relay of the third site reaches it.
+func TestCutRelayLinkWithoutIngressNode(t *testing.T) {
+	n := newCutNetwork(t, 5, 11)
+	n.limitRelays(1)
+	n.routers[0].config.Topology.Sites[1].Nodes = []ident.NodeID{11}
+	var violation error
+	if path := n.tracePath(11, 10*replyTimeout); !slices.Contains(path, 11) {
+		violation = fmt.Errorf("path at %v = %v, expected its end at node 11", n.now, path)
+	}
+	knownbug.ExpectFailure(t, "cut-relay-link-in-small-site", violation)
+}
+
+// The relay of the source's site reaches the destination, but does not use that link.
+func TestWithdrawalOfOnlyIngressNode(t *testing.T) {
+	n := newCutNetwork(t, 11, destinationID)
+	n.limitRelays(1)
+	n.routers[0].config.Topology.Sites[1].Nodes = []ident.NodeID{destinationID, 8, 11}
+	n.requirePath(t, 2*replyTimeout, 5, 11, 8, destinationID)
+	n.routers[8-1].WithdrawRelay()
+	var violation error
+	if path := n.tracePath(destinationID, 2*replyTimeout); slices.Contains(path, 8) {
+		violation = fmt.Errorf("path at %v = %v, expected no withdrawn node 8", n.now, path)
+	}
+	knownbug.ExpectFailure(t, "cut-relay-link-in-small-site", violation)
 }
