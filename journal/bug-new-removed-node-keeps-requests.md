@@ -8,6 +8,6 @@
 
 **Fix.** In a handler, an in-process client does not retry the refusal of a removed node. The first version missed the retry loop of renewals, which the tester's script showed.
 
-**Test.** `TestFailedMachineIsReplaced` fails without the fix.
+**Test.** `TestFailedMachineIsReplaced` fails without the fix. It checks each HTTP status: `CommitHold` answers `outcome_unknown`, because its `unavailable` would mean that the hold is released.
 
 **Not changed.** A node whose links are cut still retries until the timeout, because the outage may end.

@@ -143,7 +143,13 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 	checkNoError(t, err)
 	for method, body := range map[string]string{"GetBooking": `{"bookingId": "booking-1"}`,
 		"KeepAlive": fmt.Sprintf(`{"holdIds": [%q]}`, session.GetHandle()), "CommitHold": fmt.Sprintf(`{"holdId": %q}`, session.GetHandle())} {
-		_, text := sendRequest(d.newHTTPClient("application"), d.getURL(0)+"/fencetx.freight.v1.FreightService/"+method, body, "Connect-Timeout-Ms", "86400000")
+		expectedStatus := http.StatusServiceUnavailable
+		if method == "CommitHold" {
+			// The status of outcome_unknown. From CommitHold, unavailable would mean that the open hold is released.
+			expectedStatus = http.StatusInternalServerError
+		}
+		text := checkResponse(t, expectedStatus, d.newHTTPClient("application"), d.getURL(0)+"/fencetx.freight.v1.FreightService/"+method,
+			body, "Connect-Timeout-Ms", "86400000")
 		checkContains(t, text, "node-0 is removed from the cluster")
 	}
 	// The replacement is one of every quorum.
