@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
@@ -48,7 +49,11 @@ func (s *Session) updateCommitGuard(ctx context.Context, caller *auth.Caller) {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortTimeout, cancel) })()
 	var err error
 	if needsGuard {
-		g.subtransaction, err = s.beginChild(guardContext, 0)
+		var response protocol.Response
+		request := protocol.Request{Kind: protocol.RequestBeginChild, Arguments: []byte(protocol.BeginGuard)}
+		if response, err = s.sendOperation(guardContext, request); err == nil {
+			g.subtransaction = s.client.newSession(response.Handle, s)
+		}
 	} else {
 		_, err = g.subtransaction.Commit(guardContext)
 		g.subtransaction = nil

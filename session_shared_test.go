@@ -194,3 +194,37 @@ func TestOtherHolderCommitsAfterUnreadError(t *testing.T) {
 		}
 	})
 }
+
+func TestCommitGuardKeepsChildLimits(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	session, err := cluster.Dial(0).Begin(ctx)
+	requireNoError(t, err)
+	session.GetHandle()
+	for range fencetx.MaxRunningChildren - 1 {
+		_, err := session.BeginChild(ctx)
+		requireNoError(t, err)
+	}
+	// The second iteration shows that the closed guard has left the limit unchanged.
+	for range 2 {
+		release, started := make(chan struct{}), make(chan struct{})
+		future := session.StartChild(ctx, func(context.Context, *fencetx.Tx) error {
+			close(started)
+			<-release
+			return nil
+		})
+		result := make(chan error, 1)
+		go func() {
+			_, err := future.Wait(ctx)
+			result <- err
+		}()
+		select {
+		case <-started:
+		case err := <-result:
+			t.Fatalf("child %d did not start: %v", fencetx.MaxRunningChildren, err)
+		}
+		_, err = session.BeginChild(ctx)
+		close(release)
+		checkError(t, err, fencetx.ErrInvalidArgument)
+		requireNoError(t, <-result)
+	}
+}

@@ -11,7 +11,11 @@ A check of receipts at the coordinator was rejected by reasoning: it misses a ca
 
 **Test.** `TestOtherHolderCommitsAfterUnreadError` fails without the fix, and has a mutant.
 
-**Cost.** In a shared session, one request when the first future starts or a batch step fails, and one when the last is resolved. Each such period counts toward the limit of 65,536 subtransactions.
+**Cost.** In a shared session, one request when the first future starts or a batch step fails, and one when the last is resolved.
+
+**A regression.** The model-labelled tester of the clients' fixes saw a shared session's 4,096th child fail, because the guard counted as a child. It also counted toward the 65,536 subtransactions.
+The request now marks it with `protocol.BeginGuard`, and the coordinator counts guards separately. `TestCommitGuardKeepsChildLimits` fails without that.
+That tester also found that the expected failure committed with one holder too. It now requires that the holder of the error cannot commit.
 
 **Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A Go session that reaches no coordinator can neither open that subtransaction nor abort.
 For TypeScript the same guard was considered and not built. A receipt there is a read of a property, which cannot wait for a request, so the other holder's commit would race with the end of the guard after each handled error.

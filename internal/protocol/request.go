@@ -59,6 +59,10 @@ const CancelUnread = "unread"
 // version 6 ignores it, and aborts only Handle.
 const AbortTopLevel = "top-level"
 
+// BeginGuard is the Arguments of a RequestBeginChild for an empty subtransaction that only delays the commit of Handle,
+// and counts toward no limit of the application. Release 57c3b73 and earlier ones ignore it, and count the subtransaction.
+const BeginGuard = "guard"
+
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and
 // ParseHandle convert it to and from text.
 type Handle struct {

@@ -65,6 +65,8 @@ type childExtra struct {
 	isExemptFromSerialOrder bool
 	// needsFailureAck reports that the callee waits for a protocol.RequiredFailureAck.
 	needsFailureAck bool
+	// isGuard marks a subtransaction of protocol.BeginGuard.
+	isGuard bool
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
 }
@@ -106,7 +108,7 @@ func (a *Activity) addChild(c *Child, invalid *txerror.Error) {
 		return
 	}
 	if invalid == nil {
-		invalid = a.checkChildLimits()
+		invalid = a.checkChildLimits(c)
 	}
 	// A refused child has an index too, so that it fails a parent that never waits for it.
 	a.appendChild(c)
@@ -115,13 +117,18 @@ func (a *Activity) addChild(c *Child, invalid *txerror.Error) {
 	}
 }
 
-func (a *Activity) checkChildLimits() *txerror.Error {
+func (a *Activity) checkChildLimits(c *Child) *txerror.Error {
+	// Guards and other children have a limit each.
+	count := a.runningCount - a.guardCount
+	if c.getExtra().isGuard {
+		count = a.guardCount
+	}
 	switch {
 	case a.path.GetDepth() >= protocol.MaxDepth:
 		return txerror.New(txerror.InvalidArgument, "nesting depth %d is above the limit %d", a.path.GetDepth()+1, protocol.MaxDepth)
-	case a.runningCount >= protocol.MaxRunningChildren:
+	case count >= protocol.MaxRunningChildren:
 		return txerror.New(txerror.InvalidArgument, "fan-out %d is above the limit %d on unfinished children",
-			a.runningCount+1, protocol.MaxRunningChildren)
+			count+1, protocol.MaxRunningChildren)
 	default:
 		return cmp.Or(a.tree.checkFailureCount(protocol.MaxFailedChildren), a.checkFanOutCapacity())
 	}
@@ -138,6 +145,9 @@ func (a *Activity) appendChild(c *Child) {
 		a.tree.runtime.wideChildCount++
 	}
 	a.runningCount++
+	if c.getExtra().isGuard {
+		a.guardCount++
+	}
 }
 
 // AddFailedChild returns a child that has failed with err, which a therefore cannot ignore.

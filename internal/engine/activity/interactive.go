@@ -26,6 +26,8 @@ type session struct {
 	// children keeps finished subtransactions too, so that a commit or an abort can be repeated.
 	children   map[[16]byte]*Activity
 	cancelable cancelableSet
+	// guardCount counts the guards in children.
+	guardCount int
 	// operationIDs has each Request.OperationID whose operation may have run.
 	operationIDs map[uint64]bool
 	// hasSentResult reports that the client may know the result of an operation or a call.
@@ -253,8 +255,11 @@ func (c *childTimeout) HandleTimer() {
 func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	t := a.tree.root
 	c, invalid := t.session.cancelable.newChild(a, request.ChildID)
-	if len(t.session.children) >= maxHandles {
-		invalid = txerror.New(txerror.InvalidArgument, "subtransaction count %d is above the limit %d", len(t.session.children)+1, maxHandles)
+	isGuard := string(request.Arguments) == protocol.BeginGuard
+	if isGuard {
+		c.ensureExtra().isGuard = true
+	} else if count := len(t.session.children) - t.session.guardCount; count >= maxHandles {
+		invalid = txerror.New(txerror.InvalidArgument, "subtransaction count %d is above the limit %d", count+1, maxHandles)
 	}
 	a.openLocal(c, invalid)
 	if c.local == nil {
@@ -268,6 +273,9 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 		t.session.children = map[[16]byte]*Activity{}
 	}
 	t.session.children[token] = c.local
+	if isGuard {
+		t.session.guardCount++
+	}
 	return protocol.Response{Handle: protocol.Handle{Transaction: t.id, Token: token}, Outcome: protocol.OutcomeOpen}
 }
 
@@ -310,7 +318,8 @@ func (a *Activity) findAbortCause() *txerror.Error {
 func (s *session) describeCommit() *coordinator.Retained {
 	retained := &coordinator.Retained{Secret: bindSecret(s.secret, s.principal)}
 	for token, a := range s.children {
-		if a.findAbortCause() != nil {
+		// maxHandles does not bound the guards, and their outcomes do not matter.
+		if a.findAbortCause() != nil && !a.self.getExtra().isGuard {
 			retained.AbortedNonces = append(retained.AbortedNonces, getNonce(token))
 		}
 	}

@@ -32,6 +32,9 @@ func (c *Child) stopChild() {
 	parent.tree.unlockSerial(c)
 	parent.tree.scheduleStatus()
 	parent.runningCount--
+	if c.getExtra().isGuard {
+		parent.guardCount--
+	}
 	if parent.runningCount >= narrowFanOut {
 		parent.tree.runtime.wideChildCount--
 	}
