@@ -9,6 +9,8 @@
 **Fix.** Each is `invalid_argument`. Encoding the getters was rejected, because a class's derived values would become unknown fields.
 
 **Twins.** `emitEvent` sent a missing key as empty. The protobuf encoder read inherited properties that the validation skipped.
+The model-labelled tester of the clients' fixes found that an object with only `#private` fields became `{}`. The codec now looks for `this.#` in the source text of the classes of an object without keys.
+"an object that has only private fields is refused" fails without that.
 
 **Tests.** "an inherited field is encoded or refused" and "an operation refuses a missing argument, and an option that it would ignore" fail without the fix.
 

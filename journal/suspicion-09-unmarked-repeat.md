@@ -16,6 +16,8 @@ The commands and the Python example send only writes that have an ID.
 **The fix for TypeScript's runs.** Behind a proxy the client begins an empty transaction, and sends its handle in the header `Fencetx-Claim`. The receiving node uses operation ID 1 on that handle, aborts it, and then runs the
 request unchanged. Only one copy can do so, and any other gets `outcome_unknown`. Nothing is stored, and no message between nodes changes. It costs a `Begin`, two requests to its coordinator and one counted abort for each attempt.
 If that coordinator's leader changes in between, the run gets `outcome_unknown` without running. Older nodes ignore the header. Runs with `idempotent`, and built-in procedures, take no claim.
+The model-labelled tester of the clients' fixes found a regression: behind HAProxy, a partitioned node could confirm no claim, and 41 of 160 runs got `outcome_unknown`. After the reason `claim_unconfirmed` the client now uses operation ID 1 itself,
+and retries if it was first. It does not after a lost response, because an older node runs the request and leaves the claim unused. "a run whose claim a node cannot confirm is repeated, but one with a lost response is not" fails without that.
 
 **What no node can fix** (`unmarked-repeat-without-id`). Take two executions. In one, a plain client deliberately sends two equal `Add`s, or two clients each send one. In the other, a client sends one and its proxy repeats it. The nodes receive the same bytes at the same times,
 so they act alike. The first execution requires two effects, and the second one. Refusing every second equal request, or every request without an ID, would break the API's plainest use. The manual therefore requires IDs behind such a proxy,

@@ -3,7 +3,7 @@ import { createClient, type Client as ServiceClient, type Transport, type UnaryR
 
 import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
-import { FencetxError, isTransientRefusal } from "./errors.js";
+import { FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { FeedOptions } from "./feed.js";
 import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse, Snapshot } from "./gen/fencetx/v1/transaction_pb.js";
 import { Outcome, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
@@ -40,6 +40,9 @@ export interface RunOptions extends TransactionOptions {
 export type TransactionState = { outcome: "committed"; timestamp: bigint } | { outcome: "open" | "aborted" | "unknown" };
 
 const { method } = TransactionService;
+/** A node uses this operation ID on the handle of a claim. */
+const claimOperationId = 1n;
+const maxRevocationAttempts = 8;
 type RunResult = UnaryResponse<typeof method.run.input, typeof method.run.output>;
 
 /** Client runs transactions on one cluster. It connects at its first request. Its requests reject with a FencetxError. */
@@ -200,8 +203,25 @@ export class Client {
     const { message } = await runWithRetries({ effect: "none" }, { ...attempt, maxAttempts: 1 }, () => this.#channel.sendRequest(method.begin, {}, attempt));
     const stopRenewal = () => this.#renewer.removeHandle(message.handle);
     this.#renewer.addHandle(message.handle, message.deadlineMs, stopRenewal);
-    const timeoutMs = Math.max(Math.ceil(deadline - performance.now()), 1);
-    return sendRun({ ...attempt, timeoutMs, headers: new Headers({ "Fencetx-Claim": message.handle }) }).finally(stopRenewal);
+    const getRemainingAttempt = () => ({ ...attempt, timeoutMs: Math.max(Math.ceil(deadline - performance.now()), 1) });
+    try {
+      return await sendRun({ ...getRemainingAttempt(), headers: new Headers({ "Fencetx-Claim": message.handle }) });
+    } catch (error) {
+      // After a lost response an unused claim proves nothing, because a proxy may drop the header, and an older node ignores it.
+      if (isFencetxError(error, "outcome_unknown", "claim_unconfirmed") && (await this.#revokeClaim(message.handle, getRemainingAttempt()))) {
+        throw new FencetxError("unavailable", "a node could not confirm the claim of the run, and no copy has run", { cause: error });
+      }
+      throw error;
+    } finally {
+      stopRenewal();
+    }
+  }
+
+  /** #revokeClaim reports whether it has used the claim's operation ID before any copy of the run, so that none can run. */
+  #revokeClaim(handle: string, remaining: Attempt): Promise<boolean> {
+    return runWithRetries({ effect: "none", isFinal: hasAbortedOutcome }, { ...remaining, maxAttempts: maxRevocationAttempts }, (attempt) =>
+      this.#channel.sendRequest(method.beginChild, { handle, operationId: claimOperationId }, attempt),
+    ).then(() => true, () => false);
   }
 
   /** #sendBegin sets priority.age at the first attempt. */

@@ -1,5 +1,5 @@
 import { FencetxError } from "./errors.js";
-import type { RetryOptions } from "./retry.js";
+import { resolveRetryOptions, type RetryOptions } from "./retry.js";
 
 /** Group has consecutive operations on one key whose order does not matter. */
 interface Group {
@@ -32,14 +32,14 @@ export class KeyOrder {
 }
 
 /** waitForStart returns options with the timeout that remains after start. It rejects if the timeout or the signal ends first. */
-async function waitForStart(start: Promise<unknown>, options: RetryOptions): Promise<RetryOptions> {
-  const { timeoutMs, signal } = options;
+export async function waitForStart(start: Promise<unknown>, options: RetryOptions): Promise<RetryOptions> {
+  const { timeoutMs, signal } = resolveRetryOptions(options);
   const startTime = performance.now();
   let cancelWait = () => {};
   const cancellation = new Promise<never>((_, reject) => {
-    cancelWait = () => reject(new FencetxError("canceled", "timeoutMs or signal ended the wait for an earlier operation on the record"));
+    cancelWait = () => reject(newCanceledWaitError());
   });
-  const timer = timeoutMs === undefined ? undefined : setTimeout(cancelWait, timeoutMs);
+  const timer = setTimeout(cancelWait, timeoutMs);
   signal?.addEventListener("abort", cancelWait);
   if (signal?.aborted) {
     cancelWait();
@@ -50,5 +50,10 @@ async function waitForStart(start: Promise<unknown>, options: RetryOptions): Pro
     clearTimeout(timer);
     signal?.removeEventListener("abort", cancelWait);
   }
-  return { ...options, timeoutMs: timeoutMs && Math.max(timeoutMs - (performance.now() - startTime), 1) };
+  return { ...options, timeoutMs: Math.max(timeoutMs - (performance.now() - startTime), 1) };
+}
+
+/** newCanceledWaitError returns the error of an operation that has not run. */
+export function newCanceledWaitError(): FencetxError {
+  return new FencetxError("canceled", "timeoutMs or signal ended the wait for an earlier operation on the record");
 }

@@ -39,12 +39,18 @@ const minAttemptMs = 50;
 const minBackoffMs = 10;
 const maxBackoffMs = 320;
 
-/** runWithRetries repeats runAttempt by the retry class of its FencetxError. It rethrows any other error. */
-export async function runWithRetries<Result>(policy: RetryPolicy, options: RetryOptions, runAttempt: (attempt: Attempt) => Promise<Result>): Promise<Result> {
+/** resolveRetryOptions validates options and applies their defaults. */
+export function resolveRetryOptions(options: RetryOptions): RetryOptions & { timeoutMs: number; maxAttempts: number } {
   const { timeoutMs = defaultTimeoutMs, maxAttempts = Infinity, signal } = options;
   if (!(timeoutMs > 0 && timeoutMs <= maxTimeoutMs && maxAttempts >= 1)) {
     throw new FencetxError("invalid_argument", `timeoutMs is ${timeoutMs} and maxAttempts is ${maxAttempts}; expected 1 to ${maxTimeoutMs}, and at least 1`);
   }
+  return { timeoutMs, maxAttempts, signal };
+}
+
+/** runWithRetries repeats runAttempt by the retry class of its FencetxError. It rethrows any other error. */
+export async function runWithRetries<Result>(policy: RetryPolicy, options: RetryOptions, runAttempt: (attempt: Attempt) => Promise<Result>): Promise<Result> {
+  const { timeoutMs, maxAttempts, signal } = resolveRetryOptions(options);
   const deadline = performance.now() + timeoutMs;
   let unknownError: FencetxError | undefined;
   let retryableError: FencetxError | undefined;

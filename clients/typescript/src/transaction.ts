@@ -6,8 +6,9 @@
 import { randomBytes } from "node:crypto";
 import { types } from "node:util";
 
-import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import { create, isMessage, type DescMessage, type DescMethodUnary, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 
+import { AddQueue } from "./adds.js";
 import type { Channel } from "./channel.js";
 import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
@@ -99,6 +100,7 @@ export class Transaction {
   readonly #errors = new Map<Observation, unknown>();
   #lastFailure: Observation | undefined;
   readonly #keyOrder = new KeyOrder();
+  readonly #addQueue: AddQueue;
   /** The results of beginChild. No promise of this transaction reports their errors. */
   readonly #children = new Set<Transaction>();
   readonly #openChildren = new Set<Transaction>();
@@ -122,6 +124,7 @@ export class Transaction {
     this.#handle = handle;
     this.#isShared = parent === undefined && deadlineMs === undefined;
     this.signal = parent ? AbortSignal.any([parent.signal, this.#controller.signal]) : this.#controller.signal;
+    this.#addQueue = new AddQueue(this.signal, (request, options) => this.#sendRequest(method.add, request, options));
     if (parent === undefined) {
       enableTracing(this.signal);
     }
@@ -435,8 +438,12 @@ export class Transaction {
     if (key === undefined && event === undefined) {
       return send(options);
     }
-    const kind = operation.localName === "get" ? "read" : undefined;
-    return this.#keyOrder.runInOrder(JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]), kind, options, send);
+    const orderKey = JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]);
+    if (isMessage(request, method.add.input)) {
+      await this.#keyOrder.runInOrder(orderKey, "add", options, (remaining) => this.#addQueue.runAdd(orderKey, request, remaining));
+      return create(operation.output);
+    }
+    return this.#keyOrder.runInOrder(orderKey, operation.localName === "get" ? "read" : undefined, options, send);
   }
 
   async #sendRequest<I extends DescMessage, O extends DescMessage>(

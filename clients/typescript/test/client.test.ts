@@ -14,6 +14,7 @@ import { Endpoint } from "../src/endpoint.js";
 import { BookingSchema, createFreightClient, type Booking } from "../src/freight.js";
 import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema, TransactionService } from "../src/gen/fencetx/v1/transaction_pb.js";
 import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, isFencetxError, type Key, type Transaction } from "../src/index.js";
+import { KeyOrder } from "../src/order.js";
 import { SessionManager } from "../src/session.js";
 import { Cluster, findFreePorts, sites, waitUntil } from "./cluster.js";
 import { FaultProxy, startSlowLink } from "./proxy.js";
@@ -412,9 +413,15 @@ test("a rethrown error of a helper that a generator starts inside a combinator p
 
 test("an unreceived error prevents the commit of another holder of the handle", async (t) => {
   const { key } = await createCounter(t);
-  const transaction = await createClient(t).beginTransaction();
-  await Promise.allSettled([createClient(t).resumeTransaction(transaction.handle).addToCounter(key, -1n)]);
-  const outcome = await transaction.commit().then(() => "committed", (error: FencetxError) => error.code);
+  const commitAfterError = async (isOtherHolder: boolean) => {
+    const owner = await createClient(t).beginTransaction();
+    const worker = createClient(t).resumeTransaction(owner.handle);
+    void worker.addToCounter(key, -1n);
+    await worker.getCounter(key); // It follows the Add.
+    return (isOtherHolder ? owner : worker).commit().then(() => "committed", (error: FencetxError) => error.code);
+  };
+  assert.equal(await commitAfterError(false), "out_of_bounds");
+  const outcome = await commitAfterError(true);
   expectFailure(t, "shared-handle-hides-unread-error", () => assert.notEqual(outcome, "committed"));
 });
 
@@ -543,6 +550,60 @@ test("of two concurrent Adds of one sign, the later one fails at a bound", async
   }
 });
 
+test("concurrent Adds share requests, and have the results of consecutive Adds", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  const listDeltas = (getDelta: (index: number) => number) => Array.from({ length: 500 }, (_, index) => BigInt(getDelta(index)));
+  const cases = [
+    { initial: 0n, ceiling: 10_000n, deltas: listDeltas((index) => index % 7), maxRequestCount: 2 },
+    { initial: 900n, ceiling: 900n, deltas: listDeltas((index) => -1 - ((index * 5) % 7)) },
+    { initial: -5n, ceiling: 9n, deltas: [1n, 1n, 2n, 6n, 4n, 5n, 6n, 3n, -9n, -8n, 0n, 2n] },
+    { initial: -(2n ** 62n), floor: -(2n ** 62n), ceiling: 5n, deltas: [1n, 2n ** 62n, 2n ** 62n, 1n] },
+  ];
+  for (const { initial, floor = 0n, ceiling, deltas, maxRequestCount = Infinity } of cases) {
+    await client.runTransaction((transaction) => transaction.putCounter(key, initial));
+    proxy.requests.length = 0;
+    const outcomes = await client.runTransaction((transaction) =>
+      Promise.all(deltas.map((delta) => transaction.addToCounter(key, delta, { floor, ceiling }).then(() => "added", (error: FencetxError) => error.code))),
+    );
+    let value = initial;
+    for (const [index, delta] of deltas.entries()) {
+      const isInBounds = value + delta >= floor && value + delta <= ceiling;
+      assert.equal(outcomes[index], isInBounds ? "added" : "out_of_bounds", `Add ${index} from ${initial}`);
+      value += isInBounds ? delta : 0n;
+    }
+    assert.equal(await readCounter(), value);
+    assert.ok(proxy.getBodies("Add").length <= maxRequestCount * proxy.getBodies("Begin").length);
+  }
+});
+
+test("a queued Add ends at its timeout or signal, and a lost sum commits nothing", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  await client.runTransaction(async (transaction) => {
+    proxy.delaysMs.push(300);
+    const addCanceled = (options: object) => assert.rejects(transaction.addToCounter(key, 20n, options), { code: "canceled" });
+    await Promise.all([transaction.addToCounter(key, 1n), addCanceled({ timeoutMs: 100 }), addCanceled({ signal: AbortSignal.abort() }), transaction.addToCounter(key, 300n)]);
+  });
+  const transaction = await client.beginTransaction();
+  proxy.requests.length = 0;
+  proxy.onAnswer = () => proxy.dropCounts.set("Add", proxy.getBodies("Add").length - 1);
+  const outcomes = await Promise.all([1n, 2n, 3n].map((delta) => transaction.addToCounter(key, delta).catch((error: FencetxError) => error.code)));
+  assert.deepEqual(outcomes, [undefined, "unavailable", "unavailable"]);
+  await assert.rejects(transaction.commit());
+  assert.equal(await readCounter(), 301n);
+});
+
+test("the default timeout ends the wait for an earlier operation", async (t) => {
+  const order = new KeyOrder();
+  void order.runInOrder("key", undefined, {}, () => sleep(10));
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const operation = order.runInOrder("key", undefined, {}, async () => {});
+  t.mock.timers.tick(30_000);
+  t.mock.timers.reset();
+  await assert.rejects(operation, { code: "canceled" });
+});
+
 test("the timeout of an operation includes its wait for an earlier one", async (t) => {
   const { key, readCounter } = await createCounter(t);
   const { client, proxy } = await createProxiedClient(t);
@@ -630,6 +691,18 @@ test("behind a proxy, a run without a key survives a lost Begin and a delay beyo
   proxy.delaysMs.push(0, 0, 4000); // The deadline is 3 s.
   await client.runProcedure(finishJob, "delayed-job");
   assert.deepEqual([proxy.getBodies("Begin").length, proxy.getBodies("Run").length], [2, 1]);
+});
+
+test("a run whose claim a node cannot confirm is repeated, but one with a lost response is not", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  proxy.claimReplacements.push(await createClient(t).runTransaction(async ({ handle }) => handle));
+  await client.runProcedure(finishJob, "unclaimed-job");
+  assert.equal(proxy.getBodies("Run").length, 2);
+  // A node of an earlier release runs the request and leaves the claim unused.
+  proxy.claimReplacements.push("");
+  proxy.dropCounts.set("Run", 1);
+  await assert.rejects(client.runProcedure(finishJob, "unclaimed-job"), { code: "outcome_unknown" });
+  assert.equal(proxy.getBodies("Run").length, 3);
 });
 
 test("behind a proxy, a run gets no key, which would disable RecordError", async (t) => {
@@ -737,6 +810,22 @@ test("an inherited field is encoded or refused", async (t) => {
   }
   const key: Key = Object.create({ name: "test/\ud83d" });
   await assert.rejects(createClient(t).runTransaction((transaction) => transaction.getBytes(key)), { message: /name is not valid Unicode/ });
+});
+
+test("an object that has only private fields is refused", () => {
+  class Amount {
+    #cents = 5;
+    getCents() {
+      return this.#cents;
+    }
+  }
+  const codec = createJsonCodec();
+  for (const amount of [new Amount(), new (class extends Amount {})()]) {
+    assert.throws(() => codec.encodeValue({ amount }), { code: "invalid_argument", message: /"amount" has only private/ });
+  }
+  for (const value of [{}, Object.create(null), new (class { getColor() { return "#fff"; } })(), Object.assign(new Amount(), { id: 1 }), Object.assign(new Amount(), { toJSON: () => 5 })]) {
+    assert.equal(Buffer.from(codec.encodeValue(value)).toString(), JSON.stringify(value));
+  }
 });
 
 test("an operation refuses a missing argument, and an option that it would ignore", async (t) => {

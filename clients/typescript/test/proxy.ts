@@ -35,6 +35,8 @@ export class FaultProxy {
   onRepeat = async () => {};
   /** The error codes that replace the node's answers, by method name, as if a second node had refused a repeat. */
   readonly refusalCodes = new Map<string, string>();
+  /** The values that replace the header Fencetx-Claim of the next requests that have it. */
+  readonly claimReplacements: string[] = [];
   /** Each Renew is answered as by a node that reaches no coordinator. */
   isPartitioned = false;
   /** How the next streams are refused without being forwarded. */
@@ -78,6 +80,9 @@ export class FaultProxy {
       const message = encodeEnvelope(0, toBinary(RenewResponseSchema, create(RenewResponseSchema, { failures })));
       response.writeHead(200, { "Content-Type": "application/grpc-web+proto" }).end(Buffer.concat([message, encodeEnvelope(trailerFlag, Buffer.from("grpc-status: 0\r\n"))]));
       return;
+    }
+    if (request.headers["fencetx-claim"] !== undefined && this.claimReplacements.length > 0) {
+      request.headers["fencetx-claim"] = this.claimReplacements.shift();
     }
     const headers = Object.entries(request.headers).flatMap(([name, value]): [string, string][] => (/^(content-type|grpc-timeout|fencetx-)/.test(name) ? [[name, String(value)]] : []));
     const sendRequest = () => fetch(this.#targetUrl + request.url, { method: "POST", headers, body });

@@ -55,8 +55,10 @@ func (s *Service) claimRun(ctx context.Context) error {
 	}
 	response := s.dispatchRequest(ctx, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: handle, OperationID: 1})
 	if response.Err != nil || response.Outcome != protocol.OutcomeOpen {
-		return txerror.New(txerror.OutcomeUnknown, "this copy of the Run did not run, but another may commit: %v",
+		failure := txerror.New(txerror.OutcomeUnknown, "this copy of the Run did not run, but another may commit: %v",
 			cmp.Or(response.Err, txerror.New(txerror.Aborted, "the transaction of its header %s has ended", headerClaim)))
+		failure.Reason = "claim_unconfirmed"
+		return failure
 	}
 	// If this abort fails, the transaction expires.
 	s.dispatchRequest(ctx, protocol.Request{Kind: protocol.RequestAbort, Handle: handle})
