@@ -1,5 +1,5 @@
 // Invariant: each Add has the result that it would have if the Adds of its counter ran one by one, in the order of their calls.
-// If a counter is within its bounds after the first and the last of several deltas of one sign, it is within them after each.
+// The bounds of a sum are narrowed so that it succeeds only if each of its Adds would.
 
 import { FencetxError, isFencetxError } from "./errors.js";
 import type { AddRequest } from "./gen/fencetx/v1/transaction_pb.js";
@@ -50,15 +50,12 @@ export class AddQueue {
   }
 
   async #drainQueue(key: string, queue: QueuedAdd[]): Promise<void> {
-    let lastSuccess: AddRequest | undefined;
     let maxCount = Infinity;
     while (queue.length > 0) {
       const first = queue[0]!.request;
-      const isInBounds = lastSuccess !== undefined && hasSameConditions(lastSuccess, first);
-      const adds = isInBounds ? removeSummands(queue, maxCount) : queue.splice(0, 1);
+      const adds = removeSummands(queue, maxCount);
       try {
         await this.#sendSum(adds);
-        lastSuccess = first;
         maxCount *= 2;
       } catch (error) {
         if (adds.length > 1 && !this.#transactionSignal.aborted) {
@@ -69,7 +66,7 @@ export class AddQueue {
         adds.forEach((add) => add.reject(error));
         if (!this.#transactionSignal.aborted && isFencetxError(error, "out_of_bounds")) {
           // The lock that keeps this failure true implies theirs.
-          const failingAdds = removePrefix(queue, (next) => hasSameConditions(first, next) && (next.delta === first.delta || (isInBounds && exceedsDelta(next, first))));
+          const failingAdds = removePrefix(queue, (next) => impliesFailure(first, error, next));
           for (const { request, reject } of failingAdds) {
             const message = `delta ${request.delta} fails like the preceding delta ${first.delta}: ${error.message}`;
             reject(new FencetxError("out_of_bounds", message, { reason: error.reason, metadata: error.metadata }));
@@ -90,35 +87,35 @@ export class AddQueue {
     }
     const signals = [...new Set(adds.flatMap((add) => add.signal ?? []))];
     const signal = signals.length > 1 ? AbortSignal.any(signals) : signals[0];
-    // The adjusted bound checks the result of the first Add.
-    const request = { ...adds[0]!.request, delta };
-    const laterDelta = delta - adds[0]!.request.delta;
-    if (laterDelta < 0n) {
-      request.ceiling = (request.ceiling ?? maxInt64) + laterDelta;
-    } else {
-      request.floor += laterDelta;
+    const request = { ...adds.at(-1)!.request, delta, ceiling: maxInt64 };
+    let laterDelta = delta;
+    for (const add of adds) {
+      laterDelta -= add.request.delta;
+      const [floor, ceiling] = [add.request.floor + laterDelta, (add.request.ceiling ?? maxInt64) + laterDelta];
+      request.floor = floor > request.floor ? floor : request.floor;
+      request.ceiling = ceiling < request.ceiling ? ceiling : request.ceiling;
     }
     await this.#sendRequest(request, { timeoutMs: Math.max(deadline - performance.now(), 1), maxAttempts, signal });
     adds.forEach((add) => add.resolve());
   }
 }
 
-function hasSameConditions(left: AddRequest, right: AddRequest): boolean {
-  return left.floor === right.floor && left.ceiling === right.ceiling && left.noWait === right.noWait;
+/** impliesFailure reports whether next must fail, given that failed has the "out_of_bounds" error. Only its message names the bound. */
+function impliesFailure(failed: AddRequest, { message }: FencetxError, next: AddRequest): boolean {
+  if (message.endsWith(` is below the floor ${failed.floor}`)) {
+    return next.floor - next.delta >= failed.floor - failed.delta;
+  }
+  const ceiling = failed.ceiling ?? maxInt64;
+  return message.endsWith(` is above the ceiling ${ceiling}`) && (next.ceiling ?? maxInt64) - next.delta <= ceiling - failed.delta;
 }
 
-/** exceedsDelta reports whether left moves the counter further than right, in the same direction. */
-function exceedsDelta(left: AddRequest, right: AddRequest): boolean {
-  return right.delta < 0n ? left.delta < right.delta : left.delta > right.delta;
-}
-
-/** removeSummands removes 1 to maxCount leading Adds that have one sign and the same conditions, and whose sum is an int64. */
+/** removeSummands removes 1 to maxCount leading Adds that have the same noWait, and whose sum is an int64. */
 function removeSummands(queue: QueuedAdd[], maxCount: number): QueuedAdd[] {
   const first = queue[0]!.request;
   let sum = 0n;
   return removePrefix(queue, (next, index) => {
     sum += next.delta;
-    return index === 0 || (index < maxCount && hasSameConditions(first, next) && next.delta < 0n === first.delta < 0n && sum === BigInt.asIntN(64, sum));
+    return index === 0 || (index < maxCount && next.noWait === first.noWait && sum === BigInt.asIntN(64, sum));
   });
 }
 

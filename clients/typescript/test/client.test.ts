@@ -556,7 +556,9 @@ test("concurrent Adds share requests, and have the results of consecutive Adds",
   const listDeltas = (getDelta: (index: number) => number) => Array.from({ length: 500 }, (_, index) => BigInt(getDelta(index)));
   const cases = [
     { initial: 0n, ceiling: 10_000n, deltas: listDeltas((index) => index % 7), maxRequestCount: 2 },
-    { initial: 900n, ceiling: 900n, deltas: listDeltas((index) => -1 - ((index * 5) % 7)) },
+    { initial: 0n, ceiling: 1n, deltas: listDeltas((index) => 1 - 2 * (index % 2)), maxRequestCount: 2 },
+    { initial: 0n, ceiling: 100n, deltas: listDeltas(() => 1), maxRequestCount: 50 },
+    { initial: 900n, ceiling: 900n, deltas: listDeltas((index) => -1 - ((index * 5) % 7)), maxRequestCount: 50 },
     { initial: -5n, ceiling: 9n, deltas: [1n, 1n, 2n, 6n, 4n, 5n, 6n, 3n, -9n, -8n, 0n, 2n] },
     { initial: -(2n ** 62n), floor: -(2n ** 62n), ceiling: 5n, deltas: [1n, 2n ** 62n, 2n ** 62n, 1n] },
   ];
