@@ -49,8 +49,8 @@ type Session struct {
 	bodyDeadline time.Time
 	// blockedCount counts the goroutines in an operation.
 	blockedCount atomic.Int32
-	// hasBegunCommit is set before Commit reads failure.
-	hasBegunCommit atomic.Bool
+	// begunCommitCount counts the calls of Commit, from before they read failure, except those that were refused and left s open.
+	begunCommitCount atomic.Int32
 	// hasRequiredFailure keeps a Session without a parent from committing. It is set under mutex.
 	hasRequiredFailure atomic.Bool
 	// isShared means that another Session may have the handle. It does not change once hasUnknownContent or
@@ -178,7 +178,7 @@ func (s *Session) GetHandle() Handle {
 	s.mutex.Unlock()
 	s.updateCommitGuard(s.ctx, nil)
 	// A Session that has failed opens no guard.
-	lacksGuard := !wasShared && s.ctx.Err() != nil && slices.ContainsFunc(s.listChildren(), (*sessionChild).mayFailParent) && !s.hasBegunCommit.Load()
+	lacksGuard := !wasShared && s.ctx.Err() != nil && slices.ContainsFunc(s.listChildren(), (*sessionChild).mayFailParent) && s.begunCommitCount.Load() == 0
 	if (!isShared || lacksGuard) && s.confirmAbort(s.ctx) != nil {
 		return ""
 	}
@@ -249,6 +249,8 @@ func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 		s.mutex.Lock()
 		s.commitErr = err
 		s.mutex.Unlock()
+	default:
+		return 0, s.recordCommitRefusal(ctx, err)
 	}
 	return 0, err
 }

@@ -265,5 +265,5 @@ func (s *Session) awaitChildren(ctx context.Context) {
 		}
 	}
 	s.updateCommitGuard(ctx, nil)
-	s.hasBegunCommit.Store(true)
+	s.begunCommitCount.Add(1)
 }

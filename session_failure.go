@@ -30,7 +30,7 @@ func (s *Session) preventCommit(ctx context.Context, failure, operationErr error
 	s.mutex.Lock()
 	s.hasUnknownContent = true
 	s.mutex.Unlock()
-	if s.hasBegunCommit.Load() {
+	if s.begunCommitCount.Load() > 0 {
 		return errLateFailure
 	}
 	if s.isShared.Load() {
@@ -85,6 +85,21 @@ func (s *Session) refuseCommit(ctx context.Context, failure error) error {
 	default:
 		return newSharedHandleError(err)
 	}
+}
+
+// recordCommitRefusal follows a Commit that has left s open, and returns its error. It sends the abort that
+// preventCommit has omitted if s failed meanwhile.
+func (s *Session) recordCommitRefusal(ctx context.Context, refusal error) error {
+	if s.begunCommitCount.Add(-1) > 0 || !s.isShared.Load() {
+		return refusal
+	}
+	s.mutex.Lock()
+	failure := s.failure
+	s.mutex.Unlock()
+	if failure != nil {
+		return s.refuseCommit(ctx, failure)
+	}
+	return refusal
 }
 
 func newSharedHandleError(abortErr error) error {

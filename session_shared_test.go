@@ -1,6 +1,7 @@
 package fencetx_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -227,4 +228,46 @@ func TestCommitGuardKeepsChildLimits(t *testing.T) {
 		checkError(t, err, fencetx.ErrInvalidArgument)
 		requireNoError(t, <-result)
 	}
+}
+
+func TestSharedSessionAbortsAfterRefusedCommit(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := newKeys(t)
+	owner := beginWithWrite(ctx, t, cluster.GetClient(0), key)
+	p := startProxy(t, cluster.GetURL(0))
+	client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: time.Minute})
+	worker := resumeSession(t, client, owner.GetHandle())
+	_, err := owner.BeginChild(ctx)
+	requireNoError(t, err)
+	_, err = worker.Commit(ctx)
+	checkError(t, err, fencetx.ErrInvalidArgument)
+	// The proxy drops only responses, so the abort arrives.
+	p.isMuted.Store(true)
+	writeContext, cancel := context.WithCancel(ctx)
+	defer time.AfterFunc(time.Second, cancel).Stop()
+	checkError(t, worker.PutCounter(writeContext, key, 2), fencetx.ErrOutcomeUnknown)
+	for start := time.Now(); errors.Is(err, fencetx.ErrInvalidArgument) && time.Since(start) < 20*time.Second; {
+		time.Sleep(10 * time.Millisecond)
+		_, err = owner.Commit(ctx)
+	}
+	checkError(t, err, fencetx.ErrAborted)
+}
+
+func TestCommitGuardKeepsFailuresConsecutive(t *testing.T) {
+	ctx := t.Context() // The children may need longer than the timeout of startCluster.
+	_, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := newKeys(t)
+	session := beginWithWrite(ctx, t, cluster.GetClient(0), key)
+	session.GetHandle()
+	for index := range fencetx.MaxRunningChildren + 100 {
+		_, err := session.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+			return cmp.Or[error](tx.PutCounter(ctx, key, 2), fencetx.NewError("rejected", "the child fails"))
+		}).Wait(ctx)
+		if !errors.Is(err, fencetx.ErrApplication) {
+			t.Fatalf("child %d returned %v, expected its own error", index, err)
+		}
+	}
+	_, err := session.Commit(ctx)
+	requireNoError(t, err)
+	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{key: 1})
 }

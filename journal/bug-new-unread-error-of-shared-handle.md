@@ -17,5 +17,10 @@ A check of receipts at the coordinator was rejected by reasoning: it misses a ca
 The request now marks it with `protocol.BeginGuard`, and the coordinator counts guards separately. `TestCommitGuardKeepsChildLimits` fails without that.
 That tester also found that the expected failure committed with one holder too. It now requires that the holder of the error cannot commit.
 
+**Two later finds** of the model-labelled tester of the leads' fixes:
+
+- Guards separated consecutive failed futures, so a session failed after about 4,100 handled errors. A closed guard now joins an adjacent range of failures, and the coordinator keeps it empty. `TestCommitGuardKeepsFailuresConsecutive` fails without that.
+- After a refused `Commit`, a shared session still counted as committing, so it sent no abort after a lost request, and the owner committed a credit without its debit. A refused commit no longer counts. `TestSharedSessionAbortsAfterRefusedCommit` fails without that.
+
 **Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A Go session that reaches no coordinator can neither open that subtransaction nor abort.
 For TypeScript the same guard was considered and not built. A receipt there is a read of a property, which cannot wait for a request, so the other holder's commit would race with the end of the guard after each handled error.

@@ -24,7 +24,7 @@ func listSessionMutants() []mutant {
 		newMutant("session-ignores-late-cancel", disableCondition(childFile, "response.Outcome == protocol.OutcomeCommitted")),
 		newMutant("session-ignores-failed-child", replaceText(childFile, "c.outcome.GetParentError(c.err)", "c.outcome.GetParentError(nil)")),
 		newMutant("session-keeps-undecodable-output", replaceText(childFile, `c.undoChild(err, "")`, "c.err = err")),
-		newMutant("session-denies-committed-child", disableCondition("../session_failure.go", "s.hasBegunCommit.Load()")),
+		newMutant("session-denies-committed-child", disableCondition("../session_failure.go", "s.begunCommitCount.Load() > 0")),
 		newMutant("session-shares-sibling-error", replaceText(childFile, "s.cancel(errSiblingFailed)", "")),
 		newMutant("session-batch-drops-read-locks", replaceText("engine/activity/interactive.go", "Result(c.payload), true", "Result(c.payload), false")),
 		newMutant("unread-batch-failure-commits", replaceText("../batch.go", "b.addFailure(index, err)", "")),

@@ -124,6 +124,8 @@ func (a *Activity) checkChildLimits(c *Child) *txerror.Error {
 		count = a.guardCount
 	}
 	switch {
+	case a.self != nil && a.self.getExtra().isGuard:
+		return txerror.New(txerror.InvalidArgument, "subtransaction %s is a guard, which must stay empty", a.getID())
 	case a.path.GetDepth() >= protocol.MaxDepth:
 		return txerror.New(txerror.InvalidArgument, "nesting depth %d is above the limit %d", a.path.GetDepth()+1, protocol.MaxDepth)
 	case count >= protocol.MaxRunningChildren:
