@@ -8,6 +8,6 @@
 
 **Fix.** The shard remembers when the pressure began. Below 70% it exempts a transaction whose age is at most 1 s later. That second covers the different sampling times of gateway and shard.
 
-**Cost.** Those transactions, and retries that keep their age, can take the node to 70%, as those that had a lock already could. From there every first lock is still refused.
+**Cost.** The exemption first covered writes of any size, which [exceeded the memory limit](bug-new-open-transactions-exceed-memory-limit.md).
 
 **Tests.** `TestFullHeapRefusesOnlyNewTransactions` again requires every `Put` to succeed, and failed without the fix. `TestHighMemoryPressureAdmitsOpenTransaction` has the bounds of the exemption.

@@ -27,6 +27,7 @@ func listLargeTransactionMutants() []mutant {
 			replaceText("engine/shard/restore.go", "l.applyFacts(t, r.failures[t])", "")).withTestDirectory(directory),
 		newMutant("step-down-stops-early", replaceText("engine/coordinator/leader.go", "if s.order.GetLength() > 0", "if false")),
 		newMutant("waiting-writes-exceed-limit",
-			replaceText("engine/lock/access.go", "table.checkLimits(t); err != nil", "table.checkLimits(t); err != nil && record.locks == nil")).withTestDirectory(directory),
+			replaceText("engine/lock/access.go", "table.checkLimits(t, len(access.Operation.Value.Bytes)); err != nil",
+				"table.checkLimits(t, len(access.Operation.Value.Bytes)); err != nil && record.locks == nil")).withTestDirectory(directory),
 	}
 }

@@ -68,7 +68,7 @@ func (table *Table) Try(access *Access) (isFinished bool) {
 func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict {
 	t, record, kind := access.Transaction, access.Record, access.Operation.Kind
 	record.CheckLoaded()
-	if err := table.checkLimits(t); err != nil {
+	if err := table.checkLimits(t, len(access.Operation.Value.Bytes)); err != nil {
 		access.Err = err
 		return verdictFinished
 	}
@@ -114,6 +114,9 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 		}
 		table.grantLock(t, e.holder, record, &granted)
 		access.HasWritten = granted.mode&modeValue != 0 || granted.delta != 0
+		if len(access.Operation.Value.Bytes) > maxSmallBytes {
+			table.largeWriteAt = table.pressureSampledAt
+		}
 		if record.isClaimed {
 			table.satisfyClaim(access)
 		}

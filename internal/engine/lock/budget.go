@@ -18,6 +18,10 @@ const maxSmallLockCount, maxSmallBytes = 16, 4 << 10
 // pressureGracePeriod allows for a gateway that samples the memory pressure at another time than the table, and for clock skew.
 const pressureGracePeriod = time.Second
 
+// maxExemptGrowthBytes bounds the large first writes that a table admits under MemoryHigh. It covers a few transactions
+// whose Begin raced with the pressure. The remaining memory is needed for commits.
+const maxExemptGrowthBytes = 2 * protocol.MaxValueBytes
+
 var errMemoryFull = &txerror.Error{Code: txerror.Overloaded, RetryAfter: protocol.MemoryRetryDelay,
 	Message: "the shard takes no new transaction, because its node is near its memory limit"}
 
@@ -55,23 +59,30 @@ func (table *Table) isFull() bool {
 
 // SetMemoryPressure records the pressure of the table's node at now.
 func (table *Table) SetMemoryPressure(pressure protocol.MemoryPressure, now clock.Timestamp) {
+	maxBytes := table.changedBytes + maxExemptGrowthBytes
 	if table.MemoryPressure == protocol.MemoryNormal {
-		table.maxExemptAge = now.Add(pressureGracePeriod)
+		table.maxExemptAge, table.maxExemptBytes = now.Add(pressureGracePeriod), maxBytes
 	}
-	table.MemoryPressure = pressure
+	table.maxExemptBytes = min(table.maxExemptBytes, maxBytes)
+	table.MemoryPressure, table.pressureSampledAt = pressure, now
 }
 
-// precedesMemoryPressure reports whether t was open before the pressure began. It is then exempt from MemoryHigh.
-func (table *Table) precedesMemoryPressure(t *Transaction) bool {
-	return table.MemoryPressure == protocol.MemoryHigh && t.Age <= table.maxExemptAge
+// isExemptFromPressure reports whether MemoryHigh admits the first lock of t, which writes valueBytes.
+// A large write relies on the memory check of its Begin, which a later large write outdates.
+func (table *Table) isExemptFromPressure(t *Transaction, valueBytes int) bool {
+	return table.MemoryPressure == protocol.MemoryHigh && t.Age <= table.maxExemptAge &&
+		(valueBytes <= maxSmallBytes || table.changedBytes < table.maxExemptBytes && t.Age.Add(pressureGracePeriod) >= table.largeWriteAt)
 }
 
-// checkLimits returns an error if t may take no further lock.
-func (table *Table) checkLimits(t *Transaction) *txerror.Error {
+// checkLimits returns an error if t may not execute an operation that writes valueBytes.
+func (table *Table) checkLimits(t *Transaction, valueBytes int) *txerror.Error {
 	switch {
-	case table.MemoryPressure.RefusesTransaction(t.IsInteractive) && !t.HasLocks() && !table.precedesMemoryPressure(t):
+	case table.MemoryPressure.RefusesTransaction(t.IsInteractive) && !t.HasLocks() && !table.isExemptFromPressure(t, valueBytes):
 		return errMemoryFull
-	case t.changedBytes <= maxSmallBytes && len(t.holders) < maxSmallLockCount:
+	case !t.HasLocks() && t.changedBytes <= maxSmallBytes:
+		// Only MemoryPressure refuses a first lock, whatever its size.
+		return nil
+	case int(t.changedBytes)+valueBytes <= maxSmallBytes && len(t.holders) < maxSmallLockCount:
 		return nil
 	case t.changedBytes > protocol.MaxShardBytes:
 		return txerror.New(txerror.InvalidArgument, "transaction has %d bytes of locks and writes at one shard, above the limit %d",

@@ -21,6 +21,10 @@ type Table struct {
 	MemoryPressure protocol.MemoryPressure
 	// maxExemptAge is the last Transaction.Age that precedes the current MemoryPressure.
 	maxExemptAge clock.Timestamp
+	// maxExemptBytes is the changedBytes from which maxExemptAge exempts only small writes.
+	maxExemptBytes int
+	// largeWriteAt is the value of pressureSampledAt at the last write above maxSmallBytes.
+	pressureSampledAt, largeWriteAt clock.Timestamp
 	// IsExpired, unless nil, reports whether a key is an ID below its floor. It must not call the table.
 	IsExpired func(key protocol.Key) bool
 	// IsBelowPendingFloor, unless nil, is the same for a floor that another transaction has written, and that is not yet applied.

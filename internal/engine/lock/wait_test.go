@@ -1,10 +1,12 @@
 package lock
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -171,6 +173,86 @@ func TestHighMemoryPressureAdmitsOpenTransaction(t *testing.T) {
 	requireFirstLock(later, txerror.Overloaded)
 	f.table.SetMemoryPressure(protocol.MemoryCritical, later)
 	requireFirstLock(start-2, txerror.Overloaded)
+}
+
+func newBytesPut(byteCount int) protocol.Operation {
+	return protocol.Operation{Kind: protocol.OperationPut, Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: make([]byte, byteCount)}}
+}
+
+func TestLargeWriteAfterSmallLockIsLimited(t *testing.T) {
+	for name, reachLimit := range map[string]func(*Table){
+		"full shard":        func(table *Table) { table.Limits.MaxBytes = 1 },
+		"critical pressure": func(table *Table) { table.MemoryPressure = protocol.MemoryCritical },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, transaction := newFixture(t, 0), newTransaction(1)
+			f.requireResult(f.submitOperation(transaction, "", newBytesPut(1)), succeeded)
+			reachLimit(&f.table)
+			f.requireResult(f.submitOperation(transaction, "", newBytesPut(protocol.MaxValueBytes)), txerror.Conflict)
+			f.requireResult(f.submitOperation(transaction, "", newBytesPut(1)), succeeded)
+		})
+	}
+}
+
+func TestHighMemoryPressureBoundsLargeFirstWrites(t *testing.T) {
+	const start = 100
+	f, age := newFixture(t, 0), 0
+	requireFirstWrite := func(byteCount int, expected *txerror.Error) *Transaction {
+		t.Helper()
+		age++
+		access := Access{Transaction: newTransaction(age), Record: new(Record), Operation: newBytesPut(byteCount)}
+		access.Transaction.IsInteractive = true
+		if !f.table.Try(&access) || access.Err != expected {
+			t.Fatalf("write %d of %d bytes returned %v, expected %v", age, byteCount, access.Err, expected)
+		}
+		return access.Transaction
+	}
+	fillAllowance := func() (admitted []*Transaction) {
+		f.table.SetMemoryPressure(protocol.MemoryHigh, start)
+		for range maxExemptGrowthBytes / protocol.MaxValueBytes {
+			admitted = append(admitted, requireFirstWrite(protocol.MaxValueBytes, nil))
+			f.table.SetMemoryPressure(protocol.MemoryHigh, start)
+		}
+		requireFirstWrite(maxSmallBytes+1, errMemoryFull)
+		requireFirstWrite(maxSmallBytes, nil)
+		return admitted
+	}
+	earlier := requireFirstWrite(protocol.MaxValueBytes, nil)
+	for _, transaction := range append(fillAllowance(), earlier) {
+		f.table.Release(transaction)
+	}
+	// The bytes of earlier do not enlarge the allowance.
+	for _, transaction := range fillAllowance() {
+		f.table.Release(transaction)
+	}
+	// A large write outdates the memory check of each Begin that precedes it by more than pressureGracePeriod.
+	f.table.SetMemoryPressure(protocol.MemoryHigh, clock.Timestamp(start).Add(2*pressureGracePeriod))
+	requireFirstWrite(maxSmallBytes+1, nil)
+	requireFirstWrite(maxSmallBytes+1, errMemoryFull)
+	requireFirstWrite(maxSmallBytes, nil)
+}
+
+// Concurrent commits of large writes fit within the memory limit from 55% of it, but not from 70%.
+func TestShardsOfOneNodeLeaveMemoryForCommits(t *testing.T) {
+	const shardCount, memoryLimitBytes = 24, 512 << 20
+	const maxGrowthBytes = memoryLimitBytes / 100 * (70 - 55)
+	largePut, admittedBytes := newBytesPut(protocol.MaxValueBytes), 0
+	for range shardCount {
+		f, transaction := newFixture(t, 0), newTransaction(1)
+		f.table.Limits.MaxBytes, transaction.IsInteractive = protocol.MaxShardBytes, true
+		f.requireResult(f.submitOperation(transaction, "", newBytesPut(1)), succeeded)
+		f.table.SetMemoryPressure(protocol.MemoryHigh, 100)
+		for range 4 {
+			if access := (Access{Transaction: transaction, Record: new(Record), Operation: largePut}); f.table.Try(&access) && access.Err == nil {
+				admittedBytes += protocol.MaxValueBytes
+			}
+		}
+	}
+	var violation error
+	if admittedBytes >= maxGrowthBytes {
+		violation = fmt.Errorf("%d shards admitted %d bytes under MemoryHigh, expected less than %d", shardCount, admittedBytes, maxGrowthBytes)
+	}
+	knownbug.ExpectFailure(t, "large-commits-exceed-memory-limit", violation)
 }
 
 func TestMemoryPressureRefusesOnlyNewTransactions(t *testing.T) {
