@@ -90,8 +90,8 @@ func (g *group) advanceLogRepair() {
 		g.detached, g.repairedIndex = nil, g.log.getLastIndex()
 		g.repairCount++
 		g.saveDamage(replicaDamage{checkpoint: damage.checkpoint})
-	} else if !g.hasLoggedDamage && g.term != 0 && h.isDamageSaved() && g.inbound == nil && g.detached == nil {
-		// Otherwise only the store records the damage, as after an earlier release. A record with term 0 would start a replica.
+	} else if !g.hasLoggedDamage && (g.term != 0 || g.log.getLastIndex() == 0) && h.isDamageSaved() && g.inbound == nil && g.detached == nil {
+		// Otherwise only the store records the damage, as after an earlier release. A record with term 0 starts an empty replica.
 		g.writeRecord(nil)
 	}
 }

@@ -65,15 +65,32 @@ func TestIdleLogOmitsDamage(t *testing.T) {
 	requireEqual(t, "the log is damaged", c.getNode(3).host.groupsByID[1].isLogDamaged(), true)
 }
 
-func TestLateGroupForgetsDamagedLog(t *testing.T) {
-	c := storeLogDamage(t)
-	node := c.getNode(3)
+func TestLateGroupForgetsDamagedLog(t *testing.T) { storeLogDamage(t).requireDamageAfterLateLoad() }
+
+// requireDamageAfterLateLoad makes node 3 lose its store, and load its group only after the store's repair.
+func (c *testCluster) requireDamageAfterLateLoad() {
+	t, node := c.t, c.getNode(3)
 	damageWholeStore(node.disk)
 	c.restartWithoutGroups(3)
 	node.disk.Scrub()
 	c.runFor(time.Second)
 	node.host.SetDescriptor(1, topology.NewDescriptor(1, 2, 3))
 	g := node.host.groupsByID[1]
+	requireEqual(t, "the node knows of its replica", g != nil, true)
 	requireEqual(t, "setup: the entry is absent", !g.directoryEntry.wasStored && g.directoryEntry.readError == nil, true)
 	requireEqual(t, "the log is damaged", g.isLogDamaged(), true)
+}
+
+func TestLateGroupWithoutTermForgetsDamagedLog(t *testing.T) {
+	c := newSettledCluster(t, rareCheckpoints)
+	c.isolateNode(3)
+	c.restartDamaged(3, func(disk *memdisk.Disk) { disk.DamageLog(1<<20, 0) })
+	c.runFor(time.Second)
+	node := c.getNode(3)
+	requireEqual(t, "setup: term", node.host.groupsByID[1].term, 0)
+	// Another record lets the node truncate the damaged part of its log.
+	node.host.WriteNodeRecord(nil)
+	c.runFor(5 * time.Second)
+	c.requireDamageAfterLateLoad()
+	requireEqual(t, "setup: damage of the log", node.host.logDamage, storage.LogDamage{})
 }

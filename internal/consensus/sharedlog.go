@@ -156,6 +156,8 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 	switch g := h.groupsByID[groupID]; {
 	case g != nil:
 		g.replayRecord(decoded)
+	case decoded.startsReplica() && decoded.isLogDamaged:
+		h.unclaimed[groupID] = []groupRecord{decoded}
 	case decoded.startsReplica():
 		h.unclaimed[groupID] = nil
 	default:

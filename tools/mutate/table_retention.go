@@ -11,6 +11,8 @@ func listRetentionMutants() []mutant {
 		inRootPackage("leader-keeps-cached-floor", replaceText("engine/shard/store.go", "s.floors = nil", "")),
 		inRootPackage("floor-falls", replaceText("protocol/idfloor/idfloor.go", "max(current, floor)", "max(0*current, floor)"),
 			replaceText("../retention_procedures.go", "< change.Floor", "!= change.Floor")),
+		newMutant("raise-lowers-floor", replaceText("protocol/idfloor/idfloor.go", "max(current, floor)", "max(0*current, floor)")).
+			withTestDirectory("internal/protocol/idfloor"),
 		inRootPackage("deletion-precedes-floor", disableCondition("../retention_procedures.go", "!isExpired[index]")),
 		newMutant("open-transaction-locks-floor", replaceText("engine/lock/wait.go", "table.abortFloorReaders(now, inquirer)", "")).withTestDirectory("internal/engine/lock"),
 		newMutant("unchanged-floor-aborts-reader", replaceText("../retention_procedures.go", "protocol.OperationGet, Key", "protocol.OperationGetForUpdate, Key")).

@@ -52,3 +52,10 @@ func BenchmarkCovers(b *testing.B) {
 		})
 	}
 }
+
+func TestRaiseLowersFloor(t *testing.T) {
+	prefix := protocol.Key{Name: "booking/"}
+	if floor := Floors(nil).Raise(prefix, 20).Raise(prefix, 10).GetFloor(prefix); floor != 20 {
+		t.Errorf("the floor is %d after raises to 20 and 10, expected 20", floor)
+	}
+}

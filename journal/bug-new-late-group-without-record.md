@@ -1,0 +1,15 @@
+# A replica without any log record forgot its damage
+
+**Found by** the second model-labelled tester of the storage fixes. It is a gap in the fix of [B74](bug-74-two-lost-stores.md), and 57c3b73 has it too.
+
+**How it showed.** Two replicas of an added site lost their logs, and one of them then its store. The group elected a leader, and a read returned the value from before an acknowledged commit. Nothing reported damage.
+
+**Cause.** That replica had term 0, and wrote no record of its damage, because a record of term 0 starts an empty replica. Only the store knew of the damage.
+
+**Fix.** Such a replica is empty anyway, so it writes the record. The replay keeps it for a group that the node does not know yet.
+
+**Rejected.** The node could treat every group that it learns after a lost store as damaged. A site that is really new would then not start beside two such nodes.
+
+**Cost.** An earlier release ignores the record's damage byte, as at any other term.
+
+**Test.** `TestLateGroupWithoutTermForgetsDamagedLog` fails without the fix. The tester's script passes: the group keeps no leader.
