@@ -16,4 +16,5 @@ With the fix enabled only 40 s after a node's start, each reached the same state
 So did 709086618392364, where the replaced voter had led.
 
 **Twin.** A node that was also removed still kept the replica. It waited for the check of its evidence, which the leader ignores.
-A removed node now needs only the descriptor of a leader that serves. `TestReplacedInitialVoterDeletesReplicas` in internal/simulation covers a member and a removed node on whole engines.
+This is open as `removed-initial-voter-keeps-replica`. 01c4abd accepted the descriptor of any serving leader, and was undone: the model-labelled tester of replica deletion
+showed that the node then [deleted the only copy](bug-new-removal-restarts-started-group.md) of a commit. `TestReplacedInitialVoterDeletesReplicas` in internal/simulation covers a member and a removed node on whole engines.

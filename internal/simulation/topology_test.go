@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -214,7 +216,16 @@ func TestReplacedInitialVoterDeletesReplicas(t *testing.T) {
 			for _, link := range links {
 				link.Restore()
 			}
-			s.waitUntil("the deletion of the replicas", func() bool { return len(source.GetEngine().GetStatus().Groups) == 0 })
+			if isRemoved {
+				s.RunFor(time.Minute)
+				var violation error
+				if replicaCount := len(source.GetEngine().GetStatus().Groups); replicaCount != 0 {
+					violation = fmt.Errorf("the removed node has %d replicas, expected 0", replicaCount)
+				}
+				knownbug.ExpectFailure(t, "removed-initial-voter-keeps-replica", violation)
+			} else {
+				s.waitUntil("the deletion of the replicas", func() bool { return len(source.GetEngine().GetStatus().Groups) == 0 })
+			}
 			if d := s.GetNode(1).GetEngine().GetTopology().FindGroup("added/shard-1").Descriptor; d.Epoch != 0 {
 				t.Errorf("the shard has descriptor %+v, expected epoch 0", d)
 			}

@@ -288,6 +288,19 @@ func TestLargeClusterWaivesWitness(t *testing.T) {
 
 // Only X has the commit and its evidence. The others return to old disks, and replace X after a false declaration.
 func TestRemovalDeletesLastCopy(t *testing.T) {
+	s := newReplacedLastCopyScenario(t)
+	s.restartNode(nodeX)
+	s.runFor(progressTimeout)
+	if plan := s.planRecovery("X"); plan.IsEmpty {
+		t.Fatal("X has deleted the only replica with the commit")
+	}
+	if plan := s.planRecovery(""); plan.Node != "X" && len(plan.ConflictingNodes) == 0 {
+		t.Fatalf("the plan is {%v}, expected a choice that includes X", plan)
+	}
+}
+
+// newReplacedLastCopyScenario leaves X down with the only copy of a commit, after shardX has replaced it.
+func newReplacedLastCopyScenario(t *testing.T) *scenario {
 	s := newScenario(t, withReplicas(shardX, lossMembers...), func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
 	others := append([]ident.NodeID{nodeY, nodeZ}, lossWitnesses...)
 	s.runFor(time.Second)
@@ -300,14 +313,7 @@ func TestRemovalDeletesLastCopy(t *testing.T) {
 	s.declareCurrent(nodeY, nodeZ)
 	s.runFor(progressTimeout)
 	s.requireSetup(!s.getStatus(nodeY).Topology.GetGroup(shardX).Descriptor.HasMember(nodeX), "X is still a member")
-	s.restartNode(nodeX)
-	s.runFor(progressTimeout)
-	if plan := s.planRecovery("X"); plan.IsEmpty {
-		t.Fatal("X has deleted the only replica with the commit")
-	}
-	if plan := s.planRecovery(""); plan.Node != "X" && len(plan.ConflictingNodes) == 0 {
-		t.Fatalf("the plan is {%v}, expected a choice that includes X", plan)
-	}
+	return s
 }
 
 func (s *scenario) restartWithClockStep(step time.Duration, nodes ...ident.NodeID) {
@@ -543,6 +549,26 @@ func TestRemovedNodeHidesConflict(t *testing.T) {
 	s.crashNode(nodeY)
 	s.restoreLinks()
 	s.runFor(progressTimeout)
+	s.removeAndRestartNodeX()
+	if replica := s.getReplica(nodeX); !replica.IsConflicting {
+		t.Fatalf("X has not kept a conflicting replica: %+v", replica)
+	}
+	knownbug.ExpectFailure(t, "removed-node-conflict-unreported", s.findStaleRead())
+}
+
+// As in TestRemovalDeletesLastCopy, but X is also removed from the topology before it returns.
+func TestRemovedNodeDeletesLastCopy(t *testing.T) {
+	s := newReplacedLastCopyScenario(t)
+	s.removeAndRestartNodeX()
+	var violation error
+	if !slices.ContainsFunc(s.getStatus(nodeX).Groups, func(replica consensus.GroupStatus) bool { return replica.Group == shardX }) {
+		violation = errors.New("node X has deleted the only replica with the commit")
+	}
+	knownbug.ExpectFailure(t, "removed-node-skips-demotion-check", violation)
+}
+
+// removeAndRestartNodeX removes X, which is down and no member of shardX, from the topology, and then starts it.
+func (s *scenario) removeAndRestartNodeX() {
 	layout := s.getStatus(nodeZ).Topology
 	voters := [topology.ReplicaCount]string(layout.GetNodeNames(layout.GetGroup(shardX).Replicas))
 	layout, err := layout.GetInitial().ApplyChanges(topology.Change{Kind: topology.ChangeRecordVoters, Group: "X", Voters: voters},
@@ -553,8 +579,4 @@ func TestRemovedNodeHidesConflict(t *testing.T) {
 	s.runFor(progressTimeout)
 	s.restartNode(nodeX)
 	s.runFor(progressTimeout)
-	if replica := s.getReplica(nodeX); !replica.IsConflicting {
-		t.Fatalf("X has not kept a conflicting replica: %+v", replica)
-	}
-	knownbug.ExpectFailure(t, "removed-node-conflict-unreported", s.findStaleRead())
 }

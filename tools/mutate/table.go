@@ -228,7 +228,7 @@ func listRecoveryMutants() []mutant {
 		newMutant("node-that-missed-an-added-site-calls-it-unknown", replaceText("cluster/topology/topology.go", `name != "" && t.FindSite(name) == nil`, "false")).withTestDirectory("test/deployment"),
 		newMutant("handle-of-unknown-coordinator-counts-as-ended", disableCondition("protocol/keyspace/keyspace.go", "layout.MayAddGroup(group)")),
 		newMutant("idle-partition-is-unreported", replaceText("engine/status.go", "e.addSilentPeers(&status)", "")),
-		newMutant("initial-voter-replaced-without-proof", replaceText("builtin/membership/unstarted.go", "return hasWitness", "return true")).withTestDirectory("internal/builtin/membership"),
+		newMutant("initial-voter-replaced-without-proof", replaceText("builtin/membership/unstarted.go", " || !replica.HasBeenCurrent", "")).withTestDirectory("internal/builtin/membership"),
 		newMutant("rolling-restart-aborts-transaction", replaceText("engine/exit.go", "return isQuiet ||", "return true ||")).withTestDirectory("test/overload"),
 		newMutant("change-of-an-outdated-version", disableCondition("builtin/membership/record.go", "uint64(storedVersion) > expectedVersion")).withTestDirectory("internal/simulation"),
 	}

@@ -152,6 +152,28 @@ func (c unstartedCluster) FetchState(id ident.NodeID) *NodeState {
 	return state
 }
 
+// restartedCluster has replicas in term 0. Those of restartedNode have not run since their groups' creation.
+type restartedCluster struct {
+	*fakeCluster
+	restartedNode string
+}
+
+func (c restartedCluster) FetchState(id ident.NodeID) *NodeState {
+	return unstartedCluster{c.fakeCluster, ReplicaState{HasBeenCurrent: c.layout.GetNode(id).Name != c.restartedNode}}.FetchState(id)
+}
+
+// The restarted follower may have committed with a1 before it lost its disk.
+func TestOneFollowerDoesNotProveGroupUnstarted(t *testing.T) {
+	for _, restartedNode := range []string{"b1", "c1"} {
+		c := newFakeCluster(t, "a", "b", "c")
+		c.silences["a1"] = shortSilence
+		progress, err := Controller{Topology: c.layout, Cluster: restartedCluster{c, restartedNode}}.Advance(newRemovalGoal("a1"))
+		if err != nil || progress.Change.Kind == topology.ChangeRecordVoters {
+			t.Errorf("after a restart of %s: progress = %+v, %v; expected no replacement", restartedNode, progress, err)
+		}
+	}
+}
+
 func TestInitialVoterReplacedWithoutProof(t *testing.T) {
 	for replica, expected := range map[ReplicaState]bool{{HasBeenCurrent: true}: true, {}: false, {HasBeenCurrent: true, Term: 1}: false} {
 		c := newFakeCluster(t, "a", "b", "c")

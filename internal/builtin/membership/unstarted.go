@@ -18,9 +18,10 @@ func (c Controller) replaceUnstartedVoters(moves []move) (changes []topology.Cha
 	return changes
 }
 
-// isUnstarted needs a voter that has run since the group's creation, because two empty disks look unstarted too.
+// isUnstarted requires that both other voters have run since the group's creation. An empty disk is in term 0 too, and
+// its node may have formed a quorum with the source.
 func (c Controller) isUnstarted(m move) bool {
-	d, hasWitness := &m.group.Descriptor, false
+	d := &m.group.Descriptor
 	source := d.Placement[m.index]
 	if d.Epoch != 0 || !c.Cluster.ProbeNode(source).IsSuspected {
 		return false
@@ -31,10 +32,9 @@ func (c Controller) isUnstarted(m move) bool {
 			return false
 		}
 		replica, exists := state.Replicas[m.group.ID]
-		if !exists || replica.Term != 0 {
+		if !exists || replica.Term != 0 || !replica.HasBeenCurrent {
 			return false
 		}
-		hasWitness = hasWitness || replica.HasBeenCurrent
 	}
-	return hasWitness
+	return true
 }

@@ -75,10 +75,6 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 	switch held := t.getEvidence(group).Mark; {
 	case held != (Mark{}) && !held.isSameLeadership(current):
 		t.sendEvidence(leader, group, current.Nonce, *t.getEvidence(group))
-		if t.config.Topology.GetNode(t.config.Self).IsRemoved {
-			// The leader ignores the evidence of a removed node, so no messageReplacement follows.
-			t.host.ConfirmDescriptor(group, leader)
-		}
 		return
 	case current.isAfter(held):
 		t.setEvidence(group, current)
