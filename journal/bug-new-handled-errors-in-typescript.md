@@ -51,9 +51,9 @@ A model-labelled tester read these from the code, and a test in `client.test.ts`
 
 - Two concurrent writes of one record ran in either order. They now run in the order of their calls, at one round trip each. Reads stay concurrent. At first the wait ignored `timeoutMs` and `signal`.
   `Add`s of one sign also stayed concurrent at first, but at a bound their order decides which fails: the model-labelled tester of the clients' fixes saw the later debit win in 75 of 300 transactions.
-  They are now ordered too. "of two concurrent Adds of one sign, the later one fails at a bound" fails without that.
-  The first version took a round trip each, and the same tester measured 87 s instead of 1.1 s for 500 over delayed links, because the wait also ignored the default timeout. `AddQueue` now sends waiting `Add`s
-  as a sum with narrowed bounds, and halves a sum that fails. "concurrent Adds share requests, and have the results of consecutive Adds" and "the default timeout ends the wait for an earlier operation" fail without these fixes.
+  That is open as `typescript-adds-reorder`, after two attempts. One round trip each took 87 s instead of 1.1 s for 500 over delayed links.
+  Sending the waiting `Add`s as one sum, and halving a sum that fails, was worse, as a second model-labelled tester showed: it rejected a valid debit on a stale failure, made an
+  `Add` wait for a later one's lock, and timed out 371 of 500. Both are undone. The fix of the wait's default timeout stays: "the default timeout ends the wait for an earlier operation".
   A queue of writes of one record that takes over 30 s now needs `timeoutMs`.
 - `resumeTransaction("")` read ranges from a snapshot without a lock. It now fails.
 - The recorded error of a keyed run inside a body passed for the answer to that transaction's earlier, unknown commit. It now counts only for a request that has an ID itself.

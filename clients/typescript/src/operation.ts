@@ -5,7 +5,7 @@
 import { setImmediate as waitForNextTask } from "node:timers/promises";
 
 import { observeReads } from "./reads.js";
-import { addUntracedHandlers, classifyRejection, expectWrapper, traceRejection, type PromiseNode } from "./trace.js";
+import { addUntracedHandlers, expectWrapper, isRejectionDropped, traceRejection, type PromiseNode } from "./trace.js";
 
 /** ErrorState is "unknown" if there is no evidence of a receipt, and none that a combinator has dropped the error. */
 export type ErrorState = "received" | "dropped" | "unknown";
@@ -25,8 +25,10 @@ export class Observation {
 
   /** classifyError returns the state of the error at the commit of transaction. */
   classifyError(transaction: object): ErrorState {
-    const state = this.rejectedNode && classifyRejection(this.rejectedNode, transaction);
-    return state === "dropped" ? state : state === "caught" || this.isErrorReceived ? "received" : "unknown";
+    if (this.rejectedNode !== undefined && isRejectionDropped(this.rejectedNode, transaction)) {
+      return "dropped";
+    }
+    return this.isErrorReceived ? "received" : "unknown";
   }
 
   /** deliverError rejects with error in a task of its own, so that whatever runs in that task is a consequence. */

@@ -32,12 +32,12 @@ export class KeyOrder {
 }
 
 /** waitForStart returns options with the timeout that remains after start. It rejects if the timeout or the signal ends first. */
-export async function waitForStart(start: Promise<unknown>, options: RetryOptions): Promise<RetryOptions> {
+async function waitForStart(start: Promise<unknown>, options: RetryOptions): Promise<RetryOptions> {
   const { timeoutMs, signal } = resolveRetryOptions(options);
   const startTime = performance.now();
   let cancelWait = () => {};
   const cancellation = new Promise<never>((_, reject) => {
-    cancelWait = () => reject(newCanceledWaitError());
+    cancelWait = () => reject(new FencetxError("canceled", "timeoutMs or signal ended the wait for an earlier operation on the record"));
   });
   const timer = setTimeout(cancelWait, timeoutMs);
   signal?.addEventListener("abort", cancelWait);
@@ -51,9 +51,4 @@ export async function waitForStart(start: Promise<unknown>, options: RetryOption
     signal?.removeEventListener("abort", cancelWait);
   }
   return { ...options, timeoutMs: Math.max(timeoutMs - (performance.now() - startTime), 1) };
-}
-
-/** newCanceledWaitError returns the error of an operation that has not run. */
-export function newCanceledWaitError(): FencetxError {
-  return new FencetxError("canceled", "timeoutMs or signal ended the wait for an earlier operation on the record");
 }

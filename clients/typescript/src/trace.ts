@@ -43,10 +43,12 @@ class Consumer {
   isSuspended = false;
   /** The promises that the current job has settled. */
   readonly settledNodes: PromiseNode[] = [];
-  readonly receivedErrors = new Set<unknown>();
+  hasReceivedError = false;
+  // The collections are weak, because an async function may loop for the life of the process.
+  readonly receivedErrors = new WeakSet<object>();
   /** The promises that this code has rejected, by reason. */
-  readonly rejectedNodes = new Map<unknown, Set<PromiseNode>>();
-  readonly committedTransactions = new Set<object>();
+  readonly rejectedNodes = new WeakMap<object, Set<PromiseNode>>();
+  readonly committedTransactions = new WeakSet<object>();
   /** Code has read the error after a combinator received it. */
   isErrorRead = false;
 
@@ -54,6 +56,13 @@ class Consumer {
     this.derived = derived;
     this.combined = derived.combined;
   }
+}
+
+const primitiveReasonKey = {};
+
+/** getReasonKey returns the key of reason in a weak collection. All primitive reasons share one. */
+function getReasonKey(reason: unknown): object {
+  return typeof reason === "object" && reason !== null ? reason : primitiveReasonKey;
 }
 
 /** The constructor of IdentityBase returns target, so a subclass adds its private fields to target. */
@@ -156,7 +165,7 @@ function handleBefore(promise: Promise<unknown>): void {
 }
 
 function handleAfter(): void {
-  if (currentJob !== undefined && currentJob.consumer.receivedErrors.size > 0) {
+  if (currentJob?.consumer.hasReceivedError) {
     traceEffects(currentJob.consumer);
   }
   currentJob = undefined;
@@ -168,8 +177,10 @@ function traceReaction(source: PromiseNode, consumer: Consumer): void {
     source.outcome = { status: "rejected", reason };
     source.consumers?.push(consumer);
     const rejectedNodes = source.producer?.rejectedNodes;
-    rejectedNodes?.set(reason, (rejectedNodes.get(reason) ?? new Set<PromiseNode>()).add(source));
-    consumer.receivedErrors.add(reason);
+    const reasonKey = getReasonKey(reason);
+    rejectedNodes?.set(reasonKey, (rejectedNodes.get(reasonKey) ?? new Set<PromiseNode>()).add(source));
+    consumer.receivedErrors.add(reasonKey);
+    consumer.hasReceivedError = true;
     traceEffects(consumer);
     traceCombinator(consumer, reason);
   };
@@ -266,9 +277,14 @@ export function recordCommitCall(transaction: object): void {
   currentJob?.consumer.committedTransactions.add(transaction);
 }
 
-/** getReceivedErrors returns the traced errors that were thrown into the running code. The set is complete one microtask later. */
-export function getReceivedErrors(): ReadonlySet<unknown> {
-  return currentJob?.consumer.receivedErrors ?? new Set();
+/** RunningCode says whether a traced error was thrown into some code. Its field is final one microtask later. */
+export interface RunningCode {
+  readonly hasReceivedError: boolean;
+}
+
+/** getRunningCode describes its caller. */
+export function getRunningCode(): RunningCode {
+  return currentJob?.consumer ?? { hasReceivedError: false };
 }
 
 /** isReasonListed reports whether outcome is a result of Promise.allSettled, or an error of Promise.any, that has reason. */
@@ -280,10 +296,10 @@ function isReasonListed(outcome: PromiseSettledResult<unknown>, reason: unknown)
 }
 
 /**
- * classifyRejection returns "caught" if the error of root was thrown into the function that commits transaction, and
- * "dropped" if a combinator has discarded it and no other code may have handled it.
+ * isRejectionDropped reports whether a combinator has discarded the error of root, and no other code may have handled it.
+ * false is no evidence of a receipt, because a finally block looks like a catch block.
  */
-export function classifyRejection(root: PromiseNode, transaction: object): "caught" | "dropped" | "unknown" {
+export function isRejectionDropped(root: PromiseNode, transaction: object): boolean {
   let isDropped = false;
   let mayBeHandled = false;
   const nodes = new Set([root]);
@@ -295,18 +311,16 @@ export function classifyRejection(root: PromiseNode, transaction: object): "caug
     for (const consumer of consumers) {
       const result = consumer.derived.hasReaction ? consumer.derived : consumer.lastNode;
       if (result?.transaction === transaction || consumer.committedTransactions.has(transaction)) {
-        if (root.outcome?.status === "rejected" && root.outcome.reason === reason) {
-          return "caught";
-        }
-        mayBeHandled = true;
+        return false;
       }
-      const forwardedNodes = consumer.rejectedNodes.get(reason);
+      const forwardedNodes = consumer.rejectedNodes.get(getReasonKey(reason));
       forwardedNodes?.forEach((node) => nodes.add(node));
       if (result === undefined) {
         const { combined } = consumer;
         const name = getCombinatorName(combined);
         // Any other reaction without an effect is a handler of the application.
-        mayBeHandled ||= name === undefined || consumer.isErrorRead;
+        // So may be one that an executor has attached to the operation's own promise, whose handlers Observation checks.
+        mayBeHandled ||= name === undefined || (name === "new" && consumers === root.consumers) || consumer.isErrorRead;
         isDropped ||= !mayBeHandled && name !== "allSettled" && combined?.outcome !== undefined && !isReasonListed(combined.outcome, reason);
       } else if (result.outcome?.status === "rejected" && !isUnrelatedError(consumer, result.outcome.reason, reason)) {
         nodes.add(result);
@@ -317,10 +331,10 @@ export function classifyRejection(root: PromiseNode, transaction: object): "caug
       }
     }
   }
-  return isDropped && !mayBeHandled ? "dropped" : "unknown";
+  return isDropped && !mayBeHandled;
 }
 
 /** isUnrelatedError reports whether another await of consumer threw thrownError, which then is no conversion of receivedError. */
 function isUnrelatedError(consumer: Consumer, thrownError: unknown, receivedError: unknown): boolean {
-  return thrownError !== receivedError && consumer.receivedErrors.has(thrownError) && (thrownError as Error | undefined)?.cause !== receivedError;
+  return thrownError !== receivedError && consumer.receivedErrors.has(getReasonKey(thrownError)) && (thrownError as Error | undefined)?.cause !== receivedError;
 }

@@ -6,9 +6,8 @@
 import { randomBytes } from "node:crypto";
 import { types } from "node:util";
 
-import { create, isMessage, type DescMessage, type DescMethodUnary, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
-import { AddQueue } from "./adds.js";
 import type { Channel } from "./channel.js";
 import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
@@ -19,7 +18,7 @@ import { decodeOutput, type Procedure } from "./procedure.js";
 import type { Range } from "./query.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
 import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
-import { enableTracing, getReceivedErrors, recordBody, recordCommitCall } from "./trace.js";
+import { enableTracing, getRunningCode, recordBody, recordCommitCall, type RunningCode } from "./trace.js";
 import { checkPresent, copyRequest } from "./validation.js";
 
 /** Key names a record. A record without a site is global. */
@@ -100,7 +99,6 @@ export class Transaction {
   readonly #errors = new Map<Observation, unknown>();
   #lastFailure: Observation | undefined;
   readonly #keyOrder = new KeyOrder();
-  readonly #addQueue: AddQueue;
   /** The results of beginChild. No promise of this transaction reports their errors. */
   readonly #children = new Set<Transaction>();
   readonly #openChildren = new Set<Transaction>();
@@ -111,8 +109,8 @@ export class Transaction {
   #hasSentCommit = false;
   #commitTimestamp: bigint | undefined;
   #isAborted = false;
-  /** If the application has ended the transaction with abort, the errors that the caller had received. Later errors need no receipt. */
-  #abortCauses: ReadonlySet<unknown> | undefined;
+  /** If the application has ended the transaction with abort, the code that called it. Later errors need no receipt. */
+  #abortCaller: RunningCode | undefined;
   /** Set while a commit has been sent and its outcome is not known. */
   #unknownCommitError: FencetxError | undefined;
 
@@ -124,7 +122,6 @@ export class Transaction {
     this.#handle = handle;
     this.#isShared = parent === undefined && deadlineMs === undefined;
     this.signal = parent ? AbortSignal.any([parent.signal, this.#controller.signal]) : this.#controller.signal;
-    this.#addQueue = new AddQueue(this.signal, (request, options) => this.#sendRequest(method.add, request, options));
     if (parent === undefined) {
       enableTracing(this.signal);
     }
@@ -276,7 +273,7 @@ export class Transaction {
       if (errors.some(({ state }) => state === "received")) {
         return [];
       }
-      const isDropped = child.#abortCauses?.size !== 0 && errors.every(({ state }) => state === "dropped");
+      const isDropped = child.#abortCaller?.hasReceivedError !== false && errors.every(({ state }) => state === "dropped");
       return child.#isConcurrent || isDropped ? errors : [];
     });
     return [...[...this.#errors].map(([observation, error]) => ({ state: observation.classifyError(committer), error })), ...childErrors];
@@ -349,7 +346,7 @@ export class Transaction {
       return;
     }
     if (!this.signal.aborted) {
-      this.#abortCauses = getReceivedErrors();
+      this.#abortCaller = getRunningCode();
     }
     this.#recordEnd(new FencetxError("aborted", "Transaction.abort was called"));
     let outcome: Outcome;
@@ -433,17 +430,13 @@ export class Transaction {
       throw new FencetxError("invalid_argument", "the handle of the resumed transaction is empty");
     }
     const request = copyRequest(operation.input, input);
-    const { key, event } = request as { key?: Key; event?: { key: string } };
+    const { key, event, delta } = request as { key?: Key; event?: { key: string }; delta?: bigint };
     const send = (remaining: RetryOptions) => this.#sendRequest(operation, request, remaining);
     if (key === undefined && event === undefined) {
       return send(options);
     }
-    const orderKey = JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]);
-    if (isMessage(request, method.add.input)) {
-      await this.#keyOrder.runInOrder(orderKey, "add", options, (remaining) => this.#addQueue.runAdd(orderKey, request, remaining));
-      return create(operation.output);
-    }
-    return this.#keyOrder.runInOrder(orderKey, operation.localName === "get" ? "read" : undefined, options, send);
+    const kind = operation.localName === "get" ? "read" : delta === undefined ? undefined : delta < 0n ? "decrement" : "increment";
+    return this.#keyOrder.runInOrder(JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]), kind, options, send);
   }
 
   async #sendRequest<I extends DescMessage, O extends DescMessage>(
@@ -500,7 +493,7 @@ export class Transaction {
 
   /** #hasAbortRequest reports whether the application has aborted this transaction or an ancestor. */
   #hasAbortRequest(): boolean {
-    return this.#abortCauses !== undefined || (this.#parent !== undefined && this.#parent.#hasAbortRequest());
+    return this.#abortCaller !== undefined || (this.#parent !== undefined && this.#parent.#hasAbortRequest());
   }
 
   #deliverError(observation: Observation, error: unknown): Promise<never> {

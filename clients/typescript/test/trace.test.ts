@@ -3,9 +3,12 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import { Client, isFencetxError, type FencetxError, type Transaction } from "../src/index.js";
 import { Cluster } from "./cluster.js";
+import { expectFailure } from "./knownbug.js";
 
 const cluster = new Cluster();
 const key = { site: "site-02", name: "test/balance" };
@@ -135,18 +138,77 @@ test("a parent commits after it has aborted its only child for another cause tha
   });
 });
 
-test("the function that commits need not read the errors that it catches", async () => {
-  for (const [debitCount, expected] of [[1, "committed"], [2, "out_of_bounds"]] as const) {
-    const runBody = async (transaction: Transaction, callsCommit = false) => {
-      try {
-        await Promise.all([transaction.getCounter({ name: "test/absent" }), ...Array.from({ length: debitCount }, () => overdrawCounter(transaction))]);
-      } catch {
-        await Promise.all([transaction.getCounter(key), transaction.deleteRecord({ name: "test/absent" })]);
-      }
-      return callsCommit && transaction.commit();
-    };
-    assert.equal(await getOutcome(runBody), expected);
-    assert.equal(await getOutcome((transaction) => runBody(transaction, true)), expected);
+test("a finally block that commits is no receipt, and neither is Promise.allSettled beside another operation", async () => {
+  const transaction = await client.beginTransaction();
+  let outcome: string | undefined;
+  await assert.rejects(async () => {
+    try {
+      await overdrawCounter(transaction);
+    } finally {
+      await sleep(1);
+      outcome = await transaction.commit().then(() => "committed", (error: FencetxError) => error.code);
+    }
+  });
+  assert.equal(outcome, "out_of_bounds");
+  assert.equal(await getOutcome((other) => Promise.allSettled([other.getCounter(key), overdrawCounter(other)])), "out_of_bounds");
+});
+
+test("a handler that an executor passes to an operation's promise is a receipt", async () => {
+  await client.runTransaction(async (transaction) => {
+    const debit = overdrawCounter(transaction);
+    await new Promise((resolve) => resolve(void debit.then(undefined, () => undefined)));
+    await Promise.allSettled([debit]);
+    await sleep(1);
+  });
+});
+
+test("a loop that has caught an error retains no later transaction or error", async () => {
+  setFlagsFromString("--expose-gc");
+  const overlapping = await client.beginTransaction();
+  const references: WeakRef<object>[] = [];
+  for (let index = 0; index < 20; index++) {
+    const transaction = await client.beginTransaction();
+    references.push(new WeakRef(transaction));
+    try {
+      await overdrawCounter(transaction);
+    } catch (error) {
+      assert.ok(isFencetxError(error, "out_of_bounds"));
+      references.push(new WeakRef(error));
+    }
+    await transaction.commit();
   }
-  assert.equal(await getOutcome((transaction) => Promise.allSettled([transaction.getCounter(key), overdrawCounter(transaction)])), "out_of_bounds");
+  await sleep(1);
+  runInNewContext("gc")();
+  const retainedCount = references.filter((reference) => reference.deref() !== undefined).length;
+  await overlapping.abort();
+  assert.ok(retainedCount < 20, `${retainedCount} of 40 objects are retained`);
+});
+
+test("a rethrown error that a combinator drops behind a concurrency limiter prevents the commit", async (t) => {
+  const outcome = await getOutcome(async (transaction) => {
+    const helper = rethrowError(transaction);
+    const slotRelease = ignoreError(helper);
+    await Promise.race(["timeout", helper]);
+    await slotRelease;
+  });
+  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
+});
+
+test("a body commits after it has tested a dropped, converted error with instanceof", async (t) => {
+  const outcome = await getOutcome(async (transaction) => {
+    const helper = createHelper(() => throwError(new RangeError("sold out")))(transaction);
+    await Promise.race(["timeout", helper]);
+    const [result] = await Promise.allSettled([helper]);
+    assert.ok(result.status === "rejected" && result.reason instanceof RangeError);
+  });
+  expectFailure(t, "typescript-unread-error-aborts", () => assert.equal(outcome, "committed"));
+});
+
+test("a body commits after it has read an error object that two concurrent children threw", async (t) => {
+  const error = Object.assign(new Error("sold out"), { code: "sold_out" });
+  const outcome = await getOutcome(async (transaction) => {
+    const results = await Promise.allSettled([0, 1].map(() => transaction.runChild(() => Promise.reject(error))));
+    assert.ok(results.every((result) => result.status === "rejected" && result.reason.code === "sold_out"));
+  });
+  expectFailure(t, "typescript-unread-error-aborts", () => assert.notEqual(outcome, "sold_out"));
 });
