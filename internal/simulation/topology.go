@@ -216,7 +216,16 @@ func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) 
 		i.cluster.Failf("node %d: %v", node, err)
 		return
 	}
-	i.topology = next.MergeDescriptors(adopted.FindDescriptor)
+	// No member pulls from a removed node, so a descriptor that only such a node has kept is lost with the quorum's disks.
+	mayBeLost := func(group ident.GroupID) bool {
+		return i.hasLostQuorum[group] && int(node) <= len(next.Nodes) && next.GetNode(node).IsRemoved
+	}
+	i.topology = next.MergeDescriptors(func(group ident.GroupID) *topology.Descriptor {
+		if mayBeLost(group) {
+			return nil
+		}
+		return adopted.FindDescriptor(group)
+	})
 	if next != previous {
 		i.stallStores(i.cluster.GetNodes()...)
 	}
@@ -228,7 +237,7 @@ func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) 
 		for _, member := range d.ListMembers() {
 			i.memberships[groupMember{group.ID, member}] = true
 		}
-		if d.GetVersion() > known.GetVersion() {
+		if d.GetVersion() > known.GetVersion() && !mayBeLost(group.ID) {
 			i.descriptorCount++
 			i.disturbMembers(d)
 		}
