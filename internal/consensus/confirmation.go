@@ -67,6 +67,23 @@ func (g *group) queryVoters() {
 			}
 		}
 	}
+	if g.needsRecoveryTime() && e.superseded.inconclusiveQueryCount > 0 {
+		g.queryNonVoters()
+	}
+}
+
+// queryNonVoters requests the age of the recovery from a source that has left the group. Below cluster version 7, a node
+// other than the source could answer.
+func (g *group) queryNonVoters() {
+	h := g.host
+	if hasVersion7 := h.config.MaySendSourceLogs; hasVersion7 == nil || !hasVersion7() {
+		return
+	}
+	for _, id := range h.gossip.pullPeers {
+		if !g.descriptor.HasVoter(id) {
+			h.requestRecoveryAge(id, g.directoryEntry)
+		}
+	}
 }
 
 // IsDescriptorConfirmed reports whether the authority of a known group has just sent the node's descriptor.

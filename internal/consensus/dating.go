@@ -225,7 +225,9 @@ func (h *Host) handleAgeMessage(from ident.NodeID, kind messageKind, r *wire.Rea
 	if kind == kindAgeRequest {
 		h.compareClock(from, h.getWallTime(), false)
 		// Any other node would add the errors of its own clock, which the requester cannot measure against the source's.
-		if g := h.groupsByID[e.id]; g != nil && g.isRecoverySource && !g.isSuperseded() && e.minForcedAt != 0 {
+		g := h.groupsByID[e.id]
+		isSource := g != nil && g.isRecoverySource && !g.isSuperseded() || generation != 0 && generation == e.forcedGeneration
+		if isSource && e.minForcedAt != 0 {
 			w := h.beginAgeMessage(kindAgeAnswer, e, clockTag, requestedAt)
 			w.PutInt(int64(h.getWallTime() - e.minForcedAt))
 			h.config.Send(from, w.Data, false)

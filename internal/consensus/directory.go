@@ -68,6 +68,8 @@ type directoryEntry struct {
 	replacedGenerations []uint64
 	// isForcedHere reports that this process has forced the generation of descriptor, from the present replica.
 	isForcedHere bool
+	// forcedGeneration is the last generation that this process has forced, or 0. The deletion of the replica keeps it.
+	forcedGeneration uint64
 	// allowsSingleCopy and hasSecondNode are the arguments of SetSingleCopy.
 	allowsSingleCopy, hasSecondNode bool
 	// sourceLog is that of the latest generation for which the node knows one.

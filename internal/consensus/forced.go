@@ -108,6 +108,7 @@ func (h *Host) adoptForcedDescriptors() {
 				g.recordSourceLog(next.Generation)
 			}
 			e.forced, e.isForcedHere, e.superseded, e.isGenerationUnknown = nil, true, nil, false
+			e.forcedGeneration = next.Generation
 			h.adoptDescriptor(e, next)
 		}
 	}

@@ -580,3 +580,38 @@ func (s *scenario) removeAndRestartNodeX() {
 	s.restartNode(nodeX)
 	s.runFor(progressTimeout)
 }
+
+// The source of a recovery is outside the placement, so it leaves the group before X and Y return.
+func TestRemovedSourceCausesConflict(t *testing.T) {
+	for _, hasLaterCommit := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasLaterCommit=", hasLaterCommit), func(t *testing.T) {
+			const source = nodeQ + 1
+			s := newScenario(t, func(config *harness.Config) { config.Topology = buildTopology(t, "spare") },
+				withFixedPlacement, withReplicas(shardX, nodeX, nodeY, nodeQ))
+			s.commitWriter(x)
+			s.runFor(evidenceDelay)
+			if !hasLaterCommit {
+				s.crashNode(nodeX)
+				s.crashNode(nodeY)
+			}
+			for _, node := range []ident.NodeID{source, nodeQ, nodeZ, nodeB} {
+				s.partitionNode(node, nodeA, nodeX, nodeY, nodeP)
+			}
+			s.runFor(stepTimeout)
+			s.forceRecovery(source, shardX)
+			s.runFor(2 * progressTimeout)
+			s.requireSetup(!s.cluster.GetNode(source).HasStoredGroup(shardX), "the source still stores the shard")
+			var clockGain time.Duration
+			if hasLaterCommit {
+				s.commitWriter(x)
+				clockGain = time.Minute
+			}
+			s.restartWithClockStep(clockGain, nodeX, nodeY)
+			s.restoreLinks()
+			s.runFor(3 * progressTimeout)
+			if replica := s.getReplica(nodeX); replica.IsConflicting != hasLaterCommit || replica.Role.IsVoter() == hasLaterCommit {
+				t.Fatalf("X has the replica %+v, expected IsConflicting=%t", replica, hasLaterCommit)
+			}
+		})
+	}
+}

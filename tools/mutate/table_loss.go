@@ -83,6 +83,7 @@ func listLossMutants() []mutant {
 		newMutant("last-site-ignores-reachable-node", ignoreReachableNode),
 		newMutant("last-site-waives-partitioned-node", waivePartitionedNode),
 		newMutant("peer-clock-step-conflicts", replaceText(gossip, "h.releaseContainedReplica(e)", "")),
+		newMutant("removed-source-causes-conflict", replaceText("consensus/confirmation.go", "g.queryNonVoters()", "")),
 		newMutant("longer-log-counts-as-contained", replaceText("consensus/sourcelog.go", " && end.index >= last.index", "")),
 		newMutant("last-site-keeps-quorum", disableCondition("builtin/membership/reconciler.go", "d.Generation != 0")),
 		newMutant("removal-deletes-last-copy", disableCondition("consensus/directory.go", "e.awaitsDemotionCheck()")),
