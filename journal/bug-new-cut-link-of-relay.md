@@ -12,3 +12,13 @@
 A path through a third site's relay: frames for a dead site would circulate up to the hop limit.
 
 **Cost.** A node that withdraws drains for up to 400 ms longer, within the same 3 s. A relay dials up to two more nodes of an unreachable site. A silent relay link still takes 1.5 s to count as failed. No message changes.
+
+## Open: a cut from a site without relays
+
+**Found by** the model-labelled tester of the relay fixes, in 3 of 3 runs on real processes. 57c3b73 has it too. A node of a site without relays was cut from another site's only relay, and all its calls to that site failed until the link healed.
+
+**Cause.** For a node that is no relay, `selectNextHop` returns before `selectIngressNode`, so the frame is dropped.
+
+**Fix left to try.** None was attempted, because no tester was left to check it. Call `selectIngressNode` also if the sender's site has no relays. An isolated node of such a site would then dial two more nodes of each site.
+
+**Test.** `TestCutRelayLinkFromSiteWithoutRelays` is an expected failure of `cut-relay-link-in-small-site`.

@@ -113,3 +113,19 @@ func TestWithdrawalOfOnlyIngressNode(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "cut-relay-link-in-small-site", violation)
 }
+
+// The source's site has no relay, and every other node of the destination's site reaches the source.
+func TestCutRelayLinkFromSiteWithoutRelays(t *testing.T) {
+	n := newCutNetwork(t, sourceID, 11)
+	n.limitRelays(1)
+	n.routers[0].config.Topology.Sites[0].Relays = nil
+	isCut := n.isDropped
+	n.isDropped = isolateNodes()
+	n.requirePath(t, time.Second, 11, destinationID)
+	n.isDropped = isCut
+	var violation error
+	if path := n.tracePath(destinationID, 10*replyTimeout); !slices.Contains(path, destinationID) {
+		violation = fmt.Errorf("path at %v = %v, expected its end at node %d", n.now, path, destinationID)
+	}
+	knownbug.ExpectFailure(t, "cut-relay-link-in-small-site", violation)
+}
