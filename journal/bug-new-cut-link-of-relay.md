@@ -22,3 +22,13 @@ A path through a third site's relay: frames for a dead site would circulate up t
 **Fix left to try.** None was attempted, because no tester was left to check it. Call `selectIngressNode` also if the sender's site has no relays. An isolated node of such a site would then dial two more nodes of each site.
 
 **Test.** `TestCutRelayLinkFromSiteWithoutRelays` is an expected failure of `cut-relay-link-in-small-site`.
+
+## Open: an only relay restarts beside its cut link
+
+**Found by** the same tester, in 4 of 4 restarts on real processes. The cut had been bypassed. About 1 s after the relay's start, 121 to 132 transactions failed. None failed without the cut, or in one restart with two relays a site.
+
+**Cause.** `selectRelay` returns a site's only relay at its first reply. The new process does not know of the cut, and sends frames on that link until `replyTimeout`.
+
+**Fix left to try.** None was attempted, for the same reason. A node that already bypasses its relay could probe it for `replyTimeout` longer before it returns, while the new process probes its remote hops and so finds the cut without traffic.
+
+**Test.** `TestRestartOfOnlyRelayWithCutLink` is an expected failure of `restarted-relay-uses-cut-link`: 165 of 500 frames are lost, and none without the cut.
