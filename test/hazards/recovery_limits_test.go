@@ -615,3 +615,35 @@ func TestRemovedSourceCausesConflict(t *testing.T) {
 		})
 	}
 }
+
+// X takes a backward step of its monotonic clock for a forward step of its wall clock, and dates its last entry in the future.
+func TestMonotonicStepConflicts(t *testing.T) {
+	findConflict := func(t *testing.T, step time.Duration) error {
+		s := newLossScenario(t)
+		s.commitWriter(x)
+		s.runFor(evidenceDelay)
+		s.crashNode(nodeY)
+		s.crashNode(nodeZ)
+		s.runFor(stepTimeout)
+		s.cluster.GetNode(nodeX).GetClock().StepMonotonic(step)
+		s.runFor(stepTimeout)
+		s.crashNode(nodeX)
+		s.runFor(stepTimeout)
+		s.forceRecovery(nodeP, shardX)
+		s.runFor(progressTimeout)
+		s.restartNode(nodeX)
+		s.runFor(progressTimeout)
+		if replica := s.getReplica(nodeX); replica.IsConflicting {
+			return fmt.Errorf("node X has a conflicting replica: %+v", replica)
+		}
+		return nil
+	}
+	t.Run("no step", func(t *testing.T) {
+		if err := findConflict(t, 0); err != nil {
+			t.Fatal(err)
+		}
+	})
+	t.Run("backward step", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "undated-replica-conflicts", findConflict(t, -2*time.Minute))
+	})
+}
