@@ -13,3 +13,13 @@
 **Cost.** An earlier release ignores the record's damage byte, as at any other term.
 
 **Test.** `TestLateGroupWithoutTermForgetsDamagedLog` fails without the fix. The tester's script passes: the group keeps no leader.
+
+## Open: the log and the store are lost together
+
+**Found by** the model-labelled tester of the last fixes, in 3 of 3 runs on real processes, and 2 of 2 at 57c3b73. Two replicas of an added site lost their logs. One also lost its store, and reached its peers 4 s after its start. The group served without an acknowledged commit. With the store kept, or with working links at the start, it elected no leader (one run each).
+
+**Cause.** The node does not know the group, so it writes no record for it. `rewriteNodeKeys` clears the store's damage 0.3 s after the start. `loadLateGroup` then finds no entry, read error or record, and the replica starts as a new one.
+
+**Fix left to try.** Store the loss as a property of the node, in the batch of `rewriteNodeKeys` and in the log. Treat each group that the node learns as damaged until it has a current topology, and then clear that record. This changes a format.
+
+**Test.** `TestLateGroupWithoutLogAndStore` is an expected failure of `late-group-without-log-and-store`.
