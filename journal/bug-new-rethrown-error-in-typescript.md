@@ -38,6 +38,6 @@ The model-labelled tester of the clients' fixes ran 837 programs, and found four
 - **A wrong commit.** The permission for an error that reaches the committing function also covered a `finally` block that commits. It is removed: tracing only vetoes, and `typescript-unread-error-aborts` is as wide as before.
 - **A leak.** A worker loop kept each later transaction and error, 3 KB a commit. The collections are now weak.
 - **A needless abort** for a handler that an executor passes to an operation's own promise. That counts as a receipt again. For a helper's promise it still aborts, because a timeout wrapper looks the same.
-- **A needless abort** if a converted error is only tested with `instanceof`, which no hook shows. It is open. The veto stays, because the old bug was a wrong commit.
+- **A needless abort** if a converted error is only tested with `instanceof`, which no hook shows. It is open. 75 of the 837 programs, which 57c3b73 commits, now abort needlessly. The veto stays, because the old bug was a wrong commit.
 
 Promise libraries and an ignored `allSettled` still drop a rethrown error, as in 57c3b73. Only the concurrency limiter's form has an expected failure.
