@@ -50,3 +50,26 @@ func TestNodeWithAnotherVariantIsRefusedByItsDirectoryAndItsPeers(t *testing.T) 
 	})
 	c.waitForStatusText(1, "site-01/shard-1 on site-01-node-1: waiting for")
 }
+
+func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
+	t.Parallel()
+	c, earlierDirectory := startCluster(t, devcluster.Options{SiteCount: 3, Tuning: frequentCheckpoints}), t.TempDir()
+	c.killNodes(0, 1, 2)
+	checkNoError(t, os.CopyFS(earlierDirectory, os.DirFS(c.Nodes[1].DataDirectory)))
+	for index := range c.Nodes {
+		checkNoError(t, c.Wipe(index))
+	}
+	c.restartNodes(0, 1, 2)
+	loadInventory(t, c.Nodes[0].URL, c.GetSites())
+	c.bookSites(0, "earlier")
+	c.waitForEqualLogs()
+	c.waitForDurableLogs()
+	c.killNodes(0, 1, 2)
+	checkNoError(t, c.Wipe(1))
+	checkNoError(t, os.CopyFS(c.Nodes[1].DataDirectory, os.DirFS(earlierDirectory)))
+	checkNoError(t, c.Restart(1))
+	c.waitForStatusText(1, "Without a leader")
+	if len(c.recoverAlone(0)) == 0 {
+		t.Error("no booking has committed after the recovery")
+	}
+}
