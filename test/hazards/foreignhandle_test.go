@@ -35,7 +35,16 @@ func TestForeignHandleBeforeFinalizedUpgrade(t *testing.T) {
 
 // The target of a restore may have other numbers of shards and coordinators than its source.
 func TestForeignHandleNamesNoCoordinator(t *testing.T) {
-	s := newScenario(t)
+	t.Parallel()
+	t.Run("newest version", func(t *testing.T) { checkUnknownCoordinator(t, version.Supported.Max) })
+	t.Run("version 4", func(t *testing.T) { checkUnknownCoordinator(t, version.V4) })
+}
+
+func checkUnknownCoordinator(t *testing.T, clusterVersion version.Number) {
+	t.Helper()
+	s := newScenario(t, func(config *harness.Config) {
+		config.GetClusterVersion = func() version.Number { return clusterVersion }
+	})
 	handle := s.beginSession("")
 	handle.Token[0]++
 	for _, handle.Transaction.Coordinator = range []ident.GroupID{shardZ, shardZ + 1} {

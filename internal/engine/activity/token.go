@@ -84,19 +84,23 @@ func (r *Runtime) isForeignToken(token [16]byte) bool {
 	return !r.hasChecksums(token) && r.env.HasVersion(version.V5)
 }
 
-// MayHaveIssuedHandle reports whether a handle of request may be from this cluster.
+// isUnverifiedHandle reports a handle that is set and lacks this instance's checksum, at any cluster version.
+func (r *Runtime) isUnverifiedHandle(handle protocol.Handle) bool {
+	return handle.Transaction.Coordinator != 0 && !r.hasChecksums(handle.Token)
+}
+
+// MayHaveIssuedHandle reports whether a handle of request, whose coordinator is unknown, counts as one of this cluster.
 func (r *Runtime) MayHaveIssuedHandle(request *protocol.Request) bool {
-	isOwn := func(handle protocol.Handle) bool { return !r.isForeignToken(handle.Token) }
-	return isOwn(request.Handle) || slices.ContainsFunc(request.Handles, isOwn)
+	isOwn := func(handle protocol.Handle) bool {
+		return !r.isForeignToken(handle.Token) && !r.isUnverifiedHandle(handle)
+	}
+	return len(request.Handles) == 0 && isOwn(request.Handle) || slices.ContainsFunc(request.Handles, isOwn)
 }
 
 // RefuseCoordinator answers a request for a group that is no coordinator. It may be one in the source of a backup.
 func (r *Runtime) RefuseCoordinator(group ident.GroupID, request *protocol.Request) protocol.Response {
 	code := txerror.NotFound
-	isForeign := func(handle protocol.Handle) bool {
-		return handle.Transaction.Coordinator != 0 && !r.hasChecksums(handle.Token)
-	}
-	if isForeign(request.Handle) || slices.ContainsFunc(request.Handles, isForeign) {
+	if r.isUnverifiedHandle(request.Handle) || slices.ContainsFunc(request.Handles, r.isUnverifiedHandle) {
 		code = txerror.OutcomeUnknown
 	}
 	return protocol.Response{Err: protocol.NewUnknownHandleError(code, "the handle names coordinator %d, which does not exist", group)}
