@@ -27,11 +27,29 @@ func findAncestors(headers []Header) string {
 	newest, earlier := headers[0], headers[1:]
 	index := slices.IndexFunc(earlier, func(h Header) bool { return h.ID == newest.RestoredID })
 	if newest.Ancestors != "" || index < 0 {
-		return newest.Ancestors
+		return completeAncestors(newest, earlier)
 	}
 	restored := earlier[index]
 	restored.Ancestors = findAncestors(earlier[index:])
 	return hex.EncodeToString(encodeIdentities(restored.getLineage()...))
+}
+
+// completeAncestors returns h.Ancestors. If they end with 0, a header of the last known ancestor in earlier supplies the rest.
+func completeAncestors(h Header, earlier []Header) string {
+	ancestors := h.getLineage()[1:]
+	lastKnownIndex := len(ancestors) - 2
+	if lastKnownIndex < 0 || ancestors[lastKnownIndex+1] != 0 || ancestors[lastKnownIndex] <= legacyNonce {
+		return h.Ancestors
+	}
+	index := slices.IndexFunc(earlier, func(other Header) bool {
+		return other.getIdentity() == ancestors[lastKnownIndex] && other.RestoredID != ""
+	})
+	if index < 0 {
+		return h.Ancestors
+	}
+	ancestor := earlier[index]
+	ancestor.Ancestors = findAncestors(earlier[index:])
+	return hex.EncodeToString(encodeIdentities(append(ancestors[:lastKnownIndex], ancestor.getLineage()...)...))
 }
 
 // hasSameInstance reports whether h, which is being written, may be of the cluster that previous is of.

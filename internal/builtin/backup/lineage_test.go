@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"io"
 	"slices"
@@ -68,5 +69,24 @@ func TestChainForgetsKnownAncestors(t *testing.T) {
 	}
 	if base.checkIncrement(Header{Instance: 9, RestoredID: "unrelated"}) == nil {
 		t.Error("checkIncrement accepted an unrelated cluster")
+	}
+}
+
+// An earlier release has restored instance 7. Instance 8 was restored from a backup of it that is not in the chain.
+func TestChainCompletesPartialAncestors(t *testing.T) {
+	headers := []Header{{ID: "third", Instance: 8, RestoredID: "file"}, {ID: "second", Instance: 7, RestoredID: "first"},
+		{ID: "first", Instance: 6}, {ID: "legacy", Instance: legacyNonce}}
+	for _, c := range []struct{ recorded, expected []uint64 }{
+		{[]uint64{7, 0}, []uint64{7, 6}},
+		{[]uint64{9, 7, 0}, []uint64{9, 7, 6}},
+		{[]uint64{9, 0}, []uint64{9, 0}},
+		{[]uint64{7, 5}, []uint64{7, 5}},
+		{[]uint64{legacyNonce, 0}, []uint64{legacyNonce, 0}},
+		{[]uint64{0}, []uint64{0}},
+	} {
+		headers[0].Ancestors = hex.EncodeToString(encodeIdentities(c.recorded...))
+		if actual := (Header{Ancestors: findAncestors(headers)}).getLineage()[1:]; !slices.Equal(actual, c.expected) {
+			t.Errorf("the recorded ancestors %v become %v, expected %v", c.recorded, actual, c.expected)
+		}
 	}
 }
