@@ -159,10 +159,10 @@ func HasSeveralSites(nodes []*adminv1.NodeStatus) bool {
 	return slices.ContainsFunc(nodes, func(node *adminv1.NodeStatus) bool { return node.Site != nodes[0].Site })
 }
 
-// CheckSourceRelease fails if source would announce a recovery without its age. Every other replica on an upgraded node
-// would then conflict.
+// CheckSourceRelease fails if source would announce a recovery without its age, or without identifying itself as the source.
+// Returning replicas on upgraded nodes would then conflict.
 func CheckSourceRelease(source *adminv1.NodeStatus) error {
-	if version.Number(source.MaxVersion) < version.V6 && version.Number(source.ClusterVersion) < version.V5 {
+	if version.Number(source.MaxVersion) < version.V6 {
 		return fmt.Errorf("node %s supports cluster versions up to %d, and the source of a recovery needs %d; restart it with this release first",
 			source.Name, source.MaxVersion, version.V6)
 	}

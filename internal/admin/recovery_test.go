@@ -130,7 +130,7 @@ func TestReplicasWithoutTermsNeedNamedSource(t *testing.T) {
 }
 
 func TestSourceMustSendRecoveryAge(t *testing.T) {
-	for versions, isAllowed := range map[[2]uint32]bool{{4, 4}: false, {4, 5}: false, {4, 6}: true, {5, 5}: true} {
+	for versions, isAllowed := range map[[2]uint32]bool{{4, 4}: false, {4, 5}: false, {4, 6}: true, {5, 5}: false, {5, 6}: true} {
 		err := CheckSourceRelease(&adminv1.NodeStatus{ClusterVersion: versions[0], MaxVersion: versions[1]})
 		if (err == nil) != isAllowed {
 			t.Errorf("ClusterVersion=%d and MaxVersion=%d have the error %v", versions[0], versions[1], err)
