@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -269,5 +270,27 @@ func TestCommitGuardKeepsFailuresConsecutive(t *testing.T) {
 	}
 	_, err := session.Commit(ctx)
 	requireNoError(t, err)
+	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{key: 1})
+}
+
+func TestSharedSessionCommitsAtDepthLimit(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := newKeys(t)
+	session := beginWithWrite(ctx, t, cluster.GetClient(0), key)
+	sessions := []*fencetx.Session{session}
+	for range fencetx.MaxDepth {
+		child, err := session.BeginChild(ctx)
+		requireNoError(t, err)
+		session, sessions = child, append(sessions, child)
+	}
+	session.GetHandle()
+	batch := session.NewBatch()
+	batch.QueueAdd(key, 1, 0, 9)
+	batch.Run(ctx)
+	checkError(t, batch.GetError(0), fencetx.ErrInvalidArgument)
+	for _, openSession := range slices.Backward(sessions) {
+		_, err := openSession.Commit(ctx)
+		requireNoError(t, err)
+	}
 	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{key: 1})
 }

@@ -22,5 +22,9 @@ That tester also found that the expected failure committed with one holder too. 
 - Guards separated consecutive failed futures, so a session failed after about 4,100 handled errors. A closed guard now joins an adjacent range of failures, and the coordinator keeps it empty. `TestCommitGuardKeepsFailuresConsecutive` fails without that.
 - After a refused `Commit`, a shared session still counted as committing, so it sent no abort after a lost request, and the owner committed a credit without its debit. A refused commit no longer counts. `TestSharedSessionAbortsAfterRefusedCommit` fails without that.
 
+**A refused guard.** The model-labelled tester of the clients' fixes saw a shared subtransaction at depth 32 abort after it had read the error of a batch step, because the coordinator refused its guard at depth 33.
+A parent's first 64 concurrent guards are now exempt from the limits on depth and failures, and from the node's capacity for fan-outs. `TestSharedSessionCommitsAtDepthLimit` fails without that, and covers only the depth.
+A coordinator of release 57c3b73 or earlier still applies each limit to a guard, which also splits its ranges of failures, so the nodes must be upgraded before the clients.
+
 **Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A Go session that reaches no coordinator can neither open that subtransaction nor abort.
 For TypeScript the same guard was considered and not built. A receipt there is a read of a property, which cannot wait for a request, so the other holder's commit would race with the end of the guard after each handled error.

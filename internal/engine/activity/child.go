@@ -126,6 +126,9 @@ func (a *Activity) checkChildLimits(c *Child) *txerror.Error {
 	switch {
 	case a.self != nil && a.self.getExtra().isGuard:
 		return txerror.New(txerror.InvalidArgument, "subtransaction %s is a guard, which must stay empty", a.getID())
+	case c.getExtra().isGuard && count < narrowFanOut:
+		// A guard is empty, and its refusal would abort a session that can otherwise commit.
+		return nil
 	case a.path.GetDepth() >= protocol.MaxDepth:
 		return txerror.New(txerror.InvalidArgument, "nesting depth %d is above the limit %d", a.path.GetDepth()+1, protocol.MaxDepth)
 	case count >= protocol.MaxRunningChildren:
