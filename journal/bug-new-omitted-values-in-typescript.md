@@ -12,6 +12,10 @@
 The model-labelled tester of the clients' fixes found that an object with only `#private` fields became `{}`. The codec now looks for `this.#` in the source text of the classes of an object without keys.
 "an object that has only private fields is refused" fails without that.
 
+A model-labelled tester of the TypeScript client found that `readRange` returned records beyond an `end` that was a getter of the range's class. A spread dropped it before the validation, in `readIndex` too.
+Both now read each field by name. "a range and a lookup keep their inherited fields" fails without that.
+The freight client's `quote` had the same spread, and now copies its request first. "a quote keeps the inherited fields of its request" fails without that.
+
 **Tests.** "an inherited field is encoded or refused" and "an operation refuses a missing argument, and an option that it would ignore" fail without the fix.
 
 **Cost.** A JSON input whose class has any getter needs `toJSON`, or a copy in a plain object. Operations can no longer share an options object with a field that one of them lacks.

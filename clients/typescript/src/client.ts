@@ -8,7 +8,7 @@ import type { FeedOptions } from "./feed.js";
 import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse, Snapshot } from "./gen/fencetx/v1/transaction_pb.js";
 import { Outcome, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
-import type { Lookup, Range } from "./query.js";
+import { copyLookup, copyRange, type Lookup, type Range } from "./query.js";
 import { Renewer } from "./renewer.js";
 import { checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { runBody, Transaction } from "./transaction.js";
@@ -125,7 +125,7 @@ export class Client {
 
   /** readRange returns a page of range from a snapshot of its own. */
   async readRange(range: Range, options: SnapshotOptions & RetryOptions = {}): Promise<ReadRangeResponse> {
-    const selection = { ...range };
+    const selection = copyRange(range);
     return this.#readPage(options, (snapshot, attempt) => this.#channel.sendRequest(method.readRange, { ...selection, snapshot }, attempt));
   }
 
@@ -133,7 +133,7 @@ export class Client {
   async readIndex(lookup: Lookup, options: SnapshotOptions & RetryOptions = {}): Promise<ReadIndexResponse> {
     checkString("lookup.term", lookup.term);
     const term = typeof lookup.term === "string" ? new TextEncoder().encode(lookup.term) : lookup.term;
-    const selection = copyRequest(method.readIndex.input, { ...lookup, term });
+    const selection = copyRequest(method.readIndex.input, { ...copyLookup(lookup), term });
     return this.#readPage(options, (snapshot, attempt) => this.#channel.sendRequest(method.readIndex, { ...selection, snapshot }, attempt));
   }
 

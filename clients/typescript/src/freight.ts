@@ -6,7 +6,7 @@ import type { Client } from "./client.js";
 import { isTransientRefusal } from "./errors.js";
 import { FreightService } from "./gen/fencetx/freight/v1/freight_pb.js";
 import type { RetryPolicy } from "./retry.js";
-import { newFieldError, type MessageCheck } from "./validation.js";
+import { copyRequest, newFieldError, type MessageCheck } from "./validation.js";
 
 export * from "./gen/fencetx/freight/v1/freight_pb.js";
 
@@ -62,7 +62,8 @@ export function createFreightClient(client: Client): FreightClient {
     commitHold: (request, options) => service.commitHold(request, options).then(observeCommit),
     adjustInventory: (request, options) => service.adjustInventory(request, options).then(observeCommit),
     quote: async (request, options) => {
-      const response = await service.quote({ ...request, minTimestamp: client.getMinTimestamp(request) }, options);
+      const copy = copyRequest(FreightService.method.quote.input, request, checkRequiredNumber);
+      const response = await service.quote({ ...copy, minTimestamp: client.getMinTimestamp(request) }, options);
       client.observeTimestamp(response.timestamp);
       return response;
     },

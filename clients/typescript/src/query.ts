@@ -21,3 +21,22 @@ export interface Lookup extends PageSelection {
   index: string;
   term: string | Uint8Array;
 }
+
+/** copyRange returns a plain object with the fields of range, which may be inherited. */
+export function copyRange(range: Range): Range {
+  return copySelection(range, ["affinity", "prefix", "start", "end"]);
+}
+
+/** copyLookup returns a plain object with the fields of lookup, which may be inherited. */
+export function copyLookup(lookup: Lookup): Lookup {
+  return copySelection(lookup, ["index", "term"]);
+}
+
+function copySelection<Selection extends PageSelection>(selection: Selection, fieldNames: (keyof Selection)[]): Selection {
+  // The spread keeps unknown fields for the validation, but omits the getters of a class.
+  const copy = { ...selection };
+  for (const name of ["site", "limit", "cursor", ...fieldNames] as (keyof Selection)[]) {
+    copy[name] ??= selection?.[name];
+  }
+  return copy;
+}

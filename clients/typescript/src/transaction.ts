@@ -15,7 +15,7 @@ import { Outcome, TransactionService, type ReadRangeResponse, type Value } from 
 import { Observation, ObservedPromise, type ErrorState } from "./operation.js";
 import { KeyOrder } from "./order.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
-import type { Range } from "./query.js";
+import { copyRange, type Range } from "./query.js";
 import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
 import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { enableTracing, getRunningCode, recordBody, recordCommitCall, type RunningCode } from "./trace.js";
@@ -163,7 +163,7 @@ export class Transaction {
 
   /** readRange returns a page of range, and locks the part of the range that the page covers against all writes. */
   readRange(range: Range, options: LockOptions = {}): Promise<ReadRangeResponse> {
-    return this.#trackOperation(() => this.#sendOperation(method.readRange, { ...range, handle: this.#handle, noWait: options.noWait }, options));
+    return this.#trackOperation(() => this.#sendOperation(method.readRange, { ...copyRange(range), handle: this.#handle, noWait: options.noWait }, options));
   }
 
   /** putBytes creates or replaces a record. */

@@ -901,3 +901,24 @@ test("a range of one affinity is read in pages, under a lock and from a snapshot
   await assert.rejects(client.readRange({ prefx: "line/" } as never), { code: "invalid_argument" });
   await assert.rejects(client.readIndex({ index: "unknown", term: "red" }, { maxAttempts: 1 }), { code: "unimplemented" });
 });
+
+test("a range and a lookup keep their inherited fields", async (t) => {
+  const client = createClient(t);
+  class BoundedRange {
+    affinity = t.name;
+    prefix = "line/";
+    get end() {
+      return "line/2";
+    }
+  }
+  const lockedPage = await client.runTransaction(async (transaction) => {
+    for (const number of [1n, 2n]) {
+      await transaction.putCounter({ affinity: t.name, name: `line/${number}` }, number);
+    }
+    return transaction.readRange(new BoundedRange());
+  });
+  const snapshotPage = await client.readRange(new BoundedRange());
+  const lookup = Object.assign(Object.create({ limit: 1.5 }), { index: "unknown", term: "red" });
+  const lookupCode = await client.readIndex(lookup, { maxAttempts: 1 }).catch((error: FencetxError) => error.code);
+  assert.deepEqual([lockedPage.records.length, snapshotPage.records.length, lookupCode], [1, 1, "invalid_argument"]);
+});

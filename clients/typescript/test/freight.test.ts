@@ -43,6 +43,12 @@ test("bookings are listed, and free windows are found", async (t) => {
   await assert.rejects(createClient(t).readIndex({ index: "freight.by_voyage", term: "" }), { code: "permission_denied" });
 });
 
+test("a quote keeps the inherited fields of its request", async (t) => {
+  const { freight } = await createVoyage(t, "inherited");
+  const { voyages } = await freight.quote(Object.create({ voyages: [{ site: "site-02", voyage: "inherited" }] }));
+  assert.equal(voyages[0]?.quantity, initialSlotCount);
+});
+
 test("a reservation is amended and confirmed, or expires", async (t) => {
   const { freight, createRequest, getFreeSlotCount } = await createVoyage(t, "checkout");
   assert.equal((await freight.reserve({ ...createRequest("checkout-1"), timeoutMs: 900_000 })).status, BookingStatus.RESERVED);
