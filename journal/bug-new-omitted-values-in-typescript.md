@@ -19,3 +19,6 @@ The freight client's `quote` had the same spread, and now copies its request fir
 **Tests.** "an inherited field is encoded or refused" and "an operation refuses a missing argument, and an option that it would ignore" fail without the fix.
 
 **Cost.** A JSON input whose class has any getter needs `toJSON`, or a copy in a plain object. Operations can no longer share an options object with a field that one of them lacks.
+
+**Still open** (`typescript-compiled-private-fields-omitted`, with an expected failure in `client.test.ts`). A class whose `#private` fields are compiled to `WeakMap`s has no `this.#` in its source text, so its instance still becomes `{}`.
+No fix was built. A refusal of every instance without keys would also refuse a class without state, which encodes correctly. A search for the compilers' helper functions would miss minified code.

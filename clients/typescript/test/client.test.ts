@@ -765,6 +765,21 @@ test("an object that has only private fields is refused", () => {
   }
 });
 
+test("an object whose private fields are compiled to WeakMaps is refused", (t) => {
+  // The equivalent of a field #cents for a target below ES2022.
+  const centsByAmount = new WeakMap<object, number>();
+  class Amount {
+    constructor() {
+      centsByAmount.set(this, 5);
+    }
+    getCents() {
+      return __classPrivateFieldGet(this, centsByAmount);
+    }
+  }
+  const __classPrivateFieldGet = (receiver: object, state: WeakMap<object, number>) => state.get(receiver);
+  expectFailure(t, "typescript-compiled-private-fields-omitted", () => assert.throws(() => createJsonCodec().encodeValue(new Amount()), { code: "invalid_argument" }));
+});
+
 test("an operation refuses a missing argument, and an option that it would ignore", async (t) => {
   const { key } = await createCounter(t);
   await createClient(t).runTransaction(async (transaction) => {
