@@ -20,6 +20,8 @@
 
 **Cause.** The node does not know the group, so it writes no record for it. `rewriteNodeKeys` clears the store's damage 0.3 s after the start. `loadLateGroup` then finds no entry, read error or record, and the replica starts as a new one.
 
+**Failed attempt.** `loadLateGroup` marked a member's replica as damaged if the group had no entry or record and the process had started with a damaged log. The tester's script then passed, also with a second restart before the links healed. But the damage is remembered after its repair: two nodes lost their logs in turn and were repaired, and a site that was then added with replicas on both had no leader after 20 s. Without the change it started. Each case ran once on real processes. The change was not kept.
+
 **Fix left to try.** Store the loss as a property of the node, in the batch of `rewriteNodeKeys` and in the log. Treat each group that the node learns as damaged until it has a current topology, and then clear that record. This changes a format.
 
 **Test.** `TestLateGroupWithoutLogAndStore` is an expected failure of `late-group-without-log-and-store`.
