@@ -79,7 +79,10 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 	case current.isAfter(held):
 		t.setEvidence(group, current)
 	}
-	t.host.ConfirmDescriptor(group, leader)
+	// A leader ignores the evidence of a removed node, so its mark does not show that it has that node's commits.
+	if !t.config.Topology.GetNode(t.config.Self).IsRemoved {
+		t.host.ConfirmDescriptor(group, leader)
+	}
 	if g := t.findGuard(group); g != nil {
 		g.needsEvidence = false
 		g.sendIncarnations(leader)
