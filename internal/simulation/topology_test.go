@@ -232,3 +232,59 @@ func TestReplacedInitialVoterDeletesReplicas(t *testing.T) {
 		})
 	}
 }
+
+// A follower that has committed in a new site's shard restarts on a disk from before that site, and becomes current
+// beside nodes that lack the site too. A controller takes HasBeenCurrent in term 0 as proof that the shard never started.
+func TestOldDiskSeesCreationAgain(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	applyToLinks := func(action func(*harness.Link), id ident.NodeID, peers ...ident.NodeID) {
+		for _, peer := range peers {
+			action(s.GetLink(id, peer))
+			action(s.GetLink(peer, id))
+		}
+	}
+	follower, staleNodes := s.GetNode(5), []ident.NodeID{6, 7}
+	s.RunFor(time.Second)
+	oldDisk := follower.CloneDisk()
+	for _, id := range staleNodes {
+		applyToLinks((*harness.Link).Cut, id, 1, 2, 3, 4, 5)
+	}
+	s.RunFor(4 * time.Second)
+	change := topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-5", "site-3"}}
+	if err := s.proposeChange(s.topology, change); err != nil {
+		t.Fatal(err)
+	}
+	s.waitUntil("the new version", func() bool { return follower.GetEngine().GetTopology().GetVersion() > 0 })
+	s.topology = follower.GetEngine().GetTopology()
+	source, shard := s.AddNode(s.topology), s.topology.FindGroup("added/shard-1").ID
+	applyToLinks((*harness.Link).Cut, source.GetID(), staleNodes...)
+	source.Start()
+	s.RunFor(10 * time.Second)
+	applyToLinks((*harness.Link).Cut, 3, source.GetID(), follower.GetID())
+	s.commitTransaction(source.GetID(), func(root *activity.Activity) error { return s.writeCounter(root, siteCount+1, "x", 1) })
+
+	source.Crash(true)
+	follower.Crash(true)
+	follower.ReplaceDisk(oldDisk)
+	applyToLinks((*harness.Link).Cut, follower.GetID(), 1, 2, 4)
+	applyToLinks((*harness.Link).Restore, follower.GetID(), staleNodes...)
+	follower.Start()
+	s.RunFor(12 * time.Second)
+	if version := follower.GetEngine().GetTopology().GetVersion(); version != 0 {
+		t.Fatalf("the follower has topology version %d, expected 0", version)
+	}
+	applyToLinks((*harness.Link).Restore, follower.GetID(), 1, 2, 4)
+	s.RunFor(10 * time.Second)
+
+	status := follower.GetEngine().GetStatus()
+	index := slices.IndexFunc(status.Groups, func(replica consensus.GroupStatus) bool { return replica.Group == shard })
+	if index < 0 {
+		t.Fatal("the follower has no replica of the added shard")
+	}
+	var violation error
+	if status.Groups[index].Term == 0 && status.Progress[shard].HasBeenCurrent {
+		violation = fmt.Errorf("node %d reports HasBeenCurrent in term 0 of group %d, whose commit it has lost", follower.GetID(), shard)
+	}
+	knownbug.ExpectFailure(t, "old-disk-sees-creation-again", violation)
+}
