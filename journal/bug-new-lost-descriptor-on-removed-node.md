@@ -11,3 +11,5 @@
 **Fix.** Once a group has lost the disks of a quorum, a removed node no longer raises its expected descriptor. A member still does, and so does a removed node for any other group. The system is unchanged: such a removed node keeps the lost descriptor.
 
 **Test.** `TestLostDescriptorOnRemovedNode`.
+
+A model-labelled reviewer showed that this exemption also hid a disagreement between descriptors from after the loss. It now covers only versions from before it, and the test has that case.

@@ -36,7 +36,7 @@ The first version also ignored such a handler beside a race, and aborted a progr
 The model-labelled tester of the clients' fixes ran 837 programs, and found four regressions. Their tests are in `trace.test.ts`.
 
 - **A wrong commit.** The permission for an error that reaches the committing function also covered a `finally` block that commits. It is removed: tracing only vetoes, and `typescript-unread-error-aborts` is as wide as before.
-- **A leak.** A worker loop kept each later transaction and error, 3 KB a commit. The collections are now weak.
+- **A leak.** A worker loop kept each later transaction and error, 3 KB a commit. The collections are now weak. A further model-labelled tester showed that promises rejected with a string still stayed, so each reason now keeps its five newest.
 - **A needless abort** for a handler that an executor passes to an operation's own promise. That counts as a receipt again. For a helper's promise it still aborts, because a timeout wrapper looks the same.
 - **A needless abort** if a converted error is only tested with `instanceof`, which no hook shows. It is open. 75 of the 837 programs, which 57c3b73 commits, now abort needlessly. The veto stays, because the old bug was a wrong commit.
 

@@ -110,6 +110,8 @@ type injector struct {
 	descriptorCount uint64
 	// hasLostQuorum has the groups whose loss of disks exceeds the promise.
 	hasLostQuorum map[ident.GroupID]bool
+	// versionsAtLoss has the version of each group's descriptor before that loss.
+	versionsAtLoss map[ident.GroupID]uint64
 	// undoFunctions has one idempotent function for each injected fault.
 	undoFunctions []func()
 	nodes         map[*harness.Node]*nodeFaults

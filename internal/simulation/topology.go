@@ -218,7 +218,9 @@ func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) 
 	}
 	// No member pulls from a removed node, so a descriptor that only such a node has kept is lost with the quorum's disks.
 	mayBeLost := func(group ident.GroupID) bool {
-		return i.hasLostQuorum[group] && int(node) <= len(next.Nodes) && next.GetNode(node).IsRemoved
+		d := adopted.FindDescriptor(group)
+		precedesLoss := d != nil && d.GetVersion() <= i.versionsAtLoss[group]
+		return i.hasLostQuorum[group] && precedesLoss && int(node) <= len(next.Nodes) && next.GetNode(node).IsRemoved
 	}
 	i.topology = next.MergeDescriptors(func(group ident.GroupID) *topology.Descriptor {
 		if mayBeLost(group) {
@@ -257,10 +259,10 @@ func (i *injector) buildClusterFile() *topology.Topology {
 // recordLostQuorums precedes the loss of the disks of failedNodes. No node may then have the last descriptors of a group
 // with two present or former members among them. A node that starts reports its own.
 func (i *injector) recordLostQuorums(failedNodes []ident.NodeID, isPowerLoss bool) {
-	i.hasLostQuorum = map[ident.GroupID]bool{}
+	i.hasLostQuorum, i.versionsAtLoss = map[ident.GroupID]bool{}, map[ident.GroupID]uint64{}
 	for _, group := range i.topology.Groups {
 		members := slices.DeleteFunc(slices.Clone(failedNodes), func(id ident.NodeID) bool { return !i.memberships[groupMember{group.ID, id}] })
-		i.hasLostQuorum[group.ID] = len(members) > 1
+		i.hasLostQuorum[group.ID], i.versionsAtLoss[group.ID] = len(members) > 1, group.Descriptor.GetVersion()
 	}
 	previous := i.topology
 	i.topology = i.buildClusterFile().MergeDescriptors(func(group ident.GroupID) *topology.Descriptor {

@@ -59,6 +59,7 @@ class Consumer {
 }
 
 const primitiveReasonKey = {};
+const maxEarlierRejectionCount = 4;
 
 /** getReasonKey returns the key of reason in a weak collection. All primitive reasons share one. */
 function getReasonKey(reason: unknown): object {
@@ -178,7 +179,8 @@ function traceReaction(source: PromiseNode, consumer: Consumer): void {
     source.consumers?.push(consumer);
     const rejectedNodes = source.producer?.rejectedNodes;
     const reasonKey = getReasonKey(reason);
-    rejectedNodes?.set(reasonKey, (rejectedNodes.get(reasonKey) ?? new Set<PromiseNode>()).add(source));
+    // A primitive or a shared error object keeps its entry alive, so only the newest promises stay.
+    rejectedNodes?.set(reasonKey, new Set([...(rejectedNodes.get(reasonKey) ?? [])].slice(-maxEarlierRejectionCount)).add(source));
     consumer.receivedErrors.add(reasonKey);
     consumer.hasReceivedError = true;
     traceEffects(consumer);

@@ -184,6 +184,28 @@ test("a loop that has caught an error retains no later transaction or error", as
   assert.ok(retainedCount < 20, `${retainedCount} of 40 objects are retained`);
 });
 
+test("a loop retains no promise that it has rejected with a string", async () => {
+  setFlagsFromString("--expose-gc");
+  const transaction = await client.beginTransaction();
+  const references: WeakRef<object>[] = [];
+  for (let index = 0; index < 20; index++) {
+    let rejectJob: (reason: string) => void = () => {};
+    const job = new Promise((_, reject) => (rejectJob = reject));
+    void job.catch(() => undefined);
+    references.push(new WeakRef(job));
+    try {
+      await overdrawCounter(transaction);
+    } catch {
+      rejectJob("sold out");
+    }
+  }
+  await sleep(1);
+  runInNewContext("gc")();
+  const retainedCount = references.filter((reference) => reference.deref() !== undefined).length;
+  await transaction.abort();
+  assert.ok(retainedCount < 10, `${retainedCount} of 20 promises are retained`);
+});
+
 test("a rethrown error that a combinator drops behind a concurrency limiter prevents the commit", async (t) => {
   const outcome = await getOutcome(async (transaction) => {
     const helper = rethrowError(transaction);
