@@ -14,13 +14,14 @@ func TestReplacedSourceHidesClockGain(t *testing.T) {
 	const source, clockGain = 4, time.Minute
 	c := newSettledCluster(t, Config{})
 	host := c.getNode(1).host
-	host.config.GetPeerWallTime = func(ident.NodeID) (time.Duration, time.Duration) { return host.getWallTime() - clockGain, 0 }
+	var jitter time.Duration // The host ignores a repeated reading.
+	host.config.GetPeerWallTime = func(ident.NodeID) (time.Duration, time.Duration) { return host.getWallTime() - clockGain - jitter, 0 }
 	host.offsets.peers = []peerOffset{source: {isKnown: true, isReplayed: true}}
 	forcedAt := host.convertToWallTime(host.offsets.startedAt) - time.Second
 	getCorrection := func() time.Duration { return forcedAt - host.subtractClockGain(source, forcedAt) }
 	requireEqual(t, "setup: correction", getCorrection(), clockGain-offsetTolerance)
 	for range 2 * minRaiseSamples {
-		c.runFor(100 * time.Millisecond)
+		jitter += time.Millisecond
 		host.CompareClocks([]ident.NodeID{source})
 	}
 	var violation error
