@@ -26,5 +26,12 @@ That tester also found that the expected failure committed with one holder too. 
 A parent's first 64 concurrent guards are now exempt from the limits on depth and failures, and from the node's capacity for fan-outs. `TestSharedSessionCommitsAtDepthLimit` fails without that, and covers only the depth.
 A coordinator of release 57c3b73 or earlier still applies each limit to a guard, which also splits its ranges of failures, so the nodes must be upgraded before the clients.
 
-**Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A Go session that reaches no coordinator can neither open that subtransaction nor abort.
-For TypeScript the same guard was considered and not built. A receipt there is a read of a property, which cannot wait for a request, so the other holder's commit would race with the end of the guard after each handled error.
+**TypeScript** has the guard too, in `guard.ts`. A receipt there is a read of a property, which cannot wait for a request, so a guard around every error would race with the other holder's commit in correct programs.
+It therefore opens only on evidence: an operation has no continuation, or a combinator has dropped an error. Results wait for the guard's update, and an error without a continuation is withheld until it has one, so the guard closes before the handler runs.
+"an unreceived error prevents the commit of another holder of the handle" fails without that. It and "another holder of the handle commits at once after a received error" also passed against nodes of 57c3b73 and 9e281f6.
+The guard is an ordinary `BeginChild`, so it counts toward the limits. A program that reads a dropped error only after other I/O can see the other holder's commit refused once.
+A retry of refused commits was rejected by reasoning: it would commit just after a running operation has failed, where the refusal is correct.
+
+**Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A client that reaches no coordinator can neither open that subtransaction nor abort.
+JavaScript cannot wait for a request when an operation starts or a combinator settles, so another holder's commit can overtake the guard. Only two more requests around every operation would narrow that.
+An unread result of `Promise.allSettled` looks like a correct program that tests only `status`. A parent does not guard the errors of a child from `beginChild`.

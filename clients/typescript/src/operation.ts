@@ -21,11 +21,18 @@ export class Observation {
   isErrorReceived = false;
   /** The operation's promise, once it has rejected. */
   rejectedNode: PromiseNode | undefined;
+  /** It runs inside the application's code, so it must not create or settle a promise, which tracing would attribute to that code. */
+  onContinuation: (() => void) | undefined;
   #isDeliveringError = false;
 
-  /** classifyError returns the state of the error at the commit of transaction. */
-  classifyError(transaction: object): ErrorState {
-    if (this.rejectedNode !== undefined && isRejectionDropped(this.rejectedNode, transaction)) {
+  recordContinuation(): void {
+    this.hasContinuation = true;
+    this.onContinuation?.();
+  }
+
+  /** classifyError returns the state of the error at the commit of transaction, or before it unless isFinal. */
+  classifyError(transaction: object, { isFinal = true } = {}): ErrorState {
+    if (this.rejectedNode !== undefined && isRejectionDropped(this.rejectedNode, transaction, isFinal)) {
       return "dropped";
     }
     return this.isErrorReceived ? "received" : "unknown";
@@ -82,7 +89,7 @@ export class ObservedPromise<Value> extends Promise<Value> {
     onRejected?: ((error: unknown) => Rejected | PromiseLike<Rejected>) | null,
   ): Promise<Fulfilled | Rejected> {
     const observation = this.#observation;
-    observation.hasContinuation = true;
+    observation.recordContinuation();
     if (typeof onRejected !== "function") {
       return new ObservedPromise(super.then(onFulfilled), observation);
     }
@@ -98,7 +105,7 @@ export class ObservedPromise<Value> extends Promise<Value> {
 
   /** The inherited method would pass an error handler to then, although onSettled receives no error. */
   override finally(onSettled?: (() => void) | null): Promise<Value> {
-    this.#observation.hasContinuation = true;
+    this.#observation.recordContinuation();
     return new ObservedPromise(super.then().finally(onSettled), this.#observation);
   }
 }

@@ -300,8 +300,9 @@ function isReasonListed(outcome: PromiseSettledResult<unknown>, reason: unknown)
 /**
  * isRejectionDropped reports whether a combinator has discarded the error of root, and no other code may have handled it.
  * false is no evidence of a receipt, because a finally block looks like a catch block.
+ * Unless isFinal, a pending Promise.allSettled counts as code that may handle it.
  */
-export function isRejectionDropped(root: PromiseNode, transaction: object): boolean {
+export function isRejectionDropped(root: PromiseNode, transaction: object, isFinal: boolean): boolean {
   let isDropped = false;
   let mayBeHandled = false;
   const nodes = new Set([root]);
@@ -323,6 +324,7 @@ export function isRejectionDropped(root: PromiseNode, transaction: object): bool
         // Any other reaction without an effect is a handler of the application.
         // So may be one that an executor has attached to the operation's own promise, whose handlers Observation checks.
         mayBeHandled ||= name === undefined || (name === "new" && consumers === root.consumers) || consumer.isErrorRead;
+        mayBeHandled ||= !isFinal && name === "allSettled" && combined?.outcome === undefined;
         isDropped ||= !mayBeHandled && name !== "allSettled" && combined?.outcome !== undefined && !isReasonListed(combined.outcome, reason);
       } else if (result.outcome?.status === "rejected" && !isUnrelatedError(consumer, result.outcome.reason, reason)) {
         nodes.add(result);

@@ -4,6 +4,7 @@
 // A transaction commits without a failed operation only if the application's code received that error.
 
 import { randomBytes } from "node:crypto";
+import { setImmediate as waitForNextTask } from "node:timers/promises";
 import { types } from "node:util";
 
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
@@ -12,6 +13,7 @@ import type { Channel } from "./channel.js";
 import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
+import { CommitGuard } from "./guard.js";
 import { Observation, ObservedPromise, type ErrorState } from "./operation.js";
 import { KeyOrder } from "./order.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
@@ -98,6 +100,19 @@ export class Transaction {
   /** The errors of the failed operations. */
   readonly #errors = new Map<Observation, unknown>();
   #lastFailure: Observation | undefined;
+  /** The failed operations that reject only once they have a continuation, each with the function that ends its wait. */
+  readonly #deferredOperations = new Map<Promise<unknown>, () => void>();
+  readonly #commitGuard = new CommitGuard({
+    transaction: this,
+    mayOthersCommit: () => this.#mayOthersCommit(),
+    beginSubtransaction: async () => {
+      const guard = await this.#sendBeginChild({ timeoutMs: commitTimeoutMs });
+      return () => guard.#sendCommit({});
+    },
+    // These two codes refuse a guard at a limit on subtransactions, or a handle that is not valid.
+    handleError: async (error) =>
+      this.signal.aborted || isFencetxError(error, "invalid_argument") || isFencetxError(error, "not_found") || this.#preventCommit(error as FencetxError),
+  });
   readonly #keyOrder = new KeyOrder();
   /** The results of beginChild. No promise of this transaction reports their errors. */
   readonly #children = new Set<Transaction>();
@@ -136,6 +151,7 @@ export class Transaction {
    */
   get handle(): string {
     this.#isShared ||= !this.#hasLostResult || this.#isAborted;
+    this.#commitGuard.scheduleUpdate();
     return this.#isShared ? this.#handle : "";
   }
 
@@ -305,10 +321,19 @@ export class Transaction {
     this.#activeCommitCount++;
     try {
       await Promise.allSettled(this.#pendingOperations.keys());
+      if (this.#deferredOperations.size > 0) {
+        this.#deferredOperations.forEach((endWait) => endWait());
+        await Promise.allSettled(this.#deferredOperations.keys());
+        await waitForNextTask();
+      }
       for (const { state, error } of this.#listErrors(this)) {
         if (state !== "received") {
           this.#recordEnd(error);
         }
+      }
+      const guardUpdate = this.#commitGuard.updateGuard();
+      if (guardUpdate !== undefined) {
+        await guardUpdate;
       }
       return await this.#sendCommit(options);
     } finally {
@@ -484,9 +509,17 @@ export class Transaction {
     if (oldestChild !== undefined) {
       oldestChild.#isConcurrent = true;
     }
+    this.#commitGuard.addOperation(observation);
     const operation: Promise<Result> = runOperation()
-      .catch((error: unknown) => this.#deliverError(observation, error))
-      .finally(() => this.#pendingOperations.delete(operation));
+      .then(
+        (result) => this.#deliverResult(observation, result),
+        (error: unknown) => (this.#mayOthersCommit() ? this.#deliverSharedError(operation, observation, error) : this.#deliverError(observation, error)),
+      )
+      .finally(() => {
+        this.#pendingOperations.delete(operation);
+        this.#deferredOperations.delete(operation);
+        this.#commitGuard.scheduleUpdate();
+      });
     this.#pendingOperations.set(operation, observation);
     return new ObservedPromise(operation, observation).suppressUnhandledRejection();
   }
@@ -496,9 +529,42 @@ export class Transaction {
     return this.#abortCaller !== undefined || (this.#parent !== undefined && this.#parent.#hasAbortRequest());
   }
 
+  #mayOthersCommit(): boolean {
+    return this.#isShared && !this.signal.aborted;
+  }
+
+  /** #deliverResult first updates the guard, because the continuation may ask another holder to commit. */
+  #deliverResult<Result>(observation: Observation, result: Result): Result | Promise<Result> {
+    this.#commitGuard.recordSuccess(observation);
+    // An error that has waited for the same update is delivered in the next task, and must not be overtaken.
+    return this.#commitGuard.updateGuard()?.then(() => waitForNextTask()).then(() => result) ?? result;
+  }
+
+  /** #deliverSharedError defers the rejection until operation has a continuation, so that the guard closes before that runs. */
+  async #deliverSharedError(operation: Promise<unknown>, observation: Observation, error: unknown): Promise<never> {
+    if (!observation.hasContinuation) {
+      // An error of the arguments precedes the continuation of an await.
+      await waitForNextTask();
+    }
+    if (!observation.hasContinuation && this.#activeCommitCount === 0) {
+      this.#pendingOperations.delete(operation);
+      void this.#commitGuard.updateGuard();
+      await new Promise<void>((endWait) => {
+        this.#deferredOperations.set(operation, endWait);
+        observation.onContinuation = () => setImmediate(endWait);
+      });
+    }
+    const guardUpdate = this.#commitGuard.updateGuard();
+    if (guardUpdate !== undefined) {
+      await guardUpdate;
+    }
+    return this.#deliverError(observation, error);
+  }
+
   #deliverError(observation: Observation, error: unknown): Promise<never> {
     if (!this.#hasAbortRequest()) {
       this.#errors.set(observation, error);
+      this.#commitGuard.recordError(observation, error);
     }
     this.#lastFailure = observation;
     return observation.deliverError(error);

@@ -406,17 +406,127 @@ test("a rethrown error of a helper that a generator starts inside a combinator p
   expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
 });
 
+/** WorkerBody acts in a shared transaction. debit fails, and credit succeeds on another record. */
+type WorkerBody = (operations: { worker: Transaction; debit: () => Promise<void>; credit: () => Promise<void> }) => Promise<unknown>;
+
+/** commitAfterWorker runs body, commits through another holder of the handle or through the worker, and returns the outcome. */
+async function commitAfterWorker(client: Client, key: Key, body: WorkerBody, committer: "owner" | "parent" | "resumed" | "worker"): Promise<string> {
+  const top = await client.beginTransaction();
+  const owner = committer === "parent" ? await top.beginChild() : top;
+  const resumed = client.resumeTransaction(owner.handle);
+  const [worker, otherHolder] = committer === "resumed" ? [owner, resumed] : [resumed, owner];
+  try {
+    await body({ worker, debit: () => worker.addToCounter(key, -1n), credit: () => worker.addToCounter({ ...key, name: `${key.name}/credit` }, 1n) });
+    return await (committer === "worker" ? worker : otherHolder).commit().then(() => "committed", (error: FencetxError) => error.code);
+  } finally {
+    await top.abort().catch(() => undefined);
+  }
+}
+
 test("an unreceived error prevents the commit of another holder of the handle", async (t) => {
   const { key } = await createCounter(t);
-  const commitAfterError = async (isOtherHolder: boolean) => {
-    const owner = await createClient(t).beginTransaction();
-    const worker = createClient(t).resumeTransaction(owner.handle);
-    void worker.addToCounter(key, -1n);
-    await worker.getCounter(key); // It follows the Add.
-    return (isOtherHolder ? owner : worker).commit().then(() => "committed", (error: FencetxError) => error.code);
+  const client = createClient(t);
+  await client.runTransaction((transaction) => transaction.putCounter({ ...key, name: `${key.name}/credit` }, 0n));
+  const bodies: Record<string, WorkerBody> = {
+    "ignored operation": ({ worker, debit }) => (void debit(), worker.getCounter(key)),
+    "ignored operation on another record": ({ debit, credit }) => (void debit(), credit()),
+    "ignored child": ({ worker, credit }) => (void worker.runChild((child) => child.addToCounter(key, -1n)), credit()),
+    "member of Promise.race": async ({ worker, debit, credit }) => {
+      await Promise.race([debit(), Promise.resolve()]);
+      await worker.getCounter(key); // It follows the Add.
+      await credit();
+    },
   };
-  assert.equal(await commitAfterError(false), "out_of_bounds");
-  const outcome = await commitAfterError(true);
+  for (const [name, body] of Object.entries(bodies)) {
+    for (const committer of ["owner", "parent", "resumed", "worker"] as const) {
+      assert.equal(await commitAfterWorker(client, key, body, committer), committer === "worker" ? "out_of_bounds" : "invalid_argument", `${name}, ${committer}`);
+    }
+  }
+});
+
+test("another holder of the handle commits at once after a received error", async (t) => {
+  const { key } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  await client.runTransaction((transaction) => transaction.putCounter({ ...key, name: `${key.name}/credit` }, 0n));
+  const readErrors = async (operations: Promise<unknown>[]) => (await Promise.allSettled(operations)).map((result) => result.status === "rejected" && String(result.reason));
+  const bodiesWithoutGuard: Record<string, WorkerBody> = {
+    "handler": ({ debit }) => debit().catch(() => undefined),
+    "invalid argument": ({ worker }) => assert.rejects(worker.addToCounter(key, undefined as never), { code: "invalid_argument" }),
+    "Promise.all": ({ credit }) => Promise.all([credit(), credit()]),
+    "Promise.allSettled": ({ debit, credit }) => readErrors([debit(), debit(), credit()]),
+  };
+  const bodiesWithGuard: Record<string, WorkerBody> = {
+    "late await": async ({ worker, debit }) => {
+      const operation = debit();
+      await worker.getCounter(key);
+      await readErrors([operation]);
+    },
+    "late await of a success": async ({ credit }) => {
+      for (const operation of [credit(), credit(), credit()]) {
+        await operation;
+      }
+    },
+    "Promise.allSettled after Promise.all": async ({ worker, debit }) => {
+      const operations = [debit(), debit(), worker.getCounter(key)];
+      await Promise.all(operations).catch(() => readErrors(operations));
+    },
+    "read of a dropped error": async ({ worker, debit, credit }) => {
+      const operation = debit();
+      await Promise.race([operation, Promise.resolve()]);
+      await worker.getCounter(key);
+      await credit();
+      await readErrors([operation]);
+      await credit();
+    },
+  };
+  for (const bodies of [bodiesWithoutGuard, bodiesWithGuard]) {
+    for (const [name, body] of Object.entries(bodies)) {
+      for (const committer of ["owner", "worker"] as const) {
+        assert.equal(await commitAfterWorker(client, key, body, committer), "committed", `${name}, ${committer}`);
+      }
+    }
+    assert.equal(proxy.getBodies("BeginChild").length > 0, bodies === bodiesWithGuard);
+  }
+  const catchWithoutRead: WorkerBody = async ({ debit }) => {
+    try {
+      await debit();
+    } catch {
+      await sleep(10);
+    }
+  };
+  assert.equal(await commitAfterWorker(client, key, catchWithoutRead, "owner"), "committed");
+  const attachLateHandler: WorkerBody = async ({ worker, debit }) => {
+    const operation = debit();
+    await worker.getCounter(key);
+    void operation.catch(() => undefined);
+  };
+  assert.equal(await commitAfterWorker(client, key, attachLateHandler, "worker"), "committed");
+});
+
+test("a shared subtransaction at the depth limit commits without a guard", async (t) => {
+  const { key } = await createCounter(t);
+  const runAtDepth = async (transaction: Transaction, depth: number): Promise<void> => {
+    if (depth < 32) {
+      return transaction.runChild((child) => runAtDepth(child, depth + 1));
+    }
+    assert.notEqual(transaction.handle, "");
+    const operation = transaction.addToCounter(key, -1n);
+    await assert.rejects(transaction.getCounter(key), { message: /depth/ });
+    await assert.rejects(operation, { message: /depth/ });
+  };
+  await createClient(t).runTransaction((transaction) => runAtDepth(transaction, 0));
+});
+
+test("a dropped error prevents another holder's commit that precedes the guard", async (t) => {
+  const { key } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  const owner = await createClient(t).beginTransaction();
+  const worker = client.resumeTransaction(owner.handle);
+  const commit = new Promise<string>((resolve) => (proxy.onRepeat = () => owner.commit().then(() => resolve("committed"), (error: FencetxError) => resolve(error.code))));
+  // The proxy answers the worker only after the owner's commit.
+  proxy.repeatedMethods.add("Add");
+  await Promise.race([worker.addToCounter(key, -1n), Promise.resolve()]);
+  const outcome = await commit;
   expectFailure(t, "shared-handle-hides-unread-error", () => assert.notEqual(outcome, "committed"));
 });
 
