@@ -20,5 +20,10 @@ The freight client's `quote` had the same spread, and now copies its request fir
 
 **Cost.** A JSON input whose class has any getter needs `toJSON`, or a copy in a plain object. Operations can no longer share an options object with a field that one of them lacks.
 
-**Still open** (`typescript-compiled-private-fields-omitted`, with an expected failure in `client.test.ts`). A class whose `#private` fields are compiled to `WeakMap`s has no `this.#` in its source text, so its instance still becomes `{}`.
-No fix was built. A refusal of every instance without keys would also refuse a class without state, which encodes correctly. A search for the compilers' helper functions would miss minified code.
+**Compiled private fields.** A class whose `#private` fields are compiled to `WeakMap`s has no `this.#` in its source text, so its instance still became `{}`. So did an instance with an undefined public field.
+The codec now checks every instance without a defined field, and also looks for `this` as the first of several arguments, which is how compilers initialize such a field, also after minification.
+A refusal of every such instance was rejected, because a class whose optional fields are all absent encodes correctly. One that also passes `this` to a function is now refused.
+"an object whose private fields are compiled to WeakMaps is refused" and "an undefined public field does not hide that all others are private" fail without that.
+
+**Inherited options.** A review found three more spreads. An operation that waited for an earlier one, and `commit`, lost an inherited `signal` or `maxAttempts`. `new Client` lost an inherited `token`, `tokenFile` or `caFile`, and used the environment's.
+Each now reads the fields by name. "a queued operation keeps its inherited options", "a commit keeps its inherited options" and "a client keeps its inherited credentials" fail without that.

@@ -8,6 +8,6 @@
 
 **Fix.** Such an answer, also of freight's `KeepAlive`, makes the client prefer its other URLs for 5 s.
 
-**Test.** "renewals leave a node that reaches no coordinator" fails without the fix. No test covers `KeepAlive`.
+**Test.** "renewals leave a node that reaches no coordinator" and "keepAlive leaves a node that reaches no coordinator" fail without the fix.
 
 **Cost.** While a coordinator is down, a client with a transaction there rotates among its URLs.

@@ -48,7 +48,7 @@ export class Channel {
   /** That of the first successful response. Timestamps and handles are valid only there. */
   #instance: string | null = null;
 
-  constructor({ urls, failureTimeoutMs = 2000, proxyMayRepeat, ...credentialOptions }: ClientOptions) {
+  constructor({ urls, failureTimeoutMs = 2000, proxyMayRepeat, token, tokenFile, caFile }: ClientOptions) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
       throw new FencetxError("invalid_argument", `urls is ${JSON.stringify(urls)}; expected at least one URL, each with the scheme http or https`);
     }
@@ -58,7 +58,7 @@ export class Channel {
     if (proxyMayRepeat !== undefined && typeof proxyMayRepeat !== "boolean") {
       throw new FencetxError("invalid_argument", `proxyMayRepeat has the type ${typeof proxyMayRepeat}; expected a boolean`);
     }
-    const targets = urls.map((url) => [url, url.startsWith("https:") ? loadCredentials(credentialOptions) : {}] as const);
+    const targets = urls.map((url) => [url, url.startsWith("https:") ? loadCredentials({ token, tokenFile, caFile }) : {}] as const);
     const createEndpoints = () => targets.map((target) => new Endpoint(...target, failureTimeoutMs));
     this.#endpoints = createEndpoints();
     this.#spareEndpoints = createEndpoints();

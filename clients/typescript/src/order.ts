@@ -33,7 +33,7 @@ export class KeyOrder {
 
 /** waitForStart returns options with the timeout that remains after start. It rejects if the timeout or the signal ends first. */
 async function waitForStart(start: Promise<unknown>, options: RetryOptions): Promise<RetryOptions> {
-  const { timeoutMs, signal } = resolveRetryOptions(options);
+  const { timeoutMs, maxAttempts, signal } = resolveRetryOptions(options);
   const startTime = performance.now();
   let cancelWait = () => {};
   const cancellation = new Promise<never>((_, reject) => {
@@ -50,5 +50,5 @@ async function waitForStart(start: Promise<unknown>, options: RetryOptions): Pro
     clearTimeout(timer);
     signal?.removeEventListener("abort", cancelWait);
   }
-  return { ...options, timeoutMs: Math.max(timeoutMs - (performance.now() - startTime), 1) };
+  return { maxAttempts, signal, timeoutMs: Math.max(timeoutMs - (performance.now() - startTime), 1) };
 }

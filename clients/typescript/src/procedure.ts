@@ -86,11 +86,16 @@ function checkJsonInput(this: Record<string, unknown>, name: string, value: unkn
   return checkJsonMember(name, unboxed);
 }
 
+/**
+ * Only the source text of a class shows its private fields. A compiler that stores one in a WeakMap passes this as the
+ * first of several arguments, also in minified code.
+ */
+const privateStatePattern = /\bthis\.#|\(\s*(?:_this\d*|this)\s*,/;
+
 /** checkInheritedFields refuses a getter or a field of a prototype of value, which JSON.stringify would omit, and a value whose fields are all private. */
 function checkInheritedFields(path: string, value: object): void {
   for (let prototype = Object.getPrototypeOf(value); prototype !== null && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype)) {
-    // Only the source text of a class shows its private fields.
-    if (Object.keys(value).length === 0 && /\bthis\.#/.test(String(prototype.constructor))) {
+    if (Object.values(value).every((field) => field === undefined) && privateStatePattern.test(String(prototype.constructor))) {
       throw newFieldError(path, "has only private fields, which JSON omits; pass a plain object or define toJSON");
     }
     for (const [name, descriptor] of Object.entries(Object.getOwnPropertyDescriptors(prototype))) {

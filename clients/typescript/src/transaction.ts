@@ -350,7 +350,8 @@ export class Transaction {
     }
     this.#hasSentCommit = true;
     try {
-      const { message } = await runWithRetries(commitPolicy, { ...options, timeoutMs: options.timeoutMs ?? commitTimeoutMs }, (attempt) =>
+      const { maxAttempts, signal } = options;
+      const { message } = await runWithRetries(commitPolicy, { maxAttempts, signal, timeoutMs: options.timeoutMs ?? commitTimeoutMs }, (attempt) =>
         this.#channel.sendRequest(method.commit, { handle: this.#handle }, attempt),
       );
       this.#channel.observeTimestamp(message.timestamp);

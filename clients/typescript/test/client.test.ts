@@ -875,19 +875,49 @@ test("an object that has only private fields is refused", () => {
   }
 });
 
-test("an object whose private fields are compiled to WeakMaps is refused", (t) => {
-  // The equivalent of a field #cents for a target below ES2022.
-  const centsByAmount = new WeakMap<object, number>();
-  class Amount {
-    constructor() {
-      centsByAmount.set(this, 5);
-    }
-    getCents() {
-      return __classPrivateFieldGet(this, centsByAmount);
+test("an object whose private fields are compiled to WeakMaps is refused", () => {
+  // The initialization of a field #cents for a target below ES2022, by tsc, esbuild, Babel and a minifier.
+  const initializers = ["_Amount_cents.set(this, 5)", "__privateAdd(this, _cents, 5)", "_classPrivateFieldInitSpec(this, _cents, 5)", "e(this,t,5)"];
+  for (const initializer of initializers) {
+    const { prototype } = new Function(`return class { constructor() { ${initializer} } }`)() as Function;
+    assert.throws(() => createJsonCodec().encodeValue(Object.create(prototype)), { code: "invalid_argument", message: /only private/ }, initializer);
+  }
+});
+
+test("an undefined public field does not hide that all others are private", () => {
+  class Filter {
+    site: string | undefined;
+    constructor(site?: string) {
+      this.site = site;
     }
   }
-  const __classPrivateFieldGet = (receiver: object, state: WeakMap<object, number>) => state.get(receiver);
-  expectFailure(t, "typescript-compiled-private-fields-omitted", () => assert.throws(() => createJsonCodec().encodeValue(new Amount()), { code: "invalid_argument" }));
+  class Amount extends Filter {
+    #cents = 5;
+    getCents() {
+      return this.#cents;
+    }
+  }
+  assert.throws(() => createJsonCodec().encodeValue(new Amount()), { code: "invalid_argument", message: /only private/ });
+  assert.equal(Buffer.from(createJsonCodec().encodeValue(new Filter())).toString(), "{}");
+});
+
+test("a queued operation keeps its inherited options", async () => {
+  const order = new KeyOrder();
+  const options = { maxAttempts: 1, signal: new AbortController().signal };
+  void order.runInOrder("key", undefined, {}, async () => {});
+  const { maxAttempts, signal } = await order.runInOrder("key", undefined, Object.create(options), async (remaining) => remaining);
+  assert.deepEqual({ maxAttempts, signal }, options);
+});
+
+test("a commit keeps its inherited options", async (t) => {
+  const transaction = await createClient(t).beginTransaction();
+  await assert.rejects(transaction.commit(Object.create({ signal: AbortSignal.abort() })), { code: "canceled" });
+  await transaction.abort();
+});
+
+test("a client keeps its inherited credentials", () => {
+  const options = Object.assign(Object.create({ token: "two tokens" }), { urls: ["https://127.0.0.1:1"] });
+  assert.throws(() => new Client(options), { code: "invalid_argument", message: /exactly one token/ });
 });
 
 test("an operation refuses a missing argument, and an option that it would ignore", async (t) => {
@@ -914,6 +944,19 @@ test("renewals leave a node that reaches no coordinator", async (t) => {
   proxy.isPartitioned = true;
   await sleep(4000); // The deadline is 3 s.
   await transaction.commit();
+});
+
+test("keepAlive leaves a node that reaches no coordinator", async (t) => {
+  const proxies = [new FaultProxy(), new FaultProxy()];
+  for (const proxy of proxies) {
+    t.after(() => proxy.stopProxy());
+    proxy.isPartitioned = true;
+  }
+  const freight = createFreightClient(createClient(t, await Promise.all(proxies.map((proxy) => proxy.startProxy(cluster.urls[0]!)))));
+  for (const _ of proxies) {
+    assert.equal((await freight.keepAlive({ holdIds: ["hold"] })).unreachable.length, 1);
+  }
+  assert.deepEqual(proxies.map((proxy) => proxy.getBodies("KeepAlive").length), [1, 1]);
 });
 
 test("a burst of requests does not keep the event loop from running", async (t) => {

@@ -11,10 +11,21 @@ import { encodeEnvelope } from "@connectrpc/connect/protocol";
 import { setTrailerStatus } from "@connectrpc/connect/protocol-grpc";
 import { trailerFlag } from "@connectrpc/connect/protocol-grpc-web";
 
+import { KeepAliveRequestSchema, KeepAliveResponseSchema } from "../src/gen/fencetx/freight/v1/freight_pb.js";
 import { ErrorSchema } from "../src/gen/fencetx/v1/error_pb.js";
 import { Outcome, RenewRequestSchema, RenewResponseSchema } from "../src/gen/fencetx/v1/transaction_pb.js";
 
 const envelopeBytes = 5;
+
+/** encodeUnreachableResponse lists every handle of a Renew or KeepAlive request as unreachable. */
+function encodeUnreachableResponse(methodName: string, request: Buffer): Uint8Array {
+  if (methodName === "KeepAlive") {
+    const unreachable = fromBinary(KeepAliveRequestSchema, request).holdIds.map((holdId) => ({ holdId }));
+    return toBinary(KeepAliveResponseSchema, create(KeepAliveResponseSchema, { unreachable }));
+  }
+  const failures = fromBinary(RenewRequestSchema, request).handles.map((handle) => ({ handle, outcome: Outcome.OPEN }));
+  return toBinary(RenewResponseSchema, create(RenewResponseSchema, { failures }));
+}
 
 /** FaultProxy forwards requests to a node, records them, and can discard a response after the node has run the request. */
 export class FaultProxy {
@@ -37,7 +48,7 @@ export class FaultProxy {
   readonly refusalCodes = new Map<string, string>();
   /** The values that replace the header Fencetx-Claim of the next requests that have it. */
   readonly claimReplacements: string[] = [];
-  /** Each Renew is answered as by a node that reaches no coordinator. */
+  /** Each Renew and KeepAlive is answered as by a node that reaches no coordinator. */
   isPartitioned = false;
   /** How the next streams are refused without being forwarded. */
   readonly refusals: ("reset" | "goaway")[] = [];
@@ -75,9 +86,8 @@ export class FaultProxy {
     const methodName = basename(request.url);
     const body = await buffer(request);
     this.requests.push({ methodName, headers: request.headers, body });
-    if (this.isPartitioned && methodName === "Renew") {
-      const failures = fromBinary(RenewRequestSchema, body.subarray(envelopeBytes)).handles.map((handle) => ({ handle, outcome: Outcome.OPEN }));
-      const message = encodeEnvelope(0, toBinary(RenewResponseSchema, create(RenewResponseSchema, { failures })));
+    if (this.isPartitioned && ["Renew", "KeepAlive"].includes(methodName)) {
+      const message = encodeEnvelope(0, encodeUnreachableResponse(methodName, body.subarray(envelopeBytes)));
       response.writeHead(200, { "Content-Type": "application/grpc-web+proto" }).end(Buffer.concat([message, encodeEnvelope(trailerFlag, Buffer.from("grpc-status: 0\r\n"))]));
       return;
     }
