@@ -75,3 +75,33 @@ func TestRestartedMajorityRewindsClock(t *testing.T) {
 		}
 	}
 }
+
+// Restarted nodes merge the clock of a fast one. Each of them that rewinds must then refuse the others, although its
+// replicas have not recovered. Otherwise it follows them again, and the level nodes drop its frames for ever.
+func TestRestartedNodesRewindRepeatedly(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	restarted := []ident.NodeID{2, 4, 6}
+	for _, id := range restarted {
+		s.GetNode(id).Crash(false)
+	}
+	s.RunFor(3 * time.Second)
+	fast := s.GetNode(restarted[0])
+	s.cutLinks(fast.GetID(), 1, 3, 4, 5, 6, 7)
+	fast.Start()
+	fast.GetClock().SetRate(10)
+	s.RunFor(3 * time.Second)
+	fast.GetClock().SetRate(1)
+	s.restoreLinks(fast.GetID(), 1, 3, 4, 5, 6, 7)
+	for _, id := range restarted[1:] {
+		s.RunFor(150 * time.Millisecond)
+		s.GetNode(id).Start()
+	}
+	s.RunFor(5 * time.Second)
+	for _, node := range s.GetNodes() {
+		status := node.GetEngine().GetStatus()
+		if lead := time.Duration(status.Now) - s.GetTime(); !status.IsReady || lead > time.Second {
+			t.Errorf("node %d has IsReady=%t and a fence clock that leads real time by %s", node.GetID(), status.IsReady, lead)
+		}
+	}
+}

@@ -32,7 +32,7 @@ func listDeadlineMutants() []mutant {
 		newMutant("clock-doubt-stops-clock", insertAfter("protocol/clock/monitor.go", "case m.isRateDoubt():", " return 0;")),
 		newMutant("client-timestamp-advances-clock",
 			insertBefore("engine/gateway/gateway.go", "if g.isClockReady(request) {", "g.env.Clock.Merge(request.MinTimestamp); ")),
-		newMutant("restarted-majority-rewinds-clock", replaceText("protocol/clock/monitor.go", " && c.isConfirmed", "")).withTestDirectory("internal/simulation"),
+		newMutant("restarted-majority-rewinds-clock", replaceText("protocol/clock/monitor.go", " && (c.isConfirmed || c.hasRewound)", "")).withTestDirectory("internal/simulation"),
 		newMutant("snapshot-before-recovery", replaceText("engine/engine.go", " && e.host.HasJoinedAll()", " || false")).withTestDirectory("internal/simulation"),
 		newMutant("release-time-unbounded", replaceText("engine/coordinator/cohort.go", "Add(l.env.Policy.Deadline)", "Add(10 * time.Second)")),
 		newMutant("check-before-lock-wait", removeQuiesceTimer,

@@ -18,6 +18,7 @@ func listSimulationMutants() []mutant {
 		newMutant("rewind-forgets-peers",
 			insertAfter("protocol/clock/clock.go", "c.monitor.recordRewind(previous.Sub(c.now))", "; clear(c.monitor.peers)")).
 			withTestDirectory("internal/protocol/clock"),
+		newMutant("restarted-nodes-rewind-repeatedly", replaceText("protocol/clock/monitor.go", " || c.hasRewound", "")).withTestDirectory("internal/simulation"),
 		newMutant("instance-created-without-added-node",
 			replaceText("engine/instance.go", "range e.topology.Nodes", "range e.topology.GetInitial().Nodes")).withTestDirectory("internal/simulation"),
 		newMutant("abort-undoes-received-write", disableCondition("engine/activity/activity.go", "child.mayBeKnownToClient()")),

@@ -38,6 +38,8 @@ type Clock struct {
 	lastPause, resumedAt time.Duration
 	// isConfirmed is false while the clock may still omit the time for which the node was stopped.
 	isConfirmed bool
+	// hasRewound reports that most peers have refused the clock as far ahead, so it does not trail them.
+	hasRewound bool
 }
 
 // New returns a clock that reads source. With usesWallClock it is never below the wall clock.
@@ -106,8 +108,8 @@ func (c *Clock) MergeDurable(reading Timestamp) {
 // GetFloor returns the highest reading given to MergeDurable.
 func (c *Clock) GetFloor() Timestamp { return c.floor }
 
-// Confirm states that the clock has caught up since the node's start. Until then it refuses no peer,
-// because nodes that restart together are level with each other, and far behind the correct ones.
+// Confirm states that the clock has caught up since the node's start. Until then, or until a Rewind, it refuses
+// no peer, because nodes that restart together are level with each other, and far behind the correct ones.
 func (c *Clock) Confirm() { c.isConfirmed = true }
 
 // IsConfirmed reports whether Confirm has been called.
@@ -124,4 +126,5 @@ func (c *Clock) Rewind() {
 	previous := c.now
 	c.now = max(c.floor, c.now.Add(-c.monitor.lead))
 	c.monitor.recordRewind(previous.Sub(c.now))
+	c.hasRewound = true
 }

@@ -139,7 +139,7 @@ func (c *Clock) Observe(peer ident.NodeID, sample Sample) bool {
 	state.echo, state.wall = sample.Echo, sample.Wall
 	state.roundTrip.recordSample(c.elapsed, state.offsets.Elapsed+state.echo.Elapsed)
 	state.measureRate(c.getReadings(), sample)
-	if state.isFarAhead() && c.isConfirmed && !c.usesWallClock && c.isLevelWithMajority() && !c.isLeadExplainedByPause(state) {
+	if state.isFarAhead() && (c.isConfirmed || c.hasRewound) && !c.usesWallClock && c.isLevelWithMajority() && !c.isLeadExplainedByPause(state) {
 		if !state.isRefused {
 			state.isRefused, state.refusedSince = true, c.elapsed
 		}
