@@ -1,11 +1,14 @@
 package cluster_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
@@ -38,22 +41,52 @@ func (c *testCluster) waitForDigests() {
 	}
 }
 
-// flipBits changes the middle of each file of a stopped node that matches pattern and contains text.
-func (c *testCluster) flipBits(index int, pattern, text string) {
-	c.t.Helper()
-	paths, err := filepath.Glob(filepath.Join(c.Nodes[index].DataDirectory, pattern))
-	checkNoError(c.t, err)
+// flipBits changes the middle of each of the files at paths that is not empty.
+func flipBits(t *testing.T, paths []string) {
+	t.Helper()
 	fileCount := 0
 	for _, path := range paths {
-		if content := []byte(readFile(c.t, path)); len(content) > 0 && strings.Contains(string(content), text) {
+		if content := []byte(readFile(t, path)); len(content) > 0 {
 			content[len(content)/2] ^= 1
-			checkNoError(c.t, os.WriteFile(path, content, 0o600))
+			checkNoError(t, os.WriteFile(path, content, 0o600))
 			fileCount++
 		}
 	}
 	if fileCount == 0 {
-		c.t.Fatalf("no file %s of node %d contains %q", pattern, index, text)
+		t.Fatalf("none of the files %v has content", paths)
 	}
+}
+
+// listTables returns the tables of a stopped node that have a key or a range deletion which starts with prefix.
+// A search of the file's bytes would also match values and block trailers in the tables of other groups.
+func (c *testCluster) listTables(index int, prefix string) []string {
+	c.t.Helper()
+	return slices.DeleteFunc(c.listStoreFiles(index, "*.sst"), func(path string) bool {
+		return !hasKeyWithPrefix(c.t, []byte(readFile(c.t, path)), []byte(prefix))
+	})
+}
+
+func hasKeyWithPrefix(t *testing.T, table, prefix []byte) bool {
+	t.Helper()
+	reader, err := sstable.NewMemReader(table, sstable.ReaderOptions{})
+	if err != nil {
+		// The node was killed while it wrote this table.
+		return false
+	}
+	pairs, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	checkNoError(t, err)
+	pair := pairs.SeekGE(prefix, 0)
+	hasKey := pair != nil && bytes.HasPrefix(pair.K.UserKey, prefix)
+	deletions, err := reader.NewRawRangeDelIter(t.Context(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	checkNoError(t, err)
+	if deletions != nil {
+		span, err := deletions.SeekGE(prefix)
+		checkNoError(t, err)
+		hasKey = hasKey || span != nil && bytes.HasPrefix(span.Start, prefix)
+		deletions.Close()
+	}
+	checkNoError(t, errors.Join(pairs.Close(), reader.Close()))
+	return hasKey
 }
 
 func (c *testCluster) getShardKeyPrefix(homeIndex int) string {
@@ -68,8 +101,8 @@ func TestDamageOnEveryNodeIsRepairedWithoutAnExit(t *testing.T) {
 	prefixes := []string{c.getShardKeyPrefix(0), c.getShardKeyPrefix(1), c.getShardKeyPrefix(2)}
 	c.killNodes(0, 1, 2)
 	for index, prefix := range prefixes {
-		c.flipBits(index, "store/*.sst", prefix)
-		c.flipBits(index, "store/MANIFEST-*", "")
+		flipBits(t, c.listTables(index, prefix))
+		flipBits(t, c.listStoreFiles(index, "MANIFEST-*"))
 	}
 	c.restartNodes(0, 1, 2)
 	c.waitUntilHealthy(0)
@@ -91,7 +124,7 @@ func TestGroupWithoutAnIntactReplicaWaitsForTheOperator(t *testing.T) {
 	c.waitForDigests()
 	c.killNodes(0, 1, 2)
 	for index := range c.Nodes {
-		c.flipBits(index, "store/*.sst", prefix)
+		flipBits(t, c.listTables(index, prefix))
 		checkNoError(t, c.Restart(index))
 	}
 	waitUntil(t, waitTimeout, func() error { return newCommand(t, t.Context(), "status", "--url", url).Run() })
