@@ -14,11 +14,20 @@ sequence number would lengthen each message.
 **Cost.** A token has 86 random bits in place of 128, of which 40 guard the lookup of an outcome. One foreign handle in 16 million passes the checksum. Handles
 of earlier releases have none, so the check starts with cluster version 5, and an aborted one from before the upgrade is then unknown.
 
-**Still open** (`foreign-handle-counts-as-own`). Both gaps of the last paragraph give a wrong answer. At cluster version 4, a handle of 9e281f6 from the source of a backup has the same
-form as one that a node of the restored cluster issued before its upgrade. Calling both unknown was considered and not built: every transaction that a rolling upgrade interrupts would then end
-with `outcome_unknown` in place of a retry. A longer checksum would take its bits from the secret. `TestForeignHandleBeforeFinalizedUpgrade` is the expected failure. No test shows a collision.
+## A handle without a checksum counted as the cluster's own
 
-The [checksum of the transaction ID](bug-58-other-token-learns-abort.md) has since closed both gaps for the terms in which this release has served. The expected failure is now `TestForeignHandleOfEarlierRelease`, on a stored fixture.
+**Cause.** At cluster version 4, a handle of 9e281f6 from the source of a backup has the same form as one that the restored cluster issued before its upgrade. A leader presumed both aborted, unless the
+[checksum of the transaction ID](bug-58-other-token-learns-abort.md) was required in their term. That checksum also omitted the instance, so it did not help if the 24 bits collided.
+
+**Fix.** No abort is presumed for a handle without the instance's checksum, at any version. The checksum of the ID covers the instance, which gives 40 bits.
+
+**Cost.** During a rolling upgrade from version 4, an interactive transaction that the restart of its coordinator ends can get `outcome_unknown` in place of `aborted`, and `RunTransaction` then does not retry it.
+A commit is still reported as one.
+
+**Tests.** `TestForeignHandleOfEarlierRelease` on a stored fixture, and with mutants `TestForeignHandleBeforeFinalizedUpgrade` and `TestForeignChecksumCollides`.
+
+**Still open** (`foreign-handle-counts-as-own`). One foreign handle in 16 million passes the 24 bits. It gets `not_found`, or is reported as aborted if a leader of version 5 or 6 served its term, because
+that leader's handles have nothing else to check. Presuming no abort in those terms was rejected by reasoning: every rolling upgrade would have the cost above. `TestCollidingHandleOfEarlierRelease` is the expected failure.
 
 ## A restored commit got `not_found`
 

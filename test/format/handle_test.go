@@ -20,7 +20,14 @@ func TestForgedHandleOfEarlierRelease(t *testing.T) {
 // The fixture's handles have no checksum at all, so another cluster's look the same.
 func TestForeignHandleOfEarlierRelease(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "foreign-handle-counts-as-own", checkUnissuedHandle(t, "testdata/version-2.zip", 0))
+	requireNoError(t, checkUnissuedHandle(t, "testdata/version-2.zip", 0))
+}
+
+// The fixture's handles have only the 24-bit checksum of their instance. An unissued one that passes it stands for
+// another cluster's handle whose checksum collides.
+func TestCollidingHandleOfEarlierRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "foreign-handle-counts-as-own", checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 0))
 }
 
 // Only the checksum of the principal protects the fixture's handles from another token.

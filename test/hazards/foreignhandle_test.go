@@ -10,7 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// Release 9e281f6 sets no checksum, so such a handle is foreign if this release has led its term.
+// Release 9e281f6 sets no checksum, so such a handle may be of any cluster.
 func TestForeignHandleBeforeFinalizedUpgrade(t *testing.T) {
 	s := newScenario(t, func(config *harness.Config) {
 		config.GetClusterVersion = func() version.Number { return version.V4 }
@@ -19,8 +19,11 @@ func TestForeignHandleBeforeFinalizedUpgrade(t *testing.T) {
 	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: committed})
 	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: aborted})
 	unissued.Transaction.Sequence += 1 << 20
+	// Like the term of an earlier release's leader, term 0 requires no checksum of the transaction ID.
+	earlier := open
+	earlier.Transaction.Term = 0
 	checkAnswers := func() {
-		for _, handle := range []protocol.Handle{unissued, open, committed, aborted} {
+		for _, handle := range []protocol.Handle{earlier, unissued, open, committed, aborted} {
 			handle.Token[0]++
 			for _, kind := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestAbort, protocol.RequestGetOutcome} {
 				s.requireOutcome(nodeP, protocol.Request{Kind: kind, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
@@ -31,6 +34,20 @@ func TestForeignHandleBeforeFinalizedUpgrade(t *testing.T) {
 	s.crashNode(nodeA)
 	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: open}, protocol.OutcomeAborted, 0)
 	checkAnswers()
+}
+
+// One secret in 16 million has the same checksum in two instances. The test copies one of the target instead.
+func TestForeignChecksumCollides(t *testing.T) {
+	source := newScenario(t)
+	t.Run("other cluster", func(t *testing.T) {
+		s := newScenario(t, func(config *harness.Config) { config.Seed++ })
+		s.requireSetup(source.getInstanceNonce() != s.getInstanceNonce(), "the clusters have the same instance")
+		own := s.beginSession("")
+		foreign := source.forgeChecksums(own, "")
+		s.crashNode(nodeA)
+		s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: own}, protocol.OutcomeAborted, 0)
+		s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: foreign}, protocol.OutcomeUnknown, txerror.NotFound)
+	})
 }
 
 // The target of a restore may have other numbers of shards and coordinators than its source.

@@ -117,9 +117,14 @@ func TestHandleOfUnknownCoordinatorCountsAsEnded(t *testing.T) {
 	}
 }
 
+func (s *scenario) getInstanceNonce() uint64 {
+	return s.cluster.GetNode(nodeP).GetEngine().GetStatus().Instance.Nonce
+}
+
 // forgeChecksums computes the checksums of a nonce, which have no secret key.
-func forgeChecksums(handle protocol.Handle, principal string) protocol.Handle {
+func (s *scenario) forgeChecksums(handle protocol.Handle, principal string) protocol.Handle {
 	var id wire.Writer
+	id.PutFixed(s.getInstanceNonce())
 	protocol.PutTransactionID(&id, handle.Transaction)
 	secret, nonce := handle.Token[:8], handle.Token[8:]
 	binary.LittleEndian.PutUint32(nonce, 0)
@@ -142,13 +147,13 @@ func TestForgedChecksumLearnsAbort(t *testing.T) {
 func checkForgedHandles(t *testing.T, forgesChecksums bool, outcome protocol.Outcome, code txerror.Code) {
 	s := newScenario(t)
 	open, committed, aborted, forged := s.beginSession("owner"), s.beginSession("owner"), s.beginSession("owner"), s.beginSession("other")
-	s.requireSetup(forgeChecksums(forged, "other") == forged, "forgeChecksums changes an issued handle")
+	s.requireSetup(s.forgeChecksums(forged, "other") == forged, "forgeChecksums changes an issued handle")
 	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: committed, Principal: "owner"})
 	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: aborted, Principal: "owner"})
 	checkAnswers := func() {
 		for _, owned := range []protocol.Handle{open, committed, aborted} {
 			if forged.Transaction = owned.Transaction; forgesChecksums {
-				forged = forgeChecksums(forged, "other")
+				forged = s.forgeChecksums(forged, "other")
 			}
 			s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: forged, Principal: "other"}, outcome, code)
 		}

@@ -19,7 +19,7 @@ const (
 	instanceMask = 1<<24 - 1
 	// principalMask selects the bits of a nonce that are a checksum of the others and of the principal.
 	principalMask = 1<<16 - 1
-	// idMask selects the bits of a nonce that are a checksum of the higher ones, of the transaction ID and of the principal.
+	// idMask selects the bits of a nonce that are a checksum of the higher ones, of the instance, the transaction ID and the principal.
 	idMask = principalMask << 16
 	// childBit is set in the nonce of a subtransaction.
 	childBit = 1 << 63
@@ -45,7 +45,7 @@ func (r *Runtime) newToken(id ident.TransactionID, s *session, kindBit uint64) (
 		kindBit |= fingerprintBit
 	}
 	for {
-		nonce := setNonceChecksums(r.env.Random.Uint64()&^(childBit|fingerprintBit)|kindBit, s.secret, id, s.principal)
+		nonce := r.setNonceChecksums(r.env.Random.Uint64()&^(childBit|fingerprintBit)|kindBit, s.secret, id, s.principal)
 		binary.LittleEndian.PutUint64(token[8:], nonce)
 		if s.children[token] == nil {
 			return token
@@ -53,8 +53,9 @@ func (r *Runtime) newToken(id ident.TransactionID, s *session, kindBit uint64) (
 	}
 }
 
-func setNonceChecksums(nonce, secret uint64, id ident.TransactionID, principal string) uint64 {
+func (r *Runtime) setNonceChecksums(nonce, secret uint64, id ident.TransactionID, principal string) uint64 {
 	w := wire.Writer{Data: make([]byte, 0, 32)}
+	w.PutFixed(r.env.Instance)
 	protocol.PutTransactionID(&w, id)
 	return setChecksum(setChecksum(nonce&^principalMask, idMask, secret, string(w.Data)+principal), principalMask, secret, principal)
 }
@@ -62,7 +63,7 @@ func setNonceChecksums(nonce, secret uint64, id ident.TransactionID, principal s
 // hasAllChecksums reports that handle was either issued to principal or computed on purpose. The checksums have no key.
 func (r *Runtime) hasAllChecksums(handle protocol.Handle, principal string) bool {
 	nonce := getNonce(handle.Token)
-	return r.hasChecksums(handle.Token) && nonce == setNonceChecksums(nonce, getSecret(handle.Token), handle.Transaction, principal)
+	return r.hasChecksums(handle.Token) && nonce == r.setNonceChecksums(nonce, getSecret(handle.Token), handle.Transaction, principal)
 }
 
 func getSecret(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[:]) }
@@ -80,9 +81,8 @@ func (r *Runtime) isRootToken(token [16]byte) bool {
 }
 
 // isForeignToken reports a handle whose transaction may have committed in another cluster, such as the source of a backup.
-func (r *Runtime) isForeignToken(token [16]byte) bool {
-	return !r.hasChecksums(token) && r.env.HasVersion(version.V5)
-}
+// That includes the handles of a release without cluster version 5, whose issuer is unknown.
+func (r *Runtime) isForeignToken(token [16]byte) bool { return !r.hasChecksums(token) }
 
 // isUnverifiedHandle reports a handle that is set and lacks this instance's checksum, at any cluster version.
 func (r *Runtime) isUnverifiedHandle(handle protocol.Handle) bool {
@@ -91,9 +91,7 @@ func (r *Runtime) isUnverifiedHandle(handle protocol.Handle) bool {
 
 // MayHaveIssuedHandle reports whether a handle of request, whose coordinator is unknown, counts as one of this cluster.
 func (r *Runtime) MayHaveIssuedHandle(request *protocol.Request) bool {
-	isOwn := func(handle protocol.Handle) bool {
-		return !r.isForeignToken(handle.Token) && !r.isUnverifiedHandle(handle)
-	}
+	isOwn := func(handle protocol.Handle) bool { return !r.isForeignToken(handle.Token) }
 	return len(request.Handles) == 0 && isOwn(request.Handle) || slices.ContainsFunc(request.Handles, isOwn)
 }
 
