@@ -293,6 +293,10 @@ func (s *Session) sendUntilDecided(ctx context.Context, request protocol.Request
 		if response.Err == nil || response.Outcome == protocol.OutcomeAborted {
 			return response, toError(response.Err)
 		}
+		if response.Err.Code == CodeOutcomeUnknown && response.Err.Reason == protocol.ReasonUnknownHandle {
+			// The cluster has not issued the handle, so a repeat would get the same answer.
+			return response, response.Err
+		}
 		if err := retries.awaitRetry(ctx, response.Err); err != nil {
 			return response, err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
 const sessionDeadline = time.Second
@@ -20,6 +21,7 @@ func TestSession(t *testing.T) {
 		"dead client":       testDeadClient,
 		"handle passing":    testHandlePassing,
 		"invalid handles":   testInvalidHandles,
+		"foreign handle":    testForeignHandle,
 		"remote abort":      testRemoteAbort,
 		"conflicts":         testConflicts,
 		"transaction panic": testTransactionPanic,
@@ -35,6 +37,22 @@ func beginWithWrite(ctx context.Context, t *testing.T, client *fencetx.Client, k
 	requireNoError(t, err)
 	requireNoError(t, session.PutCounter(ctx, key, 1))
 	return session
+}
+
+// No repeat changes the answer for a handle from before a restore.
+func testForeignHandle(ctx context.Context, t *testing.T, cluster *fencetxtest.Cluster) {
+	for name, client := range map[string]*fencetx.Client{"in-process": cluster.GetClient(0), "network": cluster.Dial(1)} {
+		session, err := client.Begin(ctx)
+		requireNoError(t, err)
+		handle, err := protocol.ParseHandle(string(session.GetHandle()))
+		requireNoError(t, err)
+		handle.Token[0]++
+		_, err = resumeSession(t, client, fencetx.Handle(protocol.EncodeHandle(handle))).Commit(ctx)
+		if !errors.Is(err, fencetx.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the %s client has the error %v, expected an unknown outcome without a timeout", name, err)
+		}
+		_ = session.Abort(ctx) // The transaction has no lock.
+	}
 }
 
 func resumeSession(t *testing.T, client *fencetx.Client, handle fencetx.Handle) *fencetx.Session {

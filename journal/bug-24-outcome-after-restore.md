@@ -41,3 +41,13 @@ handle's coordinator was none in the restored cluster. That was seen only in sim
 **Cost.** At version 4, another token that presents a handle of 9e281f6 gets `outcome_unknown` in place of `not_found`, as it does after the upgrade. So does an invented handle.
 
 **Tests.** That test now requires the code. It and `TestForeignHandleNamesNoCoordinator` fail without their fixes.
+
+## `AbortHold` and `CommitHold` of a restored hold ran into their timeouts
+
+**Found by** a model-labelled tester, as a lead. On real processes, `AbortHold` took 1 s and `CommitHold` 10 s in each of 3 requests without a timeout, and both ended with `outcome_unknown` and "context deadline exceeded".
+
+**Cause.** `Session.sendUntilDecided` repeats a commit or an abort after every `outcome_unknown`. It could not tell a lost response from the coordinator's refusal of a foreign handle.
+
+**Fix.** From cluster version 5, that refusal has the reason `unknown_handle`, which ends the repeats. At version 4 they go on, because a deposed leader may refuse a handle that its successor knows. The TypeScript client still repeats such a commit for its 10 s, and then gives the same answer.
+
+**Test.** `TestSession/foreign_handle` fails without the fix.

@@ -125,8 +125,13 @@ func (r *Runtime) hasOtherPrincipal(token [16]byte, principal string) bool {
 // such a token without checksums may have committed in another cluster.
 func (r *Runtime) refuseHandle(handle protocol.Handle) protocol.Response {
 	if !r.hasChecksums(handle.Token) {
-		return protocol.Response{Err: txerror.New(txerror.OutcomeUnknown,
-			"the outcome of transaction %s is unknown: its handle is from another cluster, or from before a restore or an upgrade", handle.Transaction)}
+		err := txerror.New(txerror.OutcomeUnknown,
+			"the outcome of transaction %s is unknown: its handle is from another cluster, or from before a restore or an upgrade", handle.Transaction)
+		// The reason ends a client's repeats. At version 4, a later leader of an earlier release may know the handle.
+		if r.env.HasVersion(version.V5) {
+			err.Reason = protocol.ReasonUnknownHandle
+		}
+		return protocol.Response{Err: err}
 	}
 	return protocol.Response{Err: protocol.NewUnknownHandleError(txerror.NotFound, "the handle of transaction %s is unknown", handle.Transaction)}
 }
