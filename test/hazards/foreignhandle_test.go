@@ -36,20 +36,6 @@ func TestForeignHandleBeforeFinalizedUpgrade(t *testing.T) {
 	checkAnswers()
 }
 
-// One secret in 16 million has the same checksum in two instances. The test copies one of the target instead.
-func TestForeignChecksumCollides(t *testing.T) {
-	source := newScenario(t)
-	t.Run("other cluster", func(t *testing.T) {
-		s := newScenario(t, func(config *harness.Config) { config.Seed++ })
-		s.requireSetup(source.getInstanceNonce() != s.getInstanceNonce(), "the clusters have the same instance")
-		own := s.beginSession("")
-		foreign := source.forgeChecksums(own, "")
-		s.crashNode(nodeA)
-		s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: own}, protocol.OutcomeAborted, 0)
-		s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: foreign}, protocol.OutcomeUnknown, txerror.NotFound)
-	})
-}
-
 // The target of a restore may have other numbers of shards and coordinators than its source.
 func TestForeignHandleNamesNoCoordinator(t *testing.T) {
 	t.Parallel()

@@ -51,7 +51,8 @@ func listTransactionMutants() []mutant {
 		newMutant("forged-handle-learns-abort", disableCondition("engine/activity/interactive.go", "leader.RequiresIDChecksum(id)")),
 		newMutant("foreign-handle-before-finalized-upgrade", replaceText("engine/activity/interactive.go", "case r.isForeignToken(handle.Token) ||",
 			"case r.isForeignToken(handle.Token) && r.env.HasVersion(5) ||")),
-		newMutant("foreign-checksum-collides", replaceText("engine/activity/token.go", "w.PutFixed(r.env.Instance)", "w.PutFixed(0)")),
+		newMutant("foreign-checksum-collides", replaceText("engine/activity/token.go", "w.PutFixed(r.env.Instance)", "w.PutFixed(0)")).
+			withTestDirectory("internal/engine/activity"),
 		newMutant("forged-checksum-learns-abort", replaceText("engine/activity/interactive.go", "if r.hasAllChecksums(handle, principal) {", "if false {")),
 		newMutant("lost-decision-counts-as-aborted", disableCondition("engine/coordinator/retained.go", "uint64(id.Term) < l.replica.MinCompleteTerm")),
 		newMutant("aborted-children-evict-commits", replaceText("engine/coordinator/replica.go", "c.retained.trimNonces()", "")).
