@@ -1,6 +1,4 @@
-# A follower with an old disk counts as having seen a group's creation
-
-**Open**, as `old-disk-sees-creation-again`.
+# A follower with an old disk counted as having seen a group's creation
 
 **Found by** the model-labelled tester of the [removal fix](bug-new-removal-restarts-started-group.md), on real processes. Two partitioned nodes missed `add-site`.
 The new site's node committed with one follower, while the other was partitioned in term 0. The node failed. The first follower restarted on a disk from before `add-site`,
@@ -8,14 +6,22 @@ and for 12 s reached only the two outdated nodes. After the partition, `remove-s
 in 5 of 5 runs at 8a34aa7, and 4 of 4 at 57c3b73. In one run each, the commit survived without the removal, and when the follower first reached nodes that knew the site.
 At 8a34aa7 the removed node also deleted the only copy on its return, which has a separate cause in `ConfirmDescriptor`.
 
-**Cause.** `Tracker.SetTopology` assumes that a node which is current in one group has the newest topology, so that any later site is new. All members of that group may lack the site, though.
-The follower then adds the site's groups to `createdGroups` a second time. Its empty replicas report `HasBeenCurrent` in term 0, and `isUnstarted` accepts both followers.
+**Cause.** `Tracker.SetTopology` assumed that a node which is current in one group has the newest topology, so that any later site is new. All members of that group may lack the site, though.
+The follower then added the site's groups to `createdGroups` a second time. Its empty replicas reported `HasBeenCurrent` in term 0, and `isUnstarted` accepted both followers.
 
-**Test.** `TestOldDiskSeesCreationAgain` in internal/simulation is expected to fail. It shows the false `HasBeenCurrent`, and does not run the removal.
+**Fix.** For a removal, a site counts as new only after the leader of shard 1, which stores the topology, has confirmed the topology of this process. The node receives a mark of that leader,
+waits three election timeouts, and sends the mark back as evidence. A deposed leader has stepped down by then, and a new one has adopted the committed version.
+`add-site` waits for both followers' confirmation. The messages exist in every release, so no cluster version is needed.
 
-**Left to try.** No fix was attempted, because no time remained for an independent check of one. These are untested:
+**Twin.** Such a replica also counted as continuous, which shortens a leader's wait for silent witnesses. That now needs a mark of shard 1's leader. It does not need the whole confirmation:
+with that, a site that was committed within the first second did not serve while a node was down (`TestAddedSiteServesWhileANodeIsDown`).
 
-- Count a site as new only if this process has read the preceding version from the topology's record in a transaction. A follower that misses that read makes the removal need `recover --accept-loss`.
-- Record the followers' incarnations in the `add-site` change, and count only those processes as having seen the creation. That needs a cluster version.
-- Let the controller ask every member for evidence of the group before it replaces a voter. That narrows the bug: a partition can keep the marks from all witnesses. The test would then have to run the removal.
-- Drop `replaceUnstartedVoters`. The removal of [a site that never started](bug-new-unstarted-site-not-removable.md) then always needs `recover --accept-loss`.
+**Limits.** A follower that runs an earlier release keeps the old rule. By reasoning, a deposed leader that is paused again between its mark and the request could still answer.
+
+**Rejected by reading.** A transaction at each start costs more than two messages. The followers' incarnations in the `add-site` change need a cluster version.
+A partition can keep the marks from all witnesses, so their evidence is no proof. A follower that has never heard the first node is none either, because `declare-current` starts a group without it.
+
+**Cost.** `add-site` waits about 1 s after a follower's start. Until its confirmation, a node sends three small requests five times a second. `NodeStatus` has the new field `is_topology_unconfirmed`.
+
+**Tests.** `TestOldDiskSeesCreationAgain` in internal/simulation fails without the fix. It shows the false `HasBeenCurrent`, and does not run the removal.
+`TestDeposedLeaderConfirmsNoTopology` and `TestConfirmedFollowerSeesCreation` cover the confirmation, and `TestNewSiteWaitsForConfirmedTopology` the command.

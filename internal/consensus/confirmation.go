@@ -42,6 +42,9 @@ func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 	}
 }
 
+// RequestDescriptor asks peer for its descriptor of a group.
+func (h *Host) RequestDescriptor(peer ident.NodeID, id ident.GroupID) { h.requestDescriptor(peer, id) }
+
 func (e *directoryEntry) awaitsDemotionCheck() bool {
 	return e.isDemotionUnchecked && e.superseded == nil
 }

@@ -20,6 +20,8 @@ type DataStatus struct {
 	// DivergedGroups is the result of consensus.Host.ListDivergedGroups.
 	DivergedGroups []ident.GroupID
 	Recoveries     []consensus.RecoveryState
+	// IsTopologyConfirmed is the result of progress.Tracker.IsTopologyConfirmed.
+	IsTopologyConfirmed bool
 	// Progress has an element for each replica.
 	Progress map[ident.GroupID]progress.Status
 	// UnfinishedRestore is the ID of the backup whose restore one of the node's shards waits for, or "".
@@ -29,7 +31,7 @@ type DataStatus struct {
 func (e *Engine) addDataStatus(status *Status) {
 	status.Integrity, status.DivergedGroups = e.store.GetIntegrity(), e.host.ListDivergedGroups()
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
-	status.Recoveries = e.host.ListRecoveries()
+	status.Recoveries, status.IsTopologyConfirmed = e.host.ListRecoveries(), e.progress.IsTopologyConfirmed()
 	if !status.Instance.IsValid() {
 		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.listInstancePeers())
 	}

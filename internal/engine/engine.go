@@ -185,7 +185,7 @@ func New(config Config) (*Engine, error) {
 	e.instance.Own, e.saveInstance, e.adoptPeerVersion = config.Instance, config.SaveInstance, config.AdoptPeerVersion
 	e.peerMaxVersions, e.getPeerMaxVersion = map[ident.NodeID]version.Number{}, config.GetPeerMaxVersion
 	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
-	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers,
+	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers, ElectionTimeout: settings.ElectionTimeout,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5})
 	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,
 		IsDirect: e.router.IsDirect, HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1})

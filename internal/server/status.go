@@ -48,6 +48,8 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		Process:          getProcessStatus(s.clock.origin),
 		OneShotDurations: &adminv1.Histogram{Counts: status.Counters.OneShotDuration.Counts[:]},
 		HotRecords:       container.ConvertSlice(s.engine.FindHotRecords(admin.MaxHotRecords), s.convertHotRecord),
+
+		IsTopologyUnconfirmed: !status.IsTopologyConfirmed,
 	}
 	for _, usage := range status.Coordinators {
 		result.Coordinators = append(result.Coordinators, s.convertUsage(usage))

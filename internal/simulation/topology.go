@@ -195,7 +195,8 @@ func (c controlledCluster) FetchState(id ident.NodeID) *membership.NodeState {
 		return nil
 	}
 	status := c.cluster.GetNode(id).GetEngine().GetStatus()
-	state := &membership.NodeState{Version: status.Topology.GetVersion(), Replicas: map[ident.GroupID]membership.ReplicaState{}}
+	state := &membership.NodeState{Version: status.Topology.GetVersion(), IsUnconfirmed: !status.IsTopologyConfirmed,
+		Replicas: map[ident.GroupID]membership.ReplicaState{}}
 	for _, group := range status.Groups {
 		step := status.Steps[group.Group]
 		state.Replicas[group.Group] = membership.ReplicaState{Role: group.Role, Epoch: group.Epoch, WaitReason: step.WaitReason, NeedsHandover: step.NeedsHandover,

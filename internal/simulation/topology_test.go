@@ -233,6 +233,45 @@ func TestReplacedInitialVoterDeletesReplicas(t *testing.T) {
 	}
 }
 
+// The followers of a site that is really new count as having seen its creation, also if they have no replica of shard 1.
+func TestConfirmedFollowerSeesCreation(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	followers := []*harness.Node{s.GetNode(4), s.GetNode(5)}
+	for _, node := range followers {
+		s.waitUntil("a confirmed topology", func() bool { return node.GetEngine().GetStatus().IsTopologyConfirmed })
+	}
+	s.commitChange(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-4", "site-5"}})
+	shard := s.topology.FindGroup("added/shard-1").ID
+	for _, node := range followers {
+		s.waitUntil("a current replica", func() bool { return node.GetEngine().GetStatus().Progress[shard].HasBeenCurrent })
+	}
+}
+
+// The paused leader of shard 1 is deposed. After it resumes, it sends marks to a restarted node until it steps down.
+func TestDeposedLeaderConfirmsNoTopology(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	leader, restarted := s.GetNode(1), s.GetNode(5)
+	leader.Pause()
+	for id := ident.NodeID(2); id <= siteCount; id++ {
+		if id != restarted.GetID() {
+			for _, isolated := range []ident.NodeID{leader.GetID(), restarted.GetID()} {
+				s.GetLink(id, isolated).Cut()
+				s.GetLink(isolated, id).Cut()
+			}
+		}
+	}
+	restarted.Crash(true)
+	restarted.Start()
+	s.RunFor(3 * time.Second)
+	leader.Resume()
+	s.RunFor(5 * time.Second)
+	if restarted.GetEngine().GetStatus().IsTopologyConfirmed {
+		t.Error("node 5 has confirmed its topology with a leader that has no quorum")
+	}
+}
+
 // A follower that has committed in a new site's shard restarts on a disk from before that site, and becomes current
 // beside nodes that lack the site too. A controller takes HasBeenCurrent in term 0 as proof that the shard never started.
 func TestOldDiskSeesCreationAgain(t *testing.T) {
@@ -282,9 +321,7 @@ func TestOldDiskSeesCreationAgain(t *testing.T) {
 	if index < 0 {
 		t.Fatal("the follower has no replica of the added shard")
 	}
-	var violation error
 	if status.Groups[index].Term == 0 && status.Progress[shard].HasBeenCurrent {
-		violation = fmt.Errorf("node %d reports HasBeenCurrent in term 0 of group %d, whose commit it has lost", follower.GetID(), shard)
+		t.Errorf("node %d reports HasBeenCurrent in term 0 of group %d, whose commit it has lost", follower.GetID(), shard)
 	}
-	knownbug.ExpectFailure(t, "old-disk-sees-creation-again", violation)
 }

@@ -663,8 +663,10 @@ type NodeStatus struct {
 	// A running node of the cluster that the topology of this node lacks, or 0.
 	UnknownPeerId uint32 `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
 	// An earlier run of the node knew a node that its topology lacks.
-	IsTopologyOutdated bool         `protobuf:"varint,64,opt,name=is_topology_outdated,json=isTopologyOutdated,proto3" json:"is_topology_outdated,omitempty"`
-	Scrub              *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	IsTopologyOutdated bool `protobuf:"varint,64,opt,name=is_topology_outdated,json=isTopologyOutdated,proto3" json:"is_topology_outdated,omitempty"`
+	// No leader of shard 1 has confirmed the node's topology since the node's start. add-site waits for that.
+	IsTopologyUnconfirmed bool         `protobuf:"varint,65,opt,name=is_topology_unconfirmed,json=isTopologyUnconfirmed,proto3" json:"is_topology_unconfirmed,omitempty"`
+	Scrub                 *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	// Empty unless the node is much slower than its neighbours: "processor", "disk", "network" or "overload".
 	SlowCause string `protobuf:"bytes,140,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// The current delay from slow_cause.
@@ -940,6 +942,13 @@ func (x *NodeStatus) GetUnknownPeerId() uint32 {
 func (x *NodeStatus) GetIsTopologyOutdated() bool {
 	if x != nil {
 		return x.IsTopologyOutdated
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsTopologyUnconfirmed() bool {
+	if x != nil {
+		return x.IsTopologyUnconfirmed
 	}
 	return false
 }
@@ -3502,7 +3511,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xd4\x0e\n" +
+	"waitingFor\"\x8c\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3547,7 +3556,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +
 	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x120\n" +
-	"\x14is_topology_outdated\x18@ \x01(\bR\x12isTopologyOutdated\x123\n" +
+	"\x14is_topology_outdated\x18@ \x01(\bR\x12isTopologyOutdated\x126\n" +
+	"\x17is_topology_unconfirmed\x18A \x01(\bR\x15isTopologyUnconfirmed\x123\n" +
 	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12\x1e\n" +
 	"\n" +
 	"slow_cause\x18\x8c\x01 \x01(\tR\tslowCause\x129\n" +

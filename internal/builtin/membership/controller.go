@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -15,8 +16,10 @@ import (
 // NodeState is what a node reports at one instant.
 type NodeState struct {
 	// Version is that of the node's topology.
-	Version  int
-	Replicas map[ident.GroupID]ReplicaState
+	Version int
+	// IsUnconfirmed reports that the node could not tell a new site from one that its disk has lost.
+	IsUnconfirmed bool
+	Replicas      map[ident.GroupID]ReplicaState
 }
 
 // ReplicaState describes one replica. A leader has the WaitReason and NeedsHandover of its last Step.
@@ -197,6 +200,8 @@ func (c Controller) checkNewFollowers(next *topology.Topology) (waitReason strin
 				waitReason = describeSilence(c.Topology, node)
 			} else if version := c.Topology.GetVersion(); state.Version != version {
 				waitReason = fmt.Sprintf("node %s has topology version %d, expected %d", next.GetNode(node).Name, state.Version, version)
+			} else if state.IsUnconfirmed {
+				waitReason = fmt.Sprintf("node %s has not confirmed its topology with the leader of %s", next.GetNode(node).Name, next.GetGroup(topologyrecord.Shard).Name)
 			}
 		}
 	}

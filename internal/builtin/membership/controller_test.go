@@ -93,6 +93,24 @@ func TestNewSiteWaitsForItsFollowers(t *testing.T) {
 		ReplicaSites: [...]string{"b", "c"}}}, "node c1 does not answer")
 }
 
+// unconfirmedCluster has nodes that have not confirmed their topology.
+type unconfirmedCluster struct{ *fakeCluster }
+
+func (c unconfirmedCluster) FetchState(id ident.NodeID) *NodeState {
+	state := c.fakeCluster.FetchState(id)
+	state.IsUnconfirmed = true
+	return state
+}
+
+func TestNewSiteWaitsForConfirmedTopology(t *testing.T) {
+	c := newFakeCluster(t, "a", "b", "c")
+	progress, err := Controller{Topology: c.layout, Cluster: unconfirmedCluster{c}}.Advance(Goal{Change: topology.Change{
+		Kind: topology.ChangeAddSite, Site: "d", Node: "d1", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"b", "c"}}})
+	if err != nil || !strings.Contains(progress.WaitReason, "has not confirmed its topology") {
+		t.Errorf("progress = %+v, %v; expected a wait for the followers' confirmation", progress, err)
+	}
+}
+
 func TestStaleControllerNeitherCommitsNorFinishesNorFails(t *testing.T) {
 	c := newFakeCluster(t, "a", "b", "c")
 	stale := Controller{Topology: c.layout.GetInitial(), Cluster: c}

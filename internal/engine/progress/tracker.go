@@ -24,6 +24,7 @@ type Config struct {
 	Topology *topology.Topology
 	// MaxWitnessCount is the cluster size up to which a leader that needs evidence asks every node, even with a continuous voter.
 	MaxWitnessCount int
+	ElectionTimeout time.Duration
 	Clock           *clock.Clock
 	Random          *rand.Rand
 	Logger          *slog.Logger
@@ -45,7 +46,9 @@ type Tracker struct {
 	peers     []peer
 	tickCount int
 	// createdGroups has the groups whose creation the node has seen, until their first replica starts.
-	createdGroups []ident.GroupID
+	// A value is false if the topology was not confirmed then, which suffices for continuity, but for no removal.
+	createdGroups map[ident.GroupID]bool
+	topologyCheck topologyCheck
 	evidenceTable
 }
 
@@ -59,7 +62,7 @@ type peer struct {
 
 // NewTracker returns a Tracker without guards. Attach must precede the first Host.Advance and the first frame.
 func NewTracker(config Config) *Tracker {
-	t := &Tracker{config: config}
+	t := &Tracker{config: config, createdGroups: map[ident.GroupID]bool{}}
 	t.SetTopology(config.Topology)
 	return t
 }
@@ -72,11 +75,10 @@ func (t *Tracker) Attach(host *consensus.Host, links *link.Set) error {
 
 // SetTopology replaces Config.Topology with a later version.
 func (t *Tracker) SetTopology(next *topology.Topology) {
-	// A node that is current in one group has the topology of that group's leader, so a later site is new.
-	if len(next.Groups) > len(t.config.Topology.Groups) && slices.ContainsFunc(t.guards, (*Guard).isContinuous) {
+	if t.topologyCheck.leader != 0 {
 		for _, group := range next.Groups[len(t.config.Topology.Groups):] {
 			if group.Initial.HasVoter(t.config.Self) {
-				t.createdGroups = append(t.createdGroups, group.ID)
+				t.createdGroups[group.ID] = t.topologyCheck.isConfirmed
 			}
 		}
 	}
@@ -95,8 +97,9 @@ func (t *Tracker) SetTopology(next *topology.Topology) {
 func (t *Tracker) AddGuard(group ident.GroupID, machine consensus.Machine) *Guard {
 	g := &Guard{Machine: machine, tracker: t, group: group}
 	g.continuity.isSettling = t.host == nil
-	if index := slices.Index(t.createdGroups, group); index >= 0 {
-		g.continuity.isEstablished, t.createdGroups = true, slices.Delete(t.createdGroups, index, index+1)
+	if isConfirmed, isCreated := t.createdGroups[group]; isCreated {
+		g.continuity.isEstablished, g.continuity.isUnconfirmed = true, !isConfirmed
+		delete(t.createdGroups, group)
 	}
 	t.guards = append(t.guards, g)
 	return g
@@ -174,6 +177,7 @@ func (t *Tracker) RunTimers() {
 			t.host.ConfirmDescriptor(g.group, t.config.Self)
 		}
 	}
+	t.advanceTopologyCheck()
 	t.storeDueEvidence()
 }
 
@@ -195,6 +199,7 @@ func (t *Tracker) updateOwnEvidence(g *Guard, current Mark) {
 	if isPresent {
 		t.setEvidence(g.group, current)
 		g.recordServingMark(current)
+		t.recordTopologyLeader(t.config.Self, g.group, current)
 		t.host.ConfirmDescriptor(g.group, t.config.Self)
 	}
 }
@@ -240,7 +245,8 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	isRefusing := g.history.hasLoss() || g.needsAcceptance() || g.state == stateWaiting || g.state == stateRefusing
 	g.advanceContinuity()
 	loggedMark, hasData := g.findLoggedMark()
-	return Status{HasBeenCurrent: g.continuity.isEstablished, LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
+	return Status{HasBeenCurrent: g.continuity.isEstablished && !g.continuity.isUnconfirmed,
+		LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
 		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
 		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedNodes(),
 		IsSettling: g.continuity.isSettling, IsAccepting: g.needsAcceptance()}
