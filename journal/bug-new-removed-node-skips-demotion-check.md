@@ -1,11 +1,17 @@
-# A removed node deletes the only copy of commits (open)
+# A removed node deleted the only copy of commits
 
 **Found by** the model-labelled tester of replica deletion, on real processes. One node was down, and all others restarted on old disks and were falsely declared current.
 After `remove-node`, the node returned and deleted all its replicas. It is a twin of [a replaced member's deletion](bug-new-removal-deletes-last-copy.md).
 
-**Cause.** On a removed node, `Tracker.RunTimers` confirms each descriptor itself, because leaders ignore that node's evidence.
+**Cause.** On a removed node, `Tracker.RunTimers` confirmed each descriptor itself, because leaders ignored that node's evidence.
 
-**Rejected by reading, not run.** Without that confirmation, a removed node whose evidence is of an earlier leadership would keep its replicas for ever.
-A fix needs leaders to check and answer the evidence of removed nodes. There was no time for that.
+**Fix.** A leader that serves answers the evidence of a removed node if its history has that evidence, and otherwise does nothing. The removed node confirms a descriptor without itself only after
+such answers to its stored evidence and to the last mark of its replica. No format changes.
 
-**Test.** `TestRemovedNodeDeletesLastCopy` in test/hazards is expected to fail, as `removed-node-skips-demotion-check`.
+**Rejected by reading.** Without any confirmation, a removed node would keep its replicas for ever. A leader that reported a loss on that evidence would let a removed node stop a group.
+
+**Cost.** A removed node that still has a replica keeps it while the group has no leader that serves, or a leader of an earlier release.
+
+**Limit.** The group does not report the loss, as in `removed-node-conflict-unreported`. The commits stay in the removed node's data directory.
+
+**Tests.** `TestRemovedNodeDeletesLastCopy` in test/hazards fails without the fix. `TestRemovedNodeDeletesContainedReplica` fails without the leader's answer.

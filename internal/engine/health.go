@@ -31,6 +31,10 @@ func (s *frameSections) MergeSection(r *wire.Reader, from ident.NodeID) {
 	s.health.MergeSection(r, from)
 }
 
+func (s *frameSections) AnswerSection(r *wire.Reader, from ident.NodeID) {
+	s.progress.AnswerSection(r, from)
+}
+
 // monitorHealth accounts for one iteration.
 func (e *Engine) monitorHealth() {
 	// An executor takes all its input at once, so the mean backlog is half of the wait.

@@ -10,7 +10,7 @@ import (
 )
 
 // A removed node keeps a valid certificate. Its peers therefore denylist it: they act on none of its frames, and only
-// give it the topology and the descriptors, from which it learns of its removal and deletes its replicas.
+// give it the topology, the descriptors and answers to its evidence, from which it learns of its removal and deletes its replicas.
 
 // denylistDelay lets a running node learn of its removal before its peers drop the requests that it forwards.
 const denylistDelay = time.Second

@@ -560,11 +560,27 @@ func TestRemovedNodeHidesConflict(t *testing.T) {
 func TestRemovedNodeDeletesLastCopy(t *testing.T) {
 	s := newReplacedLastCopyScenario(t)
 	s.removeAndRestartNodeX()
-	var violation error
-	if !slices.ContainsFunc(s.getStatus(nodeX).Groups, func(replica consensus.GroupStatus) bool { return replica.Group == shardX }) {
-		violation = errors.New("node X has deleted the only replica with the commit")
+	if !s.hasReplicaOfShardX(nodeX) {
+		t.Fatal("node X has deleted the only replica with the commit")
 	}
-	knownbug.ExpectFailure(t, "removed-node-skips-demotion-check", violation)
+}
+
+// X misses the election of its successor, so only that leader can tell that the group has X's commits.
+func TestRemovedNodeDeletesContainedReplica(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, lossMembers...), func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
+	s.commitWriter(x)
+	s.runFor(evidenceDelay)
+	s.crashNode(nodeX)
+	s.runFor(progressTimeout)
+	s.requireSetup(!s.getStatus(nodeY).Topology.GetGroup(shardX).Descriptor.HasMember(nodeX), "X is still a member")
+	s.removeAndRestartNodeX()
+	if s.hasReplicaOfShardX(nodeX) {
+		t.Fatal("node X keeps a replica whose commits the group has")
+	}
+}
+
+func (s *scenario) hasReplicaOfShardX(node ident.NodeID) bool {
+	return slices.ContainsFunc(s.getStatus(node).Groups, func(replica consensus.GroupStatus) bool { return replica.Group == shardX })
 }
 
 // removeAndRestartNodeX removes X, which is down and no member of shardX, from the topology, and then starts it.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -181,9 +182,12 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 	if hasRestarted || !wasConnected {
 		s.config.Listener.HandleConnect(l.peer)
 	}
-	if s.config.Section != nil && !l.isDenylisted {
-		s.sectionReader = r
-		s.config.Section.MergeSection(&s.sectionReader, l.peer)
+	if s.config.Section != nil {
+		if s.sectionReader = r; l.isDenylisted {
+			s.config.Section.AnswerSection(&s.sectionReader, l.peer)
+		} else {
+			s.config.Section.MergeSection(&s.sectionReader, l.peer)
+		}
 	}
 	if !isAddressed || !hasRevocations {
 		return nil, len(body) == 0
@@ -195,6 +199,7 @@ func (s *Set) acceptFrame(l *link, frame []byte) (body []byte, isAccepted bool) 
 func (s *Set) mergeTrailer(r *wire.Reader, l *link, metadata *trailer) bool {
 	if l.isDenylisted {
 		s.mergeChanges(r, l)
+		revocation.SkipEncoded(r)
 		return r.Err == nil
 	}
 	if !s.config.Clock.Observe(l.peer, metadata.sample) {

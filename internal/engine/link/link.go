@@ -48,6 +48,8 @@ type Section interface {
 	EncodeSection(w *wire.Writer, to ident.NodeID)
 	// MergeSection reads the result of EncodeSection, before the frame's messages are delivered.
 	MergeSection(r *wire.Reader, from ident.NodeID)
+	// AnswerSection replaces MergeSection for a denylisted peer. It may send answers, and changes no other state.
+	AnswerSection(r *wire.Reader, from ident.NodeID)
 }
 
 // Config configures a Set.

@@ -79,15 +79,24 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 	case current.isAfter(held):
 		t.setEvidence(group, current)
 	}
-	// A leader ignores the evidence of a removed node, so its mark does not show that it has that node's commits.
+	// A leader reports no loss on the evidence of a removed node, so its mark does not show that it has that node's commits.
+	g := t.findGuard(group)
 	if !t.config.Topology.GetNode(t.config.Self).IsRemoved {
 		t.host.ConfirmDescriptor(group, leader)
+	} else if g != nil && g.needsHistoryCheck() {
+		t.sendEvidence(leader, group, current.Nonce, Evidence{Mark: g.history.getLastMark(), ReceivedAt: g.history.loggedAt})
 	}
-	if g := t.findGuard(group); g != nil {
+	if g != nil {
 		g.needsEvidence = false
 		g.sendIncarnations(leader)
 		g.recordServingMark(current)
 	}
+}
+
+// needsHistoryCheck reports that a removed node keeps the replica until a leader has found its last mark.
+func (g *Guard) needsHistoryCheck() bool {
+	t := g.tracker
+	return t.config.Topology.GetNode(t.config.Self).IsRemoved && !g.isHistoryContained && !t.host.GetDescriptor(g.group).HasMember(t.config.Self)
 }
 
 // reportConflict stops a leader whose generation conflicts with the node's replica, unless the leader has a later
@@ -108,6 +117,9 @@ func (t *Tracker) reportConflict(leader ident.NodeID, group ident.GroupID, curre
 func (t *Tracker) handleReplacement(group ident.GroupID, checked, current Mark) {
 	if t.getEvidence(group).Mark == checked {
 		t.setEvidence(group, current)
+	}
+	if g := t.findGuard(group); g != nil && g.needsHistoryCheck() {
+		g.isHistoryContained = g.history.getLastMark() == checked && t.getEvidence(group).isSameLeadership(current)
 	}
 	term := t.host.GetDivergentTerm(group)
 	if term != 0 && term == current.Term && t.findGuard(group).history.getLastMark() == checked {

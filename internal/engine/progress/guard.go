@@ -49,6 +49,8 @@ type Guard struct {
 	needsEvidence bool
 	continuity    continuity
 	hasYielded    bool
+	// isHistoryContained reports that a leader that serves has the history and the evidence of this former member.
+	isHistoryContained bool
 	leadership
 }
 

@@ -100,6 +100,18 @@ func (t *Tracker) MergeSection(r *wire.Reader, from ident.NodeID) {
 	}
 }
 
+// AnswerSection implements link.Section. It only tells a removed node whether a leader has that node's evidence.
+func (t *Tracker) AnswerSection(r *wire.Reader, from ident.NodeID) {
+	for kind := r.GetByte(); kind != messageEnd && r.Err == nil; kind = r.GetByte() {
+		m := readMessage(r, kind)
+		if g := t.findGuard(m.group); r.Err == nil && kind == messageEvidence && g != nil {
+			if current := g.getPublishedMark(); current != (Mark{}) && g.history.countMissing(m.evidence.Mark) == 0 {
+				t.sendReplacement(from, m.group, m.evidence.Mark, current)
+			}
+		}
+	}
+}
+
 // message has the fields of all kinds.
 type message struct {
 	group       ident.GroupID

@@ -172,8 +172,8 @@ func (t *Tracker) RunTimers() {
 			g.runTimers()
 		}
 		t.reportDivergence(g)
-		if t.config.Topology.GetNode(t.config.Self).IsRemoved {
-			// No leader sends marks to a removed node, and its removal has followed the moves of all its replicas.
+		if t.config.Topology.GetNode(t.config.Self).IsRemoved && (g.isHistoryContained || t.host.GetDescriptor(g.group).HasVoter(t.config.Self)) {
+			// The removal of a node has followed the moves of all its replicas.
 			t.host.ConfirmDescriptor(g.group, t.config.Self)
 		}
 	}

@@ -170,6 +170,16 @@ func (s *Set) Encode(w *wire.Writer, version uint64) {
 	})
 }
 
+// SkipEncoded reads and discards the revocations that Encode wrote.
+func SkipEncoded(r *wire.Reader) {
+	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
+		readSubtrees(r)
+		if protocol.GetTransactionID(r).Sequence != 0 {
+			protocol.GetTimestamp(r)
+		}
+	}
+}
+
 // Merge adds the revocations that Encode wrote.
 func (s *Set) Merge(r *wire.Reader) {
 	for range r.GetCount() {
