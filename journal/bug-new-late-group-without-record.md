@@ -14,7 +14,7 @@
 
 **Test.** `TestLateGroupWithoutTermForgetsDamagedLog` fails without the fix. The tester's script passes: the group keeps no leader.
 
-## Open: the log and the store are lost together
+## The log and the store were lost together
 
 **Found by** the model-labelled tester of the last fixes, in 3 of 3 runs on real processes, and 2 of 2 at 57c3b73. Two replicas of an added site lost their logs. One also lost its store, and reached its peers 4 s after its start. The group served without an acknowledged commit. With the store kept, or with working links at the start, it elected no leader (one run each).
 
@@ -22,6 +22,10 @@
 
 **Failed attempt.** `loadLateGroup` marked a member's replica as damaged if the group had no entry or record and the process had started with a damaged log. The tester's script then passed, also with a second restart before the links healed. But the damage is remembered after its repair: two nodes lost their logs in turn and were repaired, and a site that was then added with replicas on both had no leader after 20 s. Without the change it started. Each case ran once on real processes. The change was not kept.
 
-**Fix left to try.** Store the loss as a property of the node, in the batch of `rewriteNodeKeys` and in the log. Treat each group that the node learns as damaged until it has a current topology, and then clear that record. This changes a format.
+**Fix.** The batch of `rewriteNodeKeys` also writes the store key `l`. While it exists, an absent directory entry counts as a damaged one, as it does before that repair.
+The node deletes the key once the leader of shard 1 has [confirmed its topology](bug-new-old-disk-sees-creation-again.md). `add-site` waits for that confirmation, so a site that is really new starts.
+The log needs no such record, because another loss of the store causes another repair.
 
-**Test.** `TestLateGroupWithoutLogAndStore` is an expected failure of `late-group-without-log-and-store`.
+**Cost.** One store key, which earlier releases ignore.
+
+**Tests.** `TestLateGroupWithoutLogAndStore` fails without the fix. `TestNewSiteStartsBesideRepairedNodes` in internal/simulation covers the case that the first attempt broke.

@@ -202,6 +202,10 @@ func (h *Host) rewriteNodeKeys(damage storage.DamageList) {
 		batch.Writes = h.config.ListNodeWrites()
 	}
 	batch.Writes = append(batch.Writes, h.encodeIncarnations())
+	unknownEntries := storage.KeyRange{Lower: getDirectoryKey(ident.GroupID(len(h.directory.entries))), Upper: []byte{directoryKeyPrefix + 1}}
+	if h.hasLostEntries = h.hasLostEntries || !h.knowsAllGroups && damage.CheckRange(unknownEntries) != nil; h.hasLostEntries {
+		batch.Writes = append(batch.Writes, storage.Write{Key: []byte(lostEntriesKey), Value: []byte{directoryVersion}})
+	}
 	for _, e := range h.directory.entries {
 		if e != nil {
 			batch.Writes = append(batch.Writes, e.encodeWrite())

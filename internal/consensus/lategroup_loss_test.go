@@ -1,38 +1,49 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
-// checkLateGroupAfterDiskLoss makes node 3 lose its log and its store, and learn of its group delay after its start.
-func checkLateGroupAfterDiskLoss(t *testing.T, delay time.Duration) error {
-	c := newSettledCluster(t, rareCheckpoints)
-	c.commitProposals(1, 1)
-	c.waitUntilSettled()
-	c.isolateNode(3)
-	node := c.getNode(3)
-	node.disk.DamageLog(1<<20, 0)
-	damageWholeStore(node.disk)
-	c.restartWithoutGroups(3)
-	node.disk.Scrub()
-	requireEqual(t, "setup: the node detects the damage of its log", node.host.logDamage.Position != 0, true)
-	c.runFor(delay)
-	node.host.SetDescriptor(1, topology.NewDescriptor(1, 2, 3))
-	c.runFor(time.Second)
-	g := node.host.groupsByID[1]
-	requireEqual(t, "setup: the node has a replica", g != nil, true)
-	if !g.isLogDamaged() {
-		return errors.New("the replica of node 3 has lost a committed entry, and reports no log damage")
-	}
-	return nil
-}
-
+// Node 3 loses its log and its store, and learns of its group after the steps of each case.
 func TestLateGroupWithoutLogAndStore(t *testing.T) {
-	requireEqual(t, "violation without a delay", checkLateGroupAfterDiskLoss(t, 0), nil)
-	knownbug.ExpectFailure(t, "late-group-without-log-and-store", checkLateGroupAfterDiskLoss(t, 4*time.Second))
+	waitForRepair := func(c *testCluster) { c.runFor(4 * time.Second) }
+	restartNode := func(c *testCluster) {
+		c.truncateLog(3)
+		c.restartWithoutGroups(3)
+	}
+	confirmGroups := func(c *testCluster) { c.getNode(3).host.ConfirmGroups() }
+	for name, test := range map[string]struct {
+		steps     []func(*testCluster)
+		isDamaged bool
+	}{
+		"at once":                         {nil, true},
+		"after the store's repair":        {[]func(*testCluster){waitForRepair}, true},
+		"after a restart":                 {[]func(*testCluster){waitForRepair, restartNode, waitForRepair}, true},
+		"created after the confirmation":  {[]func(*testCluster){waitForRepair, confirmGroups}, false},
+		"created after a further restart": {[]func(*testCluster){waitForRepair, confirmGroups, restartNode}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, rareCheckpoints)
+			c.commitProposals(1, 1)
+			c.waitUntilSettled()
+			c.isolateNode(3)
+			node := c.getNode(3)
+			node.disk.DamageLog(1<<20, 0)
+			damageWholeStore(node.disk)
+			c.restartWithoutGroups(3)
+			node.disk.Scrub()
+			requireEqual(t, "setup: the node detects the damage of its log", node.host.logDamage.Position != 0, true)
+			for _, runStep := range test.steps {
+				runStep(c)
+			}
+			node.host.SetDescriptor(1, topology.NewDescriptor(1, 2, 3))
+			c.runFor(time.Second)
+			g := node.host.groupsByID[1]
+			requireEqual(t, "setup: the node has a replica", g != nil, true)
+			requireEqual(t, "the replica reports log damage", g.isLogDamaged(), test.isDamaged)
+		})
+	}
 }

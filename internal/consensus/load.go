@@ -17,8 +17,40 @@ import (
 // belong to a deleted one. Damage may also hide a group from Config.Groups, so the Host keeps the data of every
 // unknown group until SetDescriptor names it.
 
+// lostEntriesKey is in the store from the repair of damage that may have hidden the entries of unknown groups, until
+// ConfirmGroups. An absent entry then counts as damaged. The value is directoryVersion.
+const lostEntriesKey = "l"
+
+// loadLostEntries reads lostEntriesKey.
+func (h *Host) loadLostEntries() error {
+	value, err := h.config.Store.Get([]byte(lostEntriesKey))
+	if storage.IsFatal(err) {
+		return fmt.Errorf("read the record of lost descriptors: %w", err)
+	}
+	h.hasLostEntries = value != nil || err != nil
+	return nil
+}
+
+// ConfirmGroups reports that SetDescriptor has named every group that existed at the start of this process.
+func (h *Host) ConfirmGroups() {
+	if h.hasLostEntries {
+		// publishChanges may not have stored the damage of an entry without a replica yet.
+		writes := []storage.Write{{Key: []byte(lostEntriesKey)}}
+		for _, e := range h.directory.entries {
+			if e != nil && !e.hasReplica {
+				writes = append(writes, e.encodeWrite())
+			}
+		}
+		h.config.Store.Commit(storage.Batch{Writes: writes})
+	}
+	h.hasLostEntries, h.knowsAllGroups = false, true
+}
+
 // loadReplicas runs at startup.
 func (h *Host) loadReplicas() error {
+	if err := h.loadLostEntries(); err != nil {
+		return err
+	}
 	for _, config := range h.config.Groups {
 		e := h.directory.addEntry(config.ID, config.Descriptor)
 		e.hasReplica = e.descriptor.HasMember(h.config.Self)
@@ -112,6 +144,8 @@ func (h *Host) claimRecords(e *directoryEntry) {
 	if e.readError != nil && (!e.hasReplica || h.logDamage.Position != 0) {
 		// The node may have had a replica, or a record of earlier damage to its log.
 		e.damage.log = e.readError.Error()
+	} else if h.hasLostEntries && !e.wasStored && (!e.hasReplica || h.logDamage.Position != 0) {
+		e.damage.log = "the node has lost its descriptors, and may have had a replica of the group"
 	}
 	if e.isGenerationUnknown {
 		h.saveEntry(e)

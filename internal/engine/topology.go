@@ -14,7 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// topologyKey is the store key of the node's topology. Package consensus owns the keys that start with 'd' and 'g'.
+// topologyKey is the store key of the node's topology. Package consensus owns the keys that start with 'd', 'g', 'l' and 'p'.
 const topologyKey = "t"
 
 // loadTopology returns the version on the disk, and the later of it and configured.

@@ -73,4 +73,7 @@ func (t *Tracker) completeTopologyCheck(from ident.NodeID, group ident.GroupID, 
 	}
 }
 
-func (t *Tracker) confirmTopology() { t.topologyCheck.isConfirmed = true }
+func (t *Tracker) confirmTopology() {
+	t.topologyCheck.isConfirmed = true
+	t.host.ConfirmGroups()
+}
