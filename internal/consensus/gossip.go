@@ -139,8 +139,11 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
 		}
-		if g := h.groupsByID[id]; g != nil && slices.Contains(g.listUnansweredPeers(), from) {
-			g.recovery.answeredPeers = append(g.recovery.answeredPeers, from)
+		if g := h.groupsByID[id]; g != nil {
+			g.recordDescriptorSender(from)
+			if slices.Contains(g.listUnansweredPeers(), from) {
+				g.recovery.answeredPeers = append(g.recovery.answeredPeers, from)
+			}
 		}
 	}
 }

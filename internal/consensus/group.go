@@ -69,6 +69,8 @@ type group struct {
 	provenance
 	// hasUnloggedDate reports that the last record lacks appendedAt.
 	hasUnloggedDate bool
+	// descriptorSenders has the nodes that have sent a descriptor of the group while hasReplayedDate held.
+	descriptorSenders []ident.NodeID
 	// lastAppend is the contact with which the replica last accepted an append.
 	lastAppend leaderContact
 	resumption resumption

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -38,6 +39,8 @@ type peerOffset struct {
 	// minHighSample is the lowest of the last highSampleCount samples, which all exceed offset.
 	minHighSample   time.Duration
 	highSampleCount int
+	// nextRequestAt paces the requests of confirmGenerations.
+	nextRequestAt time.Duration
 }
 
 // PutClockOffsets encodes the offsets for the caller's node record.
@@ -69,6 +72,7 @@ func (h *Host) ReadClockOffsets(r *wire.Reader) {
 func (h *Host) CompareClocks(nodes []ident.NodeID) bool {
 	h.followClockStep()
 	// A recovered replica has heard every member in its generation, so none has forced a recovery before the start.
+	// confirmGenerations covers the other nodes.
 	mayRaise, now := true, h.getWallTime()
 	for _, g := range h.groups {
 		mayRaise = mayRaise && g.recovery.isComplete
@@ -108,6 +112,8 @@ func (h *Host) compareClock(id ident.NodeID, now time.Duration, mayRaise bool) {
 		}
 	case !mayRaise || roundTrip > datingMargin:
 		return
+	case sample > state.getOffset(id)+offsetTolerance && !h.confirmGenerations(id, p):
+		return
 	case p.isKnown:
 		if p.highSampleCount > 0 {
 			sample = min(sample, p.minHighSample)
@@ -117,6 +123,32 @@ func (h *Host) compareClock(id ident.NodeID, now time.Duration, mayRaise bool) {
 		}
 	}
 	*p, state.isChanged = peerOffset{offset: sample, isKnown: true, lastReading: reading}, true
+}
+
+// confirmGenerations reports whether the node id has sent, since the start, its descriptor of each group whose date
+// precedes the start. Otherwise it requests them: a node that is no member may have forced a recovery too.
+func (h *Host) confirmGenerations(id ident.NodeID, p *peerOffset) bool {
+	isConfirmed, isRequestDue := true, h.now >= p.nextRequestAt
+	for _, g := range h.groups {
+		if g.hasReplayedDate() && !slices.Contains(g.descriptorSenders, id) {
+			if isConfirmed = false; isRequestDue {
+				p.nextRequestAt = h.now + h.config.ElectionTimeout
+				h.requestDescriptor(id, g.id)
+			}
+		}
+	}
+	return isConfirmed
+}
+
+// hasReplayedDate reports that the last served entry precedes the start. A later one follows every recovery from before it.
+func (g *group) hasReplayedDate() bool {
+	return g.appendedAt != 0 && g.appendedAt <= g.host.offsets.startedAt+g.host.wallOffset
+}
+
+func (g *group) recordDescriptorSender(from ident.NodeID) {
+	if g.hasReplayedDate() && !slices.Contains(g.descriptorSenders, from) {
+		g.descriptorSenders = append(g.descriptorSenders, from)
+	}
 }
 
 func (o *clockOffsets) addStep(step time.Duration) {
