@@ -141,10 +141,11 @@ func (h *Host) claimRecords(e *directoryEntry) {
 		e.hasReplica, e.isGenerationUnknown = true, true
 		h.addGroup(e)
 	}
-	if e.readError != nil && (!e.hasReplica || h.logDamage.Position != 0) {
+	mayLackRecords := !e.hasReplica || h.logDamage.Position != 0
+	if e.readError != nil && mayLackRecords {
 		// The node may have had a replica, or a record of earlier damage to its log.
 		e.damage.log = e.readError.Error()
-	} else if h.hasLostEntries && !e.wasStored && (!e.hasReplica || h.logDamage.Position != 0) {
+	} else if h.hasLostEntries && !e.wasStored && mayLackRecords {
 		e.damage.log = "the node has lost its descriptors, and may have had a replica of the group"
 	}
 	if e.isGenerationUnknown {

@@ -87,6 +87,8 @@ func listLossMutants() []mutant {
 		newMutant("longer-log-counts-as-contained", replaceText("consensus/sourcelog.go", " && end.index >= last.index", "")),
 		newMutant("last-site-keeps-quorum", disableCondition("builtin/membership/reconciler.go", "d.Generation != 0")),
 		newMutant("removal-deletes-last-copy", disableCondition("consensus/directory.go", "e.awaitsDemotionCheck()")),
+		newMutant("removed-node-deletes-last-copy", replaceText("engine/progress/message.go", " && g.history.countMissing(m.evidence.Mark) == 0", "")),
+		newMutant("removed-node-deletes-contained-replica", replaceText("engine/health.go", "s.progress.AnswerSection(r, from)", "")),
 		newMutant("backward-step-hides-serving-majority", disableCondition(dating, "step < 0"), replaceText(gossip, "age >= -clockTolerance", "true")),
 		newMutant("clock-gain-while-down-hides-serving-majority", ignoreClockGain),
 		newMutant("replaced-source-hides-clock-gain", disableCondition("consensus/offsets.go", "!h.confirmGenerations(id, p)")),

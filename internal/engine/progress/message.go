@@ -105,8 +105,8 @@ func (t *Tracker) AnswerSection(r *wire.Reader, from ident.NodeID) {
 	for kind := r.GetByte(); kind != messageEnd && r.Err == nil; kind = r.GetByte() {
 		m := readMessage(r, kind)
 		if g := t.findGuard(m.group); r.Err == nil && kind == messageEvidence && g != nil {
-			if current := g.getPublishedMark(); current != (Mark{}) && g.history.countMissing(m.evidence.Mark) == 0 {
-				t.sendReplacement(from, m.group, m.evidence.Mark, current)
+			if published := g.getPublishedMark(); published != (Mark{}) && g.history.countMissing(m.evidence.Mark) == 0 {
+				t.sendReplacement(from, m.group, m.evidence.Mark, published)
 			}
 		}
 	}
