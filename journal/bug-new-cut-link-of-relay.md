@@ -23,12 +23,18 @@ A path through a third site's relay: frames for a dead site would circulate up t
 
 **Test.** `TestCutRelayLinkFromSiteWithoutRelays` is an expected failure of `cut-relay-link-in-small-site`.
 
-## Open: an only relay restarts beside its cut link
+## An only relay restarts beside its cut link
 
 **Found by** the same tester, in 4 of 4 restarts on real processes. The cut had been bypassed. About 1 s after the relay's start, 121 to 132 transactions failed. None failed without the cut, or in one restart with two relays a site.
 
 **Cause.** `selectRelay` returns a site's only relay at its first reply. The new process does not know of the cut, and sends frames on that link until `replyTimeout`.
 
-**Fix left to try.** None was attempted, for the same reason. A node that already bypasses its relay could probe it for `replyTimeout` longer before it returns, while the new process probes its remote hops and so finds the cut without traffic.
+A twin, seen only in simulated time: the first of two relays loses frames in the same way when the traffic returns after 10 s.
 
-**Test.** `TestRestartOfOnlyRelayWithCutLink` is an expected failure of `restarted-relay-uses-cut-link`: 165 of 500 frames are lost, and none without the cut.
+**Fix.** The new process of a site's first relay probes the first relay of each other site. A node that has bypassed its site's only relay keeps each bypass that works for 1.7 s more, which outlasts those probes.
+
+**Cost.** An idle first relay has a connection to each other site. No message changes.
+
+**Tests.** `TestRestartOfOnlyRelayWithCutLink` and `TestRestartOfFirstRelayWithCutLink` fail without the fix. On 15 real processes, 36 to 44 transactions failed in each of 3 restarts before it, and none in 3 after it.
+
+**Limit.** A new process still finds a cut link to any other node only by losing frames for 1.5 s, as it does a new cut. Probing all of them would give every standby relay the connections of a working one.

@@ -63,6 +63,7 @@ func (r *Router) Flush(limit time.Duration) time.Duration {
 	r.checkPaths(now)
 	if r.relayTicker.Fire(now, probeInterval) {
 		r.measureQueues()
+		r.probeFirstRelays(now)
 		r.checkRelays(now)
 	}
 	r.releaseHeldEnvelopes(now)

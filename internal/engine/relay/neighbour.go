@@ -18,6 +18,8 @@ const (
 	bypassDelayPerNode = 400 * time.Millisecond
 	// failbackDelay is how long a relay must work before traffic returns, because each change of path can abort transactions.
 	failbackDelay = 10 * time.Second
+	// onlyRelayFailbackDelay replaces it for a site's only relay, and outlasts that relay's first probes.
+	onlyRelayFailbackDelay = replyTimeout + 2*probeInterval
 	// A node without a working relay sends the other sites a bundle in each announcementInterval.
 	announcementInterval, announcementLifetime = 500 * time.Millisecond, 2 * time.Second
 	// ingressNodeCount bounds the other nodes of a site that a relay dials to bypass a failed hop in that site.

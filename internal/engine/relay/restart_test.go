@@ -3,17 +3,18 @@ package relay
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// checkRelayRestart restarts node 11 once frames bypass it, and reports lost frames from its site to the source.
-func (n *network) checkRelayRestart(t *testing.T) error {
-	const frameCount = 500
-	n.limitRelays(1)
+// checkRelayRestart restarts node 11 once frames take bypassPath, and reports lost frames from its site to the source.
+func (n *network) checkRelayRestart(t *testing.T, relayCount int, bypassPath ...ident.NodeID) error {
+	const frameCount = int((failbackDelay + 2*replyTimeout) / bundleInterval)
+	n.limitRelays(relayCount)
 	isCut := n.isDropped
 	n.isDropped = func(p packet) bool { return isolateNodes(11)(p) || isCut(p) }
-	n.requirePath(t, 10*replyTimeout, 5, destinationID)
+	n.requirePath(t, 10*replyTimeout, bypassPath...)
 	n.routers[11-1] = NewRouter(n.routers[11-1].config)
 	n.isDropped, n.delivered = isCut, nil
 	for range frameCount {
@@ -27,8 +28,33 @@ func (n *network) checkRelayRestart(t *testing.T) error {
 }
 
 func TestRestartOfOnlyRelayWithCutLink(t *testing.T) {
-	if err := newCutNetwork(t, 0, 0).checkRelayRestart(t); err != nil {
+	if err := newCutNetwork(t, 0, 0).checkRelayRestart(t, 1, 5, destinationID); err != nil {
 		t.Fatalf("without a cut link: %v", err)
 	}
-	knownbug.ExpectFailure(t, "restarted-relay-uses-cut-link", newCutNetwork(t, 5, 11).checkRelayRestart(t))
+	n := newCutNetwork(t, 5, 11)
+	if err := n.checkRelayRestart(t, 1, 5, destinationID); err != nil {
+		t.Fatal(err)
+	}
+	n.requirePath(t, 0, 5, 7, 10)
+	if hop := n.routers[destinationID-1].selectFirstHop(sourceID); hop != 11 {
+		t.Errorf("the first hop is node %d, expected the restarted relay 11", hop)
+	}
+}
+
+func TestRestartOfFirstRelayWithCutLink(t *testing.T) {
+	if err := newCutNetwork(t, 5, 11).checkRelayRestart(t, 2, 5, 12, destinationID); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Two sites without a working relay cannot reach each other, so there is no bypass to keep.
+func TestFramesWithoutBypassReturnToOnlyRelayAtOnce(t *testing.T) {
+	n := newCutNetwork(t, 0, 0)
+	n.limitRelays(1)
+	isCut := n.isDropped
+	n.isDropped = func(p packet) bool { return isCut(p) || isolateNodes(5, 11)(p) }
+	n.tracePath(destinationID, 10*replyTimeout)
+	n.routers[5-1], n.routers[11-1] = NewRouter(n.routers[5-1].config), NewRouter(n.routers[11-1].config)
+	n.isDropped = isCut
+	n.requirePath(t, time.Second, 5, 11, destinationID)
 }

@@ -53,10 +53,14 @@ type Router struct {
 	// checkedAt is the local time of the last selectLocalRelay.
 	checkedAt time.Duration
 	// bypassAt, unless 0, is when this node stops waiting for the failed relays of its site.
-	bypassAt    time.Duration
+	bypassAt time.Duration
+	// failbackAt is when the last frames return to the site's only relay after a bypass.
+	failbackAt  time.Duration
 	heldPaths   []*path
 	relayTicker timer.Ticker
 	isWithdrawn bool
+	// hasProbedRelays is set by probeFirstRelays.
+	hasProbedRelays bool
 	// detourUsedUntil is pathTimeout after the last frame or reply to a path probe that this node has forwarded.
 	detourUsedUntil time.Duration
 	// heldBytes is the size of the frames in heldPaths, and queuedBytes the result of the last measureQueues.
@@ -100,9 +104,35 @@ func (r *Router) Send(destination ident.NodeID, frame []byte) {
 // selectFirstHop returns the neighbour through which a destination that is not direct is reached, or 0.
 func (r *Router) selectFirstHop(destination ident.NodeID) ident.NodeID {
 	if next := r.selectLocalRelay(); next != 0 && next != r.config.Self {
-		return next
+		return cmp.Or(r.selectBypassHop(destination), next)
 	}
 	return r.selectNextHop(destination)
+}
+
+// selectBypassHop returns, before failbackAt, a connected hop to destination without a recent failure, or 0.
+func (r *Router) selectBypassHop(destination ident.NodeID) ident.NodeID {
+	now := r.config.GetElapsed()
+	if now >= r.failbackAt {
+		return 0
+	}
+	hop := r.selectNextHop(destination)
+	if n := r.neighbours[hop]; n == nil || !n.isConnected || now < max(n.trustedAt, n.withdrawnUntil) {
+		return 0
+	}
+	return hop
+}
+
+// probeFirstRelays lets the new process of a site's first relay find its cut links before its site's frames return.
+func (r *Router) probeFirstRelays(now time.Duration) {
+	if r.hasProbedRelays || slices.Index(r.getRelays(r.site), r.config.Self) != 0 {
+		return
+	}
+	r.hasProbedRelays = true
+	for index, site := range r.config.Topology.Sites {
+		if index != r.site && len(site.Relays) > 0 {
+			r.scheduleProbe(r.getNeighbour(site.Relays[0]), now)
+		}
+	}
 }
 
 // GetQueuedBytes returns the size of the unwritten data that a frame for destination would wait behind at this node.
@@ -128,6 +158,9 @@ func (r *Router) selectLocalRelay() ident.NodeID {
 	relays, now := r.getRelays(r.site), r.config.GetElapsed()
 	r.checkedAt = now
 	if next := r.selectRelay(relays); next != 0 || len(relays) == 0 {
+		if len(relays) == 1 && r.bypassAt != 0 && now >= r.bypassAt {
+			r.failbackAt = now + onlyRelayFailbackDelay
+		}
 		r.bypassAt = 0
 		return next
 	}

@@ -185,6 +185,9 @@ func TestReplicasOfOneGroupUseNoRelay(t *testing.T) {
 func TestFramesShareBundlesAndKeepTheirOrder(t *testing.T) {
 	const frameCount, frameBytes, hopCount = 1000, 1000, 3
 	n := newNetwork(t)
+	// The relays' first probes and their replies carry no frame.
+	n.runSteps(hopCount)
+	n.sent = nil
 	var expected []packet
 	for number := range frameCount {
 		expected = append(expected, packet{sourceID, destinationID, fmt.Appendf(nil, "%*d", frameBytes, number)})
