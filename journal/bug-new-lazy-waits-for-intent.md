@@ -20,4 +20,8 @@ In every variant a prepared lock is an ordinary one until it is marked, and a re
 **Rejected, by reasoning.** The mark of `lazy` in the other variants, after a waiter's unanswered question. A shard cannot tell a partition from a slow answer, so the waits of the first second would remain.
 An election at the coordinator would also turn waits that now succeed into conflicts.
 
+**Attempt.** In `hybrid`, a shard asked about each prepared transaction in its lock table every sixth of the deadline, and marked it if the stream had not advanced by the next time. The hazard and shard tests passed.
+With all of the coordinator's replicas cut off, the simulated wait fell from 1.53 s to 1.01 s. With only its leader cut off, as in the test below, it stayed at 1.53 s.
+It was undone. The gain is small, every prepared transaction older than 0.5 s would cause inquiries, and an intent in `hybrid` would no longer imply that its release time has passed, which `insertTransaction` relies on.
+
 **Test.** `TestRequestWaitsForUnreachablePreparedWriter`, expected to fail as `wait-before-intent`.

@@ -54,6 +54,9 @@ That lock has the release time of the outer call, so the first round has only th
 **Attempt.** Deferring the exempt ones caused the regression above. By reasoning, the remaining way is a later release time for the nested call. The root would have to grant it, to keep the cleanup bound,
 and a reply would need a release time for each shard. That change of two messages was not built.
 
+A second attempt let the callee give its nested call a release time of one deadline from then, without a grant. Both tests still failed, because the root knows only the release time of the outer call.
+It was undone: by reasoning, the lock of an aborted transaction could then last two deadlines, which breaks the cleanup bound.
+
 **Tests.** `TestLastNestedCallExpiresOneShotTransaction` and `TestLastNestedCallExpiresRenewedTransaction`, expected to fail as `late-nested-call-expires`.
 
 ## Near the limit of open transactions: not reproduced
