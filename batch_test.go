@@ -3,6 +3,7 @@ package fencetx_test
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/galloway-freight/fencetx"
@@ -72,6 +73,46 @@ func TestFallbackErrorDescribesOtherSteps(t *testing.T) {
 				}
 			}
 			checkError(t, batch.GetError(2), failure)
+			return nil
+		}))
+	}
+}
+
+func TestCounterErrorDescribesOtherSteps(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+	client := cluster.Dial()
+	counter, _, _ := newKeys(t)
+	other, text := fencetx.Key{Site: counter.Site, Name: "other"}, fencetx.Key{Site: counter.Site, Name: "text"}
+	for name, queueFailure := range map[string]func(*fencetx.Batch){
+		"not a counter": func(b *fencetx.Batch) {
+			b.QueueInsert(text, []byte("bytes"))
+			b.ContinueSequence()
+			b.QueueAdd(text, 1, 0, 10)
+		},
+		"overflow": func(b *fencetx.Batch) {
+			b.QueueAdd(other, math.MaxInt64, math.MinInt64, math.MaxInt64)
+			b.ContinueSequence()
+			b.QueueAdd(other, 2, math.MinInt64, math.MaxInt64)
+		},
+	} {
+		requireNoError(t, runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
+			return errors.Join(tx.PutCounter(ctx, counter, 0), tx.PutCounter(ctx, other, -10))
+		}))
+		requireNoError(t, runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
+			batch := tx.NewBatch()
+			batch.QueueAdd(counter, 1, 0, 10)
+			batch.ContinueSequence()
+			queueFailure(batch)
+			batch.Run(ctx)
+			for index, expected := range []string{"sequence_undone", "sequence_undone", ""} {
+				err := batch.GetError(index)
+				if err != nil && fencetx.GetRetryClass(err) != fencetx.RetryNever {
+					return err
+				}
+				if failure, ok := errors.AsType[*fencetx.Error](err); !ok || failure.Code != fencetx.CodeInvalidArgument || failure.Reason != expected {
+					t.Errorf("%s: step %d has the error %v, expected invalid_argument with the reason %q", name, index, err, expected)
+				}
+			}
 			return nil
 		}))
 	}

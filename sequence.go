@@ -93,7 +93,7 @@ func (b *Batch) attributeError(index int, err error) error {
 		return err
 	case failure.Code == CodeNotFound || failure.Code == CodeOutOfBounds:
 		failure.Code = CodeApplication
-	case failure.Reason == protocol.ReasonSkipped:
+	case failure.Reason == protocol.ReasonSkipped, protocol.IsErrorOfOtherAdd(encoded, &failure):
 	case failure.Reason == idfloor.ReasonExpired && failure != *idfloor.NewExpiredError(idfloor.ExtractUUID(protocol.GetOperationKey(encoded))):
 	default:
 		return err

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -42,6 +43,28 @@ func ReadStepResult(r *wire.Reader) (output []byte, err *txerror.Error) {
 		output, r.Data = r.Data[:size-1], r.Data[size-1:]
 		return output, nil
 	}
+}
+
+// The errors of an Add that undo a sequence have no reason, so these ends of their messages identify them.
+const notCounterSuffix, overflowSuffix = " is not a counter", " overflow 64 bits"
+
+// NewNotCounterError returns the error of add on a record that has bytes.
+func NewNotCounterError(add *Operation) *txerror.Error {
+	return txerror.New(txerror.InvalidArgument, "record %q%s", add.Key.Name, notCounterSuffix)
+}
+
+// NewOverflowError returns the error of add if the sum of the pending deltas exceeds 64 bits.
+func NewOverflowError(add *Operation) *txerror.Error {
+	return txerror.New(txerror.InvalidArgument, "delta %d makes the pending changes of counter %q%s", add.Delta, add.Key.Name, overflowSuffix)
+}
+
+// IsErrorOfOtherAdd reports whether err is the NewNotCounterError or NewOverflowError of another operation than encoded.
+func IsErrorOfOtherAdd(encoded []byte, err *txerror.Error) bool {
+	if err.Code != txerror.InvalidArgument || !strings.HasSuffix(err.Message, notCounterSuffix) && !strings.HasSuffix(err.Message, overflowSuffix) {
+		return false
+	}
+	operation := GetOperation(&wire.Reader{Data: encoded})
+	return operation.Kind != OperationAdd || *err != *NewNotCounterError(&operation) && *err != *NewOverflowError(&operation)
 }
 
 // IsStepResult reports whether err, which may be nil, is an answer to operation, after which its sequence continues.

@@ -203,7 +203,7 @@ func (e *evaluation) decideGrant(granted *entry) (isGranted bool) {
 	case e.value.Kind == protocol.ValueAbsent:
 		access.Err = txerror.New(txerror.NotFound, "counter %q does not exist", operation.Key.Name)
 	default:
-		access.Err = txerror.New(txerror.InvalidArgument, "record %q is not a counter", operation.Key.Name)
+		access.Err = protocol.NewNotCounterError(operation)
 	}
 	return true
 }

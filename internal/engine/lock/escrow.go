@@ -116,7 +116,7 @@ func (e *evaluation) admitsEffect(before, effect interval) bool {
 		checked = e.view.sumIndependently(newWide(access.Operation.Delta))
 	}
 	if !checked.isNarrow() || !before.addInterval(checked).isNarrow() {
-		access.Err = txerror.New(txerror.InvalidArgument, "delta %d makes the pending changes of counter %q overflow 64 bits", access.Operation.Delta, access.Operation.Key.Name)
+		access.Err = protocol.NewOverflowError(&access.Operation)
 		return false
 	}
 	lowest, highest := before.addInterval(effect).clampToInt64()
