@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -202,10 +203,24 @@ func (c *sessionChild) rejectOutput(err error) {
 // Cancel implements hosting.Child.
 func (c *sessionChild) Cancel() {
 	defer c.parent.updateCommitGuard(c.parent.ctx, c.caller)
+	defer c.awaitSharedEnd()
 	c.lockOutcome()
 	defer c.unlockOutcome()
 	c.outcome.MarkCanceled()
 	c.undoChild(nesting.ErrCanceled, protocol.CancelUnread)
+}
+
+// awaitSharedEnd waits up to abortTimeout for a cancelled child of a shared Session. The coordinator refuses a commit until
+// the child has stopped, and only the Commit of its own Session waits for that.
+func (c *sessionChild) awaitSharedEnd() {
+	if !c.parent.isShared.Load() {
+		return
+	}
+	select {
+	case <-c.done:
+	case <-c.parent.ctx.Done():
+	case <-time.After(abortTimeout):
+	}
 }
 
 // undoChild fails c with cause, unless the coordinator has accepted it. It waits for that answer, so that no

@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
 func TestOtherHolderCommitsAfterRequiredError(t *testing.T) {
@@ -293,4 +298,87 @@ func TestSharedSessionCommitsAtDepthLimit(t *testing.T) {
 		requireNoError(t, err)
 	}
 	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{key: 1})
+}
+
+func TestUnmarkedGuardIgnoresLimits(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	client.RemoveGuardMarks()
+	session, err := client.Begin(ctx)
+	requireNoError(t, err)
+	// The limit on depth needs the fewest requests. That on failures needs 4,100 futures.
+	for range fencetx.MaxDepth {
+		session, err = session.BeginChild(ctx)
+		requireNoError(t, err)
+	}
+	session.GetHandle()
+	batch := session.NewBatch()
+	batch.QueueAdd(fencetx.Key{}, 1, 0, 9)
+	batch.Run(ctx)
+	checkError(t, batch.GetError(0), fencetx.ErrInvalidArgument)
+	_, err = session.Commit(ctx)
+	knownbug.ExpectFailure(t, "earlier-coordinator-counts-guards", err)
+}
+
+func TestOtherHolderCommitsAfterCancel(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	_, key, _ := newKeys(t)
+	owner, err := client.Begin(ctx)
+	requireNoError(t, err)
+	started := make(chan struct{})
+	worker := resumeSession(t, client, owner.GetHandle())
+	future := closureProcedure.Start(ctx, worker.Tx, key, storeClosure(func(ctx context.Context, _ *fencetx.Tx) error {
+		close(started)
+		<-ctx.Done()
+		return ctx.Err()
+	}), fencetx.WithTimeout(20*time.Second))
+	select {
+	case <-started:
+	case <-ctx.Done():
+		t.Fatal("the call did not start")
+	}
+	// Without an acknowledgement the call runs until its revocation.
+	cluster.CutLink(1, 0)
+	start := time.Now()
+	future.Cancel()
+	// On a busy machine that may need more than the second for which Cancel waits.
+	mayBeRunning := time.Since(start) >= time.Second
+	_, err = owner.Commit(ctx)
+	cluster.HealLinks()
+	for mayBeRunning && errors.Is(err, fencetx.ErrInvalidArgument) {
+		_, err = owner.Commit(ctx)
+	}
+	requireNoError(t, err)
+}
+
+func TestCoordinatorForgetsClosedGuards(t *testing.T) {
+	ctx := t.Context() // The guards may need longer than the timeout of startCluster.
+	_, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := newKeys(t)
+	session := beginWithWrite(ctx, t, cluster.GetClient(0), key)
+	service := rpc.NewTransactionServiceClient(http.DefaultClient, cluster.GetURL(0))
+	beginGuard := func() string {
+		request := connect.NewRequest(&rpc.BeginChildRequest{Handle: string(session.GetHandle())})
+		request.Header().Set("Fencetx-Guard", "true")
+		response, err := service.BeginChild(ctx, request)
+		requireNoError(t, err)
+		return response.Msg.GetHandle()
+	}
+	commitGuard := func(handle string) error {
+		_, err := service.Commit(ctx, connect.NewRequest(&rpc.CommitRequest{Handle: handle}))
+		return err
+	}
+	openHandle := beginGuard()
+	closedHandles := make([]string, 1100)
+	for index := range closedHandles {
+		closedHandles[index] = beginGuard()
+		requireNoError(t, commitGuard(closedHandles[index]))
+	}
+	if commitGuard(closedHandles[0]) == nil {
+		t.Errorf("the coordinator retains the first of %d closed guards", len(closedHandles))
+	}
+	requireNoError(t, commitGuard(closedHandles[len(closedHandles)-1000]))
+	requireNoError(t, commitGuard(openHandle))
+	commitSession(ctx, t, session)
 }

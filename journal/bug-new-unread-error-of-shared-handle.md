@@ -23,13 +23,20 @@ That tester also found that the expected failure committed with one holder too. 
 - After a refused `Commit`, a shared session still counted as committing, so it sent no abort after a lost request, and the owner committed a credit without its debit. A refused commit no longer counts. `TestSharedSessionAbortsAfterRefusedCommit` fails without that.
 
 **A refused guard.** The model-labelled tester of the clients' fixes saw a shared subtransaction at depth 32 abort after it had read the error of a batch step, because the coordinator refused its guard at depth 33.
-A parent's first 64 concurrent guards are now exempt from the limits on depth and failures, and from the node's capacity for fan-outs. `TestSharedSessionCommitsAtDepthLimit` fails without that, and covers only the depth.
-A coordinator of release 57c3b73 or earlier still applies each limit to a guard, which also splits its ranges of failures, so the nodes must be upgraded before the clients.
+A parent's first 64 concurrent guards are now exempt from the limits on depth and failures, and from the node's capacity for fan-outs. `TestSharedSessionCommitsAtDepthLimit` and `TestGuardIgnoresFanOutCapacity` fail without that.
+
+**Earlier coordinators** (`earlier-coordinator-counts-guards`, open). One of release 57c3b73 or earlier applies each limit to a guard, which also splits its ranges of failures. With the mark removed, the 4,100th failed future got the limit's error.
+No client can avoid that: only a subtransaction that has written joins such a range, and a guard that stayed open would refuse correct commits. `TestUnmarkedGuardIgnoresLimits` is the expected failure, at the limit on depth.
+
+**Closed guards** stayed in the coordinator's table of handles until the transaction ended, without a limit. A review found that. It now keeps the latest 1,024, so that their commits can be repeated. `TestCoordinatorForgetsClosedGuards` fails without that.
+
+**A refusal after `Cancel`.** A model-labelled tester rarely saw "1 unfinished operations" from a commit that followed another holder's `Cancel`. `Cancel` returned before the call had acknowledged or been revoked, and only the session's own `Commit` waited for it.
+In a shared session `Cancel` now waits for that, for at most 1 s. `TestOtherHolderCommitsAfterCancel` drops the acknowledgement, and fails without the fix.
 
 **TypeScript** has the guard too, in `guard.ts`. A receipt there is a read of a property, which cannot wait for a request, so a guard around every error would race with the other holder's commit in correct programs.
 It therefore opens only on evidence: an operation has no continuation, or a combinator has dropped an error. Results wait for the guard's update, and an error without a continuation is withheld until it has one, so the guard closes before the handler runs.
 "an unreceived error prevents the commit of another holder of the handle" fails without that. It and "another holder of the handle commits at once after a received error" also passed against nodes of 57c3b73 and 9e281f6.
-The guard is an ordinary `BeginChild`, so it counts toward the limits. A program that reads a dropped error only after other I/O can see the other holder's commit refused once.
+The header `Fencetx-Guard` of `BeginChild` is its mark, which earlier releases ignore. A program that reads a dropped error only after other I/O can see the other holder's commit refused once.
 A retry of refused commits was rejected by reasoning: it would commit just after a running operation has failed, where the refusal is correct.
 
 **Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A client that reaches no coordinator can neither open that subtransaction nor abort.

@@ -106,10 +106,12 @@ export class Transaction {
     transaction: this,
     mayOthersCommit: () => this.#mayOthersCommit(),
     beginSubtransaction: async () => {
-      const guard = await this.#sendBeginChild({ timeoutMs: commitTimeoutMs });
+      const request = copyRequest(method.beginChild.input, { handle: this.#handle });
+      const { handle } = await this.#sendRequest(method.beginChild, request, { timeoutMs: commitTimeoutMs }, new Headers({ "Fencetx-Guard": "true" }));
+      const guard = new Transaction(this.#channel, this.#renewer, handle, { parent: this });
       return () => guard.#sendCommit({});
     },
-    // These two codes refuse a guard at a limit on subtransactions, or a handle that is not valid.
+    // These two codes refuse a guard at an earlier release's limit on subtransactions, or a handle that is not valid.
     handleError: async (error) =>
       this.signal.aborted || isFencetxError(error, "invalid_argument") || isFencetxError(error, "not_found") || this.#preventCommit(error as FencetxError),
   });
@@ -469,6 +471,7 @@ export class Transaction {
     operation: DescMethodUnary<I, O>,
     request: MessageShape<I>,
     options: RetryOptions,
+    headers?: Headers,
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
     let policy = operationPolicy;
@@ -477,7 +480,7 @@ export class Transaction {
       request.operationId = randomBytes(8).readBigUInt64LE();
     }
     try {
-      return (await runWithRetries(policy, options, (attempt) => this.#channel.sendRequest(operation, request, attempt))).message;
+      return (await runWithRetries(policy, options, (attempt) => this.#channel.sendRequest(operation, request, { ...attempt, headers }))).message;
     } catch (error) {
       if (error instanceof FencetxError && hasAbortedOutcome(error)) {
         this.#recordAbort(error);

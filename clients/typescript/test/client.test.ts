@@ -503,8 +503,9 @@ test("another holder of the handle commits at once after a received error", asyn
   assert.equal(await commitAfterWorker(client, key, attachLateHandler, "worker"), "committed");
 });
 
-test("a shared subtransaction at the depth limit commits without a guard", async (t) => {
+test("a shared subtransaction at the depth limit has a guard, or commits without one at an earlier release", async (t) => {
   const { key } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
   const runAtDepth = async (transaction: Transaction, depth: number): Promise<void> => {
     if (depth < 32) {
       return transaction.runChild((child) => runAtDepth(child, depth + 1));
@@ -512,9 +513,14 @@ test("a shared subtransaction at the depth limit commits without a guard", async
     assert.notEqual(transaction.handle, "");
     const operation = transaction.addToCounter(key, -1n);
     await assert.rejects(transaction.getCounter(key), { message: /depth/ });
+    if (!proxy.removesGuardMarks) {
+      await assert.rejects(client.resumeTransaction(transaction.handle).commit(), { message: /unfinished/ });
+    }
     await assert.rejects(operation, { message: /depth/ });
   };
-  await createClient(t).runTransaction((transaction) => runAtDepth(transaction, 0));
+  for (proxy.removesGuardMarks of [false, true]) {
+    await client.runTransaction((transaction) => runAtDepth(transaction, 0));
+  }
 });
 
 test("a dropped error prevents another holder's commit that precedes the guard", async (t) => {

@@ -13,6 +13,9 @@ import (
 // maxHandles bounds the subtransactions of one interactive transaction.
 const maxHandles = 1 << 16
 
+// maxRetainedGuards bounds the closed guards whose commit can be repeated. A later repeat gets the answer to an unknown handle.
+const maxRetainedGuards = 1024
+
 // errClientAborted is the cause of an activity that its client aborted.
 var errClientAborted = txerror.New(txerror.Aborted, "the client aborted the transaction")
 
@@ -26,8 +29,8 @@ type session struct {
 	// children keeps finished subtransactions too, so that a commit or an abort can be repeated.
 	children   map[[16]byte]*Activity
 	cancelable cancelableSet
-	// guardCount counts the guards in children.
-	guardCount int
+	// guardTokens has the guards in children, in the order of their eviction.
+	guardTokens [][16]byte
 	// operationIDs has each Request.OperationID whose operation may have run.
 	operationIDs map[uint64]bool
 	// hasSentResult reports that the client may know the result of an operation or a call.
@@ -258,7 +261,7 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	isGuard := string(request.Arguments) == protocol.BeginGuard
 	if isGuard {
 		c.ensureExtra().isGuard = true
-	} else if count := len(t.session.children) - t.session.guardCount; count >= maxHandles {
+	} else if count := len(t.session.children) - len(t.session.guardTokens); count >= maxHandles {
 		invalid = txerror.New(txerror.InvalidArgument, "subtransaction count %d is above the limit %d", count+1, maxHandles)
 	}
 	a.openLocal(c, invalid)
@@ -274,9 +277,23 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	}
 	t.session.children[token] = c.local
 	if isGuard {
-		t.session.guardCount++
+		t.session.addGuard(token)
 	}
 	return protocol.Response{Handle: protocol.Handle{Transaction: t.id, Token: token}, Outcome: protocol.OutcomeOpen}
+}
+
+// addGuard evicts closed guards above maxRetainedGuards. An open one keeps its handle, so each call examines two.
+func (s *session) addGuard(token [16]byte) {
+	s.guardTokens = append(s.guardTokens, token)
+	for range min(len(s.guardTokens)-maxRetainedGuards, 2) {
+		oldest := s.guardTokens[0]
+		s.guardTokens = s.guardTokens[1:]
+		if s.children[oldest].phase == phaseFinished {
+			delete(s.children, oldest)
+		} else {
+			s.guardTokens = append(s.guardTokens, oldest)
+		}
+	}
 }
 
 // commitOrAbort commits or aborts a, and responds with its outcome. A repeat gets the same outcome.

@@ -127,9 +127,15 @@ func (s *Service) Begin(ctx context.Context, call *connect.Request[rpc.BeginRequ
 	})
 }
 
+// headerGuard is a request header of BeginChild, which marks it with protocol.BeginGuard.
+const headerGuard = "Fencetx-Guard"
+
 // BeginChild implements rpc.TransactionServiceHandler.
 func (s *Service) BeginChild(ctx context.Context, call *connect.Request[rpc.BeginChildRequest]) (*connect.Response[rpc.BeginChildResponse], error) {
 	request := protocol.Request{Kind: protocol.RequestBeginChild, OperationID: call.Msg.OperationId, Timeout: convertMilliseconds(call.Msg.TimeoutMs)}
+	if call.Header().Get(headerGuard) == "true" {
+		request.Arguments = []byte(protocol.BeginGuard)
+	}
 	return executeOnHandle(ctx, s, call.Msg.Handle, request, func(response protocol.Response) *rpc.BeginChildResponse {
 		return &rpc.BeginChildResponse{Handle: protocol.EncodeHandle(response.Handle)}
 	})
