@@ -179,7 +179,7 @@ func (s *Session) GetHandle() Handle {
 	s.updateCommitGuard(s.ctx, nil)
 	// A Session that has failed opens no guard.
 	lacksGuard := !wasShared && s.ctx.Err() != nil && slices.ContainsFunc(s.listChildren(), (*sessionChild).mayFailParent) && s.begunCommitCount.Load() == 0
-	if (!isShared || lacksGuard) && s.confirmAbort(s.ctx) != nil {
+	if (!isShared || lacksGuard) && s.confirmAbort(auth.WithCaller(s.ctx, s.commitGuard.getCaller())) != nil {
 		return ""
 	}
 	return Handle(protocol.EncodeHandle(s.handle))
@@ -203,7 +203,9 @@ func (s *Session) beginChild(ctx context.Context, id uint64) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.client.newSession(response.Handle, s), nil
+	child := s.client.newSession(response.Handle, s)
+	child.commitGuard.caller = auth.GetCaller(ctx)
+	return child, nil
 }
 
 // Commit commits a subtransaction to its parent, or makes a top-level transaction durable and returns

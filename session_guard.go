@@ -20,7 +20,7 @@ type commitGuard struct {
 	// mutex is held during the requests of an update.
 	mutex          sync.Mutex
 	subtransaction *Session
-	// caller is the last one that was known, which matters to a resumed Session.
+	// caller is the last one that was known, which matters to a resumed Session and its children.
 	caller *auth.Caller
 }
 
@@ -68,6 +68,12 @@ func (c *sessionChild) mayFailParent() bool {
 	c.lockOutcome()
 	defer c.unlockOutcome()
 	return c.outcome.IsRunning() || c.outcome.GetParentError(c.err) != nil
+}
+
+func (g *commitGuard) getCaller() *auth.Caller {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return cmp.Or(g.caller, auth.Anonymous)
 }
 
 // isOpen reports whether the guard refuses commits, after any update that is in progress.

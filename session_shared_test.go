@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
 func TestOtherHolderCommitsAfterRequiredError(t *testing.T) {
@@ -381,4 +382,27 @@ func TestCoordinatorForgetsClosedGuards(t *testing.T) {
 	requireNoError(t, commitGuard(closedHandles[len(closedHandles)-1000]))
 	requireNoError(t, commitGuard(openHandle))
 	commitSession(ctx, t, session)
+}
+
+func TestGuardOfResumedChildKeepsCaller(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	ctx = auth.WithCaller(ctx, &auth.Caller{Name: "first"})
+	client := cluster.GetClient(0)
+	owner, err := client.Begin(ctx)
+	requireNoError(t, err)
+	child, err := resumeSession(t, client, owner.GetHandle()).BeginChild(ctx)
+	requireNoError(t, err)
+	release := make(chan struct{})
+	future := child.StartChild(ctx, func(context.Context, *fencetx.Tx) error {
+		<-release
+		return nil
+	})
+	if child.GetHandle() == "" {
+		t.Error("the handle is empty")
+	}
+	close(release)
+	_, err = future.Wait(ctx)
+	requireNoError(t, err)
+	commitSession(ctx, t, child)
+	commitSession(ctx, t, owner)
 }

@@ -28,6 +28,9 @@ A parent's first 64 concurrent guards are now exempt from the limits on depth an
 **Earlier coordinators** (`earlier-coordinator-counts-guards`, open). One of release 57c3b73 or earlier applies each limit to a guard, which also splits its ranges of failures. With the mark removed, the 4,100th failed future got the limit's error.
 No client can avoid that: only a subtransaction that has written joins such a range, and a guard that stayed open would refuse correct commits. `TestUnmarkedGuardIgnoresLimits` is the expected failure, at the limit on depth.
 
+**An anonymous guard.** The model-labelled tester of the clients saw `GetHandle` abort a child of a resumed session in an authenticated handler, in 5 of 5 runs with a running future.
+An unshared session had not stored its caller, so the guard's request had no principal. A child now starts with the caller of `BeginChild`. `TestGuardOfResumedChildKeepsCaller` fails without that.
+
 **Closed guards** stayed in the coordinator's table of handles until the transaction ended, without a limit. A review found that. It now keeps the latest 1,024, so that their commits can be repeated. `TestCoordinatorForgetsClosedGuards` fails without that.
 
 **A refusal after `Cancel`.** A model-labelled tester rarely saw "1 unfinished operations" from a commit that followed another holder's `Cancel`. `Cancel` returned before the call had acknowledged or been revoked, and only the session's own `Commit` waited for it.

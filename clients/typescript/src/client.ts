@@ -77,7 +77,7 @@ export class Client {
         throw error;
       });
     // The caller of a built-in procedure may lack the right to begin a transaction.
-    const needsClaim = effect === "non_idempotent" && !request.procedure.startsWith("fencetx.");
+    const needsClaim = !snapshot && !idempotencyKey && !request.procedure.startsWith("fencetx.");
     const { message } = await runWithRetries(policy, options, (attempt) => sendRun(attempt, needsClaim ? () => this.#sendWithClaim(attempt, sendRun) : undefined));
     this.#channel.observeTimestamp(message.timestamp);
     // Every other code would tell the caller that nothing has committed.

@@ -126,6 +126,8 @@ export class Transaction {
   #hasSentCommit = false;
   #commitTimestamp: bigint | undefined;
   #isAborted = false;
+  /** A renewal has reported a commit, and nothing has failed since, so commit asks for its timestamp. */
+  #isCommittedByOtherHolder = false;
   /** If the application has ended the transaction with abort, the code that called it. Later errors need no receipt. */
   #abortCaller: RunningCode | undefined;
   /** Set while a commit has been sent and its outcome is not known. */
@@ -143,7 +145,10 @@ export class Transaction {
       enableTracing(this.signal);
     }
     if (deadlineMs !== undefined) {
-      renewer.addHandle(handle, deadlineMs, (cause) => this.#recordEnd(cause));
+      renewer.addHandle(handle, deadlineMs, (cause) => {
+        this.#recordEnd(cause);
+        this.#isCommittedByOtherHolder = cause.reason === "already_committed";
+      });
     }
   }
 
@@ -347,7 +352,7 @@ export class Transaction {
     if (this.#commitTimestamp !== undefined) {
       return this.#commitTimestamp;
     }
-    if (this.signal.aborted && this.#unknownCommitError === undefined) {
+    if (this.signal.aborted && this.#unknownCommitError === undefined && !this.#isCommittedByOtherHolder) {
       return this.#resolveEnd();
     }
     this.#hasSentCommit = true;
@@ -594,6 +599,7 @@ export class Transaction {
 
   /** #recordEnd prevents further operations and a first commit, and stops the renewal. */
   #recordEnd(cause: unknown): void {
+    this.#isCommittedByOtherHolder = false;
     this.#renewer.removeHandle(this.#handle);
     if (this.#parent !== undefined) {
       this.#parent.#openChildren.delete(this);

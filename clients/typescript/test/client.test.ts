@@ -758,6 +758,32 @@ test("a run whose claim a node cannot confirm is repeated, but one with a lost r
   assert.equal(proxy.getBodies("Run").length, 3);
 });
 
+test("behind a proxy, an idempotent run does not return the error of a second copy", async (t) => {
+  const { client, proxy } = await createProxiedClient(t);
+  const job = { id: "repeated-idempotent-job", sites, cpuCount: 1, gpuCount: 0 };
+  proxy.repeatedMethods.add("Run");
+  // The second copy names an absent procedure, so it fails after the first has committed.
+  proxy.onRepeat = async () => void proxy.requests.at(-1)!.body.write("absent_job", proxy.requests.at(-1)!.body.indexOf("submit_job"));
+  await assert.rejects(client.runProcedure(submitJob, job, { idempotent: true, maxAttempts: 1 }), { code: "outcome_unknown" });
+  await client.runProcedure(finishJob, job.id);
+});
+
+test("a commit returns the timestamp after a renewal has reported another holder's commit", async (t) => {
+  const { key } = await createCounter(t);
+  const client = createClient(t);
+  const commitByOtherHolder = async (transaction: Transaction) => {
+    const end = once(transaction.signal, "abort");
+    const timestamp = await createClient(t).resumeTransaction(transaction.handle).commit();
+    await end;
+    return timestamp;
+  };
+  const [transaction, lateWriter] = [await client.beginTransaction(), await client.beginTransaction()];
+  const [timestamp] = await Promise.all([transaction, lateWriter].map(commitByOtherHolder));
+  assert.equal(await transaction.commit(), timestamp);
+  void lateWriter.putCounter(key, 1n);
+  await assert.rejects(lateWriter.commit(), { reason: "already_committed" });
+});
+
 test("behind a proxy, a run gets no key, which would disable RecordError", async (t) => {
   const { client, proxy } = await createProxiedClient(t);
   await client.runProcedure(finishJob, "unkeyed-job");
