@@ -13,7 +13,7 @@ Otherwise the replica repeats its recovery after two election timeouts. This che
 **Twins,** shown in the package's tests only:
 
 - The new peer has never reached the clone. From cluster version 6, a position report names the accepted processes, and the peer notifies the original before it acts on its votes.
-  Below that version this is the known issue `unreached-clone-before-finalize`. One cut link did not show it on processes, probably because of the detour.
+  Below that version and beside an earlier release, this is the known issue `unreached-clone-before-finalize`. One cut link did not show it on processes, probably because of the detour.
 - A restarted peer could exit as a duplicate, because the original named that peer's predecessor. A known predecessor now starts the check instead.
 
 **Rejected, by reasoning.** A recovery at once, without the confirmation, would stop a group with a dead member after an ordinary restart.
@@ -32,7 +32,7 @@ rule F10 alone, and `TestOldDiskJoinsAfterOneReport` fails with it.
 ## Why `unreached-clone-before-finalize` stays
 
 **Failed attempt.** Below version 6, a voter ignored Raft until it had a session with every voter. One cut link then stopped the group in the middle of a move.
-It also missed a variant without a move: node 2 restarts and reaches only the original and node 1, while the clone keeps its old session (`TestRestartedPeerMissesClone`, which passes from version 6).
+It also missed a variant without a move: node 2 restarts and reaches only the original and node 1, while the clone keeps its old session (`TestRestartedPeerMissesClone`).
 
 **Argument.** Take that variant with the messages of versions 4 and 5, in which a hello names only the processes of its two ends.
 
@@ -41,4 +41,9 @@ It also missed a variant without a move: node 2 restarts and reaches only the or
 
 One of the pairs must therefore stop after an ordinary fault, or node 1 must tell node 2 which process it has accepted. Version 6 is that message, and no change reaches a node of an earlier release.
 
-**Left to try.** Send it below version 6 between nodes whose binaries have it. That narrows the issue to clusters that still run an earlier release, but breaks the rule that the cluster version alone selects formats.
+**Narrowed.** This release sends that message at any cluster version, if the hellos of the receiver and of the named process have a checksum, which every release with notices sends.
+A replica awaits no acknowledgement from a process without one, so a member can still return to an earlier release (`TestDowngradedMemberLosesQuorum`, with a mutant).
+Both expected failures passed after the change, and now run with one member that sends the hellos of version 5. The issue remains only while a member runs an earlier release, so no fix is left.
+
+**Its cost.** The needless waits of [the entry on predecessors](bug-new-returning-peer-undoes-declaration.md) that follow a notice can occur before the finalization too.
+By reasoning, a node of 57c3b73 can ignore a member that has returned from this release to version 5 or 4, until it restarts. That takes three releases in one cluster.

@@ -86,11 +86,8 @@ func (g *group) repeatRecovery() {
 
 // putIncarnations ends a position report. Its receiver may be unable to reach a clone that this node has accepted.
 func (g *group) putIncarnations(w *wire.Writer, receiver *member) {
-	if mayReport := g.host.config.MayReportIncarnations; mayReport != nil && !mayReport() {
-		return
-	}
 	for _, m := range g.members {
-		if m != receiver && m.peer.isConnected() {
+		if m != receiver && m.peer.supportsNotices && receiver.peer.supportsNotices {
 			w.PutUint(m.getRaftID())
 			w.PutFixed(m.peer.incarnation)
 		}
@@ -120,7 +117,7 @@ func (g *group) sendIncarnationNotices() {
 	for _, m := range g.members {
 		if index := m.findPendingNotice(); index < 0 {
 			m.notifiedCount = len(m.reportedIncarnations)
-		} else if m.peer.isConnected() && g.host.now >= m.nextNoticeAt {
+		} else if m.peer.supportsNotices && g.host.now >= m.nextNoticeAt {
 			m.nextNoticeAt = g.host.now + g.host.config.HeartbeatInterval
 			g.beginMessage(m, kindIncarnationNotice).PutFixed(m.reportedIncarnations[index])
 			g.sendMessage(m, false)
@@ -158,5 +155,5 @@ func (m *member) handleIncarnationAck(r *wire.Reader) {
 
 // awaitsCloneCheck reports that this replica and m must not form a quorum yet, because either may have had a clone.
 func (g *group) awaitsCloneCheck(m *member) bool {
-	return g.mayHaveMetClone(m) || m.findPendingNotice() >= 0
+	return g.mayHaveMetClone(m) || m.findPendingNotice() >= 0 && m.peer.supportsNotices
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -80,7 +81,8 @@ func checkUnreachedClone(t *testing.T, dropsNotices bool) {
 }
 
 func TestUnreachedCloneBeforeFinalize(t *testing.T) {
-	c := newClusterWithSpare(t, Config{MayReportIncarnations: func() bool { return false }})
+	c := newClusterWithSpare(t, Config{})
+	c.getNode(4).isVersion5 = true
 	original := c.startClone()
 	c.blockLink(3, 4)
 	c.moveReplica(1, 2, 4)
@@ -95,12 +97,13 @@ func TestUnreachedCloneBeforeFinalize(t *testing.T) {
 }
 
 // electsOriginalAfterRestart restarts node 2 while it reaches the original and node 1, which still accepts the clone.
-func electsOriginalAfterRestart(t *testing.T, isFinalized bool) bool {
-	c := newSettledCluster(t, Config{MayReportIncarnations: func() bool { return isFinalized }})
+func electsOriginalAfterRestart(t *testing.T, isVersion5 bool) bool {
+	c := newSettledCluster(t, Config{})
 	original := c.startClone()
 	clone := c.getNode(3)
 	c.nodes[2], c.packets = original, nil
 	c.blockLink(1, 3)
+	c.getNode(2).isVersion5 = isVersion5
 	c.restartNode(2, nil)
 	c.waitForRecovery(2)
 	c.nodes[2], c.packets = clone, nil
@@ -117,12 +120,25 @@ func electsOriginalAfterRestart(t *testing.T, isFinalized bool) bool {
 }
 
 func TestRestartedPeerMissesClone(t *testing.T) {
-	requireEqual(t, "election without the last commit", electsOriginalAfterRestart(t, true), false)
+	requireEqual(t, "election without the last commit", electsOriginalAfterRestart(t, false), false)
 	var violation error
-	if electsOriginalAfterRestart(t, false) {
+	if electsOriginalAfterRestart(t, true) {
 		violation = errors.New("the original and node 2 hold an election without the last commit")
 	}
 	knownbug.ExpectFailure(t, "unreached-clone-before-finalize", violation)
+}
+
+// Node 2 learns of a process of node 3 from a report. Node 3 then starts with a release that acknowledges no notice.
+func TestDowngradedMemberLosesQuorum(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.crashNode(3)
+	c.restartNode(2, nil)
+	c.runFor(time.Second)
+	c.getNode(3).isVersion5 = true
+	c.startNode(3)
+	c.waitForRecovery(1, 2, 3)
+	c.crashNode(1)
+	c.commitProposals(c.waitForLeader(2, 3), 1)
 }
 
 // Both peers restart while the clone is paused, and accept the original again.
@@ -158,17 +174,31 @@ func (c *testCluster) checkOriginalFormsNoQuorum(original *testNode) {
 	c.waitForRecovery(1, 3, 4)
 }
 
+// removeIncarnations is a filter that cuts the accepted processes from a position report, so that no notice follows.
+func removeIncarnations(p *packet) bool {
+	if p.getKind() == kindPositionReport {
+		r := &wire.Reader{Data: p.payload[2:]}
+		r.GetFixed()
+		r.GetUint32()
+		r.GetUint()
+		readPositionReport(r)
+		p.payload = p.payload[:len(p.payload)-len(r.Data)]
+	}
+	return true
+}
+
 // Node 1 has forgotten the clone. Its pre-votes reach the original, but it wins no election.
 func TestRestartedPeerConfirmsReplacedProcess(t *testing.T) {
-	c := newClusterWithSpare(t, Config{MayReportIncarnations: func() bool { return false }})
+	c := newClusterWithSpare(t, Config{})
+	c.filter = removeIncarnations
 	original := c.startClone()
 	c.moveReplica(1, 2, 4)
 	c.resumeAfterCommit(original)
 	c.restartNode(1, nil)
 	c.healLinks()
-	c.filter = func(p *packet) bool { return p.to != 1 || p.getKind() != kindRaft }
+	c.filter = func(p *packet) bool { return removeIncarnations(p) && (p.to != 1 || p.getKind() != kindRaft) }
 	c.requireNoElection()
-	c.filter = nil
+	c.filter = removeIncarnations
 	c.waitForRecovery(1, 3, 4)
 }
 

@@ -34,8 +34,6 @@ type Config struct {
 	IsMachineLeading func(group ident.GroupID) bool
 	// MayListGenerations, unless nil, reports whether every node can read topology.Descriptor.Replaced.
 	MayListGenerations func() bool
-	// MayReportIncarnations, unless nil, reports whether every node answers kindIncarnationNotice.
-	MayReportIncarnations func() bool
 	// MaySendSourceLogs reports whether every node reads kindSourceLogs. If it is nil, none is sent.
 	MaySendSourceLogs func() bool
 	// IsServedEntry, unless nil, is false for a proposal of a machine that refuses to serve.

@@ -37,7 +37,7 @@ const (
 	// kindOptionalDescriptors is kindDatedDescriptors after the header of a message of group 0, which does not exist.
 	// A binary without cluster version 6 therefore ignores it.
 	kindOptionalDescriptors
-	// kindIncarnationNotice names another process of the receiver's node. It follows a report with Config.MayReportIncarnations.
+	// kindIncarnationNotice names another process of the receiver's node. It needs peer.supportsNotices.
 	kindIncarnationNotice
 	kindIncarnationAck
 	// kindAgeRequest and kindAgeAnswer bound the age of a forced recovery. They start with the header of group 0.

@@ -27,6 +27,8 @@ type peer struct {
 	// incarnation is 0 until the first handshake.
 	incarnation uint64
 	challenge   uint64
+	// supportsNotices reports that the hello of incarnation had a checksum. Such a release answers kindIncarnationNotice.
+	supportsNotices bool
 	// replaced has the earlier values of incarnation. One that still runs has had a clone.
 	replaced []uint64
 	// otherSessionIncarnation is an incarnation, not yet accepted, that has had a session with another process of this node.
@@ -161,6 +163,7 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 			}
 		}
 		p.incarnation, p.challenge, p.sessionOrdinal = incarnation, h.generateNonce(), h.lastOrdinal
+		p.supportsNotices = hasChecksum
 	}
 	if incarnation != p.incarnation || acceptedIncarnation != h.incarnation {
 		h.sendHello(p, challenge)

@@ -16,7 +16,9 @@ func listProcessMutants() []mutant {
 			withTestDirectory("internal/consensus"),
 		newMutant("replaced-process-joins-uninformed-peer", replaceText("consensus/recovery.go", "g.readIncarnations(r)", "")).
 			withTestDirectory("internal/consensus"),
-		newMutant("replaced-process-misses-notice", replaceText("consensus/clone.go", " || m.findPendingNotice() >= 0", "")).
+		newMutant("downgraded-member-loses-quorum", replaceText("consensus/clone.go", " >= 0 && m.peer.supportsNotices", " >= 0")).
+			withTestDirectory("internal/consensus"),
+		newMutant("replaced-process-misses-notice", replaceText("consensus/clone.go", " || m.findPendingNotice() >= 0 && m.peer.supportsNotices", "")).
 			withTestDirectory("internal/consensus"),
 		newMutant("replaced-process-replaces-clone", replaceText("consensus/session.go", "p.namedOrdinal <= p.sessionOrdinal", "false")).
 			withTestDirectory("internal/consensus"),
