@@ -17,18 +17,23 @@ A second fix covers a change while the node is down. Every frame has its sender'
 For a recovery from before its start, a superseded replica subtracts what its clock has gained on the answering voter, and any node subtracts what its clock has lost on any peer.
 On real processes, with clocks that a restart corrects by 60 s, 38 of 38 bookings were deleted before that fix. With it the conflict is reported.
 
+A third fix covers a source whose clock steps forward while it runs, between the partition and the recovery. That step hid an equal gain of the majority, because their offset was unchanged.
+The source now dates the recovery earlier by its steps since it last heard each voter, as it already did for a step after the recovery. It was shown in simulated time.
+
 ## Failed attempts and wrong guesses
 
 One case stays open: the majority's clocks gain while it is down, and the source's clock has gained as much between the partition and the recovery, so their offset is unchanged.
+The source's gain must come from drift or occur while it is down, where no monotonic clock shows it. A step before a restart counts too, because the sum of the steps is not stored.
 The nodes' disks and messages can then equal those of a run in which the majority stopped before the recovery, and in which the manual lets its machines rejoin unaided.
 A rule without clocks must stop the group in both runs. The first attempt of bug-new-conflict-missed-before-finalize was close to that rule, and failed two tests and two seeds that require the unaided return.
 
 ## Cost
 
 A node that starts after a backward step may report a conflict without need. So may one whose offset has changed by more than the time from its last entry to the recovery.
-None did in 900 simulated disasters after clock faults. The node's evidence record grows by about 3 bytes for each peer.
+After a forward step of the source's clock, so may a replica whose last entry precedes the recovery by less than that step, unless its log position clears it.
+Before that third fix, none did in 900 simulated disasters after clock faults. The node's evidence record grows by about 3 bytes for each peer.
 
 ## Tests
 
-`TestBackwardStepHidesServingMajority`, `TestClockGainWhileDownHidesServingMajority`, `TestClockLossWhileDownHidesServingMajority`, `TestClockCorrectionHidesServingMajority` and
-`TestConstantClockOffsetConflicts` in test/hazards, each with a mutant. `TestEqualClockChangesHideServingMajority` is an expected failure.
+`TestBackwardStepHidesServingMajority`, `TestClockGainWhileDownHidesServingMajority`, `TestClockLossWhileDownHidesServingMajority`, `TestClockCorrectionHidesServingMajority`,
+`TestConstantClockOffsetConflicts` and `TestUnseenSourceStepHidesServingMajority` in test/hazards, each with a mutant. `TestEqualClockChangesHideServingMajority` is an expected failure.

@@ -25,6 +25,11 @@ The first fix still served from one copy if no other site answered, because the 
 The second fix made `recover` refuse the last site without a new flag, `--single-copy`. It was undone: it broke the procedure that both releases document for that disaster, and with it the scripts of
 bug-10, bug-11 and bug-13, while the flag gave the same single copy. An operator who can start a second site already gets two copies.
 
+## Why `last-site-has-one-copy` stays
+
+One node has one data directory, so nothing that it acknowledges can have a second copy. The only choices are to serve from one copy and to refuse, and the second fix was that refusal.
+The group adds a voter as soon as any other node answers, so one copy lasts only while no second is possible. No fix is left to try.
+
 ## Cost
 
 A recovery takes as long as one copy of the group, at up to 25 MB/s and four groups for each node. With two voters on the last site, the outage of either stops the group.

@@ -41,7 +41,8 @@ func (h *Host) ForceRecovery(id ident.GroupID, replacedGenerations ...uint64) {
 	next.Epoch += epochGap + h.config.Random.Uint64N(epochGap)
 	next.Origin, next.Generation = 0, next.Epoch
 	next.Voters, next.Learners = []ident.NodeID{h.config.Self}, nil
-	e.forced, e.forcedAt = &next, h.getWallTime()
+	gain := h.getUnseenGain(slices.Concat(e.descriptor.Voters, e.descriptor.Placement))
+	e.forced, e.forcedAt = &next, h.getWallTime()-gain
 	e.minForcedAt = e.forcedAt
 	h.saveEntry(e)
 	h.directory.forced = append(h.directory.forced, e)

@@ -39,6 +39,8 @@ type peerOffset struct {
 	// minHighSample is the lowest of the last highSampleCount samples, which all exceed offset.
 	minHighSample   time.Duration
 	highSampleCount int
+	// unseenStep is the sum of this node's clock steps since lastReading, which the peer's stored offset may lack.
+	unseenStep time.Duration
 	// nextRequestAt paces the requests of confirmGenerations.
 	nextRequestAt time.Duration
 }
@@ -101,7 +103,7 @@ func (h *Host) compareClock(id ident.NodeID, now time.Duration, mayRaise bool) {
 	if reading == p.lastReading {
 		return
 	}
-	if p.isReplayed {
+	if p.unseenStep = 0; p.isReplayed {
 		h.backdateRecoveries(p.offset - sample - offsetTolerance)
 	}
 	p.lastReading, p.isReplayed = reading, p.isReplayed && (roundTrip > datingMargin || state.ticket > h.durableTicket)
@@ -154,9 +156,22 @@ func (g *group) recordDescriptorSender(from ident.NodeID) {
 func (o *clockOffsets) addStep(step time.Duration) {
 	for index := range o.peers {
 		o.peers[index].offset += step
+		o.peers[index].unseenStep += step
 		o.peers[index].highSampleCount = 0
 	}
 	o.isChanged = true
+}
+
+// getUnseenGain returns the largest forward step of the wall clock that one of nodes has not seen. It hides an equal
+// gain of that node's clock from subtractClockGain.
+func (h *Host) getUnseenGain(nodes []ident.NodeID) (gain time.Duration) {
+	h.followClockStep()
+	for _, id := range nodes {
+		if int(id) < len(h.offsets.peers) && h.offsets.peers[id].isKnown {
+			gain = max(gain, h.offsets.peers[id].unseenStep)
+		}
+	}
+	return gain
 }
 
 // backdateRecoveries handles the time that the wall clock may have lost while the node was down.

@@ -398,17 +398,27 @@ func checkConstantClockOffset(_ *testing.T, s *scenario) {
 	s.requireUnaidedReturn()
 }
 
-// The clock of Z gains as much before the recovery as those of X and Y gain after their commit.
-func TestEqualClockChangesHideServingMajority(t *testing.T) {
+// newEqualGainScenario lets the clock of Z gain as much before the recovery as those of X and Y gain after their commit.
+func newEqualGainScenario(t *testing.T, stepSourceClock func(*scenario)) *scenario {
 	s := newLossScenario(t)
 	s.runFor(evidenceDelay)
 	s.partitionNode(nodeZ, nodeX, nodeY)
-	s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute)
+	s.runFor(time.Second)
+	stepSourceClock(s)
 	s.recoverAlone(nodeZ)
 	s.commitWriter(x)
 	s.restartWithClockStep(time.Minute, nodeX, nodeY)
 	s.restoreLinks()
 	s.runFor(progressTimeout)
+	return s
+}
+
+func TestUnseenSourceStepHidesServingMajority(t *testing.T) {
+	newEqualGainScenario(t, func(s *scenario) { s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute) }).requireMajorityKept()
+}
+
+func TestEqualClockChangesHideServingMajority(t *testing.T) {
+	s := newEqualGainScenario(t, func(s *scenario) { s.restartWithClockStep(time.Minute, nodeZ) })
 	knownbug.ExpectFailure(t, "clock-change-while-down-hides-conflict", s.findStaleRead())
 }
 
