@@ -13,7 +13,7 @@ figures describe the commit at which it was written; [the manual](../README.md#m
 | Large clusters | [scaling](scaling.md), [relays](relaying.md) |
 | Operation | [limits and failures of the process](process-limits.md), [bounded work](bounded-work.md), [cluster version](cluster-version.md) |
 | Interfaces | [library](library-api.md), [change feed](change-feed.md), [ranges and indexes](finding.md), [a port for gRPC](grpc-port.md), [exact inputs](exact-inputs.md), [TypeScript client](typescript-client.md), [authentication](client-authentication.md), [observability](observability.md), [diagnosis for operators](operator-diagnosis.md) |
-| Checks | [reliable tests](reliable-tests.md), [damage test selects other tables](bug-new-damage-test-selects-other-tables.md), [queued effects and poison](invariants.md), [simulator findings](simulator-findings.md), [snapshot window](snapshot-window.md), [mutation run](mutation-run.md), [independent check](independent-check.md), [second independent check](second-independent-check.md), [third independent check](third-independent-check.md), [load generator](benchmark-generator.md), [measuring tails](measuring-tails.md), [restored checks](restored-checks.md), [contradictions between documents](true-documents.md) |
+| Checks | [reliable tests](reliable-tests.md), [damage test selects other tables](bug-new-damage-test-selects-other-tables.md), [views of another node](bug-new-views-of-another-node.md), [queued effects and poison](invariants.md), [simulator findings](simulator-findings.md), [snapshot window](snapshot-window.md), [mutation run](mutation-run.md), [independent check](independent-check.md), [second independent check](second-independent-check.md), [third independent check](third-independent-check.md), [load generator](benchmark-generator.md), [measuring tails](measuring-tails.md), [restored checks](restored-checks.md), [contradictions between documents](true-documents.md) |
 
 ## Bugs
 

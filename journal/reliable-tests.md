@@ -62,3 +62,8 @@ No check before the demotion removes the wait either, because the voter may fail
 Seed 154834081868251 at 7dfe07c times out on a topology goal, and is not fixed. Its `CheckpointBytes` of 4,096 gives snapshot chunks of 32 bytes.
 A learner's transfer advances at about 50 chunks a second until the timeout. Another transfer of that shard has over 8,000 chunks, and the one before had 65.
 We have not found what grew the checkpoint.
+
+## Property tests
+
+The tests that use `rapid` drew new seeds in every run of CI, so one commit could pass and then fail. We ran each with 30,000 cases instead of 100, and the slowest with 2,684, without a failure.
+`.ci/run` now sets `RAPID_SEED`, to a different value for each run of a package.

@@ -28,7 +28,7 @@ func (a *activity) findInPage(record int) (fencetx.Record, error) {
 	if a.Role == history.RoleSnapshot && record < listCount && a.random.IntN(2) == 0 {
 		page, err = listIndex.Read(a.uncancelled, a.tx, fencetx.Lookup{Site: key.Site, Term: a.getPrefix()})
 	} else {
-		page, err = a.tx.ReadRange(a.uncancelled, fencetx.Range{Site: key.Site, Prefix: a.getPrefix(), End: a.getKey(record + 1).Name})
+		page, err = a.tx.ReadRange(a.uncancelled, fencetx.Range{Site: key.Site, Prefix: a.getPrefix(), End: fmt.Sprint(a.getPrefix(), record+1)})
 	}
 	if err != nil {
 		return fencetx.Record{}, err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/bench/history"
+	"github.com/galloway-freight/fencetx/internal/engine/gateway"
 )
 
 const pageBytes = 1 << 20
@@ -22,9 +23,11 @@ const pageBytes = 1 << 20
 type pageRequest struct {
 	RunID  uint64
 	Offset int64
+	// Padding keeps a slow or busy node from offloading the request to a neighbour, which would read its own file.
+	Padding []byte
 }
 
-// readViews runs in a snapshot, and therefore at the contacted node.
+// readViews runs in a snapshot with a padded request, and therefore at the contacted node.
 var readViews = fencetx.NewProcedure[pageRequest, []byte]("bench.ReadProbeViews")
 
 // viewLog is a node's files of views, one for each run. A write survives SIGKILL without a sync.
@@ -75,8 +78,9 @@ func (r *Runner) CollectViews(ctx context.Context, url string, dial func(context
 	}
 	defer func() { err = errors.Join(err, client.Close()) }()
 	var content []byte
+	padding := make([]byte, gateway.MaxOffloadedBytes+1)
 	for {
-		page, err := readViews.Run(ctx, client, pageRequest{r.runID, int64(len(content))}, fencetx.WithSnapshot())
+		page, err := readViews.Run(ctx, client, pageRequest{r.runID, int64(len(content)), padding}, fencetx.WithSnapshot())
 		if err != nil {
 			return 0, fmt.Errorf("read the views of the node at %s: %w", url, err)
 		} else if len(page) == 0 {

@@ -11,8 +11,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// maxOffloadedBytes bounds the arguments of an offloaded request. The transfer of larger ones would save the node little.
-const maxOffloadedBytes = 64 << 10
+// MaxOffloadedBytes bounds the arguments of an offloaded request. The transfer of larger ones would save the node little.
+const MaxOffloadedBytes = 64 << 10
 
 // offloader divides new transactions between this node and its neighbours.
 type offloader struct {
@@ -46,7 +46,7 @@ func (o *offloader) getRatio(kind protocol.RequestKind, host, self ident.NodeID)
 
 // canOffload is false for the operator's procedures, whose results are the pages of a backup.
 func canOffload(request *protocol.Request) bool {
-	return len(request.Arguments) <= maxOffloadedBytes && !strings.HasPrefix(request.Procedure, protocol.OperatorPrefix)
+	return len(request.Arguments) <= MaxOffloadedBytes && !strings.HasPrefix(request.Procedure, protocol.OperatorPrefix)
 }
 
 // selectTarget returns the coordinator at whose leader request runs in place of that of group, or 0. group is 0 for a snapshot.
