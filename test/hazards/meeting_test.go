@@ -1,0 +1,60 @@
+package hazards
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// newRecoveredCoordinatorScenario recovers coordinator A on the partitioned node Z, while A and B go on serving it.
+// Shard X has no replica on Z.
+func newRecoveredCoordinatorScenario(t *testing.T) *scenario {
+	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorA, nodeA, nodeB, nodeZ))
+	s.partitionNode(nodeZ, nodeA, nodeB, nodeX, nodeY, nodeP, nodeQ)
+	s.runFor(stepTimeout)
+	s.forceRecoveryWith(nodeZ, coordinatorA, withSingleCopy)
+	s.runFor(progressTimeout)
+	return s
+}
+
+// findTornCommit commits x=1 and y=1 on the side of A. The partition ends for meetingNodes before shard X has the
+// outcome, and for all nodes after delay. It keeps the side of A, and returns an error unless both writes exist.
+func (s *scenario) findTornCommit(delay time.Duration, meetingNodes ...ident.NodeID) error {
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x, y)
+	release := s.holdLinks(nodeX, nodeA, nodeB)
+	writer.commitTransaction()
+	s.restoreLinks()
+	for node := nodeA; node <= nodeQ; node++ {
+		if node != nodeZ && !slices.Contains(meetingNodes, node) {
+			s.partitionNode(nodeZ, node)
+		}
+	}
+	s.runFor(delay)
+	s.restoreLinks()
+	s.runFor(stepTimeout)
+	release()
+	s.runFor(progressTimeout)
+	operator := s.newOperator()
+	err := operator.RecoverGroup(operator.PlanRecovery("A", "A"), true)
+	s.requireSetup(err == nil, "the recovery from A failed: %v", err)
+	s.runFor(progressTimeout)
+	reader := s.beginRoot(nodeB)
+	if valueX, valueY := reader.readRecord(x).value, reader.readRecord(y).value; valueX != 1 || valueY != 1 {
+		return fmt.Errorf("x=%d and y=%d after the commit of 1 to both", valueX, valueY)
+	}
+	return nil
+}
+
+// Shard X reaches Z long before the conflicting replicas do.
+func TestPartialMeetingTearsCommit(t *testing.T) {
+	knownbug.ExpectFailure(t, "meeting-sides-tear-commits", newRecoveredCoordinatorScenario(t).findTornCommit(progressTimeout, nodeX))
+}
+
+func TestRecoveredCoordinatorAbortsCommittedIntent(t *testing.T) {
+	knownbug.ExpectFailure(t, "meeting-sides-tear-commits", newRecoveredCoordinatorScenario(t).findTornCommit(time.Second, nodeX))
+}
