@@ -56,8 +56,11 @@ func compareBools(left, right bool) int {
 // Logs of different generations are not comparable.
 func compareReplicas(left, right locatedReplica) int {
 	return cmp.Or(compareBools(left.hasData(), right.hasData()), cmp.Compare(left.generation, right.generation),
-		compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged), cmp.Compare(left.LastTerm, right.LastTerm),
-		cmp.Compare(left.LastEntryCount, right.LastEntryCount))
+		compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged), compareLogs(left, right))
+}
+
+func compareLogs(left, right locatedReplica) int {
+	return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastEntryCount, right.LastEntryCount))
 }
 
 // selectBest requires a replica.
@@ -67,10 +70,32 @@ func (replicas groupReplicas) selectBest() locatedReplica {
 	})
 }
 
+func (replicas groupReplicas) hasConflictingReplica() bool {
+	return slices.ContainsFunc(replicas, func(r locatedReplica) bool { return r.IsConflicting })
+}
+
+// findLaterReplica returns the node with the most recent intact replica of r's side of a conflict, or "" if r has all
+// its entries. A superseded replica receives no entry, so one that lagged when the sides met never catches up.
+func (replicas groupReplicas) findLaterReplica(r locatedReplica) string {
+	// A binary without cluster version 5 reports no term, and a damaged checkpoint hides the number of entries in a term.
+	if !replicas.hasConflictingReplica() || r.IsDivergent || r.LastTerm == 0 {
+		return ""
+	}
+	later := slices.DeleteFunc(slices.Clone(replicas), func(other locatedReplica) bool {
+		isSameSide := other.generation == r.generation && other.IsConflicting == r.IsConflicting && !other.IsDivergent
+		isLater := compareLogs(other, r) > 0 && (!r.IsCheckpointDamaged || other.LastTerm > r.LastTerm)
+		return !isSameSide || !isLater || !other.hasData() || other.IsCheckpointDamaged || replicas.isRedundantCopy(other)
+	})
+	if len(later) == 0 {
+		return ""
+	}
+	return later.selectBest().node
+}
+
 // isRedundantCopy reports that r is only a copy of one side of a conflict. That side's leader may have added, and
 // promoted, a node of the other side, whose name an operator would take for the history that the node has served.
 func (replicas groupReplicas) isRedundantCopy(r locatedReplica) bool {
-	return !r.IsConflicting && slices.ContainsFunc(replicas, func(other locatedReplica) bool { return other.IsConflicting }) &&
+	return !r.IsConflicting && replicas.hasConflictingReplica() &&
 		slices.ContainsFunc(replicas, func(other locatedReplica) bool {
 			isOriginal := !r.IsRecoverySource && (other.IsRecoverySource || r.isLearner() && !other.isLearner())
 			return isOriginal && other.hasData() && other.generation == r.generation && compareReplicas(other, r) >= 0
@@ -81,7 +106,7 @@ func (replicas groupReplicas) isRedundantCopy(r locatedReplica) bool {
 func (replicas groupReplicas) listConflictingNodes() (nodes []string) {
 	best, hasConflict := replicas.selectBest(), false
 	for _, r := range replicas {
-		if r.hasData() && !replicas.isRedundantCopy(r) {
+		if r.hasData() && !replicas.isRedundantCopy(r) && replicas.findLaterReplica(r) == "" {
 			nodes = append(nodes, r.node)
 			// A binary without cluster version 5 reports no term, so two such replicas compare as equal.
 			isUnordered := r.LastTerm == 0 && r.LastIndex > 0 && r.node != best.node
@@ -209,6 +234,10 @@ func (replicas groupReplicas) checkSource(request *adminv1.RecoverGroupRequest) 
 	if replicas.isRedundantCopy(source) {
 		return fmt.Errorf("node %s has only a copy of another node's replica of group %s, which may lack commits that the node has acknowledged; name one of %s with --from",
 			request.Node, request.Group, strings.Join(replicas.listConflictingNodes(), ", "))
+	}
+	if node := replicas.findLaterReplica(source); node != "" {
+		return fmt.Errorf("node %s has later commits of group %s than node %s, on the same side of the conflict; name %[1]s with --from",
+			node, request.Group, request.Node)
 	}
 	isChosen := request.IsSourceNamed && source.hasData()
 	if best := replicas.selectBest(); !isChosen && best.hasData() && compareReplicas(source, best) < 0 {

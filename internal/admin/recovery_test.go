@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -134,6 +135,48 @@ func TestSourceMustSendRecoveryAge(t *testing.T) {
 		err := CheckSourceRelease(&adminv1.NodeStatus{ClusterVersion: versions[0], MaxVersion: versions[1]})
 		if (err == nil) != isAllowed {
 			t.Errorf("ClusterVersion=%d and MaxVersion=%d have the error %v", versions[0], versions[1], err)
+		}
+	}
+}
+
+func TestLaggingReplicaResolvesConflict(t *testing.T) {
+	type replica = adminv1.ReplicaStatus
+	newSuperseded := func(generation, term, entryCount uint64) *replica {
+		return &replica{Role: roleSuperseded, SupersededGeneration: &generation, IsConflicting: true, LastTerm: term, LastEntryCount: entryCount}
+	}
+	damageCheckpoint := func(r *replica) *replica {
+		r.IsCheckpointDamaged = true
+		return r
+	}
+	for name, test := range map[string]struct {
+		source, other *replica
+		isRefused     bool
+	}{
+		"fewer entries":         {newSuperseded(0, 2, 5), newSuperseded(0, 2, 6), true},
+		"earlier term":          {newSuperseded(0, 1, 9), newSuperseded(0, 2, 1), true},
+		"equal logs":            {newSuperseded(0, 2, 5), newSuperseded(0, 2, 5), false},
+		"more entries":          {newSuperseded(0, 2, 6), newSuperseded(0, 2, 5), false},
+		"other generation":      {newSuperseded(0, 2, 5), newSuperseded(3, 2, 6), false},
+		"no term":               {newSuperseded(0, 0, 0), newSuperseded(0, 2, 6), false},
+		"damaged other":         {newSuperseded(0, 1, 5), damageCheckpoint(newSuperseded(0, 2, 0)), false},
+		"unknown count":         {damageCheckpoint(newSuperseded(0, 2, 0)), newSuperseded(0, 2, 6), false},
+		"other side":            {newSuperseded(0, 2, 5), &replica{LastTerm: 3}, false},
+		"lagging source":        {&replica{IsRecoverySource: true, LastTerm: 3}, &replica{LastTerm: 4}, true},
+		"divergent source":      {&replica{IsRecoverySource: true, LastTerm: 3, IsDivergent: true}, &replica{LastTerm: 4}, false},
+		"divergent other voter": {&replica{IsRecoverySource: true, LastTerm: 3}, &replica{LastTerm: 4, IsDivergent: true}, false},
+	} {
+		var nodes []*adminv1.NodeStatus
+		for index, r := range []*replica{test.source, test.other, newSuperseded(1, 1, 1)} {
+			r.Group, r.LastIndex = "g", 10
+			nodes = append(nodes, &adminv1.NodeStatus{Name: []string{"a", "b", "c"}[index], Replicas: []*replica{r},
+				ForcedRecoveries: map[string]*adminv1.ForcedRecovery{"g": {Generation: 7}}})
+		}
+		err := CheckRecovery(&adminv1.RecoverGroupRequest{Group: "g", Node: "a", Generation: 7, IsSourceNamed: true}, nodes[0], nodes)
+		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "name b with --from") {
+			t.Errorf("%s: CheckRecovery returned %v, expected is_refused=%t", name, err, test.isRefused)
+		}
+		if candidates := PlanRecovery([]string{"g"}, nodes, "")[0].ConflictingNodes; slices.Contains(candidates, "a") == test.isRefused {
+			t.Errorf("%s: the plan offers %v, with is_refused=%t for node a", name, candidates, test.isRefused)
 		}
 	}
 }

@@ -99,6 +99,8 @@ func listLossMutants() []mutant {
 		newMutant("large-cluster-waives-witness", replaceText(guard, "g.askRemainingNodes()", "")),
 		newMutant("learner-resolves-conflict", disableCondition("admin/recovery_plan.go", "replicas.isRedundantCopy(source)")).
 			withTestDirectory("internal/admin"),
+		newMutant("lagging-replica-resolves-conflict", disableCondition("admin/recovery_plan.go", `node != ""`)).
+			withTestDirectory("internal/admin"),
 		newMutant("resumed-majority-refuses-peer", replaceText("protocol/clock/monitor.go", " && !c.isLeadExplainedByPause(state)", "")).
 			withTestDirectory("internal/protocol/clock"),
 		newMutant("readiness-precedes-continuity", replaceText("engine/datastatus.go", " && !replica.IsSettling", "")),
