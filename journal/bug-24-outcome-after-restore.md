@@ -42,6 +42,9 @@ handle's coordinator was none in the restored cluster. That was seen only in sim
 
 **Tests.** That test now requires the code. It and `TestForeignHandleNamesNoCoordinator` fail without their fixes.
 
+**Unreleased builds.** The model-labelled tester of this fix upgraded from d51f66b, which marks its terms alike but has the earlier ID checksum. That build's handles then got `not_found`, also one of a commit that was no longer retained.
+No release has that checksum, and handles of 9e281f6, ed2b799 and 57c3b73 got correct answers in the same runs, so the code is unchanged.
+
 ## `AbortHold` and `CommitHold` of a restored hold ran into their timeouts
 
 **Found by** a model-labelled tester, as a lead. On real processes, `AbortHold` took 1 s and `CommitHold` 10 s in each of 3 requests without a timeout, and both ended with `outcome_unknown` and "context deadline exceeded".

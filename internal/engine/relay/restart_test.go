@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,4 +58,19 @@ func TestFramesWithoutBypassReturnToOnlyRelayAtOnce(t *testing.T) {
 	n.routers[5-1], n.routers[11-1] = NewRouter(n.routers[5-1].config), NewRouter(n.routers[11-1].config)
 	n.isDropped = isCut
 	n.requirePath(t, time.Second, 5, 11, destinationID)
+}
+
+func TestIdleRelaysProbeOtherSitesOnlyAtTheirStart(t *testing.T) {
+	n := newNetwork(t)
+	hasProbed := func() bool {
+		n.sent = nil
+		n.runSteps(int(2 * replyTimeout / bundleInterval))
+		return slices.ContainsFunc(n.sent, func(p packet) bool { return n.routers[p.from-1].site != n.routers[p.to-1].site })
+	}
+	if !hasProbed() {
+		t.Fatal("no relay has probed another site after its start")
+	}
+	if hasProbed() {
+		t.Error("an idle relay has probed another site again")
+	}
 }
