@@ -9,14 +9,20 @@ At 8a34aa7 the removed node also deleted the only copy on its return, which has 
 **Cause.** `Tracker.SetTopology` assumed that a node which is current in one group has the newest topology, so that any later site is new. All members of that group may lack the site, though.
 The follower then added the site's groups to `createdGroups` a second time. Its empty replicas reported `HasBeenCurrent` in term 0, and `isUnstarted` accepted both followers.
 
-**Fix.** For a removal, a site counts as new only after the leader of shard 1, which stores the topology, has confirmed the topology of this process. The node receives a mark of that leader,
+**Fix.** A site counts as new only after the leader of shard 1, which stores the topology, has confirmed the topology of this process. The node receives a mark of that leader,
 waits three election timeouts, and sends the mark back as evidence. A deposed leader has stepped down by then, and a new one has adopted the committed version.
 `add-site` waits for both followers' confirmation. The messages exist in every release, so no cluster version is needed.
 
-**Twin.** Such a replica also counted as continuous, which shortens a leader's wait for silent witnesses. That now needs a mark of shard 1's leader. It does not need the whole confirmation:
-with that, a site that was committed within the first second did not serve while a node was down (`TestAddedSiteServesWhileANodeIsDown`).
+**Twin.** Such a replica also counted as continuous, which shortens a leader's wait for silent witnesses. That needs the same confirmation.
+A first version required only a mark of shard 1's leader, and [caused a bug](bug-new-wiped-follower-is-continuous.md).
 
-**Limits.** A follower that runs an earlier release keeps the old rule. By reasoning, a deposed leader that is paused again between its mark and the request could still answer.
+**A follower of an earlier release** keeps the old rule. `isUnstarted` therefore accepts no follower whose binary lacks cluster version 7 (`TestEarlierFollowerDoesNotProveGroupUnstarted`).
+The removal of a site that never started then needs that follower's upgrade, and `recover --accept-loss`.
+
+**Open**, as `earlier-follower-sees-creation-again`: that follower's false continuity, and a removal that a node of an earlier release runs. No new binary can prevent either, because the follower may lead the group itself.
+The false continuity is known from the code, not from a run of such a binary. `TestEarlierFollowerSeesCreationAgain` is expected to fail. It sets the follower's continuity with `DeclareCurrent`.
+
+**Limit.** By reasoning, a deposed leader that is paused again between its mark and the request could still answer.
 
 **Rejected by reading.** A transaction at each start costs more than two messages. The followers' incarnations in the `add-site` change need a cluster version.
 A partition can keep the marks from all witnesses, so their evidence is no proof. A follower that has never heard the first node is none either, because `declare-current` starts a group without it.

@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -324,4 +325,73 @@ func TestOldDiskSeesCreationAgain(t *testing.T) {
 	if status.Groups[index].Term == 0 && status.Progress[shard].HasBeenCurrent {
 		t.Errorf("node %d reports HasBeenCurrent in term 0 of group %d, whose commit it has lost", follower.GetID(), shard)
 	}
+}
+
+func TestWipedFollowerAwaitsAllWitnesses(t *testing.T) {
+	t.Parallel()
+	if err := checkWitnessWait(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEarlierFollowerSeesCreationAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "earlier-follower-sees-creation-again", checkWitnessWait(t, true))
+}
+
+// checkWitnessWait wipes the two nodes with a commit of an added site, and stops the only witness. The follower starts with
+// a topology from before that site, and receives a mark of shard 1's leader before the missing change.
+// With isEarlierRelease, DeclareCurrent gives its empty replica the continuity that an earlier release infers from the creation.
+func checkWitnessWait(t *testing.T, isEarlierRelease bool) error {
+	t.Helper()
+	s := startScenario(t, protocol.NewSettings())
+	source := s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-5", "site-3"}})
+	shard := s.topology.FindGroup("added/shard-1").ID
+	follower, lagging, witness := s.GetNode(5), s.GetNode(3), s.GetNode(6)
+	minority, majority := []*harness.Node{source, follower, witness}, []ident.NodeID{1, 2, 3, 4, 7}
+	s.RunFor(2 * time.Second)
+	for _, node := range minority {
+		for _, id := range majority {
+			s.GetLink(id, node.GetID()).Cut()
+			s.GetLink(node.GetID(), id).Cut()
+		}
+	}
+	s.RunFor(3 * time.Second)
+	s.commitTransaction(source.GetID(), func(root *activity.Activity) error { return s.writeCounter(root, siteCount+1, "x", 1) })
+	s.RunFor(2 * time.Second)
+
+	for _, node := range minority {
+		node.Crash(true)
+	}
+	source.ReplaceDisk(memdisk.New())
+	follower.ReplaceDisk(memdisk.New())
+	for _, node := range minority {
+		for _, id := range majority {
+			s.GetLink(id, node.GetID()).Restore()
+			s.GetLink(node.GetID(), id).Restore()
+		}
+	}
+	for _, id := range majority {
+		s.GetLink(follower.GetID(), id).Hold()
+	}
+	follower.Start()
+	s.RunFor(time.Second)
+	for _, id := range majority {
+		s.GetLink(follower.GetID(), id).Release()
+	}
+	s.RunFor(time.Second)
+	if isEarlierRelease {
+		if err := follower.GetEngine().DeclareCurrent(shard); err != nil {
+			t.Fatal(err)
+		}
+	}
+	source.Start()
+	s.RunFor(10 * time.Second)
+
+	if !slices.ContainsFunc([]*harness.Node{source, follower, lagging}, func(node *harness.Node) bool {
+		return slices.Contains(node.GetEngine().GetStatus().Progress[shard].AwaitedWitnesses, witness.GetID())
+	}) {
+		return fmt.Errorf("no leader of group %d waits for node %d, which has the only evidence of a lost commit", shard, witness.GetID())
+	}
+	return nil
 }

@@ -18,8 +18,6 @@ const restartSettlingDelay = time.Second
 type continuity struct {
 	// isEstablished reports that the replica was current at some time since its start.
 	isEstablished bool
-	// isUnconfirmed reports that isEstablished rests on a creation that preceded the node's topologyCheck.
-	isUnconfirmed bool
 	// isSettling holds from the node's start until restarts is first cleared.
 	isSettling bool
 	// servingTerm is that of the last mark of a leader that serves.
@@ -51,7 +49,7 @@ func (g *Guard) recordRestart(node ident.NodeID) {
 func (g *Guard) recordServingMark(current Mark) {
 	c := &g.continuity
 	c.servingTerm = current.Term
-	if c.awaitedMark == (Mark{}) && (!c.isEstablished || c.isUnconfirmed || len(c.restarts) > 0) {
+	if c.awaitedMark == (Mark{}) && (!c.isEstablished || len(c.restarts) > 0) {
 		c.awaitedMark, c.awaitedAt = current, g.tracker.config.Clock.GetElapsed()
 	}
 	g.advanceContinuity()
@@ -69,7 +67,7 @@ func (g *Guard) advanceContinuity() {
 	if !slices.ContainsFunc(c.restarts, func(r restart) bool { return r.seenAt > settledAt && d.HasVoter(r.node) }) {
 		c.restarts, c.isSettling = nil, false
 	}
-	c.isEstablished, c.isUnconfirmed, c.awaitedMark = true, false, Mark{}
+	c.isEstablished, c.awaitedMark = true, Mark{}
 }
 
 func (g *Guard) isContinuous() bool {

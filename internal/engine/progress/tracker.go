@@ -46,8 +46,7 @@ type Tracker struct {
 	peers     []peer
 	tickCount int
 	// createdGroups has the groups whose creation the node has seen, until their first replica starts.
-	// A value is false if the topology was not confirmed then, which suffices for continuity, but for no removal.
-	createdGroups map[ident.GroupID]bool
+	createdGroups []ident.GroupID
 	topologyCheck topologyCheck
 	evidenceTable
 }
@@ -62,7 +61,7 @@ type peer struct {
 
 // NewTracker returns a Tracker without guards. Attach must precede the first Host.Advance and the first frame.
 func NewTracker(config Config) *Tracker {
-	t := &Tracker{config: config, createdGroups: map[ident.GroupID]bool{}}
+	t := &Tracker{config: config}
 	t.SetTopology(config.Topology)
 	return t
 }
@@ -75,10 +74,11 @@ func (t *Tracker) Attach(host *consensus.Host, links *link.Set) error {
 
 // SetTopology replaces Config.Topology with a later version.
 func (t *Tracker) SetTopology(next *topology.Topology) {
-	if t.topologyCheck.leader != 0 {
+	// Before the confirmation, next may add a site whose commits the node's disk has lost.
+	if t.topologyCheck.isConfirmed {
 		for _, group := range next.Groups[len(t.config.Topology.Groups):] {
 			if group.Initial.HasVoter(t.config.Self) {
-				t.createdGroups[group.ID] = t.topologyCheck.isConfirmed
+				t.createdGroups = append(t.createdGroups, group.ID)
 			}
 		}
 	}
@@ -97,9 +97,8 @@ func (t *Tracker) SetTopology(next *topology.Topology) {
 func (t *Tracker) AddGuard(group ident.GroupID, machine consensus.Machine) *Guard {
 	g := &Guard{Machine: machine, tracker: t, group: group}
 	g.continuity.isSettling = t.host == nil
-	if isConfirmed, isCreated := t.createdGroups[group]; isCreated {
-		g.continuity.isEstablished, g.continuity.isUnconfirmed = true, !isConfirmed
-		delete(t.createdGroups, group)
+	if index := slices.Index(t.createdGroups, group); index >= 0 {
+		g.continuity.isEstablished, t.createdGroups = true, slices.Delete(t.createdGroups, index, index+1)
 	}
 	t.guards = append(t.guards, g)
 	return g
@@ -245,8 +244,7 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	isRefusing := g.history.hasLoss() || g.needsAcceptance() || g.state == stateWaiting || g.state == stateRefusing
 	g.advanceContinuity()
 	loggedMark, hasData := g.findLoggedMark()
-	return Status{HasBeenCurrent: g.continuity.isEstablished && !g.continuity.isUnconfirmed,
-		LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
+	return Status{HasBeenCurrent: g.continuity.isEstablished, LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
 		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
 		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedNodes(),
 		IsSettling: g.continuity.isSettling, IsAccepting: g.needsAcceptance()}
