@@ -31,6 +31,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/engine/relay"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
+	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -177,7 +178,7 @@ func New(config Config) (*Engine, error) {
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
 		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure, Indexes: index.NewSet(config.Indexes, e.logger),
-		GetClusterVersion: config.GetClusterVersion}
+		GetClusterVersion: config.GetClusterVersion, Quarantine: &route.Quarantine{}}
 	hasVersion5 := func() bool { return e.followerEnv.HasVersion(version.V5) }
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
@@ -186,7 +187,8 @@ func New(config Config) (*Engine, error) {
 	e.peerMaxVersions, e.getPeerMaxVersion = map[ident.NodeID]version.Number{}, config.GetPeerMaxVersion
 	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers, ElectionTimeout: settings.ElectionTimeout,
-		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5})
+		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5,
+		Quarantine: e.followerEnv.Quarantine})
 	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,
 		IsDirect: e.router.IsDirect, HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1})
 	e.health.SetTopology(config.Topology)

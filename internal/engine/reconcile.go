@@ -68,6 +68,9 @@ func (e *Engine) reconcileGroup(m *machine, copyCount int) int {
 		Probe: e.host.ProbeNode, ReplacementDelay: e.settings.ReplacementDelay, MayShareSite: e.host.AllowsSingleCopy(m.group),
 		MayAddLearner: copyCount < maxMoveCopies || copyCount < maxRepairCopies && e.lacksVoter(current)}
 	step := reconciler.PlanStep()
+	if step.Next != nil && m.isLeading && e.addsQuarantinedMember(m.group, current, step.Next) {
+		step = membership.Step{WaitReason: "the node for its next replica has just returned"}
+	}
 	if step.WaitReason != state.step.WaitReason {
 		state.waitingSince, state.hasWarned = now, false
 	}
@@ -90,6 +93,13 @@ func (e *Engine) reconcileGroup(m *machine, copyCount int) int {
 		}
 	}
 	return 0
+}
+
+// addsQuarantinedMember reports a new replica that would answer the quarantined peers of group, because it has no quarantine.
+func (e *Engine) addsQuarantinedMember(group ident.GroupID, current, next *topology.Descriptor) bool {
+	return slices.ContainsFunc(next.Learners, func(id ident.NodeID) bool {
+		return !current.HasMember(id) && e.followerEnv.Quarantine.HasPeer(group, id)
+	})
 }
 
 // ProbeNode implements membership.Cluster.

@@ -11,10 +11,15 @@ import (
 )
 
 // newRecoveredCoordinatorScenario recovers coordinator A on the partitioned node Z, while A and B go on serving it.
-// Shard X has no replica on Z.
+// Shard X has no replica on Z. The log of Z lacks the acknowledgement of a commit, which Z therefore sends to X unasked.
 func newRecoveredCoordinatorScenario(t *testing.T) *scenario {
 	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorA, nodeA, nodeB, nodeZ))
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x2)
+	release := s.holdLinks(nodeA, nodeX)
+	writer.commitTransaction()
 	s.partitionNode(nodeZ, nodeA, nodeB, nodeX, nodeY, nodeP, nodeQ)
+	release()
 	s.runFor(stepTimeout)
 	s.forceRecoveryWith(nodeZ, coordinatorA, withSingleCopy)
 	s.runFor(progressTimeout)
@@ -56,5 +61,32 @@ func TestPartialMeetingTearsCommit(t *testing.T) {
 }
 
 func TestRecoveredCoordinatorAbortsCommittedIntent(t *testing.T) {
-	knownbug.ExpectFailure(t, "meeting-sides-tear-commits", newRecoveredCoordinatorScenario(t).findTornCommit(time.Second, nodeX))
+	if err := newRecoveredCoordinatorScenario(t).findTornCommit(time.Second, nodeX); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// B reaches Z a second before the conflicting replicas do. It has had no traffic with shard X, whose home is Z.
+func TestRecoveredShardServesOtherSide(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withReplicas(shardX, nodeZ, nodeX, nodeY))
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.restoreLinks()
+	s.partitionNode(nodeZ, nodeA, nodeX, nodeY, nodeP, nodeQ)
+	s.requireNoStaleRead(time.Second)
+	s.requireChoice(nodeX, nodeY, nodeZ)
+	s.requireCommittedValue(1, x)
+}
+
+// The other replicas have stopped before the recovery, so Z serves the nodes that return.
+func TestQuarantineEndsWithoutConflict(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWriter(x)
+	s.runFor(evidenceDelay)
+	s.crashNode(nodeX)
+	s.crashNode(nodeY)
+	s.recoverAlone(nodeZ)
+	s.restoreLinks()
+	s.runFor(2 * stepTimeout)
+	s.requireCommittedValue(1, x)
 }

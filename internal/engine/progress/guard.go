@@ -51,6 +51,8 @@ type Guard struct {
 	hasYielded    bool
 	// isHistoryContained reports that a leader that serves has the history and the evidence of this former member.
 	isHistoryContained bool
+	// quarantined has the peers of the group in Config.Quarantine.
+	quarantined []quarantinedPeer
 	leadership
 }
 
@@ -349,6 +351,7 @@ func (g *Guard) proposeAcceptance() {
 		return
 	}
 	g.hasProposedAcceptance, g.continuity = true, continuity{isEstablished: true}
+	g.startQuarantine(g.unanswered)
 	w := beginEntry(entryAcceptance)
 	w.PutUint(g.tracker.host.GetDescriptor(g.group).Generation)
 	g.proposeEntry(w)

@@ -92,6 +92,7 @@ func (t *Tracker) EncodeSection(w *wire.Writer, to ident.NodeID) {
 
 // MergeSection implements link.Section. It ignores a message about a group that the node does not know yet.
 func (t *Tracker) MergeSection(r *wire.Reader, from ident.NodeID) {
+	t.peers[from].heardAt = t.config.Clock.GetElapsed()
 	for kind := r.GetByte(); kind != messageEnd && r.Err == nil; kind = r.GetByte() {
 		m := readMessage(r, kind)
 		if r.Err == nil && t.config.Topology.GetGroup(m.group) != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -32,6 +33,8 @@ type Config struct {
 	KnowsAllPeers func() bool
 	// MaySendContinuity reports whether every node can read messageContinuity and messageIncarnation.
 	MaySendContinuity func() bool
+	// Quarantine is written by the Tracker.
+	Quarantine *route.Quarantine
 }
 
 // Tracker has the guards of a node's replicas, and the node's evidence of all groups. It is not safe for concurrent use.
@@ -57,6 +60,8 @@ type peer struct {
 	unsent wire.Writer
 	// nextGuard is the index from which the next frame takes its marks.
 	nextGuard int
+	// heardAt is the local time of the last frame from the peer, or 0.
+	heardAt time.Duration
 }
 
 // NewTracker returns a Tracker without guards. Attach must precede the first Host.Advance and the first frame.
@@ -106,6 +111,7 @@ func (t *Tracker) AddGuard(group ident.GroupID, machine consensus.Machine) *Guar
 
 // RemoveGuard forgets the guard of a replica that the host has stopped.
 func (t *Tracker) RemoveGuard(group ident.GroupID) {
+	t.config.Quarantine.SetPeers(group, nil)
 	t.guards = slices.DeleteFunc(t.guards, func(g *Guard) bool { return g.group == group })
 }
 
@@ -170,6 +176,7 @@ func (t *Tracker) RunTimers() {
 		if g.state != stateFollowing {
 			g.runTimers()
 		}
+		g.advanceQuarantine()
 		t.reportDivergence(g)
 		if t.config.Topology.GetNode(t.config.Self).IsRemoved && (g.isHistoryContained || t.host.GetDescriptor(g.group).HasVoter(t.config.Self)) {
 			// The removal of a node has followed the moves of all its replicas.
