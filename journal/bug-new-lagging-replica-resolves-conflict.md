@@ -7,7 +7,10 @@
 
 **Cause.** `checkSource` skipped the comparison of logs for any named source. But `--from` chooses between histories, not among replicas of one history. A superseded replica receives no more entries, so its lag is permanent.
 
-**Fix.** In a conflict, `findLaterReplica` refuses a source while an intact replica of the same generation and side has a later log, and the error names that node. The plan no longer offers such a source.
+**Fix.** In a conflict, `findLaterReplica` refuses a source while an intact replica of the same generation has a later log, and the error names that node. The plan no longer offers such a source.
+
+**Failed attempt.** The first fix also required both replicas to conflict. The model-labelled tester of the recovery fixes stopped a node before the recovery, so that its replica was superseded without a conflict
+and lagged most of all. It was accepted, and 14 of 20 bookings were lost in 2 of 2 runs. The generation alone now names the side, and that script finds all 20.
 
 **Twin.** The recovery's source can lag behind the voters that it has added, and the manual told operators to name it. The same rule covers it, in a unit test only.
 

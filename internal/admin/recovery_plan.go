@@ -82,7 +82,7 @@ func (replicas groupReplicas) findLaterReplica(r locatedReplica) string {
 		return ""
 	}
 	later := slices.DeleteFunc(slices.Clone(replicas), func(other locatedReplica) bool {
-		isSameSide := other.generation == r.generation && other.IsConflicting == r.IsConflicting && !other.IsDivergent
+		isSameSide := other.generation == r.generation && !other.IsDivergent
 		isLater := compareLogs(other, r) > 0 && (!r.IsCheckpointDamaged || other.LastTerm > r.LastTerm)
 		return !isSameSide || !isLater || !other.hasData() || other.IsCheckpointDamaged || replicas.isRedundantCopy(other)
 	})

@@ -152,18 +152,19 @@ func TestLaggingReplicaResolvesConflict(t *testing.T) {
 		source, other *replica
 		isRefused     bool
 	}{
-		"fewer entries":         {newSuperseded(0, 2, 5), newSuperseded(0, 2, 6), true},
-		"earlier term":          {newSuperseded(0, 1, 9), newSuperseded(0, 2, 1), true},
-		"equal logs":            {newSuperseded(0, 2, 5), newSuperseded(0, 2, 5), false},
-		"more entries":          {newSuperseded(0, 2, 6), newSuperseded(0, 2, 5), false},
-		"other generation":      {newSuperseded(0, 2, 5), newSuperseded(3, 2, 6), false},
-		"no term":               {newSuperseded(0, 0, 0), newSuperseded(0, 2, 6), false},
-		"damaged other":         {newSuperseded(0, 1, 5), damageCheckpoint(newSuperseded(0, 2, 0)), false},
-		"unknown count":         {damageCheckpoint(newSuperseded(0, 2, 0)), newSuperseded(0, 2, 6), false},
-		"other side":            {newSuperseded(0, 2, 5), &replica{LastTerm: 3}, false},
-		"lagging source":        {&replica{IsRecoverySource: true, LastTerm: 3}, &replica{LastTerm: 4}, true},
-		"divergent source":      {&replica{IsRecoverySource: true, LastTerm: 3, IsDivergent: true}, &replica{LastTerm: 4}, false},
-		"divergent other voter": {&replica{IsRecoverySource: true, LastTerm: 3}, &replica{LastTerm: 4, IsDivergent: true}, false},
+		"fewer entries":           {newSuperseded(0, 2, 5), newSuperseded(0, 2, 6), true},
+		"earlier term":            {newSuperseded(0, 1, 9), newSuperseded(0, 2, 1), true},
+		"source without conflict": {&replica{Role: roleSuperseded, SupersededGeneration: new(uint64), LastTerm: 1}, newSuperseded(0, 2, 1), true},
+		"equal logs":              {newSuperseded(0, 2, 5), newSuperseded(0, 2, 5), false},
+		"more entries":            {newSuperseded(0, 2, 6), newSuperseded(0, 2, 5), false},
+		"other generation":        {newSuperseded(0, 2, 5), newSuperseded(3, 2, 6), false},
+		"no term":                 {newSuperseded(0, 0, 0), newSuperseded(0, 2, 6), false},
+		"damaged other":           {newSuperseded(0, 1, 5), damageCheckpoint(newSuperseded(0, 2, 0)), false},
+		"unknown count":           {damageCheckpoint(newSuperseded(0, 2, 0)), newSuperseded(0, 2, 6), false},
+		"other side":              {newSuperseded(0, 2, 5), &replica{LastTerm: 3}, false},
+		"lagging source":          {&replica{IsRecoverySource: true, LastTerm: 3}, &replica{LastTerm: 4}, true},
+		"divergent source":        {&replica{IsRecoverySource: true, LastTerm: 3, IsDivergent: true}, &replica{LastTerm: 4}, false},
+		"divergent other voter":   {&replica{IsRecoverySource: true, LastTerm: 3}, &replica{LastTerm: 4, IsDivergent: true}, false},
 	} {
 		var nodes []*adminv1.NodeStatus
 		for index, r := range []*replica{test.source, test.other, newSuperseded(1, 1, 1)} {
