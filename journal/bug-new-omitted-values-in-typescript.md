@@ -21,8 +21,10 @@ The freight client's `quote` had the same spread, and now copies its request fir
 **Cost.** A JSON input whose class has any getter needs `toJSON`, or a copy in a plain object. Operations can no longer share an options object with a field that one of them lacks.
 
 **Compiled private fields.** A class whose `#private` fields are compiled to `WeakMap`s has no `this.#` in its source text, so its instance still became `{}`. So did an instance with an undefined public field.
-The codec now checks every instance without a defined field, and also looks for `this` as the first of several arguments, which is how compilers initialize such a field, also after minification.
-A refusal of every such instance was rejected, because a class whose optional fields are all absent encodes correctly. One that also passes `this` to a function is now refused.
+The codec now checks every instance without a defined field, and also looks for the calls with which compilers initialize such a field: `WeakMap.set`, their named helpers, and a minified helper with three arguments.
+A refusal of every such instance was rejected, because a class whose optional fields are all absent encodes correctly. The first fix matched any call with `this` as the first of several arguments.
+The model-labelled tester of the fixes saw it refuse `Object.assign(this, fields)` and decorated fields whenever no field was set. "an object without a defined field is encoded although its class passes this to a function" fails with that pattern.
+An instance without a defined field is still refused if its class uses `this` as the key of a map, or has a minified call that looks like a helper's.
 "an object whose private fields are compiled to WeakMaps is refused" and "an undefined public field does not hide that all others are private" fail without that.
 
 **Inherited options.** A review found three more spreads. An operation that waited for an earlier one, and `commit`, lost an inherited `signal` or `maxAttempts`. `new Client` lost an inherited `token`, `tokenFile` or `caFile`, and used the environment's.

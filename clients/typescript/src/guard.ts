@@ -1,5 +1,5 @@
 // Invariant: when an operation of a shared transaction settles, the guard is open if another operation has no
-// continuation and may fail, or if a combinator has dropped an error. Otherwise it is closed.
+// error handler and may fail, or if a combinator has dropped an error. Otherwise it is closed.
 
 import type { Observation } from "./operation.js";
 import { observeReads } from "./reads.js";
@@ -23,7 +23,7 @@ export interface GuardOwner {
  */
 export class CommitGuard {
   readonly #owner: GuardOwner;
-  /** The pending and failed operations that had no continuation at the last update. */
+  /** The pending and failed operations that had no error handler at the last update. */
   readonly #unobservedOperations = new Set<Observation>();
   readonly #errors = new Map<Observation, unknown>();
   #commitSubtransaction: (() => Promise<unknown>) | undefined;
@@ -92,7 +92,7 @@ export class CommitGuard {
 
   #hasUnobservedOperation(): boolean {
     for (const observation of this.#unobservedOperations) {
-      if (!observation.hasContinuation && !observation.isErrorReceived) {
+      if (!observation.mayHandleError && !observation.isErrorReceived) {
         return true;
       }
       this.#unobservedOperations.delete(observation);

@@ -5,7 +5,7 @@
 import { setImmediate as waitForNextTask } from "node:timers/promises";
 
 import { observeReads } from "./reads.js";
-import { addUntracedHandlers, expectWrapper, isRejectionDropped, traceRejection, type PromiseNode } from "./trace.js";
+import { addUntracedHandlers, expectWrapper, isAddingUntracedHandlers, isRejectionDropped, traceRejection, type PromiseNode } from "./trace.js";
 
 /** ErrorState is "unknown" if there is no evidence of a receipt, and none that a combinator has dropped the error. */
 export type ErrorState = "received" | "dropped" | "unknown";
@@ -14,6 +14,8 @@ export type ErrorState = "received" | "dropped" | "unknown";
 export class Observation {
   /** Some code continues once the operation has settled. */
   hasContinuation = false;
+  /** An await, a combinator, an error handler or a direct call of Promise.prototype.then has attached itself. */
+  mayHandleError = false;
   /** Another operation of the transaction was pending at the same time. */
   isConcurrent = false;
   /** An await or a combinator has attached itself, which may or may not pass an error on. */
@@ -63,6 +65,22 @@ function isBuiltinHandler(handler: Function): boolean {
 /** ObservedPromise updates an Observation. It is a subclass because await calls the method then only on those. */
 export class ObservedPromise<Value> extends Promise<Value> {
   readonly #observation: Observation;
+  #isForwardingError = false;
+
+  static {
+    // Every call of Promise.prototype.then reads this property, also one that bypasses the override, as instrumentation does.
+    // A combinator reads it too, and then wraps the instance of a subclass in a new promise.
+    Object.defineProperty(this.prototype, "constructor", {
+      get(this: object) {
+        if (#observation in this && !this.#isForwardingError && !isAddingUntracedHandlers()) {
+          this.#observation.mayHandleError = true;
+          this.#observation.onContinuation?.();
+        }
+        expectWrapper();
+        return ObservedPromise;
+      },
+    });
+  }
 
   static override get [Symbol.species](): PromiseConstructor {
     return Promise;
@@ -91,7 +109,7 @@ export class ObservedPromise<Value> extends Promise<Value> {
     const observation = this.#observation;
     observation.recordContinuation();
     if (typeof onRejected !== "function") {
-      return new ObservedPromise(super.then(onFulfilled), observation);
+      return new ObservedPromise(this.#forwardError(onFulfilled), observation);
     }
     if (isBuiltinHandler(onRejected)) {
       observation.hasBuiltinHandler = true;
@@ -106,14 +124,16 @@ export class ObservedPromise<Value> extends Promise<Value> {
   /** The inherited method would pass an error handler to then, although onSettled receives no error. */
   override finally(onSettled?: (() => void) | null): Promise<Value> {
     this.#observation.recordContinuation();
-    return new ObservedPromise(super.then().finally(onSettled), this.#observation);
+    return new ObservedPromise(this.#forwardError().finally(onSettled), this.#observation);
+  }
+
+  /** #forwardError calls the inherited method then without an error handler, and leaves mayHandleError unchanged. */
+  #forwardError<Fulfilled = Value>(onFulfilled?: ((value: Value) => Fulfilled | PromiseLike<Fulfilled>) | null): Promise<Fulfilled> {
+    this.#isForwardingError = true;
+    try {
+      return super.then(onFulfilled);
+    } finally {
+      this.#isForwardingError = false;
+    }
   }
 }
-
-// A combinator reads this property of a member, and then wraps the instance of a subclass in a new promise.
-Object.defineProperty(ObservedPromise.prototype, "constructor", {
-  get: () => {
-    expectWrapper();
-    return ObservedPromise;
-  },
-});

@@ -86,16 +86,21 @@ function checkJsonInput(this: Record<string, unknown>, name: string, value: unkn
   return checkJsonMember(name, unboxed);
 }
 
-/**
- * Only the source text of a class shows its private fields. A compiler that stores one in a WeakMap passes this as the
- * first of several arguments, also in minified code.
- */
-const privateStatePattern = /\bthis\.#|\(\s*(?:_this\d*|this)\s*,/;
+/** Only the source text of a class shows its private fields. A compiler for a target below ES2022 stores each in a WeakMap. */
+const privateStatePatterns = [
+  /\bthis\.#/,
+  // WeakMap.set. Reflect.set and Lodash's _.set define public fields.
+  /(?<!\b(?:Reflect|_))\.set\(\s*(?:_this\d*|this)\s*,(?!\s*["'`])/,
+  // A compiler's helper, such as __privateAdd or _classPrivateFieldInitSpec.
+  /_(?:class_?)?private[\w.]*\)?\(\s*(?:_this\d*|this)\s*,/i,
+  // A minified helper, whose arguments are this, the WeakMap and the value.
+  /(?<![\w$.])[\w$]{1,2}\(this,[\w$]{1,2},(?!void 0)/,
+];
 
 /** checkInheritedFields refuses a getter or a field of a prototype of value, which JSON.stringify would omit, and a value whose fields are all private. */
 function checkInheritedFields(path: string, value: object): void {
   for (let prototype = Object.getPrototypeOf(value); prototype !== null && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype)) {
-    if (Object.values(value).every((field) => field === undefined) && privateStatePattern.test(String(prototype.constructor))) {
+    if (Object.values(value).every((field) => field === undefined) && privateStatePatterns.some((pattern) => pattern.test(String(prototype.constructor)))) {
       throw newFieldError(path, "has only private fields, which JSON omits; pass a plain object or define toJSON");
     }
     for (const [name, descriptor] of Object.entries(Object.getOwnPropertyDescriptors(prototype))) {

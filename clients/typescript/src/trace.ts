@@ -233,6 +233,11 @@ export function addUntracedHandlers(promise: Promise<unknown>, onFulfilled: ((va
   }
 }
 
+/** isAddingUntracedHandlers reports whether addUntracedHandlers is running. */
+export function isAddingUntracedHandlers(): boolean {
+  return isUntraced;
+}
+
 function releaseHooks(): void {
   if (--hookUserCount === 0) {
     stopHooks?.();

@@ -102,6 +102,8 @@ export class Transaction {
   #lastFailure: Observation | undefined;
   /** The failed operations that reject only once they have a continuation, each with the function that ends its wait. */
   readonly #deferredOperations = new Map<Promise<unknown>, () => void>();
+  /** The operations whose delivery waits for the guard or for the next task. A later result must not overtake them. */
+  readonly #delayedOperations = new Set<Observation>();
   readonly #commitGuard = new CommitGuard({
     transaction: this,
     mayOthersCommit: () => this.#mayOthersCommit(),
@@ -527,6 +529,7 @@ export class Transaction {
       .finally(() => {
         this.#pendingOperations.delete(operation);
         this.#deferredOperations.delete(operation);
+        this.#delayedOperations.delete(observation);
         this.#commitGuard.scheduleUpdate();
       });
     this.#pendingOperations.set(operation, observation);
@@ -545,17 +548,22 @@ export class Transaction {
   /** #deliverResult first updates the guard, because the continuation may ask another holder to commit. */
   #deliverResult<Result>(observation: Observation, result: Result): Result | Promise<Result> {
     this.#commitGuard.recordSuccess(observation);
-    // An error that has waited for the same update is delivered in the next task, and must not be overtaken.
-    return this.#commitGuard.updateGuard()?.then(() => waitForNextTask()).then(() => result) ?? result;
+    const guardUpdate = this.#commitGuard.updateGuard();
+    if (guardUpdate === undefined && this.#delayedOperations.size === 0) {
+      return result;
+    }
+    this.#delayedOperations.add(observation);
+    // Tasks run in order, and each delayed operation has scheduled its task or waits for the same update.
+    return (guardUpdate?.then(() => waitForNextTask()) ?? waitForNextTask()).then(() => result);
   }
 
   /** #deliverSharedError defers the rejection until operation has a continuation, so that the guard closes before that runs. */
   async #deliverSharedError(operation: Promise<unknown>, observation: Observation, error: unknown): Promise<never> {
-    if (!observation.hasContinuation) {
+    if (!observation.mayHandleError) {
       // An error of the arguments precedes the continuation of an await.
       await waitForNextTask();
     }
-    if (!observation.hasContinuation && this.#activeCommitCount === 0) {
+    if (!observation.hasContinuation && !observation.mayHandleError && this.#activeCommitCount === 0) {
       this.#pendingOperations.delete(operation);
       void this.#commitGuard.updateGuard();
       await new Promise<void>((endWait) => {
@@ -563,6 +571,7 @@ export class Transaction {
         observation.onContinuation = () => setImmediate(endWait);
       });
     }
+    this.#delayedOperations.add(observation);
     const guardUpdate = this.#commitGuard.updateGuard();
     if (guardUpdate !== undefined) {
       await guardUpdate;

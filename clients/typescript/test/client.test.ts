@@ -2,20 +2,26 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { tracingChannel } from "node:diagnostics_channel";
 import { once } from "node:events";
 import { constants } from "node:http2";
 import { after, before, test, type TestContext } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate as waitForNextTask, setTimeout as sleep } from "node:timers/promises";
 
 import { fromBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 
+import type { Channel } from "../src/channel.js";
 import { Endpoint } from "../src/endpoint.js";
 import { BookingSchema, createFreightClient, type Booking } from "../src/freight.js";
 import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema, TransactionService } from "../src/gen/fencetx/v1/transaction_pb.js";
-import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, isFencetxError, type Key, type Transaction } from "../src/index.js";
+import { CommitGuard } from "../src/guard.js";
+import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, isFencetxError, type Key } from "../src/index.js";
+import type { ObservedPromise } from "../src/operation.js";
 import { KeyOrder } from "../src/order.js";
+import type { Renewer } from "../src/renewer.js";
 import { SessionManager } from "../src/session.js";
+import { Transaction } from "../src/transaction.js";
 import { Cluster, findFreePorts, sites, waitUntil } from "./cluster.js";
 import { expectFailure } from "./knownbug.js";
 import { FaultProxy, startSlowLink } from "./proxy.js";
@@ -427,10 +433,14 @@ test("an unreceived error prevents the commit of another holder of the handle", 
   const { key } = await createCounter(t);
   const client = createClient(t);
   await client.runTransaction((transaction) => transaction.putCounter({ ...key, name: `${key.name}/credit` }, 0n));
+  // It replaces a listener of "unhandledRejection" that ignores the error, which the test runner does not allow.
+  const suppressRejection = (promise: Promise<void>) => (promise as ObservedPromise<void>).suppressUnhandledRejection();
   const bodies: Record<string, WorkerBody> = {
     "ignored operation": ({ worker, debit }) => (void debit(), worker.getCounter(key)),
     "ignored operation on another record": ({ debit, credit }) => (void debit(), credit()),
     "ignored child": ({ worker, credit }) => (void worker.runChild((child) => child.addToCounter(key, -1n)), credit()),
+    "then without an error handler": ({ worker, debit }) => (suppressRejection(debit().then(() => {})), worker.getCounter(key)),
+    "finally": ({ worker, debit }) => (suppressRejection(debit().finally(() => {})), worker.getCounter(key)),
     "member of Promise.race": async ({ worker, debit, credit }) => {
       await Promise.race([debit(), Promise.resolve()]);
       await worker.getCounter(key); // It follows the Add.
@@ -451,6 +461,7 @@ test("another holder of the handle commits at once after a received error", asyn
   const readErrors = async (operations: Promise<unknown>[]) => (await Promise.allSettled(operations)).map((result) => result.status === "rejected" && String(result.reason));
   const bodiesWithoutGuard: Record<string, WorkerBody> = {
     "handler": ({ debit }) => debit().catch(() => undefined),
+    "handler after then and finally": ({ debit }) => debit().then(() => {}).finally(() => {}).catch(() => undefined),
     "invalid argument": ({ worker }) => assert.rejects(worker.addToCounter(key, undefined as never), { code: "invalid_argument" }),
     "Promise.all": ({ credit }) => Promise.all([credit(), credit()]),
     "Promise.allSettled": ({ debit, credit }) => readErrors([debit(), debit(), credit()]),
@@ -501,6 +512,59 @@ test("another holder of the handle commits at once after a received error", asyn
     void operation.catch(() => undefined);
   };
   assert.equal(await commitAfterWorker(client, key, attachLateHandler, "worker"), "committed");
+});
+
+test("an operation of a shared transaction rejects through Promise.prototype.then", { timeout: 60_000 }, async (t) => {
+  const { key } = await createCounter(t);
+  const client = createClient(t);
+  const channel = tracingChannel(t.name);
+  channel.error.subscribe(() => {});
+  const bodies: Record<string, WorkerBody> = {
+    "tracePromise": ({ debit }) => assert.rejects(Promise.resolve(channel.tracePromise(debit)), { code: "out_of_bounds" }),
+    "late call": async ({ worker, debit }) => {
+      const operation = debit();
+      await worker.getCounter(key);
+      await assert.rejects(Promise.prototype.then.call(operation), { code: "out_of_bounds" });
+    },
+  };
+  for (const [name, body] of Object.entries(bodies)) {
+    for (const committer of ["owner", "worker"] as const) {
+      assert.equal(await commitAfterWorker(client, key, body, committer), "committed", `${name}, ${committer}`);
+    }
+  }
+});
+
+test("a result does not overtake an operation that has waited for the guard", async (t) => {
+  for (const error of [undefined, new FencetxError("out_of_bounds", "the first operation fails")]) {
+    const responders: (() => void)[] = [];
+    const sendRequest = async () => {
+      const index = responders.length;
+      await new Promise<void>((resolve) => responders.push(resolve));
+      return index === 0 && error !== undefined ? Promise.reject(error) : { message: {} };
+    };
+    let guardUpdate: Promise<void> | undefined;
+    let finishUpdate = () => {};
+    guardUpdate = new Promise((resolve) => (finishUpdate = resolve));
+    const updateGuard = t.mock.method(CommitGuard.prototype, "updateGuard", () => guardUpdate);
+    const transaction = new Transaction({ sendRequest } as unknown as Channel, {} as Renewer, "handle");
+    const settledIndexes: number[] = [];
+    const operations = [0, 1].map((index) => transaction.putCounter({ name: "test/order" }, 1n).catch(() => {}).then(() => settledIndexes.push(index)));
+    for (const index of [0, 1]) {
+      while (responders.length <= index) {
+        await waitForNextTask();
+      }
+      if (index === 1) {
+        // The update ends in the task in which the second response arrives.
+        await waitForNextTask();
+        guardUpdate = undefined;
+        finishUpdate();
+      }
+      responders[index]!();
+    }
+    await Promise.all(operations);
+    updateGuard.mock.restore();
+    assert.deepEqual(settledIndexes, [0, 1], String(error));
+  }
 });
 
 test("a shared subtransaction at the depth limit has a guard, or commits without one at an earlier release", async (t) => {
@@ -913,6 +977,18 @@ test("an object whose private fields are compiled to WeakMaps is refused", () =>
   for (const initializer of initializers) {
     const { prototype } = new Function(`return class { constructor() { ${initializer} } }`)() as Function;
     assert.throws(() => createJsonCodec().encodeValue(Object.create(prototype)), { code: "invalid_argument", message: /only private/ }, initializer);
+  }
+});
+
+test("an object without a defined field is encoded although its class passes this to a function", () => {
+  const statements = [
+    "Object.assign(this, fields)", "Object.assign(this,e,t)", "assign(this, fields)", "n(this,e)", "Base.call(this, fields)", "this.save.bind(this, 1)",
+    'Object.defineProperty(this, "status", {})', '__publicField(this, "status")', 'e(this,"status",t)', "Reflect.set(this, name, value)", "_.set(this, name, value)",
+    "this.status = __runInitializers(this, _status_initializers, void 0)", "this.status=e(this,t,void 0)",
+  ];
+  for (const statement of statements) {
+    const { prototype } = new Function(`return class { constructor() { ${statement} } }`)() as Function;
+    assert.equal(Buffer.from(createJsonCodec().encodeValue(Object.create(prototype))).toString(), "{}", statement);
   }
 });
 
