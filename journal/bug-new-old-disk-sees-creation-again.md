@@ -22,7 +22,7 @@ The removal of a site that never started then needs that follower's upgrade, and
 **Open**, as `earlier-follower-sees-creation-again`: that follower's false continuity, and a removal that a node of an earlier release runs. No new binary can prevent either, because the follower may lead the group itself.
 The false continuity is known from the code, not from a run of such a binary. `TestEarlierFollowerSeesCreationAgain` is expected to fail. It sets the follower's continuity with `DeclareCurrent`.
 
-**Limit.** By reasoning, a deposed leader that is paused again between its mark and the request could still answer.
+A deposed leader that was paused again between its mark and the request [still answered](bug-new-paused-leader-confirms-topology.md).
 
 **Rejected by reading.** A transaction at each start costs more than two messages. The followers' incarnations in the `add-site` change need a cluster version.
 A partition can keep the marks from all witnesses, so their evidence is no proof. A follower that has never heard the first node is none either, because `declare-current` starts a group without it.

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -45,6 +46,18 @@ func (h *Host) detectPause() time.Duration {
 		}
 	}
 	return now
+}
+
+// HasRecentQuorum reports whether a quorum has answered the leader of a hosted group within maxAge. Unlike the leader's
+// own quorum check, it counts the whole duration of a pause.
+func (h *Host) HasRecentQuorum(id ident.GroupID, maxAge time.Duration) bool {
+	g, now, answerCount := h.groupsByID[id], h.getMonotonicTime(), 0
+	for _, m := range g.members {
+		if m.isVoter && m.minAnsweredAt != 0 && now-m.minAnsweredAt < maxAge {
+			answerCount++
+		}
+	}
+	return answerCount >= g.getRemoteQuorum()
 }
 
 // dateResumedEntries follows a change of the commit index.

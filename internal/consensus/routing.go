@@ -84,6 +84,7 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		}
 		if message.GetTerm() == g.term {
 			m.heardAt, m.peer.answeredAt = g.host.now, g.host.now
+			m.minAnsweredAt = g.host.activeAt
 		}
 		if message.GetTerm() == g.term && messageType == raftpb.MsgHeartbeatResp {
 			// The library may answer each response with a full append, and a resumed follower sends one for

@@ -252,6 +252,17 @@ func TestConfirmedFollowerSeesCreation(t *testing.T) {
 // The paused leader of shard 1 is deposed. After it resumes, it sends marks to a restarted node until it steps down.
 func TestDeposedLeaderConfirmsNoTopology(t *testing.T) {
 	t.Parallel()
+	checkDeposedLeader(t, false)
+}
+
+// The second pause outlasts the restarted node's wait, but adds little to the leader's elapsed time.
+func TestTwicePausedLeaderConfirmsNoTopology(t *testing.T) {
+	t.Parallel()
+	checkDeposedLeader(t, true)
+}
+
+func checkDeposedLeader(t *testing.T, hasSecondPause bool) {
+	t.Helper()
 	s := startScenario(t, protocol.NewSettings())
 	leader, restarted := s.GetNode(1), s.GetNode(5)
 	leader.Pause()
@@ -267,6 +278,12 @@ func TestDeposedLeaderConfirmsNoTopology(t *testing.T) {
 	restarted.Start()
 	s.RunFor(3 * time.Second)
 	leader.Resume()
+	if hasSecondPause {
+		s.RunFor(150 * time.Millisecond)
+		leader.Pause()
+		s.RunFor(2 * time.Second)
+		leader.Resume()
+	}
 	s.RunFor(5 * time.Second)
 	if restarted.GetEngine().GetStatus().IsTopologyConfirmed {
 		t.Error("node 5 has confirmed its topology with a leader that has no quorum")

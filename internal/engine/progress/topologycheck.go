@@ -60,9 +60,17 @@ func (t *Tracker) advanceTopologyCheck() {
 	if c.leader != self {
 		// The history of that leader has the mark, so a leader that still serves answers with a messageReplacement.
 		t.sendEvidence(c.leader, topologyrecord.Shard, c.leadership.Nonce, Evidence{Mark: c.leadership})
-	} else if g := t.findGuard(topologyrecord.Shard); g != nil && g.getPublishedMark().isSameLeadership(c.leadership) {
+	} else if g := t.findGuard(topologyrecord.Shard); g != nil && g.getPublishedMark().isSameLeadership(c.leadership) && !g.withholdsConfirmation(c.leadership) {
 		t.confirmTopology()
 	}
+}
+
+// withholdsConfirmation reports that checked may be the request of a topologyCheck, and that the leader has heard no
+// quorum during that node's wait. A pause delays its step-down. The node repeats the request.
+func (g *Guard) withholdsConfirmation(checked Mark) bool {
+	t := g.tracker
+	return g.group == topologyrecord.Shard && checked.EntryCount == 0 &&
+		!t.host.HasRecentQuorum(g.group, (topologyCheckTimeouts-1)*t.config.ElectionTimeout)
 }
 
 // completeTopologyCheck takes the fields of a messageReplacement.

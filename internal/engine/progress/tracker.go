@@ -79,8 +79,9 @@ func (t *Tracker) Attach(host *consensus.Host, links *link.Set) error {
 
 // SetTopology replaces Config.Topology with a later version.
 func (t *Tracker) SetTopology(next *topology.Topology) {
-	// Before the confirmation, next may add a site whose commits the node's disk has lost.
-	if t.topologyCheck.isConfirmed {
+	// Before the confirmation, next may add a site whose commits the node's disk has lost. A deposed leader of an earlier
+	// release can give a false confirmation, so the node must also be current in one group.
+	if len(next.Groups) > len(t.config.Topology.Groups) && t.topologyCheck.isConfirmed && slices.ContainsFunc(t.guards, (*Guard).isContinuous) {
 		for _, group := range next.Groups[len(t.config.Topology.Groups):] {
 			if group.Initial.HasVoter(t.config.Self) {
 				t.createdGroups = append(t.createdGroups, group.ID)
