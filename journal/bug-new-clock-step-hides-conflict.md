@@ -20,6 +20,9 @@ On real processes, with clocks that a restart corrects by 60 s, 38 of 38 booking
 A third fix covers a source whose clock steps forward while it runs, between the partition and the recovery. That step hid an equal gain of the majority, because their offset was unchanged.
 The source now dates the recovery earlier by its steps since it last heard each voter, as it already did for a step after the recovery. It was shown in simulated time.
 
+The tester of the recovery fixes found a regression of the third fix on real processes. A dead voter never sees the step, so `recover --from` was dated earlier too, and the replicas that it gave up conflicted again at every attempt.
+A recovery that names conflicting generations now has its own date (`TestUnseenStepPreventsResolution`, with a mutant). It lacks the protection of the third fix.
+
 ## Failed attempts and wrong guesses
 
 One case stays open: the majority's clocks gain while it is down, and the source's clock has gained as much between the partition and the recovery, so their offset is unchanged.

@@ -42,6 +42,10 @@ func (h *Host) ForceRecovery(id ident.GroupID, replacedGenerations ...uint64) {
 	next.Origin, next.Generation = 0, next.Epoch
 	next.Voters, next.Learners = []ident.NodeID{h.config.Self}, nil
 	gain := h.getUnseenGain(slices.Concat(e.descriptor.Voters, e.descriptor.Placement))
+	if len(replacedGenerations) > 0 {
+		// With an earlier date, the replicas that the operator gives up would conflict again.
+		gain = 0
+	}
 	e.forced, e.forcedAt = &next, h.getWallTime()-gain
 	e.minForcedAt = e.forcedAt
 	h.saveEntry(e)

@@ -417,6 +417,30 @@ func TestUnseenSourceStepHidesServingMajority(t *testing.T) {
 	newEqualGainScenario(t, func(s *scenario) { s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute) }).requireMajorityKept()
 }
 
+// Y stays down, so it never sees the clock step of the node that the operator keeps.
+func TestUnseenStepPreventsResolution(t *testing.T) {
+	for name, source := range map[string]ident.NodeID{"X": nodeX, "Z": nodeZ} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t)
+			s.runFor(evidenceDelay)
+			s.recoverAlone(nodeZ)
+			s.commitWriter(x)
+			s.crashNode(nodeY)
+			s.runFor(time.Second)
+			s.cluster.GetNode(source).GetClock().StepWall(time.Hour)
+			s.restoreLinks()
+			s.runFor(progressTimeout)
+			s.requireSetup(s.getReplica(nodeX).IsConflicting, "X has no conflict")
+			s.runRecoverCommand(name)
+			s.runFor(progressTimeout)
+			if s.getReplica(nodeX).IsConflicting || s.getReplica(nodeZ).IsConflicting {
+				t.Fatalf("the conflict remains: X has %+v, Z has %+v", s.getReplica(nodeX), s.getReplica(nodeZ))
+			}
+			s.commitWriter(x)
+		})
+	}
+}
+
 func TestEqualClockChangesHideServingMajority(t *testing.T) {
 	s := newEqualGainScenario(t, func(s *scenario) { s.restartWithClockStep(time.Minute, nodeZ) })
 	knownbug.ExpectFailure(t, "clock-change-while-down-hides-conflict", s.findStaleRead())

@@ -93,6 +93,7 @@ func listLossMutants() []mutant {
 		newMutant("clock-gain-while-down-hides-serving-majority", ignoreClockGain),
 		newMutant("replaced-source-hides-clock-gain", disableCondition("consensus/offsets.go", "!h.confirmGenerations(id, p)")),
 		newMutant("unseen-source-step-hides-serving-majority", replaceText("consensus/offsets.go", "o.peers[index].unseenStep += step", "")),
+		newMutant("unseen-step-prevents-resolution", disableCondition("consensus/forced.go", "len(replacedGenerations) > 0")),
 		newMutant("clock-loss-while-down-hides-serving-majority", replaceText("consensus/offsets.go", "h.shiftRecoveryTime(e, step)", "")),
 		newMutant("clock-correction-hides-serving-majority", replaceText(dating, "h.offsets.addStep(step)", "")),
 		newMutant("constant-clock-offset-conflicts", replaceText(evidence, "t.host.ReadClockOffsets(r)", "r.Data = nil")),
