@@ -46,4 +46,6 @@ A replica awaits no acknowledgement from a process without one, so a member can 
 Both expected failures passed after the change, and now run with one member that sends the hellos of version 5. The issue remains only while a member runs an earlier release, so no fix is left.
 
 **Its cost.** The needless waits of [the entry on predecessors](bug-new-returning-peer-undoes-declaration.md) that follow a notice can occur before the finalization too.
-By reasoning, a node of 57c3b73 can ignore a member that has returned from this release to version 5 or 4, until it restarts. That takes three releases in one cluster.
+
+**Its regression.** The tester of the recovery fixes showed on real processes that a node of 57c3b73 ignored a member that had returned from this release to ed2b799, so two running members committed nothing.
+That release awaits a notice's acknowledgement from any process. A hello now ends with one more byte, and below cluster version 6 only its sender is told of processes (`TestVersion6MemberAwaitsDowngradedMember`, with a mutant).

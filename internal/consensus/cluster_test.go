@@ -63,6 +63,8 @@ type testNode struct {
 	expectedErr error
 	// isVersion5 makes the node send hellos without a checksum, and acknowledge no notice.
 	isVersion5 bool
+	// isVersion6 makes the node send hellos that end with the checksum.
+	isVersion6 bool
 }
 
 // testCluster starts every group on the first voterCount nodes. Group n prefers node n, then the following nodes.
@@ -132,7 +134,10 @@ func (c *testCluster) startNode(id ident.NodeID) {
 			return
 		}
 		if node.isVersion5 && p.getKind() == kindHello {
-			p.payload = p.payload[:len(p.payload)-8]
+			p.payload = p.payload[:version5HelloBytes]
+		}
+		if node.isVersion6 && p.getKind() == kindHello {
+			p.payload = p.payload[:version5HelloBytes+8]
 		}
 		if c.filter == nil || c.filter(&p) {
 			c.packets = append(c.packets, p)

@@ -29,6 +29,8 @@ type peer struct {
 	challenge   uint64
 	// supportsNotices reports that the hello of incarnation had a checksum. Such a release answers kindIncarnationNotice.
 	supportsNotices bool
+	// toleratesDowngrade reports a byte after that checksum. Such a release awaits no kindIncarnationAck without supportsNotices.
+	toleratesDowngrade bool
 	// replaced has the earlier values of incarnation. One that still runs has had a clone.
 	replaced []uint64
 	// otherSessionIncarnation is an incarnation, not yet accepted, that has had a session with another process of this node.
@@ -112,6 +114,8 @@ func (h *Host) sendChallenge(p *peer, challenge, acceptedIncarnation, echoedChal
 	w.PutFixed(echoedChallenge)
 	// Earlier releases neither send nor read this checksum.
 	w.PutFixed(h.incarnation + challenge + acceptedIncarnation + echoedChallenge)
+	// This byte sets peer.toleratesDowngrade. A binary without cluster version 7 ignores it.
+	w.PutBool(true)
 	h.config.Send(p.id, w.Data, false)
 }
 
@@ -163,7 +167,7 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 			}
 		}
 		p.incarnation, p.challenge, p.sessionOrdinal = incarnation, h.generateNonce(), h.lastOrdinal
-		p.supportsNotices = hasChecksum
+		p.supportsNotices, p.toleratesDowngrade = hasChecksum, r.HasMore()
 	}
 	if incarnation != p.incarnation || acceptedIncarnation != h.incarnation {
 		h.sendHello(p, challenge)

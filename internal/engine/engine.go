@@ -213,7 +213,7 @@ func New(config Config) (*Engine, error) {
 		IsMachineLeading: e.isMachineLeading, IsServedEntry: progress.IsServedEntry, Clock: config.Clock, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true, MayListGenerations: hasVersion5,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
-		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,
+		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites, MayReportIncarnations: func() bool { return e.followerEnv.HasVersion(version.V6) },
 		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128, MaySendSourceLogs: func() bool { return e.followerEnv.HasVersion(version.V7) },
 		Random: rand.New(rand.NewPCG(e.random.Uint64(), e.random.Uint64())), Logger: e.logger})
 	if err != nil {

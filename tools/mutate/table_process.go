@@ -18,6 +18,8 @@ func listProcessMutants() []mutant {
 			withTestDirectory("internal/consensus"),
 		newMutant("downgraded-member-loses-quorum", replaceText("consensus/clone.go", " >= 0 && m.peer.supportsNotices", " >= 0")).
 			withTestDirectory("internal/consensus"),
+		newMutant("version-6-member-awaits-downgraded-member", replaceText("consensus/clone.go", "!receiver.peer.toleratesDowngrade &&", "false &&")).
+			withTestDirectory("internal/consensus"),
 		newMutant("replaced-process-misses-notice", replaceText("consensus/clone.go", " || m.findPendingNotice() >= 0 && m.peer.supportsNotices", "")).
 			withTestDirectory("internal/consensus"),
 		newMutant("replaced-process-replaces-clone", replaceText("consensus/session.go", "p.namedOrdinal <= p.sessionOrdinal", "false")).
