@@ -23,6 +23,9 @@ The source now dates the recovery earlier by its steps since it last heard each 
 The tester of the recovery fixes found a regression of the third fix on real processes. A dead voter never sees the step, so `recover --from` was dated earlier too, and the replicas that it gave up conflicted again at every attempt.
 A recovery that names conflicting generations now has its own date (`TestUnseenStepPreventsResolution`, with a mutant). It lacks the protection of the third fix.
 
+The same tester lost 10 of 10 bookings behind a cut of only the source's outbound frames: the source took any frame of a voter as proof that the voter had seen the step.
+A member must now answer an echo request from after the step (`TestOneWayCutHidesSourceStep` and `TestSeenSourceStepConflicts`, with mutants). That costs a few hellos for each step.
+
 ## Failed attempts and wrong guesses
 
 One case stays open: the majority's clocks gain while it is down, and the source's clock has gained as much between the partition and the recovery, so their offset is unchanged.

@@ -58,6 +58,7 @@ func (h *Host) setWallOffset(wallOffset time.Duration) {
 		return
 	}
 	h.wallOffset += step
+	h.offsets.steppedAt = h.getMonotonicTime()
 	h.offsets.addStep(step)
 	for _, g := range h.groups {
 		if g.appendedAt != 0 {

@@ -26,6 +26,8 @@ type clockOffsets struct {
 	isChanged bool
 	// startedAt is the monotonic time of the start. appliedLoss has been subtracted from the dates of earlier recoveries.
 	startedAt, appliedLoss time.Duration
+	// steppedAt is the monotonic time of the last step of the wall clock.
+	steppedAt time.Duration
 	// ticket is the last batch with such a date.
 	ticket storage.Ticket
 }
@@ -39,7 +41,7 @@ type peerOffset struct {
 	// minHighSample is the lowest of the last highSampleCount samples, which all exceed offset.
 	minHighSample   time.Duration
 	highSampleCount int
-	// unseenStep is the sum of this node's clock steps since lastReading, which the peer's stored offset may lack.
+	// unseenStep is the sum of this node's clock steps since confirmClockStep last succeeded, which the peer's stored offset may lack.
 	unseenStep time.Duration
 	// nextRequestAt paces the requests of confirmGenerations.
 	nextRequestAt time.Duration
@@ -103,7 +105,10 @@ func (h *Host) compareClock(id ident.NodeID, now time.Duration, mayRaise bool) {
 	if reading == p.lastReading {
 		return
 	}
-	if p.unseenStep = 0; p.isReplayed {
+	if p.unseenStep != 0 && h.confirmClockStep(id) {
+		p.unseenStep = 0
+	}
+	if p.isReplayed {
 		h.backdateRecoveries(p.offset - sample - offsetTolerance)
 	}
 	p.lastReading, p.isReplayed = reading, p.isReplayed && (roundTrip > datingMargin || state.ticket > h.durableTicket)
@@ -124,7 +129,18 @@ func (h *Host) compareClock(id ident.NodeID, now time.Duration, mayRaise bool) {
 			return
 		}
 	}
-	*p, state.isChanged = peerOffset{offset: sample, isKnown: true, lastReading: reading}, true
+	*p, state.isChanged = peerOffset{offset: sample, isKnown: true, lastReading: reading, unseenStep: p.unseenStep}, true
+}
+
+// confirmClockStep follows a frame of the node id, and reports whether that node has read the clock since its last step.
+// A link may fail in one direction, so a member must answer an echo request.
+func (h *Host) confirmClockStep(id ident.NodeID) bool {
+	p := h.peersByID[id]
+	if p == nil || p.echo.hasAnswer && p.echo.minSentAt >= h.offsets.steppedAt+offsetTolerance {
+		return true
+	}
+	h.requestEcho(p)
+	return false
 }
 
 // confirmGenerations reports whether the node id has sent, since the start, its descriptor of each group whose date

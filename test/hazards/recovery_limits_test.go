@@ -417,6 +417,33 @@ func TestUnseenSourceStepHidesServingMajority(t *testing.T) {
 	newEqualGainScenario(t, func(s *scenario) { s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute) }).requireMajorityKept()
 }
 
+// Z still receives the frames of X and Y after its clock step.
+func TestOneWayCutHidesSourceStep(t *testing.T) {
+	s := newLossScenario(t)
+	s.runFor(evidenceDelay)
+	for _, node := range append([]ident.NodeID{nodeX, nodeY}, lossWitnesses...) {
+		s.cutLink(nodeZ, node)
+	}
+	s.runFor(time.Second)
+	s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute)
+	s.runFor(stepTimeout)
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.restartWithClockStep(time.Minute, nodeX, nodeY)
+	s.restoreLinks()
+	s.runFor(progressTimeout)
+	s.requireMajorityKept()
+}
+
+// X and Y see the step of Z, and stop before the recovery. At cluster version 6 only the dates clear their replicas.
+func TestSeenSourceStepConflicts(t *testing.T) {
+	s := newVersionedLossScenario(t, version.V6)
+	s.runFor(evidenceDelay)
+	s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute)
+	s.runFor(stepTimeout)
+	s.requireUnaidedReturn()
+}
+
 // Y stays down, so it never sees the clock step of the node that the operator keeps.
 func TestUnseenStepPreventsResolution(t *testing.T) {
 	for name, source := range map[string]ident.NodeID{"X": nodeX, "Z": nodeZ} {

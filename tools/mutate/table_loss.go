@@ -93,6 +93,8 @@ func listLossMutants() []mutant {
 		newMutant("clock-gain-while-down-hides-serving-majority", ignoreClockGain),
 		newMutant("replaced-source-hides-clock-gain", disableCondition("consensus/offsets.go", "!h.confirmGenerations(id, p)")),
 		newMutant("unseen-source-step-hides-serving-majority", replaceText("consensus/offsets.go", "o.peers[index].unseenStep += step", "")),
+		newMutant("one-way-cut-hides-source-step", replaceText("consensus/offsets.go", " && h.confirmClockStep(id)", "")),
+		newMutant("seen-source-step-conflicts", replaceText("consensus/offsets.go", "h.requestEcho(p)", "")),
 		newMutant("unseen-step-prevents-resolution", disableCondition("consensus/forced.go", "len(replacedGenerations) > 0")),
 		newMutant("clock-loss-while-down-hides-serving-majority", replaceText("consensus/offsets.go", "h.shiftRecoveryTime(e, step)", "")),
 		newMutant("clock-correction-hides-serving-majority", replaceText(dating, "h.offsets.addStep(step)", "")),
