@@ -42,13 +42,15 @@ It therefore opens only on evidence: an operation has no error handler, or a com
 The header `Fencetx-Guard` of `BeginChild` is its mark, which earlier releases ignore. A program that reads a dropped error only after other I/O can see the other holder's commit refused once.
 A retry of refused commits was rejected by reasoning: it would commit just after a running operation has failed, where the refusal is correct.
 
-The model-labelled tester of the fixes found three bugs in that guard:
+The model-labelled tester of the fixes found four bugs in that guard:
 
 - A result that arrived just after an update overtook one that had waited for it, and about 1 in 10 commits then aborted for the earlier operation. A result now waits for the next task while another delivery is delayed.
   "a result does not overtake an operation that has waited for the guard" fails without that.
 - A withheld error never rejected inside `TracingChannel.tracePromise`, which calls `Promise.prototype.then` directly. Every such call reads the promise's `constructor`, whose getter now ends the wait.
   "an operation of a shared transaction rejects through Promise.prototype.then" times out without that.
 - `then(onFulfilled)` and `finally` counted as handlers, so another holder committed past the error. They no longer do. Two more cases of "an unreceived error prevents the commit of another holder of the handle" fail without that.
+- `Client.close()` after a late read of a dropped error failed the request that closes the guard, so no holder could commit. It now refuses other new requests at once, and closes the connections after that update.
+  "close lets the guard close after a late read of a dropped error" fails without that.
 
 **Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A client that reaches no coordinator can neither open that subtransaction nor abort.
 JavaScript cannot wait for a request when an operation starts or a combinator settles, so another holder's commit can overtake the guard. Only two more requests around every operation would narrow that.

@@ -6,6 +6,7 @@ import { Endpoint, type Attempt } from "./endpoint.js";
 import { FencetxError, isFencetxError } from "./errors.js";
 import { KeepAliveResponseSchema } from "./gen/fencetx/freight/v1/freight_pb.js";
 import { Outcome, RenewResponseSchema } from "./gen/fencetx/v1/transaction_pb.js";
+import type { CommitGuard } from "./guard.js";
 import { copyRequest } from "./validation.js";
 
 /** ClientOptions describe how to reach a cluster. */
@@ -37,6 +38,8 @@ function hasUnreachableCoordinator(message: unknown): boolean {
 
 /** Channel sends each request to the most preferred node that works. No node receives a request twice. */
 export class Channel {
+  /** The guards whose update is scheduled or running. */
+  readonly updatingGuards = new Set<CommitGuard>();
   readonly #endpoints: Endpoint[];
   readonly #spareEndpoints: Endpoint[];
   readonly #proxyMayRepeat: boolean | undefined;
@@ -44,6 +47,8 @@ export class Channel {
   #startCount = 0;
   readonly #startQueue: (() => void)[] = [];
   #isClosed = false;
+  /** closeConnections is waiting for updates of guards. */
+  #isFinishingGuardUpdates = false;
   #latestTimestamp = 0n;
   /** That of the first successful response. Timestamps and handles are valid only there. */
   #instance: string | null = null;
@@ -90,11 +95,11 @@ export class Channel {
     const endpoints = candidates.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
     let lastError: unknown;
     for (const endpoint of endpoints) {
-      this.#checkActive(attempt.signal);
+      this.#checkActive(attempt);
       let isSent = false;
       try {
         const transport = await endpoint.openConnection();
-        this.#checkActive(attempt.signal);
+        this.#checkActive(attempt);
         isSent = true;
         const headers = new Headers(attempt.headers);
         headers.set(instanceHeader, this.#instance ?? anyInstance);
@@ -138,9 +143,20 @@ export class Channel {
     return timestamp > this.#latestTimestamp ? timestamp : this.#latestTimestamp;
   }
 
-  /** closeConnections fails pending and later requests. */
+  /** closeConnections fails pending and later requests. Updates of guards finish first, because no other client can close a guard. */
   closeConnections(): void {
+    const updates = this.#isClosed ? [] : [...this.updatingGuards].flatMap((guard) => guard.finishUpdate() ?? []);
     this.#isClosed = true;
+    if (updates.length > 0) {
+      this.#isFinishingGuardUpdates = true;
+      void Promise.allSettled(updates).then(() => this.#closeEndpoints());
+    } else if (!this.#isFinishingGuardUpdates) {
+      this.#closeEndpoints();
+    }
+  }
+
+  #closeEndpoints(): void {
+    this.#isFinishingGuardUpdates = false;
     for (const endpoint of [...this.#endpoints, ...this.#spareEndpoints]) {
       endpoint.closeConnection();
     }
@@ -163,9 +179,10 @@ export class Channel {
     }
   }
 
-  #checkActive(signal: AbortSignal | undefined): void {
-    if (this.#isClosed || signal?.aborted) {
-      throw new FencetxError("canceled", this.#isClosed ? "the client is closed" : "signal is aborted", { cause: signal?.reason });
+  #checkActive({ signal, isGuardRequest }: Attempt): void {
+    const isClosed = this.#isClosed && !(isGuardRequest && this.#isFinishingGuardUpdates);
+    if (isClosed || signal?.aborted) {
+      throw new FencetxError("canceled", isClosed ? "the client is closed" : "signal is aborted", { cause: signal?.reason });
     }
   }
 }

@@ -28,6 +28,8 @@ export interface Attempt {
   signal?: AbortSignal;
   /** Selects a second connection, on which no large request delays this one. */
   usesSpareConnection?: boolean;
+  /** The request opens or closes a guard, and may still start while the channel is closing. */
+  isGuardRequest?: boolean;
   headers?: ConstructorParameters<typeof Headers>[0];
 }
 

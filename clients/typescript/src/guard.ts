@@ -1,6 +1,8 @@
 // Invariant: when an operation of a shared transaction settles, the guard is open if another operation has no
 // error handler and may fail, or if a combinator has dropped an error. Otherwise it is closed.
 
+import { setImmediate as waitForNextTask } from "node:timers/promises";
+
 import type { Observation } from "./operation.js";
 import { observeReads } from "./reads.js";
 
@@ -15,6 +17,8 @@ export interface GuardOwner {
   /** Returns the function that commits the new subtransaction. */
   beginSubtransaction(): Promise<() => Promise<unknown>>;
   handleError(error: unknown): Promise<unknown>;
+  /** Returns the set that contains the guard while its update is scheduled or running. */
+  getUpdatingGuards(): Set<CommitGuard>;
 }
 
 /**
@@ -51,9 +55,11 @@ export class CommitGuard {
   scheduleUpdate(): void {
     if (!this.#isUpdateScheduled && this.#owner.mayOthersCommit()) {
       this.#isUpdateScheduled = true;
+      this.#owner.getUpdatingGuards().add(this);
       setImmediate(() => {
         this.#isUpdateScheduled = false;
         void this.updateGuard();
+        this.#unregisterIfIdle();
       });
     }
   }
@@ -64,9 +70,24 @@ export class CommitGuard {
       return undefined;
     }
     if (this.#update === undefined && this.#needsUpdate()) {
+      this.#owner.getUpdatingGuards().add(this);
       this.#update = this.#sendUpdates();
     }
     return this.#update;
+  }
+
+  /** finishUpdate waits for the scheduled or running update. It returns undefined if the guard is neither open nor opening. */
+  finishUpdate(): Promise<void> | undefined {
+    if (!this.#owner.mayOthersCommit() || (this.#commitSubtransaction === undefined && this.#update === undefined)) {
+      return undefined;
+    }
+    return waitForNextTask().then(() => this.#update);
+  }
+
+  #unregisterIfIdle(): void {
+    if (!this.#isUpdateScheduled && this.#update === undefined) {
+      this.#owner.getUpdatingGuards().delete(this);
+    }
   }
 
   async #sendUpdates(): Promise<void> {
@@ -83,6 +104,7 @@ export class CommitGuard {
       await this.#owner.handleError(error);
     } finally {
       this.#update = undefined;
+      this.#unregisterIfIdle();
     }
   }
 

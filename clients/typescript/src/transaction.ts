@@ -10,6 +10,7 @@ import { types } from "node:util";
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
 import type { Channel } from "./channel.js";
+import type { Attempt } from "./endpoint.js";
 import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { Topic } from "./feed.js";
 import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
@@ -107,11 +108,12 @@ export class Transaction {
   readonly #commitGuard = new CommitGuard({
     transaction: this,
     mayOthersCommit: () => this.#mayOthersCommit(),
+    getUpdatingGuards: () => this.#channel.updatingGuards,
     beginSubtransaction: async () => {
       const request = copyRequest(method.beginChild.input, { handle: this.#handle });
-      const { handle } = await this.#sendRequest(method.beginChild, request, { timeoutMs: commitTimeoutMs }, new Headers({ "Fencetx-Guard": "true" }));
+      const { handle } = await this.#sendRequest(method.beginChild, request, { timeoutMs: commitTimeoutMs }, { headers: { "Fencetx-Guard": "true" }, isGuardRequest: true });
       const guard = new Transaction(this.#channel, this.#renewer, handle, { parent: this });
-      return () => guard.#sendCommit({});
+      return () => guard.#sendCommit({}, { isGuardRequest: true });
     },
     // These two codes refuse a guard at an earlier release's limit on subtransactions, or a handle that is not valid.
     handleError: async (error) =>
@@ -350,7 +352,7 @@ export class Transaction {
     }
   }
 
-  async #sendCommit(options: RetryOptions): Promise<bigint> {
+  async #sendCommit(options: RetryOptions, { isGuardRequest = false } = {}): Promise<bigint> {
     if (this.#commitTimestamp !== undefined) {
       return this.#commitTimestamp;
     }
@@ -361,7 +363,7 @@ export class Transaction {
     try {
       const { maxAttempts, signal } = options;
       const { message } = await runWithRetries(commitPolicy, { maxAttempts, signal, timeoutMs: options.timeoutMs ?? commitTimeoutMs }, (attempt) =>
-        this.#channel.sendRequest(method.commit, { handle: this.#handle }, attempt),
+        this.#channel.sendRequest(method.commit, { handle: this.#handle }, { ...attempt, isGuardRequest }),
       );
       this.#channel.observeTimestamp(message.timestamp);
       this.#commitTimestamp = message.timestamp;
@@ -478,7 +480,7 @@ export class Transaction {
     operation: DescMethodUnary<I, O>,
     request: MessageShape<I>,
     options: RetryOptions,
-    headers?: Headers,
+    guardFields?: Pick<Attempt, "headers" | "isGuardRequest">,
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
     let policy = operationPolicy;
@@ -487,7 +489,7 @@ export class Transaction {
       request.operationId = randomBytes(8).readBigUInt64LE();
     }
     try {
-      return (await runWithRetries(policy, options, (attempt) => this.#channel.sendRequest(operation, request, { ...attempt, headers }))).message;
+      return (await runWithRetries(policy, options, (attempt) => this.#channel.sendRequest(operation, request, { ...attempt, ...guardFields }))).message;
     } catch (error) {
       if (error instanceof FencetxError && hasAbortedOutcome(error)) {
         this.#recordAbort(error);

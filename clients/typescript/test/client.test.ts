@@ -534,6 +534,22 @@ test("an operation of a shared transaction rejects through Promise.prototype.the
   }
 });
 
+test("close lets the guard close after a late read of a dropped error", async (t) => {
+  const { key } = await createCounter(t);
+  const owner = await createClient(t).beginTransaction();
+  const client = createClient(t);
+  const worker = client.resumeTransaction(owner.handle);
+  const operation = worker.addToCounter(key, -1n);
+  await Promise.race([operation, Promise.resolve()]);
+  await worker.getCounter(key);
+  await worker.getCounter(key);
+  await assert.rejects(owner.commit(), { message: /unfinished/ });
+  await assert.rejects(operation, { code: "out_of_bounds" });
+  client.close();
+  await assert.rejects(client.beginTransaction(), { code: "canceled" });
+  await waitUntil(() => owner.commit());
+});
+
 test("a result does not overtake an operation that has waited for the guard", async (t) => {
   for (const error of [undefined, new FencetxError("out_of_bounds", "the first operation fails")]) {
     const responders: (() => void)[] = [];
@@ -542,11 +558,10 @@ test("a result does not overtake an operation that has waited for the guard", as
       await new Promise<void>((resolve) => responders.push(resolve));
       return index === 0 && error !== undefined ? Promise.reject(error) : { message: {} };
     };
-    let guardUpdate: Promise<void> | undefined;
     let finishUpdate = () => {};
-    guardUpdate = new Promise((resolve) => (finishUpdate = resolve));
+    let guardUpdate: Promise<void> | undefined = new Promise((resolve) => (finishUpdate = resolve));
     const updateGuard = t.mock.method(CommitGuard.prototype, "updateGuard", () => guardUpdate);
-    const transaction = new Transaction({ sendRequest } as unknown as Channel, {} as Renewer, "handle");
+    const transaction = new Transaction({ sendRequest, updatingGuards: new Set() } as unknown as Channel, {} as Renewer, "handle");
     const settledIndexes: number[] = [];
     const operations = [0, 1].map((index) => transaction.putCounter({ name: "test/order" }, 1n).catch(() => {}).then(() => settledIndexes.push(index)));
     for (const index of [0, 1]) {
