@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -88,5 +89,12 @@ func TestQuarantineEndsWithoutConflict(t *testing.T) {
 	s.recoverAlone(nodeZ)
 	s.restoreLinks()
 	s.runFor(2 * stepTimeout)
+	response := s.retryTransaction(progressTimeout, func(a *activity.Activity) error {
+		_, err := a.Access(a.GetContext(), x.shard, x.newGet())
+		return err
+	})
+	if response.Err != nil {
+		t.Fatalf("the recovered shard does not serve a node that has returned: %v", response.Err)
+	}
 	s.requireCommittedValue(1, x)
 }
