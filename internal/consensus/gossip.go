@@ -152,7 +152,7 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 // minForcedAt is a lower bound of it, or 0.
 func (h *Host) handleRecoveryTime(voter ident.NodeID, e *directoryEntry, forcedAt, minForcedAt time.Duration) {
 	if minForcedAt != 0 && e.superseded != nil {
-		minForcedAt = h.subtractClockGain(voter, minForcedAt)
+		minForcedAt = min(h.subtractClockGain(voter, minForcedAt), h.subtractOutageGain(voter, minForcedAt))
 	}
 	if forcedAt != 0 && (e.forcedAt == 0 || forcedAt < e.forcedAt-clockTolerance) {
 		e.forcedAt = forcedAt

@@ -18,6 +18,11 @@ const (
 	offsetTolerance = 2 * clockTolerance
 	// minRaiseSamples is the number of successive readings that raise an offset. A delay can make any of them too high.
 	minRaiseSamples = 3
+	// maxReadingInterval is the longest time between two readings of a peer that is no outage of the link.
+	maxReadingInterval = time.Second
+	// gainMergePeriod is the duration of contact after which a further gain replaces the previous one. It covers the
+	// delivery of the peer's descriptors.
+	gainMergePeriod = 30 * time.Second
 )
 
 type clockOffsets struct {
@@ -45,6 +50,27 @@ type peerOffset struct {
 	unseenStep time.Duration
 	// nextRequestAt paces the requests of confirmGenerations.
 	nextRequestAt time.Duration
+	outage        outageGain
+}
+
+// outageGain records the last outage of a link during which the offset has risen, as it does by drift. It is not stored.
+type outageGain struct {
+	// lastSample is the offset from lastReading. heardAt and endedAt are monotonic times, or 0.
+	lastReading, lastSample, heardAt time.Duration
+	offsetBefore, endedAt            time.Duration
+}
+
+func (o *outageGain) recordReading(reading, sample, now time.Duration) {
+	if reading == o.lastReading {
+		return
+	}
+	if o.heardAt != 0 && now-o.heardAt > maxReadingInterval && sample > o.lastSample+offsetTolerance {
+		if o.endedAt == 0 || o.heardAt-o.endedAt > gainMergePeriod {
+			o.offsetBefore = o.lastSample
+		}
+		o.offsetBefore, o.endedAt = min(o.offsetBefore, o.lastSample), now
+	}
+	o.lastReading, o.lastSample, o.heardAt = reading, sample, now
 }
 
 // PutClockOffsets encodes the offsets for the caller's node record.
@@ -105,6 +131,7 @@ func (h *Host) compareClock(id ident.NodeID, now time.Duration, mayRaise bool) {
 	if reading == p.lastReading {
 		return
 	}
+	p.outage.recordReading(reading, sample, h.getMonotonicTime())
 	if p.unseenStep != 0 && h.confirmClockStep(id) {
 		p.unseenStep = 0
 	}
@@ -129,7 +156,7 @@ func (h *Host) compareClock(id ident.NodeID, now time.Duration, mayRaise bool) {
 			return
 		}
 	}
-	*p, state.isChanged = peerOffset{offset: sample, isKnown: true, lastReading: reading, unseenStep: p.unseenStep}, true
+	*p, state.isChanged = peerOffset{offset: sample, isKnown: true, lastReading: reading, unseenStep: p.unseenStep, outage: p.outage}, true
 }
 
 // confirmClockStep follows a frame of the node id, and reports whether that node has read the clock since its last step.
@@ -173,6 +200,8 @@ func (o *clockOffsets) addStep(step time.Duration) {
 	for index := range o.peers {
 		o.peers[index].offset += step
 		o.peers[index].unseenStep += step
+		o.peers[index].outage.lastSample += step
+		o.peers[index].outage.offsetBefore += step
 		o.peers[index].highSampleCount = 0
 	}
 	o.isChanged = true
@@ -214,6 +243,22 @@ func (h *Host) subtractClockGain(voter ident.NodeID, minForcedAt time.Duration) 
 		return minForcedAt
 	}
 	return minForcedAt - max(h.getWallTime()-reading-h.offsets.getOffset(voter)-offsetTolerance, 0)
+}
+
+// subtractOutageGain is subtractClockGain for a recovery that precedes the end of an outage of the link to voter.
+// The age of that recovery lacks what the clock of this node has gained on that of voter meanwhile.
+func (h *Host) subtractOutageGain(voter ident.NodeID, minForcedAt time.Duration) time.Duration {
+	reading, _ := h.getPeerWallTime(voter)
+	if reading == 0 || int(voter) >= len(h.offsets.peers) {
+		return minForcedAt
+	}
+	h.followClockStep()
+	outage, sample := &h.offsets.peers[voter].outage, h.getWallTime()-reading
+	outage.recordReading(reading, sample, h.getMonotonicTime())
+	if outage.endedAt == 0 || minForcedAt > h.convertToWallTime(outage.endedAt) {
+		return minForcedAt
+	}
+	return minForcedAt - max(sample-outage.offsetBefore-offsetTolerance, 0)
 }
 
 // getOffset returns, for a node without an offset, the lowest of the others, and at most 0.

@@ -422,6 +422,35 @@ func TestUnseenSourceStepHidesServingMajority(t *testing.T) {
 	newEqualGainScenario(t, func(s *scenario) { s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute) }).requireMajorityKept()
 }
 
+// X and Y commit, and then lose their link, so they no longer serve when the sides meet. Neither restarts.
+func TestClockDriftHidesServingMajority(t *testing.T) {
+	for name, changeClocks := range map[string]func(*scenario){
+		"slow source": func(s *scenario) {
+			s.cluster.GetNode(nodeZ).GetClock().SetRate(0.1)
+			s.runFor(3 * progressTimeout)
+			s.cluster.GetNode(nodeZ).GetClock().SetRate(1)
+		},
+		"monotonic step": func(s *scenario) {
+			s.cluster.GetNode(nodeX).GetClock().StepMonotonic(time.Minute)
+			s.cluster.GetNode(nodeY).GetClock().StepMonotonic(time.Minute)
+			s.runFor(stepTimeout)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t)
+			s.runFor(evidenceDelay)
+			s.recoverAlone(nodeZ)
+			s.commitWriter(x)
+			s.partitionNode(nodeX, nodeY)
+			s.runFor(stepTimeout)
+			changeClocks(s)
+			s.restoreLinks()
+			s.runFor(3 * progressTimeout)
+			s.requireMajorityKept()
+		})
+	}
+}
+
 // Z still receives the frames of X and Y after its clock step.
 func TestOneWayCutHidesSourceStep(t *testing.T) {
 	s := newLossScenario(t)

@@ -8,6 +8,7 @@ func listLossMutants() []mutant {
 	const dating, gossip, pause = "consensus/dating.go", "consensus/gossip.go", "consensus/pause.go"
 	ignoreDates := disableCondition(superseded, "forcedAt < g.appendedAt+datingMargin")
 	ignoreDelay := disableCondition(superseded, "g.hasAppendedAfter(e.minForcedAt)")
+	ignoreOutageGain := replaceText(gossip, "h.subtractOutageGain(voter, minForcedAt)", "minForcedAt")
 	ignoreClockGain := disableCondition(gossip, "minForcedAt != 0")
 	ignoreReachableNode := disableCondition(guard, "t.host.AllowsSingleCopy(g.group)")
 	waivePartitionedNode := disableCondition(guard, "host.HasSecondNode(g.group)")
@@ -93,10 +94,11 @@ func listLossMutants() []mutant {
 		newMutant("clock-gain-while-down-hides-serving-majority", ignoreClockGain),
 		newMutant("replaced-source-hides-clock-gain", disableCondition("consensus/offsets.go", "!h.confirmGenerations(id, p)")),
 		newMutant("unseen-source-step-hides-serving-majority", replaceText("consensus/offsets.go", "o.peers[index].unseenStep += step", "")),
+		newMutant("clock-drift-hides-serving-majority", ignoreOutageGain),
 		newMutant("one-way-cut-hides-source-step", replaceText("consensus/offsets.go", " && h.confirmClockStep(id)", "")),
 		newMutant("seen-source-step-conflicts", replaceText("consensus/offsets.go", "h.requestEcho(p)", "")),
 		newMutant("unseen-step-prevents-resolution", disableCondition("consensus/forced.go", "len(replacedGenerations) > 0")),
-		newMutant("clock-loss-while-down-hides-serving-majority", replaceText("consensus/offsets.go", "h.shiftRecoveryTime(e, step)", "")),
+		newMutant("clock-loss-while-down-hides-serving-majority", replaceText("consensus/offsets.go", "h.shiftRecoveryTime(e, step)", ""), ignoreOutageGain),
 		newMutant("clock-correction-hides-serving-majority", replaceText(dating, "h.offsets.addStep(step)", "")),
 		newMutant("monotonic-step-conflicts", replaceText(dating, "min(g.appendedAt+step, now)", "max(g.appendedAt+step, now)")),
 		newMutant("constant-clock-offset-conflicts", replaceText(evidence, "t.host.ReadClockOffsets(r)", "r.Data = nil")),
