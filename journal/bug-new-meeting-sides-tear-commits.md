@@ -13,7 +13,11 @@ meanwhile. A leader that a conflict has stopped releases nobody. No format chang
 **Failed attempts.** With only that, the source made the returning node a follower, which has no quarantine and answered inquiries. So a leader that serves adds no quarantined
 learner. A quarantine of all nodes after a restart of the source was dropped: that source needs a follower before it serves, and no test showed a benefit.
 
-**Cost.** A node that was silent during `recover` can use the group up to 3 s later, and a group that serves from one copy gets its second as much later.
+**A gap in the fix.** The tester of the fix ended the partition in one direction first, and commits tore in 3 of 3 runs: every received frame counted as contact, although
+no mark had reached the peer. Now only answers to the leader's queries count, which every release from cluster version 4 sends. These queries have a nonce of their own,
+so no voter takes them as a check of its log. `TestOneWayContactEndsQuarantine` fails without that.
+
+**Cost.** A node that was silent during `recover` can use the group about 3 s later, and a group that serves from one copy gets its second as much later.
 
 **Open** as `meeting-sides-tear-commits`. The quarantine is a timeout in the memory of one process. It does not cover a node that answered during the recovery, or reaches the source
 over 3 s before a conflicting replica stops it; the group's other replicas and later leaders; a restarted source; or the nodes that are no witnesses in a cluster of over 128.

@@ -79,6 +79,23 @@ func TestRecoveredShardServesOtherSide(t *testing.T) {
 	s.requireCommittedValue(1, x)
 }
 
+// Z receives the frames of all nodes for longer than the quarantine, before any of its own arrives.
+func TestOneWayContactEndsQuarantine(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withReplicas(shardX, nodeZ, nodeX, nodeY))
+	s.recoverAlone(nodeZ)
+	s.commitWriter(x)
+	s.restoreLinks()
+	for _, node := range []ident.NodeID{nodeA, nodeB, nodeX, nodeY, nodeP, nodeQ} {
+		s.cutLink(nodeZ, node)
+	}
+	s.runFor(progressTimeout)
+	s.restoreLinks()
+	s.partitionNode(nodeZ, nodeA, nodeX, nodeY, nodeP, nodeQ)
+	s.requireNoStaleRead(time.Second)
+	s.requireChoice(nodeX, nodeY, nodeZ)
+	s.requireCommittedValue(1, x)
+}
+
 // The other replicas have stopped before the recovery, so Z serves the nodes that return.
 func TestQuarantineEndsWithoutConflict(t *testing.T) {
 	s := newLossScenario(t)

@@ -118,6 +118,8 @@ func listLossMutants() []mutant {
 		newMutant("recovered-coordinator-aborts-committed-intent",
 			replaceText("engine/coordinator/stream.go", "!env.Quarantine.HasPeer(message.Coordinator, env.Routes.GetLeader(s.shard))", "true")),
 		newMutant("recovered-shard-serves-other-side", disableCondition("engine/dispatch.go", "e.refuseQuarantined(from, message)")),
+		newMutant("one-way-contact-ends-quarantine",
+			insertAfter("engine/progress/quarantine.go", "p := &g.quarantined[index]\n", "p.answeredAt = t.peers[p.node].heardAt\n")),
 		newMutant("quarantine-ends-without-conflict", disableCondition("engine/progress/quarantine.go", "len(g.quarantined) != previousCount")),
 		newMutant("recovered-coordinator-repeats-term",
 			replaceText(guard, "case g.term < g.history.minTerm:", "case false:"), replaceText(guard, " || g.term < g.history.minTerm", "")),

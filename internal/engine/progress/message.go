@@ -166,6 +166,7 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 		t.sendEvidence(from, m.group, m.nonce, *t.getEvidence(m.group))
 	case messageEvidence:
 		if g := t.findGuard(m.group); g != nil {
+			g.recordProbeAnswer(from, m.nonce)
 			g.handleEvidence(from, m.nonce, m.evidence)
 		}
 	case messageReplacement:

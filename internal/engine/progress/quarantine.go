@@ -11,12 +11,13 @@ import (
 // A node that was silent during a forced recovery may be on the other side of a partition, where the earlier generation
 // still commits. It would abort that generation's intents on the outcomes of this one. So the source of the recovery
 // serves it only after quarantinePeriod of contact, in which a conflicting replica on that side stops the leader.
+// Only answers to probes count as contact, because a peer that does not receive the marks reports no conflict.
 
 const (
 	quarantinePeriod = 3 * time.Second
-	// maxQuarantineSilence is the time without a frame of a peer after which its quarantinePeriod starts again.
+	// maxQuarantineSilence is the time without an answer of a peer after which its quarantinePeriod starts again.
 	maxQuarantineSilence = 2 * time.Second
-	// quarantineProbeTicks is the number of calls of Tracker.RunTimers between two requests to a quarantined peer.
+	// quarantineProbeTicks is the number of calls of Tracker.RunTimers between two probes of a quarantined peer.
 	quarantineProbeTicks = 5
 )
 
@@ -24,6 +25,19 @@ type quarantinedPeer struct {
 	node ident.NodeID
 	// contactSince is the start of the peer's contact with a leader that serves, or 0.
 	contactSince time.Duration
+	// answeredAt is the local time of the peer's last answer to a probe, or 0.
+	answeredAt time.Duration
+}
+
+// getProbeNonce differs from the leadership's nonce, which is even. A voter takes a query with that nonce as a check of its log.
+func (g *Guard) getProbeNonce() uint32 { return g.nonce | 1 }
+
+// recordProbeAnswer takes the sender and the nonce of a messageEvidence.
+func (g *Guard) recordProbeAnswer(from ident.NodeID, nonce uint32) {
+	index := slices.IndexFunc(g.quarantined, func(p quarantinedPeer) bool { return p.node == from })
+	if index >= 0 && nonce == g.getProbeNonce() {
+		g.quarantined[index].answeredAt = g.tracker.config.Clock.GetElapsed()
+	}
 }
 
 func (g *Guard) startQuarantine(nodes []ident.NodeID) {
@@ -52,19 +66,20 @@ func (g *Guard) advanceQuarantine() {
 			p.contactSince = 0
 			continue
 		}
-		if p.contactSince == 0 {
+		if p.answeredAt == 0 || now-p.answeredAt > maxQuarantineSilence {
+			p.contactSince = 0
+		} else if p.contactSince == 0 {
 			p.contactSince = now
 			t.host.SendDescriptor(p.node, g.group)
 		}
 		t.sendMark(p.node, g.group, current)
-		if t.tickCount%quarantineProbeTicks == 0 {
-			// The answer keeps heardAt current.
-			t.host.RequestDescriptor(p.node, g.group)
+		if p.contactSince == 0 || t.tickCount%quarantineProbeTicks == 0 {
+			t.sendQuery(p.node, g.group, g.getProbeNonce())
 		}
 	}
 	previousCount := len(g.quarantined)
 	g.quarantined = slices.DeleteFunc(g.quarantined, func(p quarantinedPeer) bool {
-		return p.contactSince != 0 && t.peers[p.node].heardAt-p.contactSince >= quarantinePeriod
+		return p.contactSince != 0 && p.answeredAt-p.contactSince >= quarantinePeriod
 	})
 	if len(g.quarantined) != previousCount {
 		g.publishQuarantine()
