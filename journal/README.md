@@ -31,5 +31,5 @@ and a `bug-new` was found while those were fixed. The open ones are the README's
 | Freight | [skip of free window](bug-39-skip-of-free-window.md), [missing number in procedure](bug-40-missing-number-in-procedure.md), [amendment with unknown account](bug-41-amendment-with-unknown-account.md), [amendment after archive](bug-42-amendment-after-archive.md), [listing of zero quantity](bug-43-listing-of-zero-quantity.md), [expiry starved by holds](bug-70-expiry-starved-by-holds.md), [refund overflow](bug-71-refund-overflow.md), [hold behind hold](bug-83-hold-behind-hold.md), [hold born expired](bug-91-hold-born-expired.md), [rollover moves nothing](bug-92-rollover-moves-nothing.md), [expiry starved on slow links](bug-new-expiry-starved-on-slow-links.md), [skips exceed deadline](bug-new-skips-exceed-deadline.md), [release exceeds deadline](bug-new-release-exceeds-deadline.md), [overlapping claims exceed deadline](bug-new-overlapping-claims-exceed-deadline.md), [skip of freed window](bug-new-skip-of-freed-window.md), [freight edge values](suspicion-16-freight-edge-values.md) |
 | Time | [confirmation after deadline](bug-44-confirmation-after-deadline.md), [two wrong clocks](bug-45-two-wrong-clocks.md), [floor in the future](bug-46-floor-in-the-future.md), [clock step deletes feed](bug-47-clock-step-deletes-feed.md), [timers stop at one leader site](bug-48-timers-stop-at-one-leader-site.md), [confirmation in open transaction](bug-49-confirmation-in-open-transaction.md), [open scans stop timers](bug-new-open-scans-stop-timers.md), [removed site delays cluster time](bug-new-removed-site-delays-cluster-time.md), [timer sibling deadlock](bug-new-timer-sibling-deadlock.md), [key age from one clock](suspicion-08-key-age-from-one-clock.md), [rescheduled timer and timely confirmation](suspicion-13-rescheduled-timer-and-timely-confirmation.md), [tombstone and blocked timers](suspicion-24-tombstone-and-blocked-timers.md) |
 | Security | [anonymous requests fill the budget](bug-54-anonymous-requests-fill-the-budget.md), [unbounded health checks](bug-55-unbounded-health-checks.md), [revocation left requests and handles](bug-56-revocation-left-requests-and-handles.md), [fault procedures were public](bug-57-fault-procedures-were-public.md), [other token learns abort](bug-58-other-token-learns-abort.md), [init replaces tokens](bug-new-init-replaces-tokens.md), [credentials](suspicion-25-credentials.md) |
-| Topology and commands | [node stays slow](bug-73-node-stays-slow.md), [unprobed node is suspected](bug-new-unprobed-node-is-suspected.md), [directory lock without timeout](bug-84-directory-lock-without-timeout.md), [restart aborts holds](bug-85-restart-aborts-holds.md), [status ignores partition](bug-86-status-ignores-partition.md), [address change](bug-97-address-change.md), [delayed node keeps transactions](bug-new-delayed-node-keeps-transactions.md), [failed finalize blocks rollback](bug-new-failed-finalize-blocks-rollback.md), [two dead nodes not removable](bug-new-two-dead-nodes-not-removable.md), [unstarted site not removable](bug-new-unstarted-site-not-removable.md), [cut link of a relay](bug-new-cut-link-of-relay.md), [relay bounds](suspicion-22-relay-bounds.md) |
+| Topology and commands | [add-site over long round trips](bug-new-add-site-over-long-round-trips.md), [node stays slow](bug-73-node-stays-slow.md), [unprobed node is suspected](bug-new-unprobed-node-is-suspected.md), [directory lock without timeout](bug-84-directory-lock-without-timeout.md), [restart aborts holds](bug-85-restart-aborts-holds.md), [status ignores partition](bug-86-status-ignores-partition.md), [address change](bug-97-address-change.md), [delayed node keeps transactions](bug-new-delayed-node-keeps-transactions.md), [failed finalize blocks rollback](bug-new-failed-finalize-blocks-rollback.md), [two dead nodes not removable](bug-new-two-dead-nodes-not-removable.md), [unstarted site not removable](bug-new-unstarted-site-not-removable.md), [cut link of a relay](bug-new-cut-link-of-relay.md), [relay bounds](suspicion-22-relay-bounds.md) |
 | Limits and progress | [failure limit](bug-59-failure-limit.md), [slot commits overflow entry](bug-60-slot-commits-overflow-entry.md), [parallel adds stall shard](bug-61-parallel-adds-stall-shard.md), [unbounded responses](bug-62-unbounded-responses.md), [abort causes](bug-63-abort-causes.md), [received outputs stay charged](bug-64-received-outputs-stay-charged.md), [intent beside reachable majority](bug-69-intent-beside-reachable-majority.md), [writer starves](bug-72-writer-starves.md), [idle feed consumers](bug-81-idle-feed-consumers.md), [index build byte limit](bug-98-index-build-byte-limit.md), [hold that cannot commit](bug-new-hold-that-cannot-commit.md), [refused unmarked repeat](bug-new-refused-unmarked-repeat.md), [resumed majority serves](bug-new-resumed-majority-serves.md), [withdrawn skip](bug-new-withdrawn-skip.md), [elections at the limits](suspicion-17-elections-at-the-limits.md), [collapse under load](suspicion-18-collapse-under-load.md), [renewed transactions expire](suspicion-19-renewed-transactions-expire.md), [cleanup bound](suspicion-20-cleanup-bound.md), [race on tree flags](suspicion-24-race-on-tree-flags.md), [final reads exceed timeout](bug-new-final-reads-exceed-timeout.md), [undone Add below blind write](bug-new-undone-add-below-blind-write.md), [full heap refuses open transaction](bug-new-full-heap-refuses-open-transaction.md), [open transactions exceed memory limit](bug-new-open-transactions-exceed-memory-limit.md) |

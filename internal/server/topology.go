@@ -22,8 +22,8 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// controllerTimeout bounds each request that a step of a topology change makes.
-const controllerTimeout = 2 * time.Second
+// controllerTimeout bounds the transaction of a step of a topology change, which takes about seven round trips.
+const controllerTimeout = 6 * time.Second
 
 // handleTopology is engine.Config.OnTopology.
 func (s *Server) handleTopology(next *topology.Topology) {

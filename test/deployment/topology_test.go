@@ -248,3 +248,20 @@ func TestRepeatedAdditionNeedsNoTransaction(t *testing.T) {
 	d.runAddCommand(0, added, d.nodes[added], arguments...)
 	readFile(t, filepath.Join(directory, "node.toml"))
 }
+
+// The transaction that commits a change takes several round trips from a node that is not the home of the first shard.
+func TestSiteIsAddedOverLongRoundTrips(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each request takes several round trips of 400 ms")
+	}
+	t.Parallel()
+	d := startDeployment(t, "round-trips = '400ms'\nemulate-round-trips = true\n"+stableLeaderTuning, 0)
+	index := len(d.nodes)
+	d.runAddCommand(0, index, d.newAddedNode(index), "add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
+	waitUntil(t, func() error {
+		if clientSites := d.dialNode(0, "application").GetSites(); !slices.Contains(clientSites, "bremen") {
+			return fmt.Errorf("a new client knows the sites %v, expected bremen among them", clientSites)
+		}
+		return nil
+	})
+}
