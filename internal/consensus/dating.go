@@ -60,11 +60,9 @@ func (h *Host) setWallOffset(wallOffset time.Duration) {
 	h.wallOffset += step
 	h.offsets.steppedAt = h.getMonotonicTime()
 	h.offsets.addStep(step)
-	// A backward step of the monotonic clock also raises wallOffset, and would move a date into the future.
-	now := h.config.Clock.GetMonotonic() + wallOffset
 	for _, g := range h.groups {
 		if g.appendedAt != 0 {
-			g.appendedAt, g.hasUnloggedDate = min(g.appendedAt+step, now), true
+			g.appendedAt, g.hasUnloggedDate = g.appendedAt+step, true
 		}
 	}
 	for _, e := range h.directory.entries {

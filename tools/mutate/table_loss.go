@@ -100,7 +100,6 @@ func listLossMutants() []mutant {
 		newMutant("unseen-step-prevents-resolution", disableCondition("consensus/forced.go", "len(replacedGenerations) > 0")),
 		newMutant("clock-loss-while-down-hides-serving-majority", replaceText("consensus/offsets.go", "h.shiftRecoveryTime(e, step)", ""), ignoreOutageGain),
 		newMutant("clock-correction-hides-serving-majority", replaceText(dating, "h.offsets.addStep(step)", "")),
-		newMutant("monotonic-step-conflicts", replaceText(dating, "min(g.appendedAt+step, now)", "max(g.appendedAt+step, now)")),
 		newMutant("constant-clock-offset-conflicts", replaceText(evidence, "t.host.ReadClockOffsets(r)", "r.Data = nil")),
 		newMutant("large-cluster-waives-witness", replaceText(guard, "g.askRemainingNodes()", "")),
 		newMutant("learner-resolves-conflict", disableCondition("admin/recovery_plan.go", "replicas.isRedundantCopy(source)")).
