@@ -140,6 +140,7 @@ func (s *simulation) runPhases() error {
 	s.waitUntil("the clients' last responses", func() bool {
 		return !slices.ContainsFunc(clients, func(client *harness.ClientTask) bool { return !client.IsDone() })
 	})
+	unstarted := w.listUnstartedTransactions()
 	s.checkFinalState(nodes)
 
 	s.runEvent(endOutage)
@@ -151,13 +152,27 @@ func (s *simulation) runPhases() error {
 		s.startCluster()
 		s.checkFinalState(cluster.GetNodes())
 	}
-	s.runTask("the whole change feed", w.readWholeFeed)
+	s.readFinalFeed(unstarted)
 	s.runRestore()
 	// Evidence must survive on a node outside the group.
 	if len(s.faults.topology.ListMembers()) > topology.ReplicaCount {
 		s.runDisaster()
 	}
 	return s.checkHistory()
+}
+
+// listUnstartedTransactions returns the transactions to which no engine has assigned an ID yet.
+func (w *workload) listUnstartedTransactions() []*transaction {
+	return slices.DeleteFunc(slices.Clone(w.transactions), func(t *transaction) bool { return t.Name != "" })
+}
+
+// readFinalFeed reads the feed, which must have every commit. A link that held its frames during the outage can deliver
+// the request of a transaction in unstarted after the last cleanup, so such a transaction has to end first.
+func (s *simulation) readFinalFeed(unstarted []*transaction) {
+	if slices.ContainsFunc(unstarted, func(t *transaction) bool { return t.Name != "" }) {
+		s.waitUntilAbsent(func() string { return findLeak(s.cluster.GetNodes()) })
+	}
+	s.runTask("the whole change feed", s.workload.readWholeFeed)
 }
 
 // restartAfterReplacement waits until no group needs absent, if the seed lets the groups replace it. It then restarts neighbour.
