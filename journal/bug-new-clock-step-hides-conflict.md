@@ -43,3 +43,5 @@ Before that third fix, none did in 900 simulated disasters after clock faults. T
 
 `TestBackwardStepHidesServingMajority`, `TestClockGainWhileDownHidesServingMajority`, `TestClockLossWhileDownHidesServingMajority`, `TestClockCorrectionHidesServingMajority`,
 `TestConstantClockOffsetConflicts` and `TestUnseenSourceStepHidesServingMajority` in test/hazards, each with a mutant. `TestEqualClockChangesHideServingMajority` is an expected failure.
+
+The correction for a gain during an outage also protects `TestClockLossWhileDownHidesServingMajority`, so its mutant removes both. The unit test `TestClockLossBackdatesRecovery` fails without the shift in `backdateRecoveries` alone.

@@ -11,4 +11,4 @@ The second seed has a step of 39 s, and ends with "node 1 is not settled": its o
 That was wrong. The model-labelled tester of the second recovery fixes stepped the majority's monotonic clocks by -60 s and then by +60 s. The limit cut the first step, and the second applied whole, so the date moved into the past:
 10 of 10 acknowledged bookings were deleted without a conflict, in 3 of 3 runs. Without the limit the steps cancel. A needless conflict is the lesser fault, and an operating system's monotonic clock does not step back.
 
-**Test.** `TestMonotonicStepConflicts`, which is expected to fail.
+**Tests.** `TestMonotonicStepConflicts` is expected to fail. The case "opposite monotonic steps" of `TestBackwardStepHidesServingMajority` fails with the limit of af3467ff.

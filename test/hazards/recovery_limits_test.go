@@ -329,6 +329,16 @@ func TestBackwardStepHidesServingMajority(t *testing.T) {
 		"running source":   func(s *scenario) { s.cluster.GetNode(nodeZ).GetClock().StepWall(-time.Minute) },
 		"stopped source":   func(s *scenario) { s.restartWithClockStep(-time.Minute, nodeZ) },
 		"stopped majority": func(s *scenario) { s.restartWithClockStep(-time.Minute, nodeX, nodeY) },
+		// X and Y lose their link first, so no later entry replaces the date that the steps shift.
+		"opposite monotonic steps": func(s *scenario) {
+			s.partitionNode(nodeX, nodeY)
+			s.runFor(stepTimeout)
+			for _, step := range []time.Duration{-time.Minute, time.Minute} {
+				s.cluster.GetNode(nodeX).GetClock().StepMonotonic(step)
+				s.cluster.GetNode(nodeY).GetClock().StepMonotonic(step)
+				s.runFor(stepTimeout)
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLossScenario(t)
