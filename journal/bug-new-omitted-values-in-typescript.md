@@ -27,5 +27,11 @@ The model-labelled tester of the fixes saw it refuse `Object.assign(this, fields
 An instance without a defined field is still refused if its class uses `this` as the key of a map, or has a minified call that looks like a helper's.
 "an object whose private fields are compiled to WeakMaps is refused" and "an undefined public field does not hide that all others are private" fail without that.
 
+**Still open: minified classes** (`typescript-minified-class-misjudged`). The model-labelled tester of the final record check ran the codec on the output of real compilers and minifiers.
+In 6 of 30 combinations of class and tools, an instance with only private fields became `{}`, as it did before these fixes. The pattern skips Babel's `a(this,i,void 0)`, and terser inlines esbuild's helper.
+In 4 of 45, a derived class with only unset public fields was refused, which is new: Babel's `_callSuper(this, A, args)` for ES5 becomes `o(this,t,...)`, which looks like a helper's call.
+No fix was tried, because source text cannot decide every case. A pattern for Babel's setter, `c(i,this,t)`, might narrow the first.
+"an object whose private fields are compiled and minified is refused" and "an object of a minified derived class without private fields is encoded" are expected to fail.
+
 **Inherited options.** A review found three more spreads. An operation that waited for an earlier one, and `commit`, lost an inherited `signal` or `maxAttempts`. `new Client` lost an inherited `token`, `tokenFile` or `caFile`, and used the environment's.
 Each now reads the fields by name. "a queued operation keeps its inherited options", "a commit keeps its inherited options" and "a client keeps its inherited credentials" fail without that.

@@ -55,3 +55,9 @@ The model-labelled tester of the fixes found four bugs in that guard:
 **Still open** (`shared-handle-hides-unread-error`, with an expected failure in `client.test.ts`). A client that reaches no coordinator can neither open that subtransaction nor abort.
 JavaScript cannot wait for a request when an operation starts or a combinator settles, so another holder's commit can overtake the guard. Only two more requests around every operation would narrow that.
 An unread result of `Promise.allSettled` looks like a correct program that tests only `status`. A parent does not guard the errors of a child from `beginChild`.
+A discarded `Promise.resolve(operation)` reads the operation's `constructor`, as `await` does, so it and any other read of that property count as an error handler.
+
+**Still open** (`typescript-finally-keeps-guard-open`). The model-labelled tester of the final record check waited for a failing operation with `new Promise((resolve) => operation.finally(resolve))`, and then handled its error.
+Another holder's immediate commit was refused once, in 4 of 5 runs, and in 0 of 5 after a wait with a timer. Nothing is lost, and a repeat commits. A client without the guard has no such refusal.
+`finally` is a continuation but no handler, so `#deliverSharedError` rejects with the guard open, and the later handler runs before the guard closes. No fix was tried: counting `finally` as a handler lets another holder commit past the error.
+"another holder commits at once after a handler that follows finally" is expected to fail. It holds the request that closes the guard until the owner's commit has returned.

@@ -615,6 +615,31 @@ test("a dropped error prevents another holder's commit that precedes the guard",
   expectFailure(t, "shared-handle-hides-unread-error", () => assert.notEqual(outcome, "committed"));
 });
 
+test("another holder commits at once after a handler that follows finally", async (t) => {
+  const { key } = await createCounter(t);
+  const { client } = await createProxiedClient(t);
+  const owner = await createClient(t).beginTransaction();
+  // The proxy forwards the Commit that closes the guard only after the owner's commit.
+  let releaseGuardCommit = () => {};
+  const release = new Promise<void>((resolve) => (releaseGuardCommit = resolve));
+  const forwardRequest = fetch;
+  t.mock.method(globalThis, "fetch", async (url: string, options: RequestInit) => {
+    if (url.endsWith("/Commit")) {
+      // The timeout ends the wait of a client that closes the guard before it calls the handler.
+      await Promise.race([release, sleep(20_000, undefined, { ref: false })]);
+    }
+    return forwardRequest(url, options);
+  });
+  const operation = client.resumeTransaction(owner.handle).addToCounter(key, -1n);
+  await new Promise<void>((resolve) => (operation.finally(resolve) as ObservedPromise<void>).suppressUnhandledRejection());
+  assert.equal(await operation.catch((error: FencetxError) => error.code), "out_of_bounds");
+  const outcome = await owner.commit().then(() => "committed", (error: FencetxError) => error.message);
+  releaseGuardCommit();
+  assert.match(outcome, /^committed$|unfinished/);
+  expectFailure(t, "typescript-finally-keeps-guard-open", () => assert.equal(outcome, "committed"));
+  await waitUntil(() => owner.commit());
+});
+
 test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
   const signal = AbortSignal.abort();
   const run = createClient(t).runTransaction(async (transaction) => {
@@ -1005,6 +1030,28 @@ test("an object without a defined field is encoded although its class passes thi
     const { prototype } = new Function(`return class { constructor() { ${statement} } }`)() as Function;
     assert.equal(Buffer.from(createJsonCodec().encodeValue(Object.create(prototype))).toString(), "{}", statement);
   }
+});
+
+/** encodeInstance returns the JSON or the error code for an instance without fields, of the class with the source text classSource. */
+function encodeInstance(classSource: string): string {
+  const { prototype } = new Function(`return ${classSource}`)() as Function;
+  try {
+    return Buffer.from(createJsonCodec().encodeValue(Object.create(prototype))).toString();
+  } catch (error) {
+    return (error as FencetxError).code;
+  }
+}
+
+test("an object whose private fields are compiled and minified is refused", (t) => {
+  // The form in which Babel and a minifier initialize and set a field #amount.
+  const outcome = encodeInstance("class{constructor(t){a(this,i,void 0),c(i,this,t)}getAmount(){return n(i,this)}}");
+  expectFailure(t, "typescript-minified-class-misjudged", () => assert.equal(outcome, "invalid_argument"));
+});
+
+test("an object of a minified derived class without private fields is encoded", (t) => {
+  // The form of Babel's _callSuper(this, Money, args) for ES5, after a minifier.
+  const outcome = encodeInstance('function t(){var e;return e=o(this,t,[].concat(r)),u(e,"amount",void 0),e}');
+  expectFailure(t, "typescript-minified-class-misjudged", () => assert.equal(outcome, "{}"));
 });
 
 test("an undefined public field does not hide that all others are private", () => {
