@@ -23,7 +23,7 @@ and a `bug-new` was found while those were fixed. The open ones are the README's
 | subject | entries |
 | --- | --- |
 | Commits and views | [unswept write commits](bug-01-unswept-write-commits.md), [undone insert](bug-02-undone-insert.md), [deposed leader drops commit](bug-03-deposed-leader-drops-commit.md), [required error](bug-04-required-error.md), [fallback error](bug-05-fallback-error.md), [invalid step](bug-06-invalid-step.md), [key forgets error](bug-07-key-forgets-error.md), [session cancel](bug-87-session-cancel.md), [lost alternative](bug-88-lost-alternative.md), [loser reads winner](bug-new-loser-reads-winner.md), [context deadline](bug-89-context-deadline.md), [inherited deltas](bug-90-inherited-deltas.md), [session context](bug-94-session-context.md), [checker of required failures](bug-new-checker-of-required-failures.md), [final feed read precedes a commit](bug-new-final-feed-read-precedes-commit.md), [required failure dropped](bug-new-required-failure-dropped.md), [several scarce records](suspicion-23-several-scarce-records.md), [lost call of long call](bug-new-lost-call-of-long-call.md), [adds after write](bug-new-adds-after-write.md), [forgotten vote](bug-new-forgotten-vote.md), [call timeout omits record](suspicion-26-call-timeout-omits-record.md), [lazy waits for intent](bug-new-lazy-waits-for-intent.md), [commit after slow time reading](bug-new-commit-after-slow-time-reading.md), [undecided required failure](bug-new-undecided-required-failure.md), [serial retry expires](bug-new-serial-retry-expires.md), [required in alternative](suspicion-01-required-in-alternative.md), [required failure without lock](suspicion-02-required-failure-without-lock.md), [cancelled call reads later commits](suspicion-03-cancelled-call-reads-later-commits.md), [property test](suspicion-10-property-test.md), [entry without revocation](suspicion-14-entry-without-revocation.md), [operation after handover](suspicion-14-operation-after-handover.md), [slow siblings of a call](suspicion-23-slow-siblings-of-a-call.md), [recorded error replaces record](bug-new-recorded-error-replaces-record.md) |
-| Recovery | [lagging replica resolves conflict](bug-new-lagging-replica-resolves-conflict.md), [cloned node](suspicion-07-cloned-node.md), [clone with new peer](bug-new-clone-with-new-peer-loses-commit.md), [declared copy](bug-new-declared-copy-loses-commit.md), [loss test without evidence](bug-new-loss-test-without-evidence.md), [recover ignores terms](bug-08-recover-ignores-terms.md), [damaged descriptor deletes replica](bug-09-damaged-descriptor-deletes-replica.md), [sole voter accepts own loss](bug-10-sole-voter-accepts-own-loss.md), [old sole voter](bug-11-old-sole-voter.md), [new instance beside data](bug-12-new-instance-beside-data.md), [recover on both sides](bug-13-recover-on-both-sides.md), [late evidence](bug-14-late-evidence.md), [recover during topology command](bug-15-recover-during-topology-command.md), [recover accepts empty group](bug-16-recover-accepts-empty-group.md), [two lost stores](bug-74-two-lost-stores.md), [late group without record](bug-new-late-group-without-record.md), [replaced source hides clock gain](bug-new-replaced-source-hides-clock-gain.md), [node stays recovering](bug-new-node-stays-recovering.md), [two voters during replacement](bug-75-two-voters-during-replacement.md), [conflict missed after restart](bug-new-conflict-missed-after-restart.md), [conflict missed before finalize](bug-new-conflict-missed-before-finalize.md), [clock step hides conflict](bug-new-clock-step-hides-conflict.md), [clock drift hides conflict](bug-new-clock-drift-hides-conflict.md), [link delay hides conflict](bug-new-link-delay-hides-conflict.md), [removed source causes conflict](bug-new-removed-source-causes-conflict.md), [lost descriptor on removed node](bug-new-lost-descriptor-on-removed-node.md), [monotonic step conflicts](bug-new-monotonic-step-conflicts.md), [paused node false conflict](bug-new-paused-node-false-conflict.md), [paused leader conflicts](bug-new-paused-leader-false-conflict.md), [second-hand recovery time](bug-new-second-hand-recovery-time.md), [recover with earlier releases](bug-new-recover-with-earlier-releases.md), [source of an earlier release](bug-new-earlier-source-late-node-conflicts.md), [last site awaits foreign node](bug-new-last-site-awaits-foreign-node.md), [replaced initial voter keeps replica](bug-new-replaced-initial-voter-keeps-replica.md), [recover from learner](bug-new-recover-from-learner.md), [returning peer undoes declaration](bug-new-returning-peer-undoes-declaration.md), [cluster of two releases](bug-new-cluster-of-two-releases.md), [restore without ancestors](bug-new-restore-without-ancestors.md), [interrupted add-node](bug-new-interrupted-add-node.md), [removal deletes conflicting replicas](bug-new-removal-deletes-conflicting-replicas.md), [removal deletes last copy](bug-new-removal-deletes-last-copy.md), [removal restarts started group](bug-new-removal-restarts-started-group.md), [old disk sees creation again](bug-new-old-disk-sees-creation-again.md), [wiped follower is continuous](bug-new-wiped-follower-is-continuous.md), [paused leader confirms topology](bug-new-paused-leader-confirms-topology.md), [removed node skips demotion check](bug-new-removed-node-skips-demotion-check.md), [replaced disk forgets cluster version](bug-new-replaced-disk-forgets-cluster-version.md), [recovery refused for waiting leader](bug-new-recovery-refused-for-waiting-leader.md), [rolling restart stops groups](bug-new-rolling-restart-stops-groups.md), [memberships diverge](suspicion-04-memberships-diverge.md), [recovered group has one copy](suspicion-05-recovered-group-has-one-copy.md), [recovery trusts own view](suspicion-12-recovery-trusts-own-view.md), [meeting sides tear commits](bug-new-meeting-sides-tear-commits.md) |
+| Recovery | [lagging replica resolves conflict](bug-new-lagging-replica-resolves-conflict.md), [cloned node](suspicion-07-cloned-node.md), [clone with new peer](bug-new-clone-with-new-peer-loses-commit.md), [declared copy](bug-new-declared-copy-loses-commit.md), [loss test without evidence](bug-new-loss-test-without-evidence.md), [recover ignores terms](bug-08-recover-ignores-terms.md), [damaged descriptor deletes replica](bug-09-damaged-descriptor-deletes-replica.md), [sole voter accepts own loss](bug-10-sole-voter-accepts-own-loss.md), [old sole voter](bug-11-old-sole-voter.md), [new instance beside data](bug-12-new-instance-beside-data.md), [recover on both sides](bug-13-recover-on-both-sides.md), [late evidence](bug-14-late-evidence.md), [recover during topology command](bug-15-recover-during-topology-command.md), [recover accepts empty group](bug-16-recover-accepts-empty-group.md), [two lost stores](bug-74-two-lost-stores.md), [late group without record](bug-new-late-group-without-record.md), [replaced source hides clock gain](bug-new-replaced-source-hides-clock-gain.md), [node stays recovering](bug-new-node-stays-recovering.md), [two voters during replacement](bug-75-two-voters-during-replacement.md), [conflict missed after restart](bug-new-conflict-missed-after-restart.md), [conflict missed before finalize](bug-new-conflict-missed-before-finalize.md), [clock step hides conflict](bug-new-clock-step-hides-conflict.md), [clock drift hides conflict](bug-new-clock-drift-hides-conflict.md), [link delay hides conflict](bug-new-link-delay-hides-conflict.md), [removed source causes conflict](bug-new-removed-source-causes-conflict.md), [lost descriptor on removed node](bug-new-lost-descriptor-on-removed-node.md), [monotonic step conflicts](bug-new-monotonic-step-conflicts.md), [paused node false conflict](bug-new-paused-node-false-conflict.md), [paused leader conflicts](bug-new-paused-leader-false-conflict.md), [second-hand recovery time](bug-new-second-hand-recovery-time.md), [recover with earlier releases](bug-new-recover-with-earlier-releases.md), [source of an earlier release](bug-new-earlier-source-late-node-conflicts.md), [last site awaits foreign node](bug-new-last-site-awaits-foreign-node.md), [replaced initial voter keeps replica](bug-new-replaced-initial-voter-keeps-replica.md), [recover from learner](bug-new-recover-from-learner.md), [returning peer undoes declaration](bug-new-returning-peer-undoes-declaration.md), [cluster of two releases](bug-new-cluster-of-two-releases.md), [restore without ancestors](bug-new-restore-without-ancestors.md), [interrupted add-node](bug-new-interrupted-add-node.md), [removal deletes conflicting replicas](bug-new-removal-deletes-conflicting-replicas.md), [removal deletes last copy](bug-new-removal-deletes-last-copy.md), [removal restarts started group](bug-new-removal-restarts-started-group.md), [old disk sees creation again](bug-new-old-disk-sees-creation-again.md), [wiped follower is continuous](bug-new-wiped-follower-is-continuous.md), [paused leader confirms topology](bug-new-paused-leader-confirms-topology.md), [removed node skips demotion check](bug-new-removed-node-skips-demotion-check.md), [replaced disk forgets cluster version](bug-new-replaced-disk-forgets-cluster-version.md), [recovery refused for waiting leader](bug-new-recovery-refused-for-waiting-leader.md), [rolling restart stops groups](bug-new-rolling-restart-stops-groups.md), [memberships diverge](suspicion-04-memberships-diverge.md), [recovered group has one copy](suspicion-05-recovered-group-has-one-copy.md), [recovery trusts own view](suspicion-12-recovery-trusts-own-view.md), [meeting sides tear commits](bug-new-meeting-sides-tear-commits.md), [checker rejects quarantine](bug-new-checker-rejects-quarantine.md) |
 | Storage | [pending identity deletes data](bug-17-pending-identity-deletes-data.md), [ineffective tests](bug-new-ineffective-tests.md), [stale mirror replaces manifest](bug-18-stale-mirror-replaces-manifest.md), [full disk start panics](bug-66-full-disk-start-panics.md), [medium error stops node](bug-67-medium-error-stops-node.md), [interrupted range read](bug-68-interrupted-range-read.md), [large checkpoint bytes blocks repair](bug-76-large-checkpoint-bytes-blocks-repair.md), [missing format marker](bug-new-missing-format-marker.md), [repair hides damage](bug-new-repair-hides-damage.md), [unverified replicas](suspicion-06-unverified-replicas.md), [pending digest blocks snapshot](bug-new-pending-digest-blocks-snapshot.md), [abandoned snapshot keys](suspicion-11-abandoned-snapshot-keys.md), [move never finishes](suspicion-21-move-never-finishes.md), [rebuild loses race](suspicion-21-rebuild-loses-race.md) |
 | Outcomes and retries | [late attempt of a retried write](bug-19-late-attempt-of-a-retried-write.md), [definite refusal of a retry](bug-20-definite-refusal-of-a-retry.md), [lost result of a shared handle](bug-21-lost-result-of-a-shared-handle.md), [outcome after restore](bug-24-outcome-after-restore.md), [restored commit is unavailable](bug-new-restored-commit-unavailable.md), [stale topology](bug-25-stale-topology.md), [deposed leader answers](bug-26-deposed-leader-answers.md), [abort with definite error](bug-27-abort-with-definite-error.md), [session event order](bug-28-session-event-order.md), [event order of a shared handle](bug-new-event-order-of-shared-handle.md), [required error of a shared handle](bug-new-required-error-of-shared-handle.md), [evicted outcomes](bug-93-evicted-outcomes.md), [get outcome does not renew](bug-99-get-outcome-does-not-renew.md), [run timestamp and deadline](bug-new-run-timestamp-and-deadline.md), [transparent gRPC retry](bug-new-transparent-grpc-retry.md), [truncated gRPC message](bug-new-truncated-grpc-message.md), [unknown handle read as absent](bug-new-unknown-handle-read-as-absent.md), [unmarked repeat](suspicion-09-unmarked-repeat.md) |
 | Clients and values | [dropped error in TypeScript](bug-22-dropped-error-in-typescript.md), [truncated response in TypeScript](bug-23-truncated-response-in-typescript.md), [changed inputs](bug-50-changed-inputs.md), [changed values in TypeScript](bug-51-changed-values-in-typescript.md), [key input comparison](bug-52-key-input-comparison.md), [long rejection](bug-53-long-rejection.md), [silent node ends Node.js](bug-65-silent-node-ends-nodejs.md), [slow link](bug-78-slow-link.md), [oversized cursor](bug-82-oversized-cursor.md), [gRPC port resets](bug-95-grpc-port-resets.md), [abort reason in TypeScript](bug-new-abort-reason-in-typescript.md), [caught error in TypeScript](bug-new-caught-error-in-typescript.md), [committed body in TypeScript](bug-new-committed-body-in-typescript.md), [lost hold in TypeScript](bug-new-lost-hold-in-typescript.md), [Python exit code](bug-new-python-exit-code.md), [receipt of errors in TypeScript](bug-new-receipt-of-errors-in-typescript.md), [handled errors in TypeScript](bug-new-handled-errors-in-typescript.md), [hold of child handle](bug-new-hold-of-child-handle.md), [keyed run at size limit](bug-new-keyed-run-at-size-limit.md), [rollover of another spelling](bug-new-rollover-other-spelling.md), [refused stream in TypeScript](bug-new-refused-stream-in-typescript.md), [invalid date in TypeScript](suspicion-16-invalid-date-in-typescript.md), [rethrown error in TypeScript](bug-new-rethrown-error-in-typescript.md), [omitted values in TypeScript](bug-new-omitted-values-in-typescript.md), [requests at a removed node](bug-new-removed-node-keeps-requests.md), [skip of a holder that cannot commit](bug-new-skip-of-holder-that-cannot-commit.md), [malformed hold ID](bug-new-malformed-hold-id.md), [renewal at a partitioned node](bug-new-renewal-at-partitioned-node.md), [burst in TypeScript](bug-new-burst-in-typescript.md), [grouped amount in the dashboard](bug-new-grouped-amount-in-dashboard.md), [`--follow` at a restart](bug-new-follow-ends-at-restart.md), [billing retries a refusal](bug-new-billing-retries-refusal.md), [unread error of a shared handle](bug-new-unread-error-of-shared-handle.md), [idempotent run behind a proxy](bug-new-idempotent-run-behind-proxy.md), [commit after another holder's](bug-new-commit-after-other-holder.md) |

@@ -21,6 +21,8 @@ const (
 	replicationDelay = 500 * time.Millisecond
 	// operatorDelay is how long the operator watches the cluster before a forced recovery.
 	operatorDelay = 5 * time.Second
+	// quarantinePeriod is how long the source of a forced recovery refuses a node that was silent during the recovery.
+	quarantinePeriod = 3 * time.Second
 )
 
 // checkNoAlarm fails if a node reports a loss or another instance, which no fault within the promise may cause.
@@ -81,6 +83,9 @@ func (s *simulation) runDisaster() {
 	})
 	s.readDurableCounters(1, true, func(shard ident.GroupID) bool { return !hasSurvivor[shard] })
 	s.writeDurableCounters(2)
+	if s.faults.counts["forced_recovery"] > 0 && slices.ContainsFunc(s.cluster.GetNodes(), (*harness.Node).IsStopped) {
+		w.quarantineEnd = s.cluster.GetTime() + quarantinePeriod
+	}
 	s.startCluster()
 	s.readDurableCounters(2, true, nil)
 	if len(hasSurvivor) == len(s.faults.topology.Groups) {
