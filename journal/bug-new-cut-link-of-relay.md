@@ -38,3 +38,6 @@ A twin, seen only in simulated time: the first of two relays loses frames in the
 **Tests.** `TestRestartOfOnlyRelayWithCutLink` and `TestRestartOfFirstRelayWithCutLink` fail without the fix. On 15 real processes, 36 to 44 transactions failed in each of 3 restarts before it, and none in 3 after it.
 
 **Limit.** A new process still finds a cut link to any other node only by losing frames for 1.5 s, as it does a new cut. Probing all of them would give every standby relay the connections of a working one.
+
+**Remainder after a restart.** A new process probes only the links between first relays. Any other cut link still loses frames for 1.5 s, which stays open as `restarted-relay-uses-cut-link`.
+`TestRestartOfRelayWithCutLinkToSecondRelay` is expected to fail.

@@ -1,6 +1,6 @@
 # A replica conflicts after a backward step of its monotonic clock
 
-**Found by** fresh simulator seeds at 5778290: 347163798957795, and at f52717c8: 372532841827925. **Open**, as a case of the known issue `undated-replica-conflicts`.
+**Found by** fresh simulator seeds at 5778290: 347163798957795, at f52717c8: 372532841827925, and at 1ebf6fc: 197481740617392. **Open**, as a case of the known issue `undated-replica-conflicts`.
 
 **How it showed.** "group 6 needs a second recovery". The group had been recovered from an empty replica, and node 2's replica conflicted as soon as it returned. Nothing was lost.
 The second seed has a step of 39 s, and ends with "node 1 is not settled": its operator names the plan's `Node`, which is a redundant copy, and is refused. The command prints only `ConflictingNodes`.

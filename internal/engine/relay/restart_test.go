@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -73,4 +74,18 @@ func TestIdleRelaysProbeOtherSitesOnlyAtTheirStart(t *testing.T) {
 	if hasProbed() {
 		t.Error("an idle relay has probed another site again")
 	}
+}
+
+// The restarted relay 11 probes only the other site's first relay, 5, which is down. Its link to the second, 6, is cut.
+func TestRestartOfRelayWithCutLinkToSecondRelay(t *testing.T) {
+	checkRestart := func(left, right ident.NodeID) error {
+		n := newCutNetwork(t, left, right)
+		isCut := n.isDropped
+		n.isDropped = func(p packet) bool { return isCut(p) || isolateNodes(5)(p) }
+		return n.checkRelayRestart(t, 2, 6, 12, destinationID)
+	}
+	if err := checkRestart(0, 0); err != nil {
+		t.Fatalf("without a cut link: %v", err)
+	}
+	knownbug.ExpectFailure(t, "restarted-relay-uses-cut-link", checkRestart(6, 11))
 }
