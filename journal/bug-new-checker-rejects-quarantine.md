@@ -11,3 +11,6 @@ and the checker was older than the quarantine. With no other faults and one mach
 Other errors and later transactions fail the seed as before. The read is repeated until it commits, and its values are checked. The timing, the workload and the system are unchanged.
 
 **Test.** `TestCheckErrorAcceptsOnlyUnavailableDuringQuarantine`.
+
+**Second reading.** A model-labelled reader confirmed the diagnosis, and found that the exemption can hide no lost commit or wrong answer. It is wider than needed, though: in those 3 s it also covers
+a transaction that involves no restarted node. It was not narrowed, because the workload does not record the nodes on which a transaction runs.
