@@ -261,7 +261,6 @@ func TestSharedSessionAbortsAfterRefusedCommit(t *testing.T) {
 }
 
 func TestCommitGuardKeepsFailuresConsecutive(t *testing.T) {
-	t.Parallel()
 	ctx := t.Context() // The children may need longer than the timeout of startCluster.
 	_, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)

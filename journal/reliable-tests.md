@@ -67,3 +67,10 @@ We have not found what grew the checkpoint.
 
 The tests that use `rapid` drew new seeds in every run of CI, so one commit could pass and then fail. We ran each with 30,000 cases instead of 100, and the slowest with 2,684, without a failure.
 `.ci/run` now sets `RAPID_SEED`, to a different value for each run of a package.
+
+## A starved race stage
+
+One run failed six tests of the root package and test/format with timeouts, while their nodes logged slow loop iterations for six minutes. internal/simulation and test/hazards ran beside them, and took
+443 s and 562 s, so the machine was slow for tests in simulated time too. Its host withheld about a fifth of the CPU time just afterwards; we have no figure for the run itself.
+Those two packages now have their race run in the stage of the deterministic ones, the race stage runs four packages at once instead of five, and `TestCommitGuardKeepsFailuresConsecutive` runs alone again.
+No test's limit, workload or assertion has changed.
