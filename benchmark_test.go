@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -81,8 +82,8 @@ func startEngineCluster(b testing.TB, sites []string) *engineCluster {
 			arrivals[index] = append(arrivals[index], peerFrame{from: self.ID, data: bytes.Clone(data)})
 		}
 		node.engine, err = engine.New(engine.Config{Topology: layout, Self: self.ID, Settings: protocol.NewSettings(), Clock: c, Log: node.disk.GetLog(),
-			Instance: node.disk.GetInstance(), SaveInstance: node.disk.SaveInstance,
-			Store: node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: []activity.Scheduler{node, node}, Procedures: host.BindProcedures(registry, func() *topology.Topology { return layout }), Seed: [32]byte{byte(self.ID)}})
+			Lifecycle: node.disk.OpenLifecycle(rand.Uint64),
+			Store:     node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: []activity.Scheduler{node, node}, Procedures: host.BindProcedures(registry, func() *topology.Topology { return layout }), Seed: [32]byte{byte(self.ID)}})
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -47,8 +48,8 @@ func (c *lockstepCluster) newEngine(node ident.NodeID) (*Engine, error) {
 	c.startCount++
 	disk := c.disks[node-1]
 	return New(Config{Topology: environmenttest.NewTopology(c.test), Self: node, Settings: c.settings, Clock: &c.source, Log: disk.GetLog(), Store: disk.GetStore(),
-		Instance: disk.GetInstance(), SaveInstance: disk.SaveInstance,
-		Wake: func() {}, Schedulers: []activity.Scheduler{c, c}, Seed: [32]byte{c.startCount}, Send: func(peer ident.NodeID, frame []byte) {
+		Lifecycle: disk.OpenLifecycle(rand.Uint64),
+		Wake:      func() {}, Schedulers: []activity.Scheduler{c, c}, Seed: [32]byte{c.startCount}, Send: func(peer ident.NodeID, frame []byte) {
 			c.frames = append(c.frames, environmenttest.Frame{From: node, To: peer, Data: bytes.Clone(frame)})
 		}})
 }

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
@@ -59,10 +60,8 @@ type Config struct {
 	Clock    clock.Source
 	Log      storage.Log
 	Store    storage.Store
-	// Instance is the ID on the node's disk. If it is not valid, the engine calls SaveInstance once, before it has
-	// exchanged a message. SaveInstance returns when the ID is durable.
-	Instance     instance.ID
-	SaveInstance func(instance.ID) error
+	// Lifecycle has the node's instance and generation. If it has none, the engine joins one before it exchanges a message.
+	Lifecycle *generation.Lifecycle
 	// AdoptPeerVersion, if not nil, raises the cluster version to that of a peer of the same instance. The engine calls it
 	// before it accepts a message of that peer's process.
 	AdoptPeerVersion func(ident.NodeID) error
@@ -128,7 +127,7 @@ type Engine struct {
 	followerEnv environment.Environment
 
 	instance         instance.Resolver
-	saveInstance     func(instance.ID) error
+	lifecycle        *generation.Lifecycle
 	adoptPeerVersion func(ident.NodeID) error
 	knowsAllPeers    func() bool
 	// peerMaxVersions has the result of getPeerMaxVersion at each peer's last announcement before the node had an instance.
@@ -183,7 +182,7 @@ func New(config Config) (*Engine, error) {
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed, MaySendWithdrawal: hasVersion5})
-	e.instance.Own, e.saveInstance, e.adoptPeerVersion = config.Instance, config.SaveInstance, config.AdoptPeerVersion
+	e.instance.Own, e.lifecycle, e.adoptPeerVersion = config.Lifecycle.GetState().Instance, config.Lifecycle, config.AdoptPeerVersion
 	e.peerMaxVersions, e.getPeerMaxVersion = map[ident.NodeID]version.Number{}, config.GetPeerMaxVersion
 	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers, ElectionTimeout: settings.ElectionTimeout,
@@ -197,7 +196,7 @@ func New(config Config) (*Engine, error) {
 		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval, BulkBytes: settings.BulkMessageBytes,
 		GetBaseRoundTrip: e.health.GetBaseRoundTrip,
-		Instance:         config.Instance, OnInstance: e.handleInstance, Section: (*frameSections)(e),
+		Instance:         config.Lifecycle.GetState().Instance, OnInstance: e.handleInstance, Section: (*frameSections)(e),
 		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send,
 		GetQueuedBytes: e.router.GetQueuedBytes})
 	e.addExecutors(&config)

@@ -2,9 +2,9 @@ package engine
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -68,8 +68,8 @@ func (e *Engine) resolveInstance() {
 	if !id.IsValid() {
 		return
 	}
-	if err := e.saveInstance(id); err != nil {
-		e.reportFailure(fmt.Errorf("save the cluster's instance ID: %w", err))
+	if err := e.lifecycle.Join(id, generation.GetInitialID(id)); err != nil {
+		e.reportFailure(err)
 		return
 	}
 	e.logger.Info("joined the cluster", "instance", id.String())

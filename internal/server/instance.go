@@ -17,7 +17,7 @@ func (s *Server) GetInstance() *rpc.Instance { return s.instance.Load() }
 
 // publishInstance sets the result of GetInstance.
 func (s *Server) publishInstance() {
-	id := s.directory.GetInstance()
+	id := s.lifecycle.GetState().Instance
 	s.instance.Store(&rpc.Instance{Nonce: id.Nonce, CreatedAtMs: id.CreatedAt})
 }
 

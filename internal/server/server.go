@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -23,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/server/batching"
 
@@ -60,6 +62,7 @@ type Server struct {
 	logWriter *telemetry.LogWriter
 	clock     *faultClock
 	directory *datadir.Directory
+	lifecycle *generation.Lifecycle
 	instance  atomic.Pointer[rpc.Instance]
 	transport *transport.Transport
 	executors *executorPool
@@ -163,9 +166,11 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 		return err
 	}
 	s.closers = append(s.closers, s.directory.Close)
-	s.publishInstance()
+	if s.lifecycle, err = generation.OpenLifecycle(s.directory, mathrand.Uint64, s.handleStateChange); err != nil {
+		return err
+	}
 	// This creates the version file of a new directory.
-	if err := s.raiseVersions(s.directory.GetInstance().GetInitialVersion(), 0); err != nil {
+	if err := s.handleStateChange(s.lifecycle.GetState()); err != nil {
 		return err
 	}
 	if err := s.openClientPort(); err != nil {
@@ -180,7 +185,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
-		Log: s.directory.Log, Store: s.directory.Store, Instance: s.directory.GetInstance(), SaveInstance: s.saveInstance,
+		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake, GetClusterVersion: s.GetClusterVersion,
 		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.knowsAllPeers,
 		AdoptPeerVersion: s.adoptPeerVersion, GetPeerMaxVersion: s.transport.GetWireVersion,

@@ -12,8 +12,8 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/builtin/upgrade"
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
-	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -43,13 +43,10 @@ func (s *Server) raiseVersions(active, required version.Number) error {
 // GetClusterVersion returns the highest version whose formats the node may write.
 func (s *Server) GetClusterVersion() version.Number { return s.versions.GetActive() }
 
-// saveInstance is engine.Config.SaveInstance. A new cluster needs no finalize-upgrade.
-func (s *Server) saveInstance(id instance.ID) error {
-	if err := s.directory.SaveInstance(id); err != nil {
-		return err
-	}
+// handleStateChange follows the node's lifecycle. A new cluster needs no finalize-upgrade.
+func (s *Server) handleStateChange(state generation.State) error {
 	s.publishInstance()
-	return s.raiseVersions(id.GetInitialVersion(), 0)
+	return s.raiseVersions(state.Instance.GetInitialVersion(), 0)
 }
 
 // adoptPeerVersion is engine.Config.AdoptPeerVersion. A node whose disk was replaced would otherwise serve without the

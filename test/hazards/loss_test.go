@@ -187,7 +187,7 @@ func TestRepeatedTermHidesLoss(t *testing.T) {
 	s.commitWriter(x)
 	for _, member := range lossMembers {
 		disk := memdisk.New()
-		s.requireSetup(disk.SaveInstance(s.getStatus(member).Instance) == nil, "the instance is not saved")
+		s.requireSetup(disk.SaveState(s.cluster.GetNode(member).GetDisk().GetState()) == nil, "the instance is not saved")
 		s.restartOnDisk(member, disk)
 	}
 	s.isolateLossMembers()
@@ -372,7 +372,7 @@ func (s *scenario) requireSameInstance(node, reference ident.NodeID) {
 	expected := s.getStatus(reference).Instance
 	s.restoreLinks()
 	s.runFor(progressTimeout)
-	if actual := s.cluster.GetNode(node).CloneDisk().GetInstance(); actual != expected {
+	if actual := s.cluster.GetNode(node).CloneDisk().GetState().Instance; actual != expected {
 		s.t.Fatalf("node %d has instance %q, expected %q", node, actual, expected)
 	}
 }

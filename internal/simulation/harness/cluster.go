@@ -57,8 +57,10 @@ type Config struct {
 type Cluster struct {
 	config Config
 	random *rand.Rand
-	nodes  []*Node
-	links  [][]*Link
+	// tokenRandom draws the tokens of the disks.
+	tokenRandom *rand.Rand
+	nodes       []*Node
+	links       [][]*Link
 
 	now        time.Duration
 	events     eventQueue
@@ -78,6 +80,7 @@ type Cluster struct {
 // New returns a cluster whose nodes are stopped and have empty disks.
 func New(config Config) *Cluster {
 	c := &Cluster{config: config, random: rand.New(rand.NewPCG(config.Seed, 1))}
+	c.tokenRandom = rand.New(rand.NewPCG(config.Seed, 2))
 	for range config.Topology.Nodes {
 		c.addNode(config.Topology, config.GetRoundTrip)
 	}

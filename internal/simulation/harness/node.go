@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -55,8 +56,9 @@ type Node struct {
 
 // process is one lifetime of an engine.
 type process struct {
-	node   *Node
-	engine *engine.Engine
+	node      *Node
+	engine    *engine.Engine
+	lifecycle *generation.Lifecycle
 	// inputs are the frames and link events that the next iteration of the loop delivers.
 	inputs []func()
 	// connections has, by peer index, the connection that this process believes to be open.
@@ -98,6 +100,9 @@ func (n *Node) WasSuperseded() bool { return n.wasSuperseded }
 // GetEngine returns the engine of a node that is not stopped.
 func (n *Node) GetEngine() *engine.Engine { return n.process.engine }
 
+// GetLifecycle returns the lifecycle of a node that is not stopped.
+func (n *Node) GetLifecycle() *generation.Lifecycle { return n.process.lifecycle }
+
 // Start starts a process on the node's disk, unless there is one.
 func (n *Node) Start() {
 	if n.process != nil {
@@ -107,10 +112,11 @@ func (n *Node) Start() {
 	c.Tracef("node %d starts", n.id)
 	n.clock.monotonicOffset = c.DrawDuration(time.Hour) - n.clock.getElapsed()
 	p := &process{node: n, connections: make([]*connection, len(c.nodes)), hasParallelExecutors: c.random.IntN(4) != 0}
+	p.lifecycle = n.disk.OpenLifecycle(c.tokenRandom.Uint64)
 	config := engine.Config{
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: p.listSchedulers(),
-		Instance: n.disk.GetInstance(), SaveInstance: n.disk.SaveInstance, GetQueuedBytes: p.getUnwrittenBytes,
+		Lifecycle: p.lifecycle, GetQueuedBytes: p.getUnwrittenBytes,
 		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
 		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 		GetClusterVersion: c.config.GetClusterVersion,

@@ -14,7 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/galloway-freight/fencetx/internal/engine/instance"
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/pebblestore"
 	"github.com/galloway-freight/fencetx/internal/storage/wal"
@@ -108,11 +108,11 @@ func addPartAdvice(err error, partName string) error {
 	return fmt.Errorf("%w; "+partAdvice, err, partName)
 }
 
-// GetInstance returns the cluster instance that the directory belongs to, or the zero ID.
-func (d *Directory) GetInstance() instance.ID { return d.files.identity.Instance }
+// GetState implements generation.Store.
+func (d *Directory) GetState() generation.State { return d.files.identity.State }
 
-// SaveInstance durably assigns a new directory to a cluster instance.
-func (d *Directory) SaveInstance(id instance.ID) error { return d.files.saveInstance(id) }
+// SaveState implements generation.Store.
+func (d *Directory) SaveState(state generation.State) error { return d.files.saveState(state) }
 
 // SetStall injects a fault: neither the log nor the store starts a write until duration has passed.
 // A call replaces the previous stall, so zero ends it. Any goroutine may call it.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
@@ -59,7 +60,7 @@ func TestOpenRefusesDamagedOrForeignDirectory(t *testing.T) {
 	}{
 		"other cluster":  {identity: `{"format_version":1,"cluster_id":"b","node_name":"node-a"}`, expectedMessage: `belongs to cluster "b"`},
 		"other node":     {identity: `{"format_version":1,"cluster_id":"cluster-a","node_name":"b"}`, expectedMessage: `belongs to node "b"`},
-		"newer format":   {identity: `{"format_version":3,"cluster_id":7}`, expectedMessage: "format version is 3"},
+		"newer format":   {identity: `{"format_version":4,"cluster_id":7}`, expectedMessage: "format version is 4"},
 		"no version":     {identity: `{}`, expectedMessage: "format_version is 0"},
 		"invalid syntax": {identity: `{"format`, expectedMessage: "identity.json is invalid"},
 		"no identity":    {removedPattern: identityName, expectedMessage: "identity.json is missing"},
@@ -191,7 +192,7 @@ func TestCrashAtEachSyncOfInitialization(t *testing.T) {
 	recorder := storagetest.NewCrashRecorder(vfs.NewCrashableMem())
 	directory := openDirectory(t, path, newOptions(recorder))
 	id := instance.ID{CreatedAt: 5, Nonce: 7}
-	storagetest.RequireNoError(t, directory.SaveInstance(id))
+	storagetest.RequireNoError(t, directory.SaveState(generation.State{Instance: id}))
 	startWrites(directory)
 	waitForWrites(t, directory)
 	recorder.Acknowledge(1)
@@ -201,7 +202,7 @@ func TestCrashAtEachSyncOfInitialization(t *testing.T) {
 		if image.Acknowledged == 1 {
 			checkWrites(t, directory)
 		}
-		if stored := directory.GetInstance(); stored != id && (image.Acknowledged == 1 || stored.IsValid()) {
+		if stored := directory.GetState().Instance; stored != id && (image.Acknowledged == 1 || stored.IsValid()) {
 			t.Errorf("the instance is %q, expected %q", stored, id)
 		}
 		storagetest.RequireNoError(t, directory.Close())

@@ -8,13 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 )
 
 const (
 	// formatVersion covers the layout and the contents of the log and the store.
-	formatVersion = 2
+	formatVersion = 3
 	// minFormatVersion is the oldest version that Open reads. It raises the version before it writes anything else.
 	minFormatVersion = 1
 )
@@ -24,15 +25,29 @@ type identity struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	NodeName      string `json:"node_name"`
-	// Instance is absent until the node has joined the cluster.
-	Instance instance.ID `json:"instance,omitzero"`
+	// State has only the instance in version 2, and nothing in version 1.
+	generation.State
 	// Checksum is the result of computeChecksum. Version 1 has none.
 	Checksum uint32 `json:"checksum,omitzero"`
 }
 
 // computeChecksum omits NodeName, so that an operator can repair the file with another node's copy.
 func (i identity) computeChecksum() uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %s", i.FormatVersion, i.Instance.CreatedAt, i.Instance.Nonce, i.ClusterID))
+	data := fmt.Appendf(nil, "%d %d %d %s", i.FormatVersion, i.Instance.CreatedAt, i.Instance.Nonce, i.ClusterID)
+	if i.FormatVersion >= 3 {
+		state, _ := json.Marshal(i.State) // Every State has an encoding.
+		data = append(data, state...)
+	}
+	return crc32.ChecksumIEEE(data)
+}
+
+// migrateState returns the state of a directory of version 1 or 2, whose instance becomes generation 0.
+func (i identity) migrateState() generation.State {
+	id := i.Instance
+	if i.FormatVersion == 1 {
+		id = instance.Legacy
+	}
+	return generation.State{Instance: id, Generation: generation.GetInitialID(id)}
 }
 
 func writeIdentity(fs vfs.FS, path string, value identity) error {

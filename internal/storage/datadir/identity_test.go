@@ -2,10 +2,12 @@ package datadir
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
@@ -15,7 +17,11 @@ import (
 func TestNoFlippedBitChangesTheIdentity(t *testing.T) {
 	fs := vfs.NewMem()
 	expected := identity{FormatVersion: formatVersion, ClusterID: "cluster-a", NodeName: "node-a",
-		Instance: instance.ID{CreatedAt: 1_799_412_649_365, Nonce: 745_958_436_364_080_877}}
+		State: generation.State{
+			Instance:   instance.ID{CreatedAt: 1_799_412_649_365, Nonce: 745_958_436_364_080_877},
+			Generation: generation.ID{Counter: 1, Nonce: 23}, Highest: generation.ID{Counter: 2, Nonce: 45},
+			Token: 67, Phase: generation.PhaseStopped, Plan: []byte("abc"),
+		}}
 	storagetest.RequireNoError(t, writeIdentity(fs, identityName, expected))
 	intact, err := fsutil.ReadFile(fs, identityName)
 	storagetest.RequireNoError(t, err)
@@ -25,7 +31,7 @@ func TestNoFlippedBitChangesTheIdentity(t *testing.T) {
 		storagetest.WriteFile(t, fs, identityName, damaged)
 		actual, err := verifyIdentity(fs, identityName, expected)
 		actual.Checksum = 0
-		if err == nil && actual != expected {
+		if err == nil && !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("bit %d changes the identity to %+v, expected an error", bit, actual)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/galloway-freight/fencetx/internal/engine/instance"
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 	"github.com/galloway-freight/fencetx/internal/storage/pebblestore"
 	"github.com/galloway-freight/fencetx/internal/storage/wal"
@@ -86,7 +86,7 @@ func (l *layout) checkContents() (isInitialized bool, err error) {
 }
 
 // isInterruptedInitialization reports whether createParts can have left the entries names. The pending identity alone is
-// no proof, because saveInstance and an operator use that name too.
+// no proof, because saveState and an operator use that name too.
 func (l *layout) isInterruptedInitialization(names []string) (bool, error) {
 	if !slices.Contains(names, pendingIdentityName) {
 		return false, nil
@@ -141,11 +141,11 @@ func (l *layout) adoptParts() error {
 		// This covers a process that was killed just after it renamed the identity file.
 		return fsutil.SyncDirectory(l.fs, l.path)
 	}
-	return l.saveInstance(instance.Legacy)
+	return l.saveState(stored.migrateState())
 }
 
-func (l *layout) saveInstance(id instance.ID) error {
-	l.identity.Instance = id
+func (l *layout) saveState(state generation.State) error {
+	l.identity.State = state
 	if err := writeIdentity(l.fs, l.getPath(pendingIdentityName), l.identity); err != nil {
 		return err
 	}

@@ -10,14 +10,14 @@ package memdisk
 import (
 	"math/rand/v2"
 
-	"github.com/galloway-freight/fencetx/internal/engine/instance"
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 )
 
 // Disk holds the log and the store of one node.
 type Disk struct {
-	log      *Log
-	store    *Store
-	instance instance.ID
+	log   *Log
+	store *Store
+	state generation.State
 }
 
 // New returns an empty disk.
@@ -31,13 +31,19 @@ func (d *Disk) GetLog() *Log { return d.log }
 // GetStore returns the store. Call it again after Crash.
 func (d *Disk) GetStore() *Store { return d.store }
 
-// GetInstance returns the argument of SaveInstance, or the zero ID.
-func (d *Disk) GetInstance() instance.ID { return d.instance }
+// GetState implements generation.Store.
+func (d *Disk) GetState() generation.State { return d.state }
 
-// SaveInstance records the cluster instance that the disk belongs to, which is durable at once.
-func (d *Disk) SaveInstance(id instance.ID) error {
-	d.instance = id
+// SaveState implements generation.Store. The state is durable at once.
+func (d *Disk) SaveState(state generation.State) error {
+	d.state = state
 	return nil
+}
+
+// OpenLifecycle is generation.OpenLifecycle for this disk.
+func (d *Disk) OpenLifecycle(drawRandom func() uint64) *generation.Lifecycle {
+	lifecycle, _ := generation.OpenLifecycle(d, drawRandom, nil) // SaveState never fails.
+	return lifecycle
 }
 
 // HasPending reports whether CompleteLog or CompleteStore would make progress.
@@ -108,9 +114,9 @@ func (d *Disk) Crash(random *rand.Rand) {
 // Restarting a node from an earlier clone simulates the restoration of an old backup.
 func (d *Disk) Clone() *Disk {
 	return &Disk{
-		log:      d.log.reopenRange(d.log.firstPosition, d.log.durable),
-		store:    &Store{durable: d.store.durable, isDamageKnown: d.store.isDamageKnown},
-		instance: d.instance,
+		log:   d.log.reopenRange(d.log.firstPosition, d.log.durable),
+		store: &Store{durable: d.store.durable, isDamageKnown: d.store.isDamageKnown},
+		state: d.state,
 	}
 }
 

@@ -1,0 +1,44 @@
+package generation
+
+import "github.com/galloway-freight/fencetx/internal/engine/instance"
+
+// Token identifies the contents of an empty or frozen data directory. It is random and not 0.
+type Token uint64
+
+// Phase says whether a node runs its engine.
+type Phase string
+
+const (
+	// PhaseActive is the phase of a node that runs its engine, which includes a node with an empty directory.
+	PhaseActive Phase = ""
+	// PhaseFrozen is the phase of a node that waits for the plan of a forced recovery.
+	PhaseFrozen Phase = "frozen"
+	// PhaseStopped is the phase of a node that has heard of a generation that supersedes its own.
+	PhaseStopped Phase = "stopped"
+)
+
+// State is what a data directory records about its membership. The zero value is that of a new directory.
+type State struct {
+	// Instance and Generation are zero until the node has joined a cluster.
+	Instance   instance.ID `json:"instance,omitzero"`
+	Generation ID          `json:"generation,omitzero"`
+	Token      Token       `json:"token,omitzero,string"`
+	// Highest is the generation with the highest counter among those that have superseded Generation, or zero.
+	Highest ID    `json:"highest_generation,omitzero"`
+	Phase   Phase `json:"phase,omitzero"`
+	// Plan is the argument of the Lifecycle.Apply that started Generation. It is immutable.
+	Plan []byte `json:"plan,omitempty"`
+}
+
+// IsEmpty reports that the directory has not joined a cluster.
+func (s State) IsEmpty() bool { return !s.Instance.IsValid() }
+
+// GetNextCounter returns the lowest counter of a generation above every one that the node has heard of.
+func (s State) GetNextCounter() uint64 { return max(s.Generation.Counter, s.Highest.Counter) + 1 }
+
+// Store keeps the State of one data directory.
+type Store interface {
+	GetState() State
+	// SaveState replaces the state atomically, and returns when it is durable.
+	SaveState(State) error
+}
