@@ -18,7 +18,7 @@ figures describe the commit at which it was written; [the manual](../README.md#m
 ## Bugs
 
 One entry for each bug: who found it, how it showed, its cause, its fix and its test. A `bug-NN` was reproduced on 9e281f6, a `suspicion-NN` was only suspected there,
-and a `bug-new` was found while those were fixed. The open ones are the README's [known issues](../README.md#known-issues).
+and a `bug-new` was found while those were fixed. The open ones are the [known issues](../docs/known-issues.md).
 
 | subject | entries |
 | --- | --- |

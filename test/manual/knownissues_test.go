@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	issueRowPattern        = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
+	issueHeadingPattern    = regexp.MustCompile("(?m)^## `([^`]+)`$")
 	expectedFailurePattern = regexp.MustCompile(`(?:knownbug\.ExpectFailure\([^,]+|expectFailure\(t),\s*"?([^",]+)`)
 )
 
@@ -38,10 +38,9 @@ func TestKnownIssuesMatchExpectedFailures(t *testing.T) {
 		}
 		return nil
 	}))
-	_, section, _ := strings.Cut(readText(t, filepath.Join(moduleRoot, "README.md")), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	actual, expected := findLabels(issueRowPattern, section), findLabels(expectedFailurePattern, testSources.String())
+	actual := findLabels(issueHeadingPattern, readText(t, filepath.Join(moduleRoot, "docs", "known-issues.md")))
+	expected := findLabels(expectedFailurePattern, testSources.String())
 	if !slices.Equal(actual, expected) {
-		t.Errorf("the known issues of README.md have the labels %q; expected those of the tests, %q", actual, expected)
+		t.Errorf("docs/known-issues.md has the labels %q; expected those of the tests, %q", actual, expected)
 	}
 }
