@@ -22,11 +22,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
 	"github.com/galloway-freight/fencetx/node"
 )
 
-// operationTimeout bounds each method, generously enough for the race detector on a busy machine.
-var operationTimeout = testmode.SelectValue(time.Minute, 3*time.Minute)
+// getOperationTimeout bounds each method, generously enough for the race detector on a busy machine.
+func getOperationTimeout() time.Duration { return testmode.SelectValue(time.Minute, 3*time.Minute) }
 
 // Options describe a cluster. The zero value selects three sites with one node each.
 type Options struct {
@@ -71,6 +72,7 @@ type Cluster struct {
 // Start starts a cluster whose nodes host application, and waits until transactions can commit.
 func Start(t TB, application fencetx.Application, options Options) *Cluster {
 	t.Helper()
+	virtualtime.EnableDetection()
 	tuning := config.Tuning{FixedPlacement: options.FixedPlacement}
 	if options.StableLeaders {
 		tuning = devcluster.StableLeaderTuning
@@ -107,7 +109,7 @@ func (c *Cluster) checkError(err error) {
 // runOperation runs operation with a timeout, and ends the test if it fails.
 func (c *Cluster) runOperation(operation func(ctx context.Context) error) {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), getOperationTimeout())
 	defer cancel()
 	c.checkError(operation(ctx))
 }

@@ -13,6 +13,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/socket"
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -30,7 +32,14 @@ type Client struct {
 }
 
 // NewClient returns a client of the node whose client port is at url and needs no credentials. It does not connect yet.
-func NewClient(url string) *Client { return NewClientWith(plainHTTPClient, url) }
+func NewClient(url string) *Client {
+	if virtualtime.IsActive() {
+		// A shared connection pool would pass channels from one bubble to another.
+		transport := &http.Transport{DialContext: socket.Dial, DisableKeepAlives: true, DisableCompression: true}
+		return NewClientWith(&http.Client{Transport: transport}, url)
+	}
+	return NewClientWith(plainHTTPClient, url)
+}
 
 // NewClientWith is NewClient with an httpClient that supplies the credentials.
 func NewClientWith(httpClient *http.Client, url string) *Client {

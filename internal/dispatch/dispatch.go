@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -28,19 +29,29 @@ type waiter struct {
 	deliver func(protocol.Response)
 }
 
-var waiterPool = sync.Pool{New: func() any {
+var waiterPool = sync.Pool{New: func() any { return allocateWaiter() }}
+
+func allocateWaiter() *waiter {
 	responses := make(chan protocol.Response, 1)
 	return &waiter{responses: responses, deliver: func(response protocol.Response) { responses <- response }}
-}}
+}
 
-func newWaiter() *waiter { return waiterPool.Get().(*waiter) }
+// newWaiter avoids waiterPool in virtual time, where a channel belongs to one bubble.
+func newWaiter() *waiter {
+	if virtualtime.IsActive() {
+		return allocateWaiter()
+	}
+	return waiterPool.Get().(*waiter)
+}
 
 // awaitResponse returns the response, and calls cancel if ctx ends first. It consumes w.
 func (w *waiter) awaitResponse(ctx context.Context, kind protocol.RequestKind, cancel func()) protocol.Response {
 	select {
 	case response := <-w.responses:
 		prefetch.CallerFrames()
-		waiterPool.Put(w)
+		if !virtualtime.IsActive() {
+			waiterPool.Put(w)
+		}
 		return response
 	case <-ctx.Done():
 	}

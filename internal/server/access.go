@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
+	"github.com/galloway-freight/fencetx/internal/socket"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -36,7 +37,9 @@ var sharedPathPrefixes = []string{exchange.Path, "/" + rpc.TransactionServiceNam
 func (s *Server) configureAuthentication() error {
 	peerTLS := s.certificates.NewPeerTLSConfig()
 	peerTLS.ServerName = peerServerName
-	s.peerClient = &http.Client{Transport: &http.Transport{TLSClientConfig: peerTLS, IdleConnTimeout: peerIdleTimeout, DisableCompression: true}}
+	s.peerClient = &http.Client{Transport: &http.Transport{
+		DialContext: socket.Dial, TLSClientConfig: peerTLS, IdleConnTimeout: peerIdleTimeout, DisableCompression: true,
+	}}
 	s.closers = append(s.closers, func() error {
 		s.peerClient.CloseIdleConnections()
 		return nil

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/galloway-freight/fencetx/internal/server/grpcport"
+	"github.com/galloway-freight/fencetx/internal/socket"
 )
 
 // openGRPCPort binds the gRPC port, if the node has one, with the limits of the client port.
@@ -15,17 +16,17 @@ func (s *Server) openGRPCPort() error {
 	if address == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := socket.Listen(address)
 	if errors.Is(err, syscall.EADDRINUSE) && s.config.IsDevelopment() {
 		// `dev` takes the port from the ephemeral range, and reserves it only while it runs.
 		s.logger.Warn("grpc-listen-address is in use; selecting a free port", "address", address)
-		listener, err = net.Listen("tcp", net.JoinHostPort(getHostName(address), "0"))
+		listener, err = socket.Listen(net.JoinHostPort(getHostName(address), "0"))
 	}
 	if err != nil {
 		return fmt.Errorf("bind grpc-listen-address: %w", err)
 	}
 	s.grpcServer = grpcport.NewServer(grpcport.Config{
-		Listener: s.limitConnections(listener.(*net.TCPListener)), TLS: s.clientTLS, Logger: s.logger, Batches: &s.batches,
+		Listener: s.limitConnections(listener), TLS: s.clientTLS, Logger: s.logger, Batches: &s.batches,
 		HandshakeTimeout: s.httpServer.ReadHeaderTimeout, IOTimeout: s.httpServer.ReadTimeout, IdleTimeout: idleTimeout,
 		MaxConcurrentStreams: maxConcurrentStreams, MaxHeaderBytes: maxHeaderBytes,
 	})

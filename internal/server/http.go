@@ -22,6 +22,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
+	"github.com/galloway-freight/fencetx/internal/socket"
 	"github.com/galloway-freight/fencetx/strictjson"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -47,12 +48,12 @@ const (
 )
 
 func (s *Server) openClientPort() error {
-	listener, err := net.Listen("tcp", s.config.ClientListenAddress)
+	listener, err := socket.Listen(s.config.ClientListenAddress)
 	if err != nil {
 		return fmt.Errorf("bind the client address: %w", err)
 	}
 	tuning := s.config.Tuning
-	s.clientListener = s.limitConnections(listener.(*net.TCPListener))
+	s.clientListener = s.limitConnections(listener)
 	s.httpServer = &http.Server{
 		Protocols:         &http.Protocols{},
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: tuning.ClientIOTimeout.Duration},
@@ -73,12 +74,12 @@ func (s *Server) openClientPort() error {
 	return nil
 }
 
-func (s *Server) limitConnections(listener *net.TCPListener) *limit.Listener {
+func (s *Server) limitConnections(listener net.Listener) *limit.Listener {
 	descriptorLimit := resource.GetDescriptorLimit()
 	maxCount := min(int(s.config.Tuning.MaxClientConnections), descriptorLimit.GetClientConnections(len(s.GetTopology().Nodes)))
 	var lastWarningTime time.Time
 	return &limit.Listener{
-		TCPListener: listener, Budget: s.budget, MaxConnections: maxCount,
+		Listener: listener, Budget: s.budget, MaxConnections: maxCount,
 		OnRefusal: func() {
 			if time.Since(lastWarningTime) >= refusalWarningInterval {
 				lastWarningTime = time.Now()

@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
@@ -44,6 +42,7 @@ type connection struct {
 // detachDescriptor it only copies from input and to output, and the loop makes the system calls.
 type socket struct {
 	net.Conn
+	network    network
 	isDetached bool
 	descriptor int
 	input      []byte
@@ -79,24 +78,14 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// detachDescriptor duplicates the non-blocking descriptor of Conn. Closing Conn afterwards removes the
-// socket from Go's netpoller and leaves it open.
-func (s *socket) detachDescriptor() error {
-	err := controlDescriptor(s.Conn, func(descriptor int) (err error) {
-		s.descriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("duplicate socket descriptor: %w", err)
-	}
-	s.isDetached = true
-	return nil
+// detachDescriptor hands the socket over to the loop. Closing Conn afterwards leaves the socket open.
+func (s *socket) detachDescriptor() (err error) {
+	s.descriptor, err = s.network.detachDescriptor(s.Conn)
+	s.isDetached = err == nil
+	return err
 }
 
-func (s *socket) closeDescriptor() {
-	// The descriptor is released even if close fails, and the caller already treats its frames as lost.
-	_ = unix.Close(s.descriptor)
-}
+func (s *socket) closeDescriptor() { s.network.closeDescriptor(s.descriptor) }
 
 // controlDescriptor runs operation on the descriptor of file, which must implement syscall.Conn.
 func controlDescriptor(file any, operation func(descriptor int) error) error {

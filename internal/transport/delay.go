@@ -49,9 +49,9 @@ func (t *Transport) getHeldFrameDelay() time.Duration {
 func (t *Transport) readInput(l *link) (int, error) {
 	c := l.connection
 	if l.peer.Delay == 0 {
-		return readSocket(c.socket.descriptor, t.readBuffer)
+		return c.socket.network.readSocket(c.socket.descriptor, t.readBuffer)
 	}
-	readCount, age, err := readSocketWithAge(c.socket.descriptor, t.readBuffer)
+	readCount, age, err := c.socket.network.readSocketWithAge(c.socket.descriptor, t.readBuffer)
 	if readCount > 0 {
 		// The age is from the wall clock, which may step.
 		c.arrivalTime = max(c.arrivalTime, t.getElapsed()-max(age, 0))

@@ -98,10 +98,9 @@ func (t *Transport) dialPeer(ctx context.Context, l *link, exchangeHellos func(*
 	if err != nil {
 		return err
 	}
-	dialer := net.Dialer{Timeout: connectTimeout}
 	var netConn net.Conn
 	for _, address := range addresses {
-		if netConn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(address, port)); err == nil {
+		if netConn, err = t.network.dialAddress(ctx, net.JoinHostPort(address, port)); err == nil {
 			return t.runHandshake(ctx, netConn, tls.Client, func(c *connection, peer ident.NodeID) error {
 				if peer != l.id {
 					return fmt.Errorf("%w: certificate at %s names node %d, expected node %d", errRefused, peerAddress, peer, l.id)

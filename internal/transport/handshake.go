@@ -71,10 +71,10 @@ func (t *Transport) runHandshake(ctx context.Context, netConn net.Conn, newSessi
 	closeConn := func() { _ = netConn.Close() }
 	defer closeConn()
 	defer context.AfterFunc(ctx, closeConn)()
-	if err := errors.Join(controlDescriptor(netConn, setRetransmitTimeout), netConn.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
+	if err := errors.Join(t.network.limitRetransmission(netConn), netConn.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
 		return fmt.Errorf("set socket options: %w", err)
 	}
-	c := &connection{socket: socket{Conn: netConn}}
+	c := &connection{socket: socket{Conn: netConn, network: t.network}}
 	c.session = newSession(&c.socket, t.tlsConfig)
 	if err := c.session.Handshake(); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)

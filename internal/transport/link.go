@@ -107,9 +107,9 @@ func (t *Transport) applyUpdate(l *link, handler Handler) {
 	if update.connection != nil {
 		l.attachConnection(update.connection)
 		l.connection.arrivalTime = t.getElapsed()
-		err := t.poller.addSocket(l.connection.socket.descriptor, l)
+		err := t.network.addSocket(l.connection.socket.descriptor, l)
 		if err == nil && l.peer.Delay > 0 {
-			err = enableArrivalTimes(l.connection.socket.descriptor)
+			err = t.network.enableArrivalTimes(l.connection.socket.descriptor)
 		}
 		if err != nil {
 			t.failLink(l, err)
@@ -153,7 +153,7 @@ func (t *Transport) failLink(l *link, cause error) {
 
 func (t *Transport) closeConnection(l *link) {
 	if l.connection != nil {
-		t.poller.removeSocket(l.connection.socket.descriptor)
+		t.network.removeSocket(l.connection.socket.descriptor)
 		l.connection.socket.closeDescriptor()
 		l.connection = nil
 	}

@@ -15,7 +15,7 @@ func TestInputOutsideWaitDoesNotReachNetpoller(t *testing.T) {
 	sendUntilReadable := func() {
 		sender.Send(2, []byte("frame"))
 		sender.Flush()
-		for len(receiver.poller.collectEvents()) == 0 {
+		for len(receiver.network.collectEvents()) == 0 {
 			time.Sleep(time.Millisecond)
 		}
 	}
@@ -27,7 +27,7 @@ func TestInputOutsideWaitDoesNotReachNetpoller(t *testing.T) {
 		}
 		receiver.Wait(time.Millisecond)
 		sendUntilReadable()
-		if eventCount := readEpoll(receiver.poller.waitEpoll, make([]unix.EpollEvent, 1)); eventCount != 0 {
+		if eventCount := readEpoll(receiver.network.(kernelNetwork).waitEpoll, make([]unix.EpollEvent, 1)); eventCount != 0 {
 			t.Fatalf("waitEpoll has %d events after a Wait with hasInput=%t, expected 0", eventCount, hasInput)
 		}
 		receiver.Poll(receiver)

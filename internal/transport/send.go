@@ -120,7 +120,7 @@ func (t *Transport) writeChunk(l *link, plaintext []byte) bool {
 	c.socket.output = nil
 	var writtenCount int
 	if err == nil {
-		writtenCount, err = writeSocket(c.socket.descriptor, ciphertext)
+		writtenCount, err = t.network.writeSocket(c.socket.descriptor, ciphertext)
 	}
 	if err == unix.EAGAIN || err == unix.EINTR {
 		writtenCount, err = 0, nil
@@ -132,7 +132,7 @@ func (t *Transport) writeChunk(l *link, plaintext []byte) bool {
 		}
 		if isBlocked != c.isBlocked {
 			c.isBlocked = isBlocked
-			err = t.poller.setWriteInterest(c.socket.descriptor, isBlocked)
+			err = t.network.setWriteInterest(c.socket.descriptor, isBlocked)
 		}
 	}
 	if err != nil {

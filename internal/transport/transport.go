@@ -54,8 +54,8 @@ type Transport struct {
 	linksMutex sync.Mutex
 	links      map[ident.NodeID]*link
 
-	// Only the loop uses these fields, except for poller.interruptWait.
-	poller   *poller
+	// Only the loop uses these fields, except for network.interruptWait.
+	network  network
 	schedule linkHeap
 	// heldLinks has an element for each held frame, by its due time.
 	heldLinks  container.Heap[time.Duration, *link]
@@ -117,15 +117,12 @@ func New(config Config) (*Transport, error) {
 		}
 	}
 	var err error
-	if t.poller, err = newPoller(); err != nil {
+	if t.network, err = newNetwork(); err != nil {
 		return nil, fmt.Errorf("transport: create poller: %w", err)
 	}
 	if t.listener == nil {
-		var listenConfig net.ListenConfig
-		// Listeners default to Multipath TCP, whose sockets ignore some TCP options.
-		listenConfig.SetMultipathTCP(false)
-		if t.listener, err = listenConfig.Listen(context.Background(), "tcp", config.ListenAddress); err != nil {
-			return nil, errors.Join(fmt.Errorf("transport: %w", err), t.poller.Close())
+		if t.listener, err = t.network.openListener(config.ListenAddress); err != nil {
+			return nil, errors.Join(fmt.Errorf("transport: %w", err), t.network.Close())
 		}
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -149,7 +146,7 @@ func (t *Transport) findLink(peer ident.NodeID) *link {
 
 // Poll delivers link events and received frames to handler. It never blocks.
 func (t *Transport) Poll(handler Handler) {
-	for _, event := range t.poller.collectEvents() {
+	for _, event := range t.network.collectEvents() {
 		l := event.link
 		if event.isReadable && l.connection != nil {
 			t.receiveFrames(l, handler)
@@ -180,9 +177,9 @@ func (t *Transport) Poll(handler Handler) {
 func (t *Transport) Wait(timeout time.Duration) {
 	if timeout > 0 && t.waitState.Load() == stateRunning {
 		// The deadline is set before stateWaiting is published, or it could overwrite an interrupt.
-		t.poller.setDeadline(time.Now().Add(timeout))
+		t.network.setDeadline(time.Now().Add(timeout))
 		if t.waitState.CompareAndSwap(stateRunning, stateWaiting) {
-			t.poller.waitForEvents()
+			t.network.waitForEvents()
 		}
 	}
 	t.waitState.Store(stateRunning)
@@ -191,7 +188,7 @@ func (t *Transport) Wait(timeout time.Duration) {
 // Wake makes the current Wait, or else the next one, return. Outside Wait it costs one atomic operation.
 func (t *Transport) Wake() {
 	if t.waitState.Swap(stateWoken) == stateWaiting {
-		t.poller.interruptWait()
+		t.network.interruptWait()
 	}
 }
 
@@ -233,7 +230,7 @@ func (t *Transport) Close() error {
 			pending.socket.closeDescriptor()
 		}
 	}
-	return errors.Join(err, t.poller.Close())
+	return errors.Join(err, t.network.Close())
 }
 
 func (t *Transport) getElapsed() time.Duration {

@@ -10,6 +10,8 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/galloway-freight/fencetx/internal/socket/memnet"
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -59,6 +61,12 @@ func checkPorts(firstPort, count int) ([]string, error) {
 
 // reservePorts returns count free addresses. The caller closes reservations, also after an error.
 func reservePorts(count int) (addresses []string, reservations []io.Closer, err error) {
+	if virtualtime.IsActive() {
+		for range count {
+			addresses = append(addresses, formatAddress(memnet.AllocatePort()))
+		}
+		return addresses, nil, nil
+	}
 	for _, block := range rand.Perm(countBlocks()) {
 		firstPort := firstBlockPort + block*portsPerBlock
 		reservation, err := net.Listen("tcp", formatAddress(firstPort))
@@ -80,6 +88,9 @@ func reservePorts(count int) (addresses []string, reservations []io.Closer, err 
 // cluster. The reservation is bound and does not listen: a node can listen on the port, and the kernel assigns it
 // to no other socket while that node restarts.
 func reserveEphemeralPort() (port int, reservation io.Closer, err error) {
+	if virtualtime.IsActive() {
+		return memnet.AllocatePort(), io.NopCloser(nil), nil
+	}
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)

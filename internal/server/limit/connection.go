@@ -28,7 +28,7 @@ const (
 // Listener accounts its connections in Budget. While MaxConnections are open, a new one replaces the oldest anonymous
 // one, and is closed if there is none.
 type Listener struct {
-	*net.TCPListener
+	net.Listener
 	Budget         *Budget
 	MaxConnections int
 	// OnRefusal is called for each connection that the limit closes.
@@ -40,11 +40,11 @@ type Listener struct {
 // Accept implements net.Listener. One goroutine calls it.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
-		accepted, err := l.AcceptTCP()
+		accepted, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		connection := &Connection{Conn: socket.NewConnection(accepted), listener: l, handlerSignals: make(chan struct{}, 1)}
+		connection := &Connection{Conn: socket.NewStream(accepted), listener: l, handlerSignals: make(chan struct{}, 1)}
 		replaced, isAdded := l.Budget.addConnection(connection, l.MaxConnections)
 		if replaced != nil {
 			_ = replaced.Close() // It has carried no authenticated request.
@@ -117,10 +117,10 @@ func (c *Connection) Write(data []byte) (writtenCount int, err error) {
 }
 
 // CloseWrite lets net/http deliver a response to a client that is still sending.
-func (c *Connection) CloseWrite() error { return c.Conn.(*socket.Connection).CloseWrite() }
+func (c *Connection) CloseWrite() error { return c.Conn.(socket.Stream).CloseWrite() }
 
 // SuppressWakeups is socket.Connection.SuppressWakeups.
-func (c *Connection) SuppressWakeups() { c.Conn.(*socket.Connection).SuppressWakeups() }
+func (c *Connection) SuppressWakeups() { c.Conn.(socket.Stream).SuppressWakeups() }
 
 // Close implements net.Conn.
 func (c *Connection) Close() error {

@@ -25,7 +25,7 @@ func startAccountedServer(t *testing.T, responseBytes int) (*httptest.Server, *B
 	})
 	server := httptest.NewUnstartedServer(Handler{Next: next, Budget: budget, MaxBodyBytes: 1 << 20, WriteTimeout: time.Hour})
 	server.Config.ConnContext = WithConnection
-	server.Listener = &Listener{TCPListener: server.Listener.(*net.TCPListener), Budget: budget, MaxConnections: 16,
+	server.Listener = &Listener{Listener: server.Listener, Budget: budget, MaxConnections: 16,
 		OnEviction: func(client net.Addr, _ int64) { evictions <- client.String() }}
 	server.Start()
 	t.Cleanup(server.Close)

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
 )
 
 // The constants and the little-endian structures of linux/aio_abi.h.
@@ -48,8 +50,11 @@ var ioQueues struct {
 	idle []*ioQueue
 }
 
-// acquireQueue returns nil if the kernel provides no further queue.
+// acquireQueue returns nil if the kernel provides no further queue, and in virtual time.
 func acquireQueue() *ioQueue {
+	if virtualtime.IsActive() {
+		return nil
+	}
 	ioQueues.Lock()
 	defer ioQueues.Unlock()
 	if last := len(ioQueues.idle) - 1; last >= 0 {

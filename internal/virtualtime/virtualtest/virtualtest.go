@@ -1,0 +1,72 @@
+// Package virtualtest runs tests of real nodes in virtual time (docs/testing.md).
+package virtualtest
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
+)
+
+// exitTimeout is the virtual time that goroutines have to end after a test's cleanup. One that remains fails the test.
+const exitTimeout = time.Minute
+
+// stepNames maps a *testing.T to the full name of its current step.
+var stepNames sync.Map
+
+// Run runs test in a new bubble of testing/synctest, in parallel with other tests. The clock starts at the real time.
+func Run(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	t.Parallel()
+	RunSerially(t, test)
+}
+
+// RunSerially is Run for a test that changes or measures the state of the process.
+func RunSerially(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	virtualtime.EnableDetection()
+	realTime := time.Now().Round(0)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(realTime))
+		t.Cleanup(func() { time.Sleep(exitTimeout) })
+		test(t)
+	})
+}
+
+// RunSubtest is t.Run for a subtest with its own bubble. The caller is outside any bubble.
+func RunSubtest(t *testing.T, name string, test func(*testing.T)) {
+	t.Helper()
+	t.Run(name, func(t *testing.T) { Run(t, test) })
+}
+
+// RunStep replaces t.Run inside a bubble, where package testing forbids subtests. The step shares t, so Fatal ends the
+// whole test, and its cleanup runs with the test's. Outside a bubble RunStep is t.Run.
+func RunStep(t *testing.T, name string, step func(*testing.T)) {
+	t.Helper()
+	if !virtualtime.IsActive() {
+		t.Run(name, step)
+		return
+	}
+	parentName, hadFailed := GetName(t), t.Failed()
+	stepNames.Store(t, parentName+"/"+strings.ReplaceAll(name, " ", "_"))
+	defer func() {
+		if t.Skipped() {
+			t.Errorf("step %s called Skip, which would also skip the later steps", GetName(t))
+		} else if t.Failed() && !hadFailed {
+			t.Logf("the first failure is in step %s", GetName(t))
+		}
+		stepNames.Store(t, parentName)
+	}()
+	step(t)
+}
+
+// GetName returns t.Name, followed by the names of the current steps.
+func GetName(t testing.TB) string {
+	if name, hasStep := stepNames.Load(t); hasStep {
+		return name.(string)
+	}
+	return t.Name()
+}
