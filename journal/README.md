@@ -1,35 +1,361 @@
 # Journal
 
-One entry for each design decision: the problem, every option that was tried with its numbers, the wrong guesses, and the choice. An entry's
-figures describe the commit at which it was written; [the manual](../README.md#manual) describes the present. Start with the
-[survey of orphan elimination](orphan-elimination-survey.md).
+An entry's figures describe the commit at which it was written; [the manual](../README.md#manual) describes the present.
+Start with the [survey of orphan elimination](orphan-elimination-survey.md).
 
-| subject | entries |
-| --- | --- |
-| Protocol | [restated rules](protocol-restatements.md), [elimination variants](elimination-variants.md), [a million orphans](orphans-at-scale.md), [trade-offs built both ways](trade-offs.md), [a booking in one round](freight-booking.md), [composition and amendments](freight-composition.md), [durable timers](durable-timers.md), [a child's outcome](child-outcome.md), [the first success](first-success.md), [conflicts among siblings](sibling-conflicts.md), [final answers](final-answers.md), [fresh snapshots](fresh-snapshots.md), [delay and clocks](delay-and-clocks.md), [caveats of the manual](caveats.md), [random nested programs](random-programs.md) |
-| Replication | [recovery](consensus-recovery.md), [timers](consensus-timers.md), [snapshots](consensus-snapshots.md), [topology changes](topology-changes.md), [membership in the log](group-membership.md), [shard handover](shard-handover.md), [loss beyond the promise](loss-beyond-the-promise.md) |
-| Storage | [write-ahead log](write-ahead-log.md), [checkpoint store](checkpoint-store.md), [bytes to disks](disk-bytes.md), [store work](store-work.md), [damage and repair](damage-and-repair.md), [data growth](data-growth.md), [scans and backup](scan-and-backup.md), [retention and incremental backups](retention.md) |
-| Speed | [baseline](baseline.md), [separate machines](separate-machines.md), [the cost of the fixes](release-comparison.md), [machines as they come](unchosen-machines.md), [slow machines](slow-machines.md), [three threads](engine-threads.md), [executors](executors.md), [wake-ups](thread-wake-ups.md), [quote latency](quote-latency.md), [the gRPC transport](grpc-transport.md), [applications' procedures](application-procedures.md), [emulated delay](emulated-delay.md), [the monitor thread](monitor-thread.md), [clients, ports and roots](root-path.md), [long runs](long-runs.md), [CPU per booking](cpu-per-booking.md), [the cost of a call](call-path.md), [the shard's data path](shard-data-path.md), [direct calls, cold records and log bytes](direct-calls.md), [snapshot reads and decoding](snapshot-read-cost.md), [lock slots](lock-slots.md), [garbage collection](garbage-collection.md), [batching](batching.md), [admission](admission.md), [flow control](flow-control.md), [bulk data](bulk-data.md), [node runtime](node-runtime.md), [transport](transport.md), [uneven workloads](uneven-workloads.md), [scarce counters](scarce-counters.md), [failures at peak](failures-at-peak.md), [sequences, rounds and JSON](sequences-and-rounds.md), [buffer reuse](buffer-reuse.md) |
-| Large clusters | [scaling](scaling.md), [relays](relaying.md) |
-| Operation | [limits and failures of the process](process-limits.md), [bounded work](bounded-work.md), [cluster version](cluster-version.md) |
-| Interfaces | [library](library-api.md), [change feed](change-feed.md), [ranges and indexes](finding.md), [a port for gRPC](grpc-port.md), [exact inputs](exact-inputs.md), [TypeScript client](typescript-client.md), [authentication](client-authentication.md), [observability](observability.md), [diagnosis for operators](operator-diagnosis.md) |
-| Checks | [reliable tests](reliable-tests.md), [damage test selects other tables](bug-new-damage-test-selects-other-tables.md), [views of another node](bug-new-views-of-another-node.md), [queued effects and poison](invariants.md), [simulator findings](simulator-findings.md), [snapshot window](snapshot-window.md), [mutation run](mutation-run.md), [independent check](independent-check.md), [second independent check](second-independent-check.md), [third independent check](third-independent-check.md), [load generator](benchmark-generator.md), [measuring tails](measuring-tails.md), [restored checks](restored-checks.md), [contradictions between documents](true-documents.md) |
+## Decisions
+
+One entry for each design decision: the problem, every option that was tried with its numbers, the wrong guesses, and
+the choice.
+
+- [Admission control](admission.md)
+- [An application's own procedures](application-procedures.md)
+- [The baseline](baseline.md)
+- [When to send, propose and sync](batching.md)
+- [The benchmark's generator, ledger and scenario measurements](benchmark-generator.md)
+- [Bounded work](bounded-work.md)
+- [Reuse of frame and entry buffers](buffer-reuse.md)
+- [Bulk data on slow links](bulk-data.md)
+- [The cost of a call](call-path.md)
+- [Caveats of the manual](caveats.md)
+- [Change feed](change-feed.md)
+- [Checkpoint store](checkpoint-store.md)
+- [A child's outcome](child-outcome.md)
+- [Client authentication](client-authentication.md)
+- [Cluster version](cluster-version.md)
+- [Recovery of a replica whose disk may be old (F10)](consensus-recovery.md)
+- [Checkpoints, log retention and snapshots](consensus-snapshots.md)
+- [Elections, heartbeats and messages per entry](consensus-timers.md)
+- [CPU per booking](cpu-per-booking.md)
+- [Damage and repair](damage-and-repair.md)
+- [Data growth, and cost by the state of a record](data-growth.md)
+- [Network delay and the cleanup bound](delay-and-clocks.md)
+- [Direct calls, cold records and log bytes](direct-calls.md)
+- [Bytes to disks](disk-bytes.md)
+- [Durable timers](durable-timers.md)
+- [Hybrid, eager and lazy elimination](elimination-variants.md)
+- [Which end emulates a link's delay](emulated-delay.md)
+- [Three threads for one node](engine-threads.md)
+- [Exact inputs, retries and spellings](exact-inputs.md)
+- [As many executors as processors](executors.md)
+- [Failures beside `uneven` at 60,000 a second](failures-at-peak.md)
+- [Final answers and skipped locks](final-answers.md)
+- [Range locks, affinities and indexes](finding.md)
+- [The first success](first-success.md)
+- [Flow control for each destination](flow-control.md)
+- [A booking in one wide-area round](freight-booking.md)
+- [Composition and amendments](freight-composition.md)
+- [Fresh snapshots](fresh-snapshots.md)
+- [Garbage collection and the loop](garbage-collection.md)
+- [Membership in each group's own log](group-membership.md)
+- [A port for gRPC](grpc-port.md)
+- [The gRPC port's own transport](grpc-transport.md)
+- [Independent check](independent-check.md)
+- [Queued effects, assertions and poison](invariants.md)
+- [The Go library and its client](library-api.md)
+- [Lock slots](lock-slots.md)
+- [What degrades in a long run](long-runs.md)
+- [Loss beyond the promise](loss-beyond-the-promise.md)
+- [Measuring tails, uneven traffic and slow machines](measuring-tails.md)
+- [The runtime's monitor thread](monitor-thread.md)
+- [Do the hazard tests detect anything?](mutation-run.md)
+- [Node runtime](node-runtime.md)
+- [Observability](observability.md)
+- [Diagnosis for operators](operator-diagnosis.md)
+- [Survey: the orphan elimination family, and how deadlines and abort knowledge travel](orphan-elimination-survey.md)
+- [Orphans at full counts](orphans-at-scale.md)
+- [Limits and failures of the process](process-limits.md)
+- [Where the implementation restates the starting rules](protocol-restatements.md)
+- [The latency of a hot quote](quote-latency.md)
+- [Random nested programs](random-programs.md)
+- [Relays against direct connections](relaying.md)
+- [The cost of the fixes since 4d098ff](release-comparison.md)
+- [Reliable tests](reliable-tests.md)
+- [Restored checks](restored-checks.md)
+- [Retention and incremental backups](retention.md)
+- [Clients, ports and roots](root-path.md)
+- [Scaling to 1,000 machines](scaling.md)
+- [Prefix scans, backup and restore](scan-and-backup.md)
+- [Scarce counters](scarce-counters.md)
+- [Second independent check](second-independent-check.md)
+- [Throughput on separate machines](separate-machines.md)
+- [Sequences, one-round repeats and compiled JSON](sequences-and-rounds.md)
+- [The shard's data path](shard-data-path.md)
+- [A handover that fails no call](shard-handover.md)
+- [Conflicts among siblings, and starving writers](sibling-conflicts.md)
+- [Simulator findings](simulator-findings.md)
+- [Slow machines, busy sites and cut links](slow-machines.md)
+- [The cost of snapshot reads and decoding](snapshot-read-cost.md)
+- [A minimum for the snapshot window](snapshot-window.md)
+- [Store work](store-work.md)
+- [Third independent check](third-independent-check.md)
+- [Page faults, wake-ups and the shard executor](thread-wake-ups.md)
+- [Changing the topology of a running cluster](topology-changes.md)
+- [Four trade-offs, built both ways](trade-offs.md)
+- [Peer transport](transport.md)
+- [Contradictions between documents](true-documents.md)
+- [The TypeScript client](typescript-client.md)
+- [Forty machines as they come](unchosen-machines.md)
+- [Uneven workloads and operation sizes](uneven-workloads.md)
+- [Write-ahead log](write-ahead-log.md)
 
 ## Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. A `bug-NN` was reproduced on 9e281f6, a `suspicion-NN` was only suspected there,
-and a `bug-new` was found while those were fixed. The open ones are the [known issues](../docs/known-issues.md).
+One entry for each bug or suspected bug: how it showed, its cause, its fix and its test. The open ones are the
+[known issues](../docs/known-issues.md).
 
-| subject | entries |
-| --- | --- |
-| Commits and views | [unswept write commits](bug-01-unswept-write-commits.md), [undone insert](bug-02-undone-insert.md), [deposed leader drops commit](bug-03-deposed-leader-drops-commit.md), [required error](bug-04-required-error.md), [fallback error](bug-05-fallback-error.md), [invalid step](bug-06-invalid-step.md), [key forgets error](bug-07-key-forgets-error.md), [session cancel](bug-87-session-cancel.md), [lost alternative](bug-88-lost-alternative.md), [loser reads winner](bug-new-loser-reads-winner.md), [context deadline](bug-89-context-deadline.md), [inherited deltas](bug-90-inherited-deltas.md), [session context](bug-94-session-context.md), [checker of required failures](bug-new-checker-of-required-failures.md), [final feed read precedes a commit](bug-new-final-feed-read-precedes-commit.md), [required failure dropped](bug-new-required-failure-dropped.md), [several scarce records](suspicion-23-several-scarce-records.md), [lost call of long call](bug-new-lost-call-of-long-call.md), [adds after write](bug-new-adds-after-write.md), [forgotten vote](bug-new-forgotten-vote.md), [call timeout omits record](suspicion-26-call-timeout-omits-record.md), [lazy waits for intent](bug-new-lazy-waits-for-intent.md), [commit after slow time reading](bug-new-commit-after-slow-time-reading.md), [undecided required failure](bug-new-undecided-required-failure.md), [serial retry expires](bug-new-serial-retry-expires.md), [required in alternative](suspicion-01-required-in-alternative.md), [required failure without lock](suspicion-02-required-failure-without-lock.md), [cancelled call reads later commits](suspicion-03-cancelled-call-reads-later-commits.md), [property test](suspicion-10-property-test.md), [entry without revocation](suspicion-14-entry-without-revocation.md), [operation after handover](suspicion-14-operation-after-handover.md), [slow siblings of a call](suspicion-23-slow-siblings-of-a-call.md), [recorded error replaces record](bug-new-recorded-error-replaces-record.md) |
-| Recovery | [lagging replica resolves conflict](bug-new-lagging-replica-resolves-conflict.md), [cloned node](suspicion-07-cloned-node.md), [clone with new peer](bug-new-clone-with-new-peer-loses-commit.md), [declared copy](bug-new-declared-copy-loses-commit.md), [loss test without evidence](bug-new-loss-test-without-evidence.md), [recover ignores terms](bug-08-recover-ignores-terms.md), [damaged descriptor deletes replica](bug-09-damaged-descriptor-deletes-replica.md), [sole voter accepts own loss](bug-10-sole-voter-accepts-own-loss.md), [old sole voter](bug-11-old-sole-voter.md), [new instance beside data](bug-12-new-instance-beside-data.md), [recover on both sides](bug-13-recover-on-both-sides.md), [late evidence](bug-14-late-evidence.md), [recover during topology command](bug-15-recover-during-topology-command.md), [recover accepts empty group](bug-16-recover-accepts-empty-group.md), [two lost stores](bug-74-two-lost-stores.md), [late group without record](bug-new-late-group-without-record.md), [replaced source hides clock gain](bug-new-replaced-source-hides-clock-gain.md), [node stays recovering](bug-new-node-stays-recovering.md), [two voters during replacement](bug-75-two-voters-during-replacement.md), [conflict missed after restart](bug-new-conflict-missed-after-restart.md), [conflict missed before finalize](bug-new-conflict-missed-before-finalize.md), [clock step hides conflict](bug-new-clock-step-hides-conflict.md), [clock drift hides conflict](bug-new-clock-drift-hides-conflict.md), [link delay hides conflict](bug-new-link-delay-hides-conflict.md), [removed source causes conflict](bug-new-removed-source-causes-conflict.md), [lost descriptor on removed node](bug-new-lost-descriptor-on-removed-node.md), [monotonic step conflicts](bug-new-monotonic-step-conflicts.md), [paused node false conflict](bug-new-paused-node-false-conflict.md), [paused leader conflicts](bug-new-paused-leader-false-conflict.md), [second-hand recovery time](bug-new-second-hand-recovery-time.md), [recover with earlier releases](bug-new-recover-with-earlier-releases.md), [source of an earlier release](bug-new-earlier-source-late-node-conflicts.md), [last site awaits foreign node](bug-new-last-site-awaits-foreign-node.md), [replaced initial voter keeps replica](bug-new-replaced-initial-voter-keeps-replica.md), [recover from learner](bug-new-recover-from-learner.md), [returning peer undoes declaration](bug-new-returning-peer-undoes-declaration.md), [cluster of two releases](bug-new-cluster-of-two-releases.md), [restore without ancestors](bug-new-restore-without-ancestors.md), [interrupted add-node](bug-new-interrupted-add-node.md), [removal deletes conflicting replicas](bug-new-removal-deletes-conflicting-replicas.md), [removal deletes last copy](bug-new-removal-deletes-last-copy.md), [removal restarts started group](bug-new-removal-restarts-started-group.md), [old disk sees creation again](bug-new-old-disk-sees-creation-again.md), [wiped follower is continuous](bug-new-wiped-follower-is-continuous.md), [paused leader confirms topology](bug-new-paused-leader-confirms-topology.md), [removed node skips demotion check](bug-new-removed-node-skips-demotion-check.md), [replaced disk forgets cluster version](bug-new-replaced-disk-forgets-cluster-version.md), [recovery refused for waiting leader](bug-new-recovery-refused-for-waiting-leader.md), [rolling restart stops groups](bug-new-rolling-restart-stops-groups.md), [memberships diverge](suspicion-04-memberships-diverge.md), [recovered group has one copy](suspicion-05-recovered-group-has-one-copy.md), [recovery trusts own view](suspicion-12-recovery-trusts-own-view.md), [meeting sides tear commits](bug-new-meeting-sides-tear-commits.md), [checker rejects quarantine](bug-new-checker-rejects-quarantine.md) |
-| Storage | [pending identity deletes data](bug-17-pending-identity-deletes-data.md), [ineffective tests](bug-new-ineffective-tests.md), [stale mirror replaces manifest](bug-18-stale-mirror-replaces-manifest.md), [full disk start panics](bug-66-full-disk-start-panics.md), [medium error stops node](bug-67-medium-error-stops-node.md), [interrupted range read](bug-68-interrupted-range-read.md), [large checkpoint bytes blocks repair](bug-76-large-checkpoint-bytes-blocks-repair.md), [missing format marker](bug-new-missing-format-marker.md), [repair hides damage](bug-new-repair-hides-damage.md), [unverified replicas](suspicion-06-unverified-replicas.md), [pending digest blocks snapshot](bug-new-pending-digest-blocks-snapshot.md), [abandoned snapshot keys](suspicion-11-abandoned-snapshot-keys.md), [move never finishes](suspicion-21-move-never-finishes.md), [rebuild loses race](suspicion-21-rebuild-loses-race.md) |
-| Outcomes and retries | [late attempt of a retried write](bug-19-late-attempt-of-a-retried-write.md), [definite refusal of a retry](bug-20-definite-refusal-of-a-retry.md), [lost result of a shared handle](bug-21-lost-result-of-a-shared-handle.md), [outcome after restore](bug-24-outcome-after-restore.md), [restored commit is unavailable](bug-new-restored-commit-unavailable.md), [stale topology](bug-25-stale-topology.md), [deposed leader answers](bug-26-deposed-leader-answers.md), [abort with definite error](bug-27-abort-with-definite-error.md), [session event order](bug-28-session-event-order.md), [event order of a shared handle](bug-new-event-order-of-shared-handle.md), [required error of a shared handle](bug-new-required-error-of-shared-handle.md), [evicted outcomes](bug-93-evicted-outcomes.md), [get outcome does not renew](bug-99-get-outcome-does-not-renew.md), [run timestamp and deadline](bug-new-run-timestamp-and-deadline.md), [transparent gRPC retry](bug-new-transparent-grpc-retry.md), [truncated gRPC message](bug-new-truncated-grpc-message.md), [unknown handle read as absent](bug-new-unknown-handle-read-as-absent.md), [unmarked repeat](suspicion-09-unmarked-repeat.md) |
-| Clients and values | [dropped error in TypeScript](bug-22-dropped-error-in-typescript.md), [truncated response in TypeScript](bug-23-truncated-response-in-typescript.md), [changed inputs](bug-50-changed-inputs.md), [changed values in TypeScript](bug-51-changed-values-in-typescript.md), [key input comparison](bug-52-key-input-comparison.md), [long rejection](bug-53-long-rejection.md), [silent node ends Node.js](bug-65-silent-node-ends-nodejs.md), [slow link](bug-78-slow-link.md), [oversized cursor](bug-82-oversized-cursor.md), [gRPC port resets](bug-95-grpc-port-resets.md), [abort reason in TypeScript](bug-new-abort-reason-in-typescript.md), [caught error in TypeScript](bug-new-caught-error-in-typescript.md), [committed body in TypeScript](bug-new-committed-body-in-typescript.md), [lost hold in TypeScript](bug-new-lost-hold-in-typescript.md), [Python exit code](bug-new-python-exit-code.md), [receipt of errors in TypeScript](bug-new-receipt-of-errors-in-typescript.md), [handled errors in TypeScript](bug-new-handled-errors-in-typescript.md), [hold of child handle](bug-new-hold-of-child-handle.md), [keyed run at size limit](bug-new-keyed-run-at-size-limit.md), [rollover of another spelling](bug-new-rollover-other-spelling.md), [refused stream in TypeScript](bug-new-refused-stream-in-typescript.md), [invalid date in TypeScript](suspicion-16-invalid-date-in-typescript.md), [rethrown error in TypeScript](bug-new-rethrown-error-in-typescript.md), [omitted values in TypeScript](bug-new-omitted-values-in-typescript.md), [requests at a removed node](bug-new-removed-node-keeps-requests.md), [skip of a holder that cannot commit](bug-new-skip-of-holder-that-cannot-commit.md), [malformed hold ID](bug-new-malformed-hold-id.md), [renewal at a partitioned node](bug-new-renewal-at-partitioned-node.md), [burst in TypeScript](bug-new-burst-in-typescript.md), [grouped amount in the dashboard](bug-new-grouped-amount-in-dashboard.md), [`--follow` at a restart](bug-new-follow-ends-at-restart.md), [billing retries a refusal](bug-new-billing-retries-refusal.md), [unread error of a shared handle](bug-new-unread-error-of-shared-handle.md), [idempotent run behind a proxy](bug-new-idempotent-run-behind-proxy.md), [commit after another holder's](bug-new-commit-after-other-holder.md) |
-| Backups, archives and files | [client outlives restore](bug-29-client-outlives-restore.md), [overlapping backups](bug-30-overlapping-backups.md), [backup of rebuilt cluster](bug-31-backup-of-rebuilt-cluster.md), [repeat drops freed documents](bug-32-repeat-drops-freed-documents.md), [archive resumes old flags](bug-33-archive-resumes-old-flags.md), [overlapping archives](bug-34-overlapping-archives.md), [output replaces archive](bug-35-output-replaces-archive.md), [site added during restore](bug-36-site-added-during-restore.md), [load misreads files](bug-37-load-misreads-files.md), [key of first release](bug-38-key-of-first-release.md), [rebuild after old removal](bug-77-rebuild-after-old-removal.md), [hold stops archive](bug-79-hold-stops-archive.md), [retention of large records](bug-80-retention-of-large-records.md), [partial files of increments](bug-96-partial-files-of-increments.md), [archive at rebuilt cluster](bug-new-archive-at-rebuilt-cluster.md), [legacy clusters share backups](bug-new-legacy-clusters-share-backups.md), [partly known ancestors](bug-new-chain-forgets-root-after-file-restore.md), [unrelated cluster resumes archive](bug-new-unrelated-cluster-resumes-archive.md), [backup after empty restore](bug-new-backup-after-empty-restore.md), [add-node without directory](bug-new-add-node-without-directory.md), [archive blocked by absent ID](bug-new-archive-blocked-by-absent-id.md), [ID commits after raised floor](bug-new-id-commits-after-raised-floor.md), [grouped digits with fraction](bug-new-grouped-digits-with-fraction.md), [lone surrogate in JSON Lines](bug-new-lone-surrogate-in-json-lines.md), [previous client cannot archive](bug-new-previous-client-cannot-archive.md), [manifest cutoff cursor](suspicion-15-manifest-cutoff-cursor.md) |
-| Freight | [skip of free window](bug-39-skip-of-free-window.md), [missing number in procedure](bug-40-missing-number-in-procedure.md), [amendment with unknown account](bug-41-amendment-with-unknown-account.md), [amendment after archive](bug-42-amendment-after-archive.md), [listing of zero quantity](bug-43-listing-of-zero-quantity.md), [expiry starved by holds](bug-70-expiry-starved-by-holds.md), [refund overflow](bug-71-refund-overflow.md), [hold behind hold](bug-83-hold-behind-hold.md), [hold born expired](bug-91-hold-born-expired.md), [rollover moves nothing](bug-92-rollover-moves-nothing.md), [expiry starved on slow links](bug-new-expiry-starved-on-slow-links.md), [skips exceed deadline](bug-new-skips-exceed-deadline.md), [release exceeds deadline](bug-new-release-exceeds-deadline.md), [overlapping claims exceed deadline](bug-new-overlapping-claims-exceed-deadline.md), [skip of freed window](bug-new-skip-of-freed-window.md), [freight edge values](suspicion-16-freight-edge-values.md) |
-| Time | [confirmation after deadline](bug-44-confirmation-after-deadline.md), [two wrong clocks](bug-45-two-wrong-clocks.md), [floor in the future](bug-46-floor-in-the-future.md), [clock step deletes feed](bug-47-clock-step-deletes-feed.md), [timers stop at one leader site](bug-48-timers-stop-at-one-leader-site.md), [confirmation in open transaction](bug-49-confirmation-in-open-transaction.md), [open scans stop timers](bug-new-open-scans-stop-timers.md), [removed site delays cluster time](bug-new-removed-site-delays-cluster-time.md), [timer sibling deadlock](bug-new-timer-sibling-deadlock.md), [key age from one clock](suspicion-08-key-age-from-one-clock.md), [rescheduled timer and timely confirmation](suspicion-13-rescheduled-timer-and-timely-confirmation.md), [tombstone and blocked timers](suspicion-24-tombstone-and-blocked-timers.md) |
-| Security | [anonymous requests fill the budget](bug-54-anonymous-requests-fill-the-budget.md), [unbounded health checks](bug-55-unbounded-health-checks.md), [revocation left requests and handles](bug-56-revocation-left-requests-and-handles.md), [fault procedures were public](bug-57-fault-procedures-were-public.md), [other token learns abort](bug-58-other-token-learns-abort.md), [init replaces tokens](bug-new-init-replaces-tokens.md), [credentials](suspicion-25-credentials.md) |
-| Topology and commands | [add-site over long round trips](bug-new-add-site-over-long-round-trips.md), [node stays slow](bug-73-node-stays-slow.md), [unprobed node is suspected](bug-new-unprobed-node-is-suspected.md), [directory lock without timeout](bug-84-directory-lock-without-timeout.md), [restart aborts holds](bug-85-restart-aborts-holds.md), [status ignores partition](bug-86-status-ignores-partition.md), [address change](bug-97-address-change.md), [delayed node keeps transactions](bug-new-delayed-node-keeps-transactions.md), [failed finalize blocks rollback](bug-new-failed-finalize-blocks-rollback.md), [two dead nodes not removable](bug-new-two-dead-nodes-not-removable.md), [unstarted site not removable](bug-new-unstarted-site-not-removable.md), [cut link of a relay](bug-new-cut-link-of-relay.md), [relay bounds](suspicion-22-relay-bounds.md) |
-| Limits and progress | [failure limit](bug-59-failure-limit.md), [slot commits overflow entry](bug-60-slot-commits-overflow-entry.md), [parallel adds stall shard](bug-61-parallel-adds-stall-shard.md), [unbounded responses](bug-62-unbounded-responses.md), [abort causes](bug-63-abort-causes.md), [received outputs stay charged](bug-64-received-outputs-stay-charged.md), [intent beside reachable majority](bug-69-intent-beside-reachable-majority.md), [writer starves](bug-72-writer-starves.md), [idle feed consumers](bug-81-idle-feed-consumers.md), [index build byte limit](bug-98-index-build-byte-limit.md), [hold that cannot commit](bug-new-hold-that-cannot-commit.md), [refused unmarked repeat](bug-new-refused-unmarked-repeat.md), [resumed majority serves](bug-new-resumed-majority-serves.md), [withdrawn skip](bug-new-withdrawn-skip.md), [elections at the limits](suspicion-17-elections-at-the-limits.md), [collapse under load](suspicion-18-collapse-under-load.md), [renewed transactions expire](suspicion-19-renewed-transactions-expire.md), [cleanup bound](suspicion-20-cleanup-bound.md), [race on tree flags](suspicion-24-race-on-tree-flags.md), [final reads exceed timeout](bug-new-final-reads-exceed-timeout.md), [undone Add below blind write](bug-new-undone-add-below-blind-write.md), [full heap refuses open transaction](bug-new-full-heap-refuses-open-transaction.md), [open transactions exceed memory limit](bug-new-open-transactions-exceed-memory-limit.md) |
+- [Writes of a failed child commit](bug-01-unswept-write-commits.md)
+- [A failed child's Insert loses its read of absence](bug-02-undone-insert.md)
+- [A deposed leader shows half of an acknowledged commit](bug-03-deposed-leader-drops-commit.md)
+- [A transaction committed after its required operation had failed](bug-04-required-error.md)
+- [A fallback's error became the result of every step](bug-05-fallback-error.md)
+- [A batch with an invalid step ran the others](bug-06-invalid-step.md)
+- [An idempotency key forgot a final error](bug-07-key-forgets-error.md)
+- [`recover` ignored terms, and deleted the replica with the commits](bug-08-recover-ignores-terms.md)
+- [A lost descriptor or topology made a node discard intact replicas](bug-09-damaged-descriptor-deletes-replica.md)
+- [A recovered group accepted its next loss by itself](bug-10-sole-voter-accepts-own-loss.md)
+- [One old disk from just after `recover` served alone](bug-11-old-sole-voter.md)
+- [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
+- [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
+- [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
+- [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
+- [`recover` continued an empty group that was not named](bug-16-recover-accepts-empty-group.md)
+- [`identity.json.tmp` alone makes a node delete its log and store](bug-17-pending-identity-deletes-data.md)
+- [A stale mirror replaces the intact manifest](bug-18-stale-mirror-replaces-manifest.md)
+- [A late first attempt of a retried `Put` overwrote later writes](bug-19-late-attempt-of-a-retried-write.md)
+- [A marked retry got `overloaded` after its first attempt had committed](bug-20-definite-refusal-of-a-retry.md)
+- [A resumed session reported a lost result as a definite error, and its owner committed the write](bug-21-lost-result-of-a-shared-handle.md)
+- [TypeScript committed past an error that a promise combinator had dropped](bug-22-dropped-error-in-typescript.md)
+- [TypeScript took a response without its body for an empty success](bug-23-truncated-response-in-typescript.md)
+- [A committed transaction was reported as aborted after a restore or a recovery](bug-24-outcome-after-restore.md)
+- [A node that missed `add-site` denied the site and its holds](bug-25-stale-topology.md)
+- [A deposed leader reported an aborted child as committed](bug-26-deposed-leader-answers.md)
+- [`AbortHold` aborted and answered "nothing changed"](bug-27-abort-with-definite-error.md)
+- [A session's events entered the feed out of order](bug-28-session-event-order.md)
+- [A client that outlived a restore wrote partial backups](bug-29-client-outlives-restore.md)
+- [After overlapping backups, a restore took the older one](bug-30-overlapping-backups.md)
+- [A backup during a rebuild replaced the real one](bug-31-backup-of-rebuilt-cluster.md)
+- [The repeat of an interrupted `free` deleted the only copy of freed records](bug-32-repeat-drops-freed-documents.md)
+- [A corrected `archive` freed bookings by the interrupted run's flags](bug-33-archive-resumes-old-flags.md)
+- [Overlapping archives recorded refunded bookings as committed](bug-34-overlapping-archives.md)
+- [`export` replaced a file of an archive](bug-35-output-replaces-archive.md)
+- [A site added during a restore took writes](bug-36-site-added-during-restore.md)
+- [`load` stored `1,200` as 1, and misread line breaks](bug-37-load-misreads-files.md)
+- [A key of release 0.1.0 was refused after the upgrade](bug-38-key-of-first-release.md)
+- [`skipLocked` finally rejected a booking for a free window](bug-39-skip-of-free-window.md)
+- [`freight.v1.*` took a missing JSON number for 0](bug-40-missing-number-in-procedure.md)
+- [An amendment that paid 0 accepted an unknown account](bug-41-amendment-with-unknown-account.md)
+- [After `archive`, an amendment lost or exchanged its windows](bug-42-amendment-after-archive.md)
+- [`ListBookings` panicked for a quantity of 0](bug-43-listing-of-zero-quantity.md)
+- [`Confirm` committed after the deadline](bug-44-confirmation-after-deadline.md)
+- [Two wrong clocks expired reservations early](bug-45-two-wrong-clocks.md)
+- [Two wrong clocks raised a floor that refused every new ID](bug-46-floor-in-the-future.md)
+- [In `eager`, one wrong clock deleted the whole feed](bug-47-clock-step-deletes-feed.md)
+- [No timer fired while one site led every first shard](bug-48-timers-stop-at-one-leader-site.md)
+- [A confirmation inside an open transaction committed after the deadline](bug-49-confirmation-in-open-transaction.md)
+- [Inputs changed without an error](bug-50-changed-inputs.md)
+- [TypeScript changed strings, map keys and reused buffers](bug-51-changed-values-in-typescript.md)
+- [A key took equal inputs for different, and different ones for equal](bug-52-key-input-comparison.md)
+- [A long rejection became `internal`](bug-53-long-rejection.md)
+- [One connection without a token made a node refuse every client](bug-54-anonymous-requests-fill-the-budget.md)
+- [Health checks without a token took unbounded memory](bug-55-unbounded-health-checks.md)
+- [A revoked token's pending request received later bookings](bug-56-revocation-left-requests-and-handles.md)
+- [With fault injection, an application token overwrote reserved records](bug-57-fault-procedures-were-public.md)
+- [Any token learned an outcome after a leader change](bug-58-other-token-learns-abort.md)
+- [One transaction panicked its coordinator](bug-59-failure-limit.md)
+- [A burst of valid Adds panics a shard's leader](bug-60-slot-commits-overflow-entry.md)
+- [16,000 parallel Adds on one counter stall its shard](bug-61-parallel-adds-stall-shard.md)
+- [One valid request took gigabytes, or got a response that gRPC cannot receive](bug-62-unbounded-responses.md)
+- [Abort causes kept a node overloaded](bug-63-abort-causes.md)
+- [Results that a client had received stayed charged](bug-64-received-outputs-stay-charged.md)
+- [A silent node ended the process that used the TypeScript client](bug-65-silent-node-ends-nodejs.md)
+- [A start on a full disk panics](bug-66-full-disk-start-panics.md)
+- [A bad sector or a missing segment stops a node](bug-67-medium-error-stops-node.md)
+- [Damage to one replica stops another, intact shard](bug-68-interrupted-range-read.md)
+- [An intent outlasted the cleanup bound beside a reachable majority](bug-69-intent-beside-reachable-majority.md)
+- [Overlapping holds kept a reservation from expiring](bug-70-expiry-starved-by-holds.md)
+- [A reservation whose refund would overflow never expired](bug-71-refund-overflow.md)
+- [A writer of five records never wins against short readers](bug-72-writer-starves.md)
+- [A node stayed "slow: network" until it restarted](bug-73-node-stays-slow.md)
+- [Two lost stores left a group without a leader](bug-74-two-lost-stores.md)
+- [A replacement left two voters, and one failure then stopped the group](bug-75-two-voters-during-replacement.md)
+- [With a large `checkpoint-bytes`, a snapshot restarts for ever](bug-76-large-checkpoint-bytes-blocks-repair.md)
+- [A cluster that had removed a node under 0.1.0 could not be rebuilt](bug-77-rebuild-after-old-removal.md)
+- [On a slow link, large requests and `restore` never finished](bug-78-slow-link.md)
+- [One hold made `archive` fail](bug-79-hold-stops-archive.md)
+- [`archive` and `prune-keys` never finished on large records](bug-80-retention-of-large-records.md)
+- [About 130 idle feed consumers starved the others](bug-81-idle-feed-consumers.md)
+- [An oversized cursor was retried for ever, and failed the client's other transactions](bug-82-oversized-cursor.md)
+- [A `Hold` behind another ran to its timeout](bug-83-hold-behind-hold.md)
+- [Commands waited for a directory lock despite `--timeout` and SIGTERM](bug-84-directory-lock-without-timeout.md)
+- [A rolling restart aborted short holds](bug-85-restart-aborts-holds.md)
+- [`status --check` passed during a partition](bug-86-status-ignores-partition.md)
+- [A session's cancelled call kept its locks](bug-87-session-cancel.md)
+- [A call that may fail alone aborted its transaction](bug-88-lost-alternative.md)
+- [A batch under a context's deadline aborted its transaction](bug-89-context-deadline.md)
+- [Adds that are in bounds under every outcome wait or fail](bug-90-inherited-deltas.md)
+- [A `Hold` that had waited expired before its first `KeepAlive`](bug-91-hold-born-expired.md)
+- [The rollover example moved nothing for ordinary bookings](bug-92-rollover-moves-nothing.md)
+- [Aborted children evicted other clients' outcomes](bug-93-evicted-outcomes.md)
+- [A session's context allowed a top-level transaction](bug-94-session-context.md)
+- [The gRPC port reset requests that the client port answers](bug-95-grpc-port-resets.md)
+- [Killed incremental backups left their partial files](bug-96-partial-files-of-increments.md)
+- [A change of all peer addresses could not roll](bug-97-address-change.md)
+- [An index build has an unstated byte limit](bug-98-index-build-byte-limit.md)
+- [`GetOutcome` did not renew, although the manual said that every request does](bug-99-get-outcome-does-not-renew.md)
+- [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
+- [`add-node` failed after its commit](bug-new-add-node-without-directory.md)
+- [`add-site` never finishes with round trips of 300 ms](bug-new-add-site-over-long-round-trips.md)
+- [Parallel Adds never committed after their transaction had written the counter](bug-new-adds-after-write.md)
+- [`archive` at a rebuilt cluster blocked the restore and left wrong lines](bug-new-archive-at-rebuilt-cluster.md)
+- [One lookup of an absent ID stopped `archive`](bug-new-archive-blocked-by-absent-id.md)
+- [A backup was refused after the restore of an empty one](bug-new-backup-after-empty-restore.md)
+- [The billing example retried a permanent refusal for ever](bug-new-billing-retries-refusal.md)
+- [A burst of requests made TypeScript declare a healthy node failed](bug-new-burst-in-typescript.md)
+- [TypeScript aborted after an error that the body had caught](bug-new-caught-error-in-typescript.md)
+- [An increment with partly known ancestors opened a chain to unrelated clusters](bug-new-chain-forgets-root-after-file-restore.md)
+- [The simulator rejects a right failure of a required Add](bug-new-checker-of-required-failures.md)
+- [The simulator took the quarantine's refusal for a bug](bug-new-checker-rejects-quarantine.md)
+- [Clock drift hides a conflict](bug-new-clock-drift-hides-conflict.md)
+- [A step of a wall clock hid a conflict (partly open)](bug-new-clock-step-hides-conflict.md)
+- [A replaced process voted with a peer that had joined meanwhile](bug-new-clone-with-new-peer-loses-commit.md)
+- [A new cluster of two releases had two cluster versions](bug-new-cluster-of-two-releases.md)
+- [TypeScript's `commit` failed after another holder had committed](bug-new-commit-after-other-holder.md)
+- [A decision followed its commit deadline](bug-new-commit-after-slow-time-reading.md)
+- [TypeScript reported a failure for a body whose handle had committed](bug-new-committed-body-in-typescript.md)
+- [A restart hid the conflict with a majority that had still served](bug-new-conflict-missed-after-restart.md)
+- [A restart hid a conflict at cluster version 4, or directly after `recover`](bug-new-conflict-missed-before-finalize.md)
+- [A cut link of a relay aborts transactions](bug-new-cut-link-of-relay.md)
+- [A damage test sometimes damages another group's table](bug-new-damage-test-selects-other-tables.md)
+- [A declared copy ignored its resumed original](bug-new-declared-copy-loses-commit.md)
+- [A slightly delayed node kept a few transactions](bug-new-delayed-node-keeps-transactions.md)
+- [A late node stopped every group after a recovery from ed2b799](bug-new-earlier-source-late-node-conflicts.md)
+- [The events of two holders of a handle entered the feed in reverse order](bug-new-event-order-of-shared-handle.md)
+- [Holds kept a reservation from expiring on wide-area links](bug-new-expiry-starved-on-slow-links.md)
+- [A failed `finalize-upgrade` silently ended the rollback](bug-new-failed-finalize-blocks-rollback.md)
+- [The simulator's final read of the feed precedes a commit](bug-new-final-feed-read-precedes-commit.md)
+- [A fault run of 10 minutes could not finish](bug-new-final-reads-exceed-timeout.md)
+- [`changes --follow` ended when its node restarted](bug-new-follow-ends-at-restart.md)
+- [A commit lost a write, because its root counted a vote that the shard had forgotten](bug-new-forgotten-vote.md)
+- [A full heap refused the first write of an open transaction](bug-new-full-heap-refuses-open-transaction.md)
+- [The dashboard booked the amount 1.000 as 1](bug-new-grouped-amount-in-dashboard.md)
+- [`load` stored `1,200.50` as 1](bug-new-grouped-digits-with-fraction.md)
+- [TypeScript committed past a rethrown error, and aborted after a caught one](bug-new-handled-errors-in-typescript.md)
+- [`CommitHold` reported a subtransaction as committed](bug-new-hold-of-child-handle.md)
+- [A hold was answered that could never commit](bug-new-hold-that-cannot-commit.md)
+- [An ID below an acknowledged floor committed](bug-new-id-commits-after-raised-floor.md)
+- [An idempotent TypeScript run got a definite error although it had committed](bug-new-idempotent-run-behind-proxy.md)
+- [Two checks had no effective test](bug-new-ineffective-tests.md)
+- [A repeated `init` replaced the tokens](bug-new-init-replaces-tokens.md)
+- [Restarts during `add-node` stopped the cluster, and the repeat could not finish](bug-new-interrupted-add-node.md)
+- [A key lowered the limit of a run's input](bug-new-keyed-run-at-size-limit.md)
+- [`recover --from` a lagging replica deletes commits of the side that is kept](bug-new-lagging-replica-resolves-conflict.md)
+- [The last site waited for a node of another instance](bug-new-last-site-awaits-foreign-node.md)
+- [A replica without any log record forgot its damage](bug-new-late-group-without-record.md)
+- [`lazy` waited for an intent whose coordinator was unreachable](bug-new-lazy-waits-for-intent.md)
+- [Clusters of release 0.1.0 replaced each other's backups](bug-new-legacy-clusters-share-backups.md)
+- [A link delay hid a conflict](bug-new-link-delay-hides-conflict.md)
+- [`load` changed an ID with a lone surrogate](bug-new-lone-surrogate-in-json-lines.md)
+- [A losing alternative read the winner's write](bug-new-loser-reads-winner.md)
+- [A test of loss detection had no witness](bug-new-loss-test-without-evidence.md)
+- [In a long-running call, a call that may fail alone aborted the transaction](bug-new-lost-call-of-long-call.md)
+- [The simulator expected a descriptor that only removed nodes had kept](bug-new-lost-descriptor-on-removed-node.md)
+- [A cancelled TypeScript `hold` denied the rejection that it had recorded](bug-new-lost-hold-in-typescript.md)
+- [A malformed hold ID had an unknown outcome behind a proxy](bug-new-malformed-hold-id.md)
+- [The sides of a one-sided recovery tore commits when they met](bug-new-meeting-sides-tear-commits.md)
+- [A store without its format marker stops the node with no remedy](bug-new-missing-format-marker.md)
+- [A replica conflicts after a backward step of its monotonic clock](bug-new-monotonic-step-conflicts.md)
+- [Restarted nodes rewound their clocks for ever](bug-new-node-stays-recovering.md)
+- [A follower with an old disk counted as having seen a group's creation](bug-new-old-disk-sees-creation-again.md)
+- [TypeScript omitted a getter, and sent a missing delta as 0](bug-new-omitted-values-in-typescript.md)
+- [Open scans stopped the timers of a shard](bug-new-open-scans-stop-timers.md)
+- [Open transactions with large writes exceeded the memory limit](bug-new-open-transactions-exceed-memory-limit.md)
+- [`Hold` and `Amend` never accepted berth requests that `Book` accepted](bug-new-overlapping-claims-exceed-deadline.md)
+- [A twice paused leader confirmed an old topology](bug-new-paused-leader-confirms-topology.md)
+- [A paused leader conflicts after a lossless recovery](bug-new-paused-leader-false-conflict.md)
+- [A resumed node reported a false conflict](bug-new-paused-node-false-conflict.md)
+- [A group never committed again while its leader had a digest entry pending](bug-new-pending-digest-blocks-snapshot.md)
+- [The previous release's `archive` failed at upgraded nodes](bug-new-previous-client-cannot-archive.md)
+- [The Python example exited with "no effect" after its booking had committed](bug-new-python-exit-code.md)
+- [TypeScript committed past a dropped error that a helper had thrown again](bug-new-receipt-of-errors-in-typescript.md)
+- [A recorded error replaced a record that existed](bug-new-recorded-error-replaces-record.md)
+- [`recover --from` kept the other side's history](bug-new-recover-from-learner.md)
+- [`recover` beside nodes of earlier releases (partly open)](bug-new-recover-with-earlier-releases.md)
+- [A forced recovery is refused for a leader that waits for a lost node](bug-new-recovery-refused-for-waiting-leader.md)
+- [Behind HAProxy, the TypeScript client resent an `Add` that had run](bug-new-refused-stream-in-typescript.md)
+- [The refusal of a proxy's unmarked repeat passed for a definite failure](bug-new-refused-unmarked-repeat.md)
+- [A committed booking could never be cancelled, amended or expired](bug-new-release-exceeds-deadline.md)
+- [A `remove-node` after `recover` deleted the other side's conflicting replicas](bug-new-removal-deletes-conflicting-replicas.md)
+- [A replaced member deleted the only copy of a commit](bug-new-removal-deletes-last-copy.md)
+- [A removal replaced a started group with an empty one](bug-new-removal-restarts-started-group.md)
+- [A removed node kept each freight request until its timeout](bug-new-removed-node-keeps-requests.md)
+- [A removed node deleted the only copy of commits](bug-new-removed-node-skips-demotion-check.md)
+- [After `remove-site`, each reading of cluster time waited 0.5 s](bug-new-removed-site-delays-cluster-time.md)
+- [A group stopped again after the source of its recovery had left it](bug-new-removed-source-causes-conflict.md)
+- [TypeScript renewed its transactions only at a partitioned node](bug-new-renewal-at-partitioned-node.md)
+- [A replica reads its records as absent just before its repair ends](bug-new-repair-hides-damage.md)
+- [A node with a replaced disk served at the cluster's initial version](bug-new-replaced-disk-forgets-cluster-version.md)
+- [`remove-node` waited for ever for a replica of a new group](bug-new-replaced-initial-voter-keeps-replica.md)
+- [A majority that had replaced the source forgot its clock gain](bug-new-replaced-source-hides-clock-gain.md)
+- [Another holder of a handle committed after a required operation had failed](bug-new-required-error-of-shared-handle.md)
+- [Three more ways to commit after a required failure](bug-new-required-failure-dropped.md)
+- [A cluster without recorded ancestors continued an unrelated chain](bug-new-restore-without-ancestors.md)
+- [`Commit` of a restored, committed hold got `unavailable`](bug-new-restored-commit-unavailable.md)
+- [Two resumed nodes ignored a recovery for 10 s](bug-new-resumed-majority-serves.md)
+- [TypeScript committed past an error that a helper had read and thrown again](bug-new-rethrown-error-in-typescript.md)
+- [A returning peer undoes `declare-current`](bug-new-returning-peer-undoes-declaration.md)
+- [A rolling restart or upgrade stopped groups while another node was down](bug-new-rolling-restart-stops-groups.md)
+- [The rollover example moved nothing for another spelling of the voyage](bug-new-rollover-other-spelling.md)
+- [`Run` ignored a recorded error's timestamp, and overflowed a distant deadline](bug-new-run-timestamp-and-deadline.md)
+- [Gaps and regressions of the `recover` fixes (partly open)](bug-new-second-hand-recovery-time.md)
+- [A serial retry delayed alternatives and fan-outs until they expired](bug-new-serial-retry-expires.md)
+- [`skipLocked` finally rejected a booking for a window that an open transaction had freed](bug-new-skip-of-freed-window.md)
+- [A record was skipped for a holder that could only abort](bug-new-skip-of-holder-that-cannot-commit.md)
+- [A `skipLocked` booking never reached its free choice](bug-new-skips-exceed-deadline.md)
+- [A timer with a deadlock among siblings never committed](bug-new-timer-sibling-deadlock.md)
+- [Behind HAProxy, grpc-go applied one `Add` twice](bug-new-transparent-grpc-retry.md)
+- [A truncated gRPC message gave an internal error](bug-new-truncated-grpc-message.md)
+- [Neither of a site's two dead nodes could be removed](bug-new-two-dead-nodes-not-removable.md)
+- [A cancelled call hid the required failure of an alternative](bug-new-undecided-required-failure.md)
+- [An undone Add below a blind write blocked other Adds](bug-new-undone-add-below-blind-write.md)
+- [After a token's rotation, `Get` reported an existing record as absent](bug-new-unknown-handle-read-as-absent.md)
+- [`remove-node` took a running node for dead](bug-new-unprobed-node-is-suspected.md)
+- [Another holder of a handle committed past an error that no code had read](bug-new-unread-error-of-shared-handle.md)
+- [An unrelated restored cluster resumes an archive's manifest](bug-new-unrelated-cluster-resumes-archive.md)
+- [A site whose first node never started could not be removed](bug-new-unstarted-site-not-removable.md)
+- [The fault scenario joins the views of different nodes](bug-new-views-of-another-node.md)
+- [A follower with an empty disk counted as continuous](bug-new-wiped-follower-is-continuous.md)
+- [A withdrawn skip hid a rejection](bug-new-withdrawn-skip.md)
+- [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)
+- [A failed required Add contradicted the rest of its view](suspicion-02-required-failure-without-lock.md)
+- [A cancelled call reads commits later than its own transaction's](suspicion-03-cancelled-call-reads-later-commits.md)
+- [Memberships could diverge after two lost disks](suspicion-04-memberships-diverge.md)
+- [A recovered group acknowledged commits from one copy](suspicion-05-recovered-group-has-one-copy.md)
+- [A table without checksums is adopted, and a slow replica is never compared](suspicion-06-unverified-replicas.md)
+- [A node that its clone had replaced voted again](suspicion-07-cloned-node.md)
+- [A key that is no UUIDv7 was pruned by one node's wall clock](suspicion-08-key-age-from-one-clock.md)
+- [A proxy's unmarked repeat applied an operation twice](suspicion-09-unmarked-repeat.md)
+- [The lock table's property test once failed with another escrow bound](suspicion-10-property-test.md)
+- [Keys of an unfinished transfer revive deleted records](suspicion-11-abandoned-snapshot-keys.md)
+- [A recovery trusted its own node, and could prefer an emptied store](suspicion-12-recovery-trusts-own-view.md)
+- [A rescheduled timer, and a timely confirmation](suspicion-13-rescheduled-timer-and-timely-confirmation.md)
+- [An entry lacks both a revocation and a reading past its expiry](suspicion-14-entry-without-revocation.md)
+- [An operation could run at a leader that had handed over](suspicion-14-operation-after-handover.md)
+- [Unchecked manifests, future cutoffs, and cursors of other topics](suspicion-15-manifest-cutoff-cursor.md)
+- [The highest window, and a berth with a negative quantity](suspicion-16-freight-edge-values.md)
+- [TypeScript sent an invalid date as `null`](suspicion-16-invalid-date-in-typescript.md)
+- [Elections at the limits](suspicion-17-elections-at-the-limits.md)
+- [Collapses under load](suspicion-18-collapse-under-load.md)
+- [Renewed transactions expire](suspicion-19-renewed-transactions-expire.md)
+- [Misses of the cleanup bound](suspicion-20-cleanup-bound.md)
+- [The move of seed 154834081868251 never finished](suspicion-21-move-never-finishes.md)
+- [A rebuild loses the race with a fast log](suspicion-21-rebuild-loses-race.md)
+- [Unbounded queues, and a half-connected relay](suspicion-22-relay-bounds.md)
+- [Bookings that need several scarce records rarely commit](suspicion-23-several-scarce-records.md)
+- [Slow siblings in a called procedure deadlocked in every retry](suspicion-23-slow-siblings-of-a-call.md)
+- [User code read the flags of a tree without the mutex](suspicion-24-race-on-tree-flags.md)
+- [An invalid tombstone, and blocked timers](suspicion-24-tombstone-and-blocked-timers.md)
+- [Three suspicions about credentials](suspicion-25-credentials.md)
+- [A timed-out call did not name the record that it waited for](suspicion-26-call-timeout-omits-record.md)
+
+<!-- Generated by `go run ./tools/docgen`. Do not edit. -->

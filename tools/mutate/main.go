@@ -1,6 +1,9 @@
 // Command mutate removes each safety clause of the engine in turn, and reports whether the hazard's
-// test and the random simulator detect it. Run it in the module's root directory.
+// test and the random simulator detect it. Run it in the module's root directory:
 //
+//	go run ./tools/mutate [flags] [directory ...]
+//
+// A directory, which may end in "/...", selects the mutants that have their test or an edit there.
 // A mutant exists only in a build overlay, so the engine has no switch that disables a rule. The exit
 // status is 1 unless every test detects its mutant.
 package main
@@ -8,33 +11,39 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/signal"
+	"path"
 	"regexp"
 	"runtime"
 	"slices"
-	"sync"
-)
+	"strings"
 
-// quickDirectoryPattern matches the test directories that import no server.
-var quickDirectoryPattern = regexp.MustCompile(`^(test/hazards|internal/(consensus|engine|simulation))`)
+	"github.com/galloway-freight/fencetx/tools/internal/mutation"
+)
 
 type options struct {
 	pattern                                  string
+	directories                              []string
+	isStaleCheck                             bool
 	workerCount, seedCount, programSeedCount int
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.pattern, "run", "", "regular expression that selects mutants by name")
-	flag.IntVar(&o.workerCount, "workers", runtime.GOMAXPROCS(0), "number of mutants that run in parallel, on one core each")
+	flag.BoolVar(&o.isStaleCheck, "stale", false, "only list the mutants whose test, function or anchor is missing")
+	flag.IntVar(&o.workerCount, "workers", runtime.GOMAXPROCS(0), "number of mutants that run in parallel")
 	flag.IntVar(&o.seedCount, "seeds", 0, "also run the simulator on each mutant, on seeds 1 to this number")
-	flag.IntVar(&o.programSeedCount, "program-seeds", 0, "also run the random programs of test/nesting on each mutant, on seeds 1 to this number")
+	flag.IntVar(&o.programSeedCount, "program-seeds", 0,
+		"also run the random programs of test/nesting on each mutant, on seeds 1 to this number")
 	flag.Parse()
+	o.directories = flag.Args()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runMutants(ctx, o)
+	err := checkMutants(ctx, o)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "mutate:", err)
@@ -42,68 +51,105 @@ func main() {
 	}
 }
 
-func runMutants(ctx context.Context, o options) error {
-	pattern, err := regexp.Compile(o.pattern)
+func checkMutants(ctx context.Context, o options) error {
+	if o.workerCount < 1 {
+		return fmt.Errorf("-workers is %d, expected at least 1", o.workerCount)
+	}
+	module := os.DirFS(".")
+	mutants, err := mutation.LoadMutants(module)
 	if err != nil {
-		return fmt.Errorf("-run: %w", err)
-	}
-	selected := slices.DeleteFunc(listMutants(), func(m mutant) bool { return !pattern.MatchString(m.name) })
-	if len(selected) == 0 || o.workerCount < 1 {
-		return fmt.Errorf("-run %q selects %d mutants and -workers is %d; both must be positive", o.pattern, len(selected), o.workerCount)
-	}
-	if err := checkBaseline(ctx, selected, o); err != nil {
 		return err
 	}
-
-	reports, queue := make([]chan report, len(selected)), make(chan int, len(selected))
-	for index := range selected {
-		reports[index] = make(chan report, 1)
+	mutants, err = selectMutants(mutants, o)
+	if err != nil {
+		return err
 	}
-	// The mutants that rebuild a whole node start first, so that they do not run alone at the end.
-	for _, isQuick := range []bool{false, true} {
-		for index, m := range selected {
-			if quickDirectoryPattern.MatchString(m.testDirectory) == isQuick {
-				queue <- index
-			}
+	sources := mutation.NewSourceIndex(module)
+	var applicable []mutation.Mutant
+	for _, m := range mutants {
+		if err := sources.CheckMutant(m); err != nil {
+			printStaleMutant(m, err.Error())
+		} else {
+			applicable = append(applicable, m)
 		}
 	}
-	close(queue)
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	for range o.workerCount {
-		workers.Go(func() {
-			for index := range queue {
-				reports[index] <- runMutant(ctx, selected[index], o)
-			}
-		})
+	if len(applicable) < len(mutants) {
+		err = fmt.Errorf("%d of %d mutants are stale", len(mutants)-len(applicable), len(mutants))
 	}
+	if o.isStaleCheck || len(applicable) == 0 {
+		return err
+	}
+	return errors.Join(err, runMutants(ctx, sources, applicable, o))
+}
 
+func selectMutants(mutants []mutation.Mutant, o options) (selected []mutation.Mutant, err error) {
+	pattern, err := regexp.Compile(o.pattern)
+	if err != nil {
+		return nil, fmt.Errorf("-run: %w", err)
+	}
+	for _, m := range mutants {
+		isInDirectory := len(o.directories) == 0 || matchDirectory(o.directories, m.GetTestDirectory()) ||
+			slices.ContainsFunc(m.Edits, func(e mutation.Edit) bool { return matchDirectory(o.directories, e.Directory) })
+		if isInDirectory && pattern.MatchString(m.Name) {
+			selected = append(selected, m)
+		}
+	}
+	if len(selected) == 0 {
+		return nil, fmt.Errorf("-run %q and the directories %q select no mutant", o.pattern, o.directories)
+	}
+	return selected, nil
+}
+
+func matchDirectory(patterns []string, directory string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		prefix, isRecursive := strings.CutSuffix(path.Clean(pattern), "...")
+		return prefix == directory || isRecursive && strings.HasPrefix(directory+"/", prefix)
+	})
+}
+
+func runMutants(ctx context.Context, sources *mutation.SourceIndex, mutants []mutation.Mutant, o options) (err error) {
+	outputDirectory, err := os.MkdirTemp("", "fencetx-mutants")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(outputDirectory)) }()
+	r := runner{options: o, outputDirectory: outputDirectory}
+	compiled, err := r.buildMutants(ctx, sources, mutants)
+	if err != nil {
+		return err
+	}
+	if err := r.checkRandomBaselines(ctx); err != nil {
+		return err
+	}
 	caughtCount, foundCount := 0, 0
-	for index, m := range selected {
-		r := <-reports[index]
-		printReport(m, r, o)
-		if r.err == nil {
+	for m, result := range mapInParallel(ctx, o.workerCount, compiled, r.runMutant) {
+		printReport(m, result, o)
+		if result.err == nil {
 			caughtCount++
 		}
-		if r.simulatorFailure != "" {
+		if result.simulatorFailure != "" {
 			foundCount++
 		}
 	}
-	fmt.Printf("tests caught %d of %d mutants\n", caughtCount, len(selected))
+	fmt.Printf("tests caught %d of %d mutants\n", caughtCount, len(mutants))
 	if o.seedCount > 0 {
-		fmt.Printf("the simulator found %d of %d mutants within %d seeds\n", foundCount, len(selected), o.seedCount)
+		fmt.Printf("the simulator found %d of %d mutants within %d seeds\n", foundCount, len(mutants), o.seedCount)
 	}
-	if caughtCount < len(selected) {
-		return fmt.Errorf("%d mutants were not caught", len(selected)-caughtCount)
+	if caughtCount < len(mutants) {
+		return fmt.Errorf("%d mutants were not caught", len(mutants)-caughtCount)
 	}
 	return nil
 }
 
-func printReport(m mutant, r report, o options) {
+func printStaleMutant(m mutation.Mutant, reason string) {
+	fmt.Printf("%s:%d: %s is STALE: %s\n", m.Path, m.Line, m.Name, reason)
+}
+
+func printReport(m mutation.Mutant, r report, o options) {
 	if r.err != nil {
-		fmt.Printf("%-40s NOT CAUGHT: %v\n", m.name, r.err)
+		fmt.Printf("%-40s NOT CAUGHT: %v\n", m.Name, r.err)
 	} else {
-		fmt.Printf("%-40s caught: %s\n", m.name, r.testFailure)
+		fmt.Printf("%-40s caught: %s\n", m.Name, r.testFailure)
 	}
 	if o.seedCount > 0 {
 		fmt.Printf("%-40s simulator: %s\n", "", cmp.Or(r.simulatorFailure, "not found"))

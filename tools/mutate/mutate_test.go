@@ -2,71 +2,48 @@ package main
 
 import (
 	"errors"
-	"go/parser"
-	"go/token"
+	"io/fs"
 	"os"
-	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/galloway-freight/fencetx/tools/internal/mutation"
 )
 
-const moduleDirectory = "../.."
-
-func readFiles(t *testing.T, pattern string) string {
-	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(moduleDirectory, pattern))
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("pattern %s matches %d files, with error %v", pattern, len(paths), err)
+func TestNoMutantIsStale(t *testing.T) {
+	t.Chdir("../..")
+	if err := checkMutants(t.Context(), options{isStaleCheck: true, workerCount: 1}); err != nil {
+		t.Error(err)
 	}
-	var text strings.Builder
+}
+
+func TestEveryHazardTestHasAMutant(t *testing.T) {
+	module := os.DirFS("../..")
+	mutants, err := mutation.LoadMutants(module)
+	if err != nil {
+		t.Fatal(err)
+	}
+	paths, err := fs.Glob(module, "test/hazards/*_test.go")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("test/hazards has %d test files, with error %v", len(paths), err)
+	}
+	testNamePattern := regexp.MustCompile(`^(Test\w+)\(`)
 	for _, path := range paths {
-		content, err := os.ReadFile(path)
+		content, err := fs.ReadFile(module, path)
 		if err != nil {
 			t.Fatal(err)
 		}
-		text.Write(content)
-	}
-	return text.String()
-}
-
-// After a change of the engine, move the anchor in table.go to the clause's new text, and confirm the
-// mutant with: go run ./tools/mutate -run NAME.
-func TestEveryMutantAppliesToTheSource(t *testing.T) {
-	for _, m := range listMutants() {
-		sources, err := m.applyEdits(moduleDirectory)
-		if err != nil {
-			t.Errorf("mutant %s: %v", m.name, err)
-		}
-		for path, source := range sources {
-			if _, err := parser.ParseFile(token.NewFileSet(), path, source, parser.SkipObjectResolution); err != nil {
-				t.Errorf("mutant %s: %v", m.name, err)
+		for function := range strings.SplitSeq(string(content), "\nfunc ") {
+			match := testNamePattern.FindStringSubmatch(function)
+			// An open bug has no clause to remove.
+			if match == nil || strings.Contains(function, "knownbug.ExpectFailure") {
+				continue
 			}
-		}
-	}
-}
-
-func TestMutantsMatchTestsAndDocumentation(t *testing.T) {
-	documentation, mutatedTests := readFiles(t, "docs/hazards.md"), map[string]bool{}
-	for _, m := range listMutants() {
-		name := m.getTestName()
-		if mutatedTests[name] {
-			t.Errorf("mutant %s is listed twice", m.name)
-		}
-		mutatedTests[name] = true
-		if !strings.Contains(readFiles(t, m.testDirectory+"/*_test.go"), "\nfunc "+name+"(") {
-			t.Errorf("mutant %s: %s has no %s", m.name, m.testDirectory, name)
-		}
-		if !strings.Contains(documentation, "| `"+m.name+"` |") {
-			t.Errorf("mutant %s has no row in docs/hazards.md", m.name)
-		}
-	}
-	testNamePattern := regexp.MustCompile(`^(Test\w+)\(`)
-	for function := range strings.SplitSeq(readFiles(t, "test/hazards/*_test.go"), "\nfunc ") {
-		// An open bug has no clause to remove.
-		match := testNamePattern.FindStringSubmatch(function)
-		if match != nil && !mutatedTests[match[1]] && !strings.Contains(function, "knownbug.ExpectFailure") {
-			t.Errorf("%s in test/hazards has no mutant", match[1])
+			if !slices.ContainsFunc(mutants, func(m mutation.Mutant) bool { return m.TestName == match[1] }) {
+				t.Errorf("%s in %s has no mutant", match[1], path)
+			}
 		}
 	}
 }

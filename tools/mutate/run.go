@@ -4,27 +4,35 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
+	"sync"
+
+	"github.com/galloway-freight/fencetx/tools/internal/mutation"
 )
 
-const simulatorPackage, nestingDirectory = "./internal/simulation/cmd/simulate", "test/nesting"
+const simulatorDirectory, nestingDirectory = "internal/simulation/cmd/simulate", "test/nesting"
 
 // setupPrefix starts the failure of a hazard test whose interleaving did not take place.
 const setupPrefix = "setup:"
+
+// noMutant is the mutant name that selects the unchanged engine.
+const noMutant = ""
 
 var (
 	testFailurePattern      = regexp.MustCompile(`(?m)^\s+\w+_test\.go:\d+: (.*)$`)
 	simulatorFailurePattern = regexp.MustCompile(`(?m)^(?:FAIL|panic:) (.{1,160})`)
 )
 
-// fastBuildFlags halve the CPU time of a mutant, nearly all of which is compilation.
-var fastBuildFlags = []string{"-gcflags=./...=-N -l -dwarf=false", "-toolexec=env GOGC=400"}
+// runner builds binaries into outputDirectory, and runs them.
+type runner struct {
+	options
+	outputDirectory string
+}
 
 // report is the result of one mutant.
 type report struct {
@@ -35,69 +43,103 @@ type report struct {
 	simulatorFailure, programFailure string
 }
 
-// runCommand returns the combined output of a command that uses coreCount cores.
-func runCommand(ctx context.Context, coreCount int, name string, arguments ...string) (string, error) {
+// mapInParallel calls transform on workerCount goroutines, and yields each input with its result, in order.
+func mapInParallel[Input, Result any](
+	ctx context.Context, workerCount int, inputs []Input, transform func(context.Context, Input) Result,
+) iter.Seq2[Input, Result] {
+	return func(yield func(Input, Result) bool) {
+		results, queue := make([]chan Result, len(inputs)), make(chan int, len(inputs))
+		for index := range inputs {
+			results[index] = make(chan Result, 1)
+			queue <- index
+		}
+		close(queue)
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		for range workerCount {
+			workers.Go(func() {
+				for index := range queue {
+					results[index] <- transform(ctx, inputs[index])
+				}
+			})
+		}
+		for index, input := range inputs {
+			if !yield(input, <-results[index]) {
+				return
+			}
+		}
+	}
+}
+
+// newCommand returns a command that uses coreCount cores.
+func newCommand(ctx context.Context, coreCount int, name string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, name, arguments...)
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(coreCount))
+	return command
+}
+
+// runBinary runs the binary of the package in directory on one core, and returns its combined output.
+func (r runner) runBinary(ctx context.Context, mutantName, directory string, arguments ...string) (string, error) {
+	command := newCommand(ctx, 1, r.getOutputPath(directory), arguments...)
+	command.Dir = directory
+	command.Env = append(command.Env, mutation.SelectorVariable+"="+mutantName)
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
 
-func getTestArguments(mutants ...mutant) []string {
-	var names, packages []string
-	for _, m := range mutants {
-		names, packages = append(names, m.getTestName()), append(packages, "./"+m.testDirectory)
+func (r runner) runMutant(ctx context.Context, m mutation.Mutant) report {
+	arguments := []string{"-test.timeout=5m", "-test.run=^" + m.TestName + "$"}
+	if output, err := r.runBinary(ctx, noMutant, m.GetTestDirectory(), arguments...); err != nil {
+		return report{err: fmt.Errorf("%s fails without a mutant: %w\n%s", m.TestName, err, output)}
 	}
-	slices.Sort(packages)
-	testFlags := []string{"-count=1", "-vet=off", "-timeout=5m", "-run=^(" + strings.Join(names, "|") + ")$"}
-	return slices.Concat(fastBuildFlags, testFlags, slices.Compact(packages))
+	failure, err := interpretTest(r.runBinary(ctx, m.Name, m.GetTestDirectory(), arguments...))
+	result := r.runRandomTests(ctx, m.Name)
+	result.testFailure = failure
+	result.err = errors.Join(err, result.err)
+	return result
 }
 
-func getSimulatorArguments(seedCount int) []string {
-	return []string{"-first-seed=1", "-count=" + strconv.Itoa(seedCount), "-max-failures=1"}
+// checkRandomBaselines runs the unchanged engine, since a failure there would count for every mutant.
+func (r runner) checkRandomBaselines(ctx context.Context) error {
+	result := r.runRandomTests(ctx, noMutant)
+	if failure := result.simulatorFailure + result.programFailure; failure != "" {
+		return fmt.Errorf("the engine fails without a mutant: %s", failure)
+	}
+	return result.err
 }
 
-// checkBaseline runs the unchanged engine, since a failure there would count for every mutant.
-func checkBaseline(ctx context.Context, mutants []mutant, o options) error {
-	output, err := runCommand(ctx, o.workerCount, "go", append([]string{"test"}, getTestArguments(mutants...)...)...)
-	if err == nil && o.seedCount > 0 {
-		output, err = runCommand(ctx, o.workerCount, "go", append([]string{"run", simulatorPackage}, getSimulatorArguments(o.seedCount)...)...)
-	}
-	if err != nil {
-		return fmt.Errorf("the engine fails without a mutant: %w\n%s", err, output)
-	}
-	return nil
+func (r runner) runRandomTests(ctx context.Context, mutantName string) report {
+	simulatorFailure, simulatorErr := r.runSimulator(ctx, mutantName)
+	programFailure, programErr := r.runRandomPrograms(ctx, mutantName)
+	err := errors.Join(simulatorErr, programErr)
+	return report{err: err, simulatorFailure: simulatorFailure, programFailure: programFailure}
 }
 
-func runMutant(ctx context.Context, m mutant, o options) (r report) {
-	directory, err := os.MkdirTemp("", "fencetx-mutant")
-	if err != nil {
-		return report{err: err}
+func (r runner) runRandomPrograms(ctx context.Context, mutantName string) (failure string, err error) {
+	if r.programSeedCount <= 0 {
+		return "", nil
 	}
-	defer func() { r.err = errors.Join(r.err, os.RemoveAll(directory)) }()
-	overlayPath, err := m.writeOverlay(".", directory)
-	if err != nil {
-		return report{err: err}
-	}
-	r.testFailure, r.err = interpretTest(runCommand(ctx, 1, "go", append([]string{"test", "-overlay", overlayPath}, getTestArguments(m)...)...))
-	if o.seedCount > 0 {
-		r.simulatorFailure, err = runSimulator(ctx, overlayPath, o.seedCount)
-		r.err = errors.Join(r.err, err)
-	}
-	if o.programSeedCount > 0 {
-		r.programFailure, err = runRandomPrograms(ctx, overlayPath, o.programSeedCount)
-		r.err = errors.Join(r.err, err)
-	}
-	return r
-}
-
-func runRandomPrograms(ctx context.Context, overlayPath string, seedCount int) (failure string, err error) {
-	output, err := runCommand(ctx, 1, "go", "test", "-overlay", overlayPath, "-count=1", "-vet=off", "-run=^TestRandomPrograms$",
-		"./"+nestingDirectory, "-seeds="+strconv.Itoa(seedCount))
+	output, err := r.runBinary(ctx, mutantName, nestingDirectory,
+		"-test.timeout=10m", "-test.run=^TestRandomPrograms$", "-seeds="+strconv.Itoa(r.programSeedCount))
 	if err == nil {
 		return "", nil
 	}
 	return interpretTest(output, err)
+}
+
+func (r runner) runSimulator(ctx context.Context, mutantName string) (failure string, err error) {
+	if r.seedCount <= 0 {
+		return "", nil
+	}
+	output, err := r.runBinary(ctx, mutantName, simulatorDirectory,
+		"-first-seed=1", "-count="+strconv.Itoa(r.seedCount), "-max-failures=1")
+	if err == nil {
+		return "", nil
+	}
+	if match := simulatorFailurePattern.FindStringSubmatch(output); match != nil {
+		return match[1], nil
+	}
+	return "", fmt.Errorf("run the simulator: %w\n%s", err, output)
 }
 
 // interpretTest accepts only the failure of an assertion. A build error, a panic or a failed setup
@@ -112,19 +154,4 @@ func interpretTest(output string, exitErr error) (failure string, err error) {
 	default:
 		return match[1], nil
 	}
-}
-
-func runSimulator(ctx context.Context, overlayPath string, seedCount int) (failure string, err error) {
-	executable := filepath.Join(filepath.Dir(overlayPath), "simulate")
-	if output, err := runCommand(ctx, 1, "go", "build", "-overlay", overlayPath, "-o", executable, simulatorPackage); err != nil {
-		return "", fmt.Errorf("build the simulator: %w\n%s", err, output)
-	}
-	output, err := runCommand(ctx, 1, executable, getSimulatorArguments(seedCount)...)
-	if err == nil {
-		return "", nil
-	}
-	if match := simulatorFailurePattern.FindStringSubmatch(output); match != nil {
-		return match[1], nil
-	}
-	return "", fmt.Errorf("run the simulator: %w\n%s", err, output)
 }
