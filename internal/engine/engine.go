@@ -107,6 +107,7 @@ type Engine struct {
 	// mutex is taken before those of the executors.
 	mutex sync.Mutex
 	fenceState
+	generationState
 	self        ident.NodeID
 	incarnation link.Incarnation
 	topology    *topology.Topology
@@ -163,8 +164,7 @@ type Engine struct {
 	exit        exitState
 }
 
-// New restores a node from its disk.
-func New(config Config) (*Engine, error) {
+func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	durable, newest, err := loadTopology(config.Store, config.Topology)
 	if err != nil {
 		return nil, fmt.Errorf("load the stored topology: %w", err)
@@ -182,7 +182,9 @@ func New(config Config) (*Engine, error) {
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed, MaySendWithdrawal: hasVersion5})
-	e.instance.Own, e.lifecycle, e.adoptPeerVersion = config.Lifecycle.GetState().Instance, config.Lifecycle, config.AdoptPeerVersion
+	e.instance.Own, e.lifecycle, e.adoptPeerVersion = state.Instance, config.Lifecycle, config.AdoptPeerVersion
+	e.phase, e.generation = state.Phase, state.Generation
+	e.announcer = generation.Announcer{Lifecycle: config.Lifecycle, Transmit: config.Send}
 	e.peerMaxVersions, e.getPeerMaxVersion = map[ident.NodeID]version.Number{}, config.GetPeerMaxVersion
 	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers, ElectionTimeout: settings.ElectionTimeout,
@@ -196,7 +198,8 @@ func New(config Config) (*Engine, error) {
 		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval, BulkBytes: settings.BulkMessageBytes,
 		GetBaseRoundTrip: e.health.GetBaseRoundTrip,
-		Instance:         config.Lifecycle.GetState().Instance, OnInstance: e.handleInstance, Section: (*frameSections)(e),
+		Instance:         state.Instance, Generation: state.Generation, OnGeneration: e.observeGeneration,
+		OnInstance: e.handleInstance, Section: (*frameSections)(e),
 		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send,
 		GetQueuedBytes: e.router.GetQueuedBytes})
 	e.addExecutors(&config)
@@ -206,6 +209,9 @@ func New(config Config) (*Engine, error) {
 	var groups []consensus.GroupConfig
 	for _, group := range durable.Groups {
 		groups = append(groups, consensus.GroupConfig{ID: group.ID, Descriptor: group.Initial})
+	}
+	if e.IsStandby() {
+		groups, durable = nil, newest
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
 		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow, GetPeerWallTime: e.clock.GetPeerWallTime,
@@ -316,6 +322,8 @@ func (e *Engine) Distribute() {
 func (e *Engine) Flush() (next time.Duration, err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.checkGeneration()
+	e.announcer.Flush()
 	if e.isClosed {
 		return maxAdvanceInterval, e.err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -68,7 +67,7 @@ func (e *Engine) resolveInstance() {
 	if !id.IsValid() {
 		return
 	}
-	if err := e.lifecycle.Join(id, generation.GetInitialID(id)); err != nil {
+	if err := e.joinGeneration(id); err != nil {
 		e.reportFailure(err)
 		return
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -12,7 +13,12 @@ import (
 func (e *Engine) HandleFrame(from ident.NodeID, frame []byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isPeer(from) {
+	switch {
+	case generation.IsAnnouncement(frame):
+		e.handleAnnouncement(from, frame)
+	case e.IsStandby():
+		e.announcer.Announce(from)
+	case e.isPeer(from):
 		e.clock.Update()
 		e.router.Receive(from, frame)
 	}
@@ -54,6 +60,7 @@ func (e *Engine) distributeMessages(from ident.NodeID, state link.PeerState, bod
 func (e *Engine) HandleLinkUp(peer ident.NodeID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.announcer.Announce(peer)
 	if e.isPeer(peer) {
 		e.router.HandleLinkUp(peer)
 		e.links.HandleLinkUp(peer)

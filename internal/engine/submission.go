@@ -10,7 +10,10 @@ import (
 )
 
 // Ticket identifies a submitted request, for Cancel. The zero value identifies none.
-type Ticket struct{ submission *submission }
+type Ticket struct {
+	engine     *Engine
+	submission *submission
+}
 
 // submission is a client's request.
 type submission struct {
@@ -82,12 +85,15 @@ func (e *Engine) Submit(request *protocol.Request, done func(protocol.Response))
 		defer executor.mutex.Unlock()
 		s.refuseRequest(executor.newStopped())
 	}
-	return Ticket{submission: s}
+	return Ticket{engine: e, submission: s}
 }
 
 // Cancel abandons a request. A one-shot transaction aborts unless its commit is proposed.
-func (e *Engine) Cancel(ticket Ticket) {
-	if ticket.submission != nil {
-		e.queueClientEvent(eventCancel, ticket.submission)
+func (t Ticket) Cancel() {
+	if t.submission != nil {
+		t.engine.queueClientEvent(eventCancel, t.submission)
 	}
 }
+
+// Cancel is Ticket.Cancel.
+func (e *Engine) Cancel(ticket Ticket) { ticket.Cancel() }

@@ -151,7 +151,7 @@ func (a adminService) DeclareCurrent(_ context.Context, request *connect.Request
 		if request.Msg.Group != "" && request.Msg.Group != replica.Group {
 			continue
 		}
-		if err := a.server.engine.DeclareCurrent(ident.GroupID(replica.GroupId)); err != nil {
+		if err := a.server.getEngine().DeclareCurrent(ident.GroupID(replica.GroupId)); err != nil {
 			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("group %s: %w (already declared: %q)", replica.Group, err, response.Groups))
 		}
 		a.server.logger.Warn("an operator declared the disk current", "group", replica.Group)

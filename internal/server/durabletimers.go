@@ -7,6 +7,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/server/timerservice"
@@ -38,8 +40,9 @@ func (s *Server) readWallClock() timers.Reading {
 
 func (s *Server) startTimerService() {
 	s.timerService = timerservice.New(timerservice.Config{
-		Dispatcher: dispatch.Local[engine.Ticket]{Submitter: s}, TakeBounds: s.engine.TakeTimerBounds, Logger: s.logger,
-		GetQueueingDelay: func() time.Duration { return s.engine.GetStatus().QueueingDelay },
+		Dispatcher: dispatch.Local[engine.Ticket]{Submitter: s}, Logger: s.logger,
+		TakeBounds:       func() map[ident.GroupID]protocol.DueTime { return s.getEngine().TakeTimerBounds() },
+		GetQueueingDelay: func() time.Duration { return s.getEngine().GetStatus().QueueingDelay },
 	})
 	s.startTask(s.timerService.Run)
 }

@@ -43,7 +43,7 @@ type healthCheck struct {
 func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 	writeChecks(writer,
 		healthCheck{"engine", !s.isStopping.Load() && !s.loopStall.isStalled()},
-		healthCheck{"executors", !s.executors.isStalled()})
+		healthCheck{"executors", !s.getExecutors().isStalled()})
 }
 
 // serveReadiness answers a load balancer. With the query "strict" it requires every replica, as a restart of another node does.
@@ -52,11 +52,11 @@ func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Reques
 		{"replicas", s.hasEnoughReplicas(request.URL.Query().Has("strict"))},
 		{"shutdown", !s.isDraining.Load()},
 	}
-	if !checks[0].isPassing && s.engine.GetStatus().UnfinishedRestore != "" {
+	if !checks[0].isPassing && s.getEngine().GetStatus().UnfinishedRestore != "" {
 		checks = append(checks, healthCheck{"restore", false})
 	}
 	writeChecks(writer, checks...)
-	_, _ = fmt.Fprintln(writer, describeStorage(s.engine.GetStatus()))
+	_, _ = fmt.Fprintln(writer, describeStorage(s.getEngine().GetStatus()))
 }
 
 func (s *Server) probePeers(ctx context.Context) {
@@ -65,7 +65,7 @@ func (s *Server) probePeers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(engine.PeerProbeInterval):
-			s.engine.ProbePeers()
+			s.getEngine().ProbePeers()
 		}
 	}
 }
@@ -84,7 +84,7 @@ func describeStorage(status engine.Status) string {
 
 // observeEngine returns the engine's status, and records its first readiness.
 func (s *Server) observeEngine() engine.Status {
-	status := s.engine.GetStatus()
+	status := s.getEngine().GetStatus()
 	if status.IsReady {
 		s.hasBeenReady.Store(true)
 	}

@@ -27,7 +27,7 @@ func TestLivenessFailsWhileAnExecutorIsBlocked(t *testing.T) {
 	release := make(chan struct{})
 	defer close(release)
 	go server.Submit(&protocol.Request{Kind: protocol.RequestRun, Procedure: "absent"}, func(protocol.Response) { <-release })
-	waitUntil(t, "the stall", func() bool { return server.executors.isStalled() && server.loopStall.isStalled() })
+	waitUntil(t, "the stall", func() bool { return server.getExecutors().isStalled() && server.loopStall.isStalled() })
 	checkResponse(t, http.DefaultClient, newRequest(t, "GET", layout.Nodes[0].URL+"/livez"),
 		http.StatusServiceUnavailable, "engine: failed\nexecutors: failed")
 }

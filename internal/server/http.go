@@ -135,8 +135,8 @@ func (s *Server) Serve(handler http.Handler) error {
 	mux.Handle(applicationPattern, handler)
 	mux.HandleFunc(livenessPattern, s.serveLiveness)
 	mux.HandleFunc(readinessPattern, s.serveReadiness)
-	mux.Handle(metricsPattern, telemetry.NewMetricsHandler(s.engine.GetStatus, s.getProcessMetrics,
-		telemetry.ProcedureCollector(s.engine.VisitStages)))
+	mux.Handle(metricsPattern, telemetry.NewMetricsHandler(s.observeEngine, s.getProcessMetrics,
+		telemetry.ProcedureCollector(s.visitStages)))
 	mux.Handle("GET "+dashboard.Path, dashboard.NewHandler())
 	if !hasHomePage(handler) {
 		mux.Handle("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))

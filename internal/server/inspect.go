@@ -72,13 +72,13 @@ func (a adminService) ListTransactions(ctx context.Context, request *connect.Req
 	// One element more than the limit shows whether the answer is truncated.
 	var transactions []*adminv1.Transaction
 	if !query.OrphansOnly {
-		transactions = container.ConvertSlice(s.engine.ListRoots(limit+1), s.convertRoot)
+		transactions = container.ConvertSlice(s.getEngine().ListRoots(limit+1), s.convertRoot)
 	}
 	isOrphaned := map[ident.TransactionID]bool{}
 	for _, term := range query.OrphanedTerms {
 		isOrphaned[ident.TransactionID{Coordinator: ident.GroupID(term.CoordinatorId), Term: term.Term}] = true
 	}
-	orphans := s.engine.ListOrphans(func(coordinator ident.GroupID, term uint32) bool {
+	orphans := s.getEngine().ListOrphans(func(coordinator ident.GroupID, term uint32) bool {
 		return isOrphaned[ident.TransactionID{Coordinator: coordinator, Term: term}]
 	}, limit+1)
 	response := &adminv1.ListTransactionsResponse{Coverage: &adminv1.Coverage{IsTruncated: len(orphans) > limit}}
@@ -95,7 +95,7 @@ func (a adminService) GetTransaction(ctx context.Context, request *connect.Reque
 	if request.Msg.Target == nil {
 		return connect.NewResponse(admin.GatherTransaction(ctx, s.getPeers(), id)), nil
 	}
-	part := s.engine.DescribeTransaction(id, admin.MaxTreeElements)
+	part := s.getEngine().DescribeTransaction(id, admin.MaxTreeElements)
 	response := &adminv1.GetTransactionResponse{Activities: container.ConvertSlice(part.Activities, s.convertActivity), Holders: container.ConvertSlice(part.Holders, s.convertHolder),
 		Locks: container.ConvertSlice(part.Locks, s.convertLock), Coverage: &adminv1.Coverage{IsTruncated: part.IsTruncated}}
 	if part.Root != nil {
@@ -127,7 +127,7 @@ func (a adminService) GetLocks(ctx context.Context, request *connect.Request[adm
 		if !slices.Contains(group.Replicas, s.config.ID) {
 			continue
 		}
-		records, isLeader := s.engine.FindLockedRecords(ctx, engine.RecordQuery{Shard: shard, Key: key, IsPrefix: request.Msg.IsPrefix,
+		records, isLeader := s.getEngine().FindLockedRecords(ctx, engine.RecordQuery{Shard: shard, Key: key, IsPrefix: request.Msg.IsPrefix,
 			RecordLimit: max(admin.MaxRecords-len(response.Records), 0) + 1, LockLimit: admin.MaxRecordLocks})
 		if isLeader {
 			response.Shards, response.Records = append(response.Shards, group.Name), append(response.Records, container.ConvertSlice(records, s.convertRecord)...)
@@ -147,7 +147,7 @@ func (s *Server) readCommittedValue(ctx context.Context, shard ident.GroupID, ke
 	ctx, cancel := context.WithTimeout(ctx, valueReadTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		value, isLoaded := s.engine.RequestCommittedValue(shard, key)
+		value, isLoaded := s.getEngine().RequestCommittedValue(shard, key)
 		if isLoaded {
 			return formatValue(value)
 		}
@@ -190,7 +190,7 @@ func (a adminService) AbortTransaction(ctx context.Context, request *connect.Req
 		return connect.NewResponse(admin.SendAbort(ctx, s.getPeers(), id)), nil
 	}
 	response := &adminv1.AbortTransactionResponse{Result: adminv1.AbortResult_ABORT_RESULT_NOT_OPEN}
-	switch refusal := s.engine.AbortTransaction(id); {
+	switch refusal := s.getEngine().AbortTransaction(id); {
 	case refusal == nil:
 		s.logger.Warn("an operator aborted a transaction", "transaction", id.String())
 		response.Result, response.Node = adminv1.AbortResult_ABORT_RESULT_ABORTED, s.config.Name

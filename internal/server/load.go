@@ -37,17 +37,21 @@ func (a adminService) GetLoad(context.Context, *connect.Request[adminv1.GetLoadR
 		GarbageCollections: samples[0].Value.Uint64(),
 		PeerBytes:          s.transport.GetSentByteCount(),
 		DiskBytes:          uint64(usage.Oublock) * outputBlockBytes,
-		Executors:          []*adminv1.ExecutorLoad{s.executors.loop.describeLoad("loop")},
+		Executors:          []*adminv1.ExecutorLoad{s.getExecutors().loop.describeLoad("loop")},
 	}
-	for _, runner := range s.executors.runners {
+	for _, runner := range s.getExecutors().runners {
 		load.Executors = append(load.Executors, runner.describeLoad(runner.executor.GetName()))
 	}
 	layout := s.GetTopology()
-	s.engine.VisitStages(func(name string, procedure *stage.Procedure) {
+	s.visitStages(func(name string, procedure *stage.Procedure) {
 		load.Procedures = append(load.Procedures,
 			&adminv1.ProcedureStages{Name: name, All: convertStages(layout, &procedure.All), Late: convertStages(layout, &procedure.Late)})
 	})
 	return connect.NewResponse(load), nil
+}
+
+func (s *Server) visitStages(visit func(name string, procedure *stage.Procedure)) {
+	s.getEngine().VisitStages(visit)
 }
 
 func (u *utilization) describeLoad(name string) *adminv1.ExecutorLoad {

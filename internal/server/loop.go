@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 )
 
@@ -17,15 +18,29 @@ const (
 	slowIterationThreshold = 150 * time.Millisecond
 )
 
-// runLoop drives the engine until Shutdown or an engine error.
+// runLoop drives one engine after another, until Shutdown or a failure.
 func (s *Server) runLoop() error {
-	l := &loop{Server: s, origin: time.Now(), handler: s.newPeerHandler()}
+	for {
+		if err := s.driveEngine(s.run.Load()); !errors.Is(err, engine.ErrRestartRequired) {
+			return err
+		}
+		// The replay of a long log must not fail the liveness check.
+		s.loopStall.endStep()
+		if err := s.restartEngine(); err != nil {
+			return err
+		}
+	}
+}
+
+// driveEngine runs iterations until Shutdown or an engine error.
+func (s *Server) driveEngine(run *engineRun) error {
+	l := &loop{Server: s, engineRun: run, origin: time.Now(), handler: s.newPeerHandler()}
 	limiter := newRateLimiter(s.config.Tuning.TickInterval.Duration, burstIterationCount)
 	s.batches.Start(s.transport.Wake)
 	defer s.batches.Stop()
 	for !s.isStopping.Load() {
-		timeout, err := l.runIteration(s.executors.runExecutors)
-		if join := s.executors.join; join.isExpecting && err == nil {
+		timeout, err := l.runIteration(l.executors.runExecutors)
+		if join := l.executors.join; join.isExpecting && err == nil {
 			// The second iteration sends the executors' output, and halves the waits of Raft's messages and syncs.
 			join.waitForSteps()
 			timeout, err = l.runIteration(postponeExecutors)
@@ -52,6 +67,7 @@ func postponeExecutors(time.Duration) (timeout time.Duration) { return time.Mill
 
 type loop struct {
 	*Server
+	*engineRun
 	handler *peerHandler
 	origin  time.Time
 	// previousEnd is the end of the last iteration, relative to origin.

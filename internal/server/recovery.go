@@ -77,7 +77,7 @@ func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, reque
 	}
 	// A node without an instance can still join the source's and store a replica. A node of another instance cannot.
 	nodes = slices.DeleteFunc(nodes, func(node *adminv1.NodeStatus) bool { return node.Instance != "" && node.Instance != source.Instance })
-	return s.engine.ForceRecovery(group.ID,
+	return s.getEngine().ForceRecovery(group.ID,
 		engine.RecoveryOptions{ReplacedGenerations: admin.ListConflictingGenerations(group.Name, nodes), AllowsSingleCopy: !admin.HasSeveralSites(nodes),
 			HasSecondNode: len(nodes) > 1})
 }

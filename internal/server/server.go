@@ -7,14 +7,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -27,6 +27,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/server/batching"
+	"github.com/galloway-freight/fencetx/txerror"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/builtin/upgrade"
@@ -65,9 +66,13 @@ type Server struct {
 	lifecycle *generation.Lifecycle
 	instance  atomic.Pointer[rpc.Instance]
 	transport *transport.Transport
-	executors *executorPool
-	engine    *engine.Engine
 	monitor   *admin.Monitor
+
+	run atomic.Pointer[engineRun]
+	// engineConfig has the fields that all runs share.
+	engineConfig engine.Config
+	// storageMutex orders the restarts of the engine with other uses of the directory's log and store.
+	storageMutex sync.Mutex
 
 	timerService *timerservice.Service
 	certificates *certs.Reloader
@@ -165,8 +170,12 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	if err != nil {
 		return err
 	}
-	s.closers = append(s.closers, s.directory.Close)
-	if s.lifecycle, err = generation.OpenLifecycle(s.directory, mathrand.Uint64, s.handleStateChange); err != nil {
+	s.closers = append(s.closers, func() error {
+		s.storageMutex.Lock()
+		defer s.storageMutex.Unlock()
+		return s.directory.Close()
+	})
+	if s.lifecycle, err = generation.OpenLifecycle(s.directory, rand.Uint64, s.handleStateChange); err != nil {
 		return err
 	}
 	// This creates the version file of a new directory.
@@ -195,22 +204,18 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
 	}
-	s.executors, engineConfig.Schedulers = newExecutorPool(s.config.Tuning.ExecutorCount, s.config.Tuning.ParallelUtilization)
-	engineConfig.GetBusyTime, engineConfig.ProcessorCount = s.executors.getBusyTime, runtime.GOMAXPROCS(0)
-	_, _ = rand.Read(engineConfig.Seed[:]) // It never returns an error.
-	if s.engine, err = engine.New(engineConfig); err != nil {
-		return fmt.Errorf("recover from %s: %w", s.config.DataDirectory, err)
+	engineConfig.ProcessorCount = runtime.GOMAXPROCS(0)
+	s.engineConfig = engineConfig
+	if err := s.startEngine(); err != nil {
+		return err
 	}
-	s.executors.setExecutors(s.engine.GetExecutors(), s.transport.Wake)
 	// The engine closes before the client port, so that every pending request gets its error as a response.
 	s.closers = append(s.closers, func() error {
-		s.engine.Close()
-		s.executors.Close()
+		s.stopEngine()
 		return nil
 	})
 	s.startTimerService()
 	s.startMonitoring()
-	s.startTask(func(ctx context.Context) { s.executors.compensateSpinningTasks(ctx, s.logger) })
 	s.startTask(s.watchCertificates)
 	s.startTask(s.recordKnownNodes)
 	s.startTask(s.followVersion)
@@ -261,14 +266,21 @@ func (s *Server) Submit(request *protocol.Request, done func(protocol.Response))
 		done(protocol.Response{Err: err, Age: request.Age})
 		return ticket
 	}
-	return s.engine.Submit(request, done)
+	current := s.getEngine()
+	if current.IsStandby() {
+		reason := cmp.Or(s.lifecycle.GetState().DescribePhase(), "it is starting")
+		err := txerror.New(txerror.Unavailable, "node %s does not serve: %s", s.config.Name, reason)
+		done(protocol.Response{Err: err, Age: request.Age})
+		return ticket
+	}
+	return current.Submit(request, done)
 }
 
 // Cancel abandons a submitted request. Its done function still runs.
-func (s *Server) Cancel(ticket engine.Ticket) { s.engine.Cancel(ticket) }
+func (s *Server) Cancel(ticket engine.Ticket) { ticket.Cancel() }
 
 // IsSlow reports that clients should prefer another node.
-func (s *Server) IsSlow() bool { return s.engine.IsSlow() }
+func (s *Server) IsSlow() bool { return s.getEngine().IsSlow() }
 
 // GetTopology returns the newest version of the cluster's sites, nodes and groups.
 func (s *Server) GetTopology() *topology.Topology { return s.config.Live.GetTopology() }
@@ -280,7 +292,7 @@ func (s *Server) GetClientURL(id ident.NodeID) string {
 
 // ListLedShards returns the shards whose leader is this node.
 func (s *Server) ListLedShards() []ident.GroupID {
-	groups := s.engine.GetStatus().Groups
+	groups := s.getEngine().GetStatus().Groups
 	return slices.DeleteFunc(s.GetTopology().GetShards(""), func(shard ident.GroupID) bool {
 		return !slices.ContainsFunc(groups, func(group consensus.GroupStatus) bool {
 			return group.Group == shard && group.Role == consensus.RoleLeader
@@ -322,9 +334,9 @@ func (s *Server) drainEngine(ctx context.Context) {
 	s.logger.Info("draining", "timeout", s.config.Tuning.DrainTimeout)
 	ctx, cancel := context.WithTimeout(ctx, s.config.Tuning.DrainTimeout.Duration+handoverTimeout)
 	defer cancel()
-	s.engine.Drain()
+	s.getEngine().Drain()
 	s.isDraining.Store(true)
-	for !s.engine.AdvanceDrain() {
+	for !s.getEngine().AdvanceDrain() {
 		select {
 		case <-time.After(drainPollInterval):
 		case <-s.stopped:

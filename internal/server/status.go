@@ -26,7 +26,7 @@ func (s *Server) GetClusterStatus(ctx context.Context) *adminv1.ClusterStatus {
 func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	// The claims are read first, because a claim ends only after the engine has its recovery.
 	claimedGroups := s.listClaimedGroups()
-	status, layout, isDraining := s.engine.GetStatus(), s.GetTopology(), s.isDraining.Load()
+	status, layout, isDraining := s.getEngine().GetStatus(), s.GetTopology(), s.isDraining.Load()
 	result := &adminv1.NodeStatus{
 		Name:             s.config.Name,
 		Site:             layout.Sites[layout.GetNode(s.config.ID).Site].Name,
@@ -47,7 +47,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		Counters:         s.convertCounters(status.Counters),
 		Process:          getProcessStatus(s.clock.origin),
 		OneShotDurations: &adminv1.Histogram{Counts: status.Counters.OneShotDuration.Counts[:]},
-		HotRecords:       container.ConvertSlice(s.engine.FindHotRecords(admin.MaxHotRecords), s.convertHotRecord),
+		HotRecords:       container.ConvertSlice(s.getEngine().FindHotRecords(admin.MaxHotRecords), s.convertHotRecord),
 
 		IsTopologyUnconfirmed: !status.IsTopologyConfirmed,
 	}

@@ -28,7 +28,7 @@ type peerHandler struct {
 
 func (s *Server) newPeerHandler() *peerHandler {
 	timers := s.getRaftTimers()
-	return &peerHandler{Engine: s.engine, transport: s.transport, logger: s.logger, configured: timers,
+	return &peerHandler{Engine: s.getEngine(), transport: s.transport, logger: s.logger, configured: timers,
 		slowerPeers: map[ident.NodeID]time.Duration{}, electionTimeout: timers.ElectionTimeout}
 }
 

@@ -71,7 +71,7 @@ func (a adminService) ChangeTopology(ctx context.Context, request *connect.Reque
 	}
 	cluster := a.server.config.Live.GetCluster()
 	controller := membership.Controller{Self: a.server.config.ID, Topology: cluster.GetTopology(),
-		Cluster: controlledCluster{a.server.engine, ctx, a.server}, CheckTopology: cluster.CheckTopology}
+		Cluster: controlledCluster{a.server.getEngine(), ctx, a.server}, CheckTopology: cluster.CheckTopology}
 	progress, err := controller.Advance(membership.Goal{Change: goal, Source: request.Msg.Source, SkipsHandover: request.Msg.SkipHandover})
 	if err != nil {
 		return nil, newArgumentError("%w", err)
@@ -85,7 +85,7 @@ func (a adminService) ChangeTopology(ctx context.Context, request *connect.Reque
 }
 
 func (a adminService) YieldLeadership(_ context.Context, request *connect.Request[adminv1.YieldLeadershipRequest]) (*connect.Response[adminv1.YieldLeadershipResponse], error) {
-	a.server.engine.YieldLeadership(ident.GroupID(request.Msg.GroupId))
+	a.server.getEngine().YieldLeadership(ident.GroupID(request.Msg.GroupId))
 	return connect.NewResponse(&adminv1.YieldLeadershipResponse{}), nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 var (
 	errReplaced   = errors.New("peer opened a new connection")
+	errReset      = errors.New("the node restarts its engine")
 	errFaultEnded = errors.New("an injected fault dropped frames")
 )
 
@@ -149,6 +150,13 @@ func (t *Transport) failLink(l *link, cause error) {
 		l.connectedProcessID = 0
 	}
 	t.postUpdate(l)
+}
+
+// ResetConnections closes every connection, as a restart of the process would. Only the loop may call it.
+func (t *Transport) ResetConnections() {
+	for _, l := range t.links {
+		t.failLink(l, errReset)
+	}
 }
 
 func (t *Transport) closeConnection(l *link) {

@@ -112,9 +112,7 @@ func New(config Config) (*Transport, error) {
 	}
 	t.logger = newLimitedLogger(config.Logger)
 	for id, peer := range config.Peers {
-		if id != config.Self {
-			t.AddPeer(id, peer)
-		}
+		t.AddPeer(id, peer)
 	}
 	var err error
 	if t.network, err = newNetwork(); err != nil {
@@ -130,11 +128,13 @@ func New(config Config) (*Transport, error) {
 	return t, nil
 }
 
-// AddPeer adds an element with a new ID to Config.Peers. Only the loop may call it, also from a Handler.
+// AddPeer adds an element to Config.Peers, unless that has id. Only the loop may call it, also from a Handler.
 func (t *Transport) AddPeer(id ident.NodeID, peer Peer) {
 	t.linksMutex.Lock()
 	defer t.linksMutex.Unlock()
-	t.links[id] = &link{id: id, peer: peer, heapIndex: notScheduled}
+	if t.links[id] == nil && id != t.self {
+		t.links[id] = &link{id: id, peer: peer, heapIndex: notScheduled}
+	}
 }
 
 // findLink returns nil for an unknown peer. It is safe on any goroutine.

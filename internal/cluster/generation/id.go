@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // ID identifies a generation. The zero value is that of an empty data directory.
@@ -38,3 +39,12 @@ func (id ID) String() string {
 	}
 	return fmt.Sprintf("%d-%016x", id.Counter, id.Nonce)
 }
+
+// PutID encodes id.
+func PutID(w *wire.Writer, id ID) {
+	w.PutUint(id.Counter)
+	w.PutFixed(id.Nonce)
+}
+
+// ReadID is the inverse of PutID.
+func ReadID(r *wire.Reader) ID { return ID{Counter: r.GetUint(), Nonce: r.GetFixed()} }

@@ -1,6 +1,10 @@
 package generation
 
-import "github.com/galloway-freight/fencetx/internal/engine/instance"
+import (
+	"fmt"
+
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
+)
 
 // Token identifies the contents of an empty or frozen data directory. It is random and not 0.
 type Token uint64
@@ -35,6 +39,20 @@ func (s State) IsEmpty() bool { return !s.Instance.IsValid() }
 
 // GetNextCounter returns the lowest counter of a generation above every one that the node has heard of.
 func (s State) GetNextCounter() uint64 { return max(s.Generation.Counter, s.Highest.Counter) + 1 }
+
+// DescribePhase says why the node does not serve, and what continues it. It returns "" in PhaseActive.
+func (s State) DescribePhase() string {
+	switch s.Phase {
+	case PhaseFrozen:
+		return "it is frozen for a forced recovery; if that was interrupted, repeat `fencetx recover`"
+	case PhaseStopped:
+		return fmt.Sprintf("a forced recovery has started generation %s without it, and its directory may have the "+
+			"only copy of commits of generation %s; save them with `fencetx export-replicas`, then run `fencetx discard`",
+			s.Highest, s.Generation)
+	default:
+		return ""
+	}
+}
 
 // Store keeps the State of one data directory.
 type Store interface {

@@ -12,6 +12,7 @@ package link
 import (
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
@@ -75,6 +76,10 @@ type Config struct {
 	Listener       Listener
 	// Instance is what the node announces. A link connects only if both ends have the same valid ID.
 	Instance instance.ID
+	// Generation is announced with Instance, and must be the same at both ends too.
+	Generation generation.ID
+	// OnGeneration, if not nil, precedes each call of OnInstance.
+	OnGeneration func(instance.ID, generation.ID)
 	// OnInstance, if not nil, receives the announcements of peers.
 	OnInstance func(peer ident.NodeID, id instance.ID)
 	// Section is nil on all nodes or on none.

@@ -100,9 +100,6 @@ func (n *Node) WasSuperseded() bool { return n.wasSuperseded }
 // GetEngine returns the engine of a node that is not stopped.
 func (n *Node) GetEngine() *engine.Engine { return n.process.engine }
 
-// GetLifecycle returns the lifecycle of a node that is not stopped.
-func (n *Node) GetLifecycle() *generation.Lifecycle { return n.process.lifecycle }
-
 // Start starts a process on the node's disk, unless there is one.
 func (n *Node) Start() {
 	if n.process != nil {
@@ -290,6 +287,10 @@ func (p *process) runLoop() {
 	p.chargeBacklogs()
 	hasMore := p.runExecutors() || len(p.inputs) > 0
 	next, err := p.engine.Flush()
+	if errors.Is(err, engine.ErrRestartRequired) {
+		p.node.restartEngine()
+		return
+	}
 	if errors.Is(err, errInjected) || errors.Is(err, instance.ErrSuperseded) {
 		p.node.wasSuperseded = p.node.wasSuperseded || errors.Is(err, instance.ErrSuperseded)
 		p.node.Crash(false)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,9 +41,12 @@ type Directory struct {
 	Log   storage.Log
 	Store storage.Store
 
+	// mutex orders Reopen with the accesses to the identity.
+	mutex   sync.Mutex
 	files   layout
 	stall   stallGate
-	closers []io.Closer // in order of acquisition
+	options Options
+	closers []io.Closer // in order of acquisition, starting with the lock
 }
 
 // Open locks and opens the data directory at path, and initializes it if it is absent or empty. It
@@ -57,20 +61,35 @@ func Open(path string, options Options) (*Directory, error) {
 		options.FS = vfs.Default
 	}
 	expected := identity{FormatVersion: formatVersion, ClusterID: options.ClusterID, NodeName: options.NodeName}
-	d := &Directory{files: layout{fs: options.FS, path: path, identity: expected}}
-	if err := d.openParts(&d.files, options); err != nil {
+	d := &Directory{files: layout{fs: options.FS, path: path, identity: expected}, options: options}
+	if err := d.lockAndOpen(); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Directory) openParts(files *layout, options Options) error {
-	lock, err := files.acquireLock()
+func (d *Directory) lockAndOpen() error {
+	lock, err := d.files.acquireLock()
 	if err != nil {
 		return err
 	}
 	d.closers = append(d.closers, lock)
+	return d.openParts()
+}
 
+// Reopen finishes the pending writes and replaces Log and Store, as a restart would, but keeps the lock.
+// It has the requirements of Close.
+func (d *Directory) Reopen() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.closeFrom(1); err != nil {
+		return err
+	}
+	return d.openParts()
+}
+
+func (d *Directory) openParts() error {
+	files, options := &d.files, d.options
 	storeOptions := pebblestore.Options{
 		FS:          options.FS,
 		CacheBytes:  options.CacheBytes,
@@ -109,10 +128,18 @@ func addPartAdvice(err error, partName string) error {
 }
 
 // GetState implements generation.Store.
-func (d *Directory) GetState() generation.State { return d.files.identity.State }
+func (d *Directory) GetState() generation.State {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.files.identity.State
+}
 
 // SaveState implements generation.Store.
-func (d *Directory) SaveState(state generation.State) error { return d.files.saveState(state) }
+func (d *Directory) SaveState(state generation.State) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.files.saveState(state)
+}
 
 // SetStall injects a fault: neither the log nor the store starts a write until duration has passed.
 // A call replaces the previous stall, so zero ends it. Any goroutine may call it.
@@ -123,10 +150,14 @@ func (d *Directory) SetStall(duration time.Duration) { d.stall.setDuration(durat
 func (d *Directory) Close() error {
 	d.SetStall(0)
 	d.SetWriteDelay(0)
+	return d.closeFrom(0)
+}
+
+func (d *Directory) closeFrom(firstIndex int) error {
 	var err error
-	for index := len(d.closers) - 1; index >= 0; index-- {
+	for index := len(d.closers) - 1; index >= firstIndex; index-- {
 		err = errors.Join(err, d.closers[index].Close())
 	}
-	d.closers = nil
+	d.closers = d.closers[:firstIndex]
 	return err
 }

@@ -110,6 +110,13 @@ func (d *Disk) Crash(random *rand.Rand) {
 	d.store = &Store{durable: contents, isDamageKnown: store.isDamageKnown}
 }
 
+// Reopen finishes the pending writes and reopens the disk.
+func (d *Disk) Reopen(random *rand.Rand) {
+	d.CompleteLog()
+	d.CompleteStore()
+	d.Crash(random)
+}
+
 // Clone returns an independent disk that holds the durable state of d and is ready for Replay.
 // Restarting a node from an earlier clone simulates the restoration of an old backup.
 func (d *Disk) Clone() *Disk {
