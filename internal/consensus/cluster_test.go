@@ -126,6 +126,7 @@ func (c *testCluster) getStatus(id ident.NodeID) GroupStatus {
 func (c *testCluster) startNode(id ident.NodeID) {
 	node, config := c.getNode(id), c.config
 	config.Self, config.Log, config.Store = id, node.disk.GetLog(), node.disk.GetStore()
+	config.SetAside = node.disk
 	config.Random = rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	config.Send = func(to ident.NodeID, payload []byte, isUrgent bool) {
 		c.traceHash = crc32.Update(c.traceHash+uint32(c.now), crc32.IEEETable, payload)

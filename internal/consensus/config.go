@@ -25,6 +25,8 @@ type Config struct {
 	Groups []GroupConfig
 	Log    storage.Log
 	Store  storage.Store
+	// SetAside receives each replica that leaves its group with entries which the group may lack.
+	SetAside storage.Archive
 	// OpenMachine creates the state machine of a replica that starts. waitForApply is nil unless Machine.Apply only
 	// queues its entry. It then returns once the queued entries are applied, with their error.
 	OpenMachine func(group ident.GroupID) (machine Machine, waitForApply func() error)

@@ -23,6 +23,7 @@ func TestKeysOfAnUnloadedReplicaAreDeleted(t *testing.T) {
 			c.changeMember(1, 3, learner, absent)
 
 			config.Groups, config.Log, config.Store = nil, node.disk.GetLog(), node.disk.GetStore()
+			config.SetAside = node.disk
 			var err error
 			node.host, err = NewHost(config)
 			requireEqual(t, "NewHost error", err, nil)

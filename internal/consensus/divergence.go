@@ -54,12 +54,12 @@ func (h *Host) GetDivergentTerm(group ident.GroupID) uint64 {
 // ListDivergedGroups returns the groups in which a leader has lacked a committed entry of the local replica, since the start.
 func (h *Host) ListDivergedGroups() []ident.GroupID { return slices.Clone(h.divergedGroups) }
 
-// DiscardReplica deletes the replica of a hosted group, and starts an empty one if the node is a member. It does
+// DiscardReplica sets the replica of a hosted group aside, and starts an empty one if the node is a member. It does
 // nothing while an operator recovers the group from that replica.
 func (h *Host) DiscardReplica(group ident.GroupID) {
 	g := h.groupsByID[group]
 	if !h.isRecoveryPending(g.directoryEntry) {
-		h.deleteReplica(g.directoryEntry)
+		h.setAsideReplica(g.directoryEntry)
 		h.markUnsettled(g.directoryEntry)
 	}
 }

@@ -22,6 +22,7 @@ func (c *testCluster) restartWithoutGroups(id ident.NodeID) {
 	config := node.host.config
 	c.crashNode(id)
 	config.Groups, config.Log, config.Store = nil, node.disk.GetLog(), node.disk.GetStore()
+	config.SetAside = node.disk
 	config.CloseMachine(1)
 	var err error
 	node.host, err = NewHost(config)

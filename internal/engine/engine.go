@@ -60,6 +60,7 @@ type Config struct {
 	Clock    clock.Source
 	Log      storage.Log
 	Store    storage.Store
+	SetAside storage.Archive
 	// Lifecycle has the node's instance and generation. If it has none, the engine joins one before it exchanges a message.
 	Lifecycle *generation.Lifecycle
 	// AdoptPeerVersion, if not nil, raises the cluster version to that of a peer of the same instance. The engine calls it
@@ -213,7 +214,8 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	if e.IsStandby() {
 		groups, durable = nil, newest
 	}
-	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, Log: config.Log, Store: config.Store, Send: e.sendRaft,
+	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, SetAside: config.SetAside,
+		Log: config.Log, Store: config.Store, Send: e.sendRaft,
 		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow, GetPeerWallTime: e.clock.GetPeerWallTime,
 		IsMachineLeading: e.isMachineLeading, IsServedEntry: progress.IsServedEntry, Clock: config.Clock, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true, MayListGenerations: hasVersion5,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,

@@ -29,7 +29,7 @@ func (s *Server) getExecutors() *executorPool { return s.run.Load().executors }
 // startEngine requires that no engine has used the directory since it was opened.
 func (s *Server) startEngine() error {
 	run, config, tuning := &engineRun{}, s.engineConfig, s.config.Tuning
-	config.Log, config.Store = s.directory.Log, s.directory.Store
+	config.Log, config.Store, config.SetAside = s.directory.Log, s.directory.Store, s.directory
 	run.executors, config.Schedulers = newExecutorPool(tuning.ExecutorCount, tuning.ParallelUtilization)
 	config.GetBusyTime = run.executors.getBusyTime
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.

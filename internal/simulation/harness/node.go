@@ -113,7 +113,7 @@ func (n *Node) Start() {
 	config := engine.Config{
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: p.listSchedulers(),
-		Lifecycle: p.lifecycle, GetQueuedBytes: p.getUnwrittenBytes,
+		Lifecycle: p.lifecycle, SetAside: n.disk, GetQueuedBytes: p.getUnwrittenBytes,
 		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
 		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 		GetClusterVersion: c.config.GetClusterVersion,

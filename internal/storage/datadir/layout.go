@@ -117,7 +117,7 @@ func (l *layout) ensureInitialized(storeOptions pebblestore.Options) error {
 		return err
 	}
 	if isInitialized {
-		return l.adoptParts()
+		return l.adoptParts(storeOptions)
 	}
 	if err := l.createParts(storeOptions); err != nil {
 		return fmt.Errorf("initialize: %w", err)
@@ -126,10 +126,13 @@ func (l *layout) ensureInitialized(storeOptions pebblestore.Options) error {
 }
 
 // adoptParts verifies an initialized directory and raises its format version, so that an earlier release refuses it.
-func (l *layout) adoptParts() error {
+func (l *layout) adoptParts(storeOptions pebblestore.Options) error {
 	stored, err := verifyIdentity(l.fs, l.getPath(identityName), l.identity)
 	if err != nil {
 		return err
+	}
+	if stored.Phase == phaseErasing {
+		return l.finishErasure(storeOptions)
 	}
 	for _, name := range []string{logName, storeName} {
 		if _, err := l.fs.Stat(l.getPath(name)); errors.Is(err, fs.ErrNotExist) {
@@ -155,13 +158,8 @@ func (l *layout) saveState(state generation.State) error {
 // createParts writes the identity under its pending name first, which marks the other entries as an
 // unfinished initialization that a later attempt may delete.
 func (l *layout) createParts(storeOptions pebblestore.Options) error {
-	for _, name := range []string{logName, storeName} {
-		if err := l.fs.RemoveAll(l.getPath(name)); err != nil {
-			return err
-		}
-	}
 	// The deletions must be durable before writeIdentity replaces the mark of an earlier attempt.
-	if err := fsutil.SyncDirectory(l.fs, l.path); err != nil {
+	if err := l.removeParts(); err != nil {
 		return err
 	}
 	if err := writeIdentity(l.fs, l.getPath(pendingIdentityName), l.identity); err != nil {
@@ -170,13 +168,24 @@ func (l *layout) createParts(storeOptions pebblestore.Options) error {
 	if err := fsutil.SyncDirectory(l.fs, l.path); err != nil {
 		return err
 	}
-	if err := errors.Join(l.createDirectory(l.getPath(logName)), l.createDirectory(l.getPath(storeName))); err != nil {
-		return err
-	}
-	if err := errors.Join(wal.Create(l.fs, l.getPath(logName)), pebblestore.Create(l.getPath(storeName), storeOptions)); err != nil {
+	if err := l.createEmptyParts(storeOptions); err != nil {
 		return err
 	}
 	return l.publishIdentity()
+}
+
+func (l *layout) removeParts() error {
+	if err := errors.Join(l.fs.RemoveAll(l.getPath(logName)), l.fs.RemoveAll(l.getPath(storeName))); err != nil {
+		return err
+	}
+	return fsutil.SyncDirectory(l.fs, l.path)
+}
+
+func (l *layout) createEmptyParts(storeOptions pebblestore.Options) error {
+	if err := errors.Join(l.createDirectory(l.getPath(logName)), l.createDirectory(l.getPath(storeName))); err != nil {
+		return err
+	}
+	return errors.Join(wal.Create(l.fs, l.getPath(logName)), pebblestore.Create(l.getPath(storeName), storeOptions))
 }
 
 func (l *layout) publishIdentity() error {

@@ -15,9 +15,10 @@ import (
 
 // Disk holds the log and the store of one node.
 type Disk struct {
-	log   *Log
-	store *Store
-	state generation.State
+	log      *Log
+	store    *Store
+	state    generation.State
+	setAside []SetAsideCopy
 }
 
 // New returns an empty disk.
@@ -123,7 +124,7 @@ func (d *Disk) Clone() *Disk {
 	return &Disk{
 		log:   d.log.reopenRange(d.log.firstPosition, d.log.durable),
 		store: &Store{durable: d.store.durable, isDamageKnown: d.store.isDamageKnown},
-		state: d.state,
+		state: d.state, setAside: d.setAside,
 	}
 }
 

@@ -235,7 +235,7 @@ func (s *Store) GetDurable() (storage.Ticket, error) {
 }
 
 // Close makes every committed batch durable and releases the files. It returns the error that
-// stopped the store, if any. It must be called once, and no other method may follow.
+// stopped the store, if any. It must be called once, and later reads fail.
 func (s *Store) Close() error {
 	close(s.closing)
 	return s.runUntilAbandoned(func() error {
@@ -249,8 +249,20 @@ func (s *Store) Close() error {
 		}
 		// Pebble waits for the running compaction.
 		s.compactionRate.Store(maxCompactionRate)
-		return errors.Join(s.closeReader(), s.db.Close(), s.getFailure())
+		return s.closeDatabase()
 	})
+}
+
+// closeDatabase fails the reads of tasks that outlive their engine, which would otherwise reach a closed database.
+func (s *Store) closeDatabase() error {
+	s.dbMutex.Lock()
+	defer s.dbMutex.Unlock()
+	s.readerMutex.Lock()
+	defer s.readerMutex.Unlock()
+	s.interruptIterators()
+	err := errors.Join(s.closeReader(), s.db.Close(), s.getFailure())
+	s.failure.CompareAndSwap(nil, new(errors.New("the store is closed")))
+	return err
 }
 
 func (s *Store) runWriter() {
