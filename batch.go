@@ -152,10 +152,9 @@ func (b *Batch) Run(ctx context.Context) {
 		if err := cmp.Or(b.err, b.results[index].Err); err != nil {
 			err = cmp.Or(unknownErr, err)
 			b.results[index].Err = err
-			b.addFailure(index, err)
+			b.addFailure(ctx, index, err)
 		}
 	}
-	b.tx.updateCommitGuard(ctx)
 }
 
 // recordRequiredError returns the result of FailRequirement if the error of a required step needs that.
@@ -168,7 +167,7 @@ func (b *Batch) recordRequiredError(ctx context.Context) error {
 	return nil
 }
 
-func (b *Batch) addFailure(index int, err error) {
+func (b *Batch) addFailure(ctx context.Context, index int, err error) {
 	if b.failures == nil {
 		b.failures = make([]hosting.Child, len(b.results))
 	}
@@ -176,7 +175,7 @@ func (b *Batch) addFailure(index int, err error) {
 		// Any step's result tells the caller that none has run.
 		b.failures[index] = b.failures[0]
 	} else {
-		b.failures[index] = b.tx.executor.AddFailedChild(err)
+		b.failures[index] = b.tx.executor.AddFailedChild(ctx, err)
 	}
 }
 

@@ -120,9 +120,8 @@ func (p *Procedure[In, Out]) Start(ctx context.Context, tx *Tx, at Key, input In
 	var zero In
 	*pooled = zero
 	p.inputs.Put(pooled)
-	defer tx.updateCommitGuard(ctx)
 	if err != nil {
-		return &Future[Out]{child: tx.executor.AddFailedChild(err)}
+		return &Future[Out]{child: tx.executor.AddFailedChild(ctx, err)}
 	}
 	return &Future[Out]{child: tx.executor.StartCall(ctx, call), procedure: p}
 }

@@ -1,6 +1,7 @@
 package fencetx
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -96,6 +97,17 @@ func (c *Client) Renew(ctx context.Context, handles []Handle) ([]Ended, error) {
 		ended = append(ended, Ended{Handle: handles[failure.Index], Outcome: Outcome(failure.Outcome), Cause: toError(failure.Cause)})
 	}
 	return ended, err
+}
+
+// Renew extends the transaction of s by one deadline, without sharing its handle. Only a transaction that began with
+// WithManualRenewal needs it.
+func (s *Session) Renew(ctx context.Context) error {
+	var failure error
+	ctx = auth.WithCaller(ctx, cmp.Or(s.principal, auth.GetCaller(ctx)))
+	err := s.client.renewHandles(ctx, []protocol.Handle{s.handle}, func(_ int, _ protocol.Outcome, cause *Error) {
+		failure = cmp.Or[error](toError(cause), ErrAlreadyCommitted)
+	})
+	return cmp.Or(failure, err)
 }
 
 // renewHandles calls report with the index of each handle that was not renewed.

@@ -2,6 +2,7 @@ package fencetx
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -119,10 +120,7 @@ func (p *Procedure[In, Out]) getFallbackOutput(batch *Batch, index int) (zero Ou
 	err := target.DecodeOutput(batch.results[index].Output)
 	if err != nil {
 		// The sequence has been accepted, so its writes can be undone only with its parent's.
-		batch.tx.executor.AddFailedChild(err)
-		if e, isSession := batch.tx.executor.(sessionExecutor); isSession {
-			e.session.updateCommitGuard(e.session.ctx, nil)
-		}
+		batch.tx.executor.AddFailedChild(context.Background(), err)
 	}
 	return target.getResult(err)
 }

@@ -2,7 +2,6 @@ package fencetx
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
-	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -34,6 +32,9 @@ type Handle string
 // If the result of an operation is lost, the operation fails with CodeUnavailable or CodeCanceled and
 // the Session can only abort, because its content is no longer known. After GetHandle or Client.Resume, it fails
 // with CodeOutcomeUnknown unless the coordinator confirms that abort.
+//
+// After GetHandle or Client.Resume, the operations, calls and futures of a Session run in a subtransaction that only its
+// own Commit ends. Until then no other holder of the handle can commit, or use the locks of that work.
 type Session struct {
 	*Tx
 	client   *Client
@@ -41,44 +42,29 @@ type Session struct {
 	deadline time.Duration
 	// principal began the transaction. It is nil for a resumed Session, which acts for each operation's caller.
 	principal *auth.Caller
+	// caller began s, and makes the requests that have no context of their own. It is nil for a resumed Session.
+	caller *auth.Caller
 	// parent is nil for a top-level or resumed Session.
 	parent *Session
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	// failsParent marks a holder's subtransaction, whose failure is also that of parent.
+	failsParent bool
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
 	// bodyDeadline is that of the context of Client.RunTransaction.
 	bodyDeadline time.Time
 	// blockedCount counts the goroutines in an operation.
 	blockedCount atomic.Int32
-	// begunCommitCount counts the calls of Commit, from before they read failure, except those that were refused and left s open.
-	begunCommitCount atomic.Int32
-	// hasRequiredFailure keeps a Session without a parent from committing. It is set under mutex.
-	hasRequiredFailure atomic.Bool
-	// isShared means that another Session may have the handle. It does not change once hasUnknownContent or
-	// hasRequiredFailure is set.
-	isShared atomic.Bool
-	// needsReceiptFlush means that another Session may have the handle, or that of a child.
-	needsReceiptFlush atomic.Bool
-	// pendingCommitCount counts the calls of Commit that wait for the coordinator.
-	pendingCommitCount atomic.Int32
 	// renewalLink belongs to the renewer of client.
 	renewalLink container.Link[*Session]
 	receipts    receiptList
-	commitGuard commitGuard
+	holder      holderState
+	// commitMutex is held during Commit.
+	commitMutex sync.Mutex
 
 	mutex sync.Mutex
-	// failure is why the Session must not commit.
-	failure error
-	// hasUnknownContent means that an operation has failed only because of that.
-	hasUnknownContent bool
-	// commitErr is the error of a Commit whose outcome is unknown.
-	commitErr error
-	// outcome is OutcomeOpen until a coordinator has reported another.
-	outcome   protocol.Outcome
-	timestamp Timestamp
+	state sessionState
 	// children are those whose outcome the caller's code does not know.
 	children []*sessionChild
-	// receiptCaller started the child that was last added to receipts.
-	receiptCaller *auth.Caller
 }
 
 // Begin opens a top-level transaction. ctx limits only this call. The Client renews the transaction
@@ -120,7 +106,7 @@ func (c *Client) beginSession(ctx context.Context, settings *runSettings, age *c
 		*age = response.Age
 	}
 	session := c.newSession(response.Handle, nil)
-	session.deadline, session.principal = response.Deadline, principal
+	session.deadline, session.principal, session.caller = response.Deadline, principal, principal
 	if !settings.isManualRenewal {
 		c.renewer.addSession(session)
 	}
@@ -129,20 +115,19 @@ func (c *Client) beginSession(ctx context.Context, settings *runSettings, age *c
 
 // Resume returns a Session for a handle that another Session's GetHandle returned, in any process.
 // It sends no request. The Client does not renew the transaction, so that it still ends if the client
-// that began it dies.
+// that began it dies. Do the work in RunChild, or follow it with Commit, which also commits the handle.
 func (c *Client) Resume(handle Handle) (*Session, error) {
 	parsed, err := protocol.ParseHandle(string(handle))
 	if err != nil {
 		return nil, err
 	}
 	s := c.newSession(parsed, nil)
-	s.isShared.Store(true)
-	s.needsReceiptFlush.Store(true)
+	s.holder.isShared.Store(true)
 	return s, nil
 }
 
 func (c *Client) newSession(handle protocol.Handle, parent *Session) *Session {
-	s := &Session{client: c, handle: handle, parent: parent, outcome: protocol.OutcomeOpen}
+	s := &Session{client: c, handle: handle, parent: parent}
 	s.Tx = &Tx{executor: sessionExecutor{s}, layout: c.getLayout()}
 	parentContext := markInsideTransaction(context.Background())
 	if parent != nil {
@@ -161,30 +146,6 @@ func (s *Session) getPrincipal(ctx context.Context) string {
 	return auth.GetCaller(ctx).GetPrincipal()
 }
 
-// GetHandle returns the handle that Client.Resume and the transaction service accept. Its first call may send
-// a request, which makes the coordinator accept the calls that have returned. If that fails for 10 seconds, or after a lost
-// result or the error of a required operation, it aborts s first, and returns an empty Handle unless that succeeds.
-func (s *Session) GetHandle() Handle {
-	for _, session := range []*Session{s.parent, s} {
-		if session != nil && !session.isShared.Load() {
-			session.needsReceiptFlush.Store(true)
-			_ = session.flushReceipts(s.ctx) // An error has prevented the commit of session.
-		}
-	}
-	s.mutex.Lock()
-	wasShared := s.isShared.Load()
-	isShared := wasShared || !s.hasUnknownContent && !s.hasRequiredFailure.Load()
-	s.isShared.Store(isShared)
-	s.mutex.Unlock()
-	s.updateCommitGuard(s.ctx, nil)
-	// A Session that has failed opens no guard.
-	lacksGuard := !wasShared && s.ctx.Err() != nil && slices.ContainsFunc(s.listChildren(), (*sessionChild).mayFailParent) && s.begunCommitCount.Load() == 0
-	if (!isShared || lacksGuard) && s.confirmAbort(auth.WithCaller(s.ctx, s.commitGuard.getCaller())) != nil {
-		return ""
-	}
-	return Handle(protocol.EncodeHandle(s.handle))
-}
-
 // GetDeadline returns how long the transaction stays open without an operation or a renewal. It is 0
 // for a Session from Client.Resume.
 func (s *Session) GetDeadline() time.Duration { return s.deadline }
@@ -195,16 +156,19 @@ func (s *Session) GetContext() context.Context { return s.ctx }
 
 // BeginChild opens a subtransaction. Its Commit passes its writes and locks to s, and its Abort undoes
 // its writes. To let another service work in the transaction, pass it the child's handle.
-func (s *Session) BeginChild(ctx context.Context) (*Session, error) { return s.beginChild(ctx, 0) }
+func (s *Session) BeginChild(ctx context.Context) (*Session, error) {
+	return s.getChildParent().beginChild(ctx, protocol.Request{})
+}
 
-// beginChild is BeginChild with a Request.ChildID.
-func (s *Session) beginChild(ctx context.Context, id uint64) (*Session, error) {
-	response, err := s.sendOperation(ctx, protocol.Request{Kind: protocol.RequestBeginChild, ChildID: id})
+// beginChild opens a subtransaction directly below s, with the options in request.
+func (s *Session) beginChild(ctx context.Context, request protocol.Request) (*Session, error) {
+	request.Kind = protocol.RequestBeginChild
+	response, err := s.sendOperation(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	child := s.client.newSession(response.Handle, s)
-	child.commitGuard.caller = auth.GetCaller(ctx)
+	child.caller, child.failsParent = auth.GetCaller(ctx), request.FailsParent
 	return child, nil
 }
 
@@ -218,41 +182,46 @@ func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 	if err := s.checkPendingOperations(); err != nil {
 		return 0, err
 	}
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
 	s.awaitChildren(ctx)
-	if s.hasRequiredFailure.Load() {
-		s.recordFailure(nesting.ErrRequiredFailed)
+	if err := s.commitWork(ctx); err != nil {
+		return 0, err
 	}
-	s.mutex.Lock()
-	outcome, timestamp, failure, commitErr := s.outcome, s.timestamp, s.failure, s.commitErr
-	s.mutex.Unlock()
-	if outcome == protocol.OutcomeCommitted {
-		return timestamp, nil
+	switch state := s.updateState((*sessionState).beginCommit); state.phase {
+	case sessionCommitted:
+		return state.timestamp, nil
+	case sessionRollbackOnly, sessionAborted:
+		return 0, s.refuseCommit(ctx, state.err)
+	default:
+		return s.sendCommit(ctx, state.err)
 	}
-	if failure != nil && (commitErr == nil || outcome == protocol.OutcomeAborted) {
-		return 0, s.refuseCommit(ctx, failure)
-	}
-	s.pendingCommitCount.Add(1)
-	defer s.pendingCommitCount.Add(-1)
+}
+
+// sendCommit records the result of a commit request. unknownErr is the unknown outcome of an earlier one, or nil.
+func (s *Session) sendCommit(ctx context.Context, unknownErr error) (Timestamp, error) {
 	request := protocol.Request{Kind: protocol.RequestCommit, ReceivedIDs: s.listCommitReceipts()}
-	response, err := s.sendUntilDecided(ctx, request, commitTimeout, commitErr)
+	response, err := s.sendUntilDecided(ctx, request, commitTimeout, unknownErr)
 	if response.Outcome != protocol.OutcomeOpen {
 		s.client.renewer.removeSession(s)
 	}
 	switch {
 	case err == nil:
-		s.recordOutcome(protocol.OutcomeCommitted, Timestamp(response.Timestamp), ErrAlreadyCommitted)
+		s.recordCommit(Timestamp(response.Timestamp))
 		return Timestamp(response.Timestamp), nil
 	case response.Outcome == protocol.OutcomeAborted:
-		s.recordOutcome(protocol.OutcomeAborted, 0, err)
+		s.recordAbort(err)
 	case GetRetryClass(err) == RetryAfterOutcomeQuery:
+		s.updateState(func(state *sessionState) { state.markUnknown(err) })
 		if s.parent != nil {
 			return 0, s.parent.failAfterLostResult(ctx, err)
 		}
-		s.mutex.Lock()
-		s.commitErr = err
-		s.mutex.Unlock()
 	default:
-		return 0, s.recordCommitRefusal(ctx, err)
+		state := s.updateState((*sessionState).markRefused)
+		if state.phase == sessionRollbackOnly && s.holder.isShared.Load() {
+			// preventCommit has omitted the abort, because the commit was pending.
+			return 0, s.refuseCommit(ctx, state.err)
+		}
 	}
 	return 0, err
 }
@@ -262,25 +231,33 @@ func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 // second. After any other error a top-level transaction is no longer renewed, and the parent of a
 // subtransaction can only abort.
 func (s *Session) Abort(ctx context.Context) error {
-	s.mutex.Lock()
-	outcome := s.outcome
-	s.mutex.Unlock()
-	if outcome == protocol.OutcomeOpen {
-		cause := &Error{Code: CodeAborted, Message: "Session.Abort was called"}
-		s.recordFailure(cause)
-		response, err := s.sendUntilDecided(context.WithoutCancel(ctx), protocol.Request{Kind: protocol.RequestAbort}, abortTimeout, nil)
-		if err != nil && s.parent != nil {
-			return s.parent.failAfterLostResult(ctx, err)
-		} else if err != nil {
-			return err
-		}
-		outcome = response.Outcome
-		s.recordOutcome(outcome, Timestamp(response.Timestamp), cause)
-	}
-	if outcome == protocol.OutcomeCommitted {
+	switch s.getState().phase {
+	case sessionCommitted:
 		return ErrAlreadyCommitted
+	case sessionAborted:
+		return nil
+	default:
+		return s.sendAbort(ctx)
 	}
-	return nil
+}
+
+func (s *Session) sendAbort(ctx context.Context) error {
+	cause := &Error{Code: CodeAborted, Message: "Session.Abort was called"}
+	s.recordFailure(cause)
+	request := protocol.Request{Kind: protocol.RequestAbort}
+	response, err := s.sendUntilDecided(context.WithoutCancel(ctx), request, abortTimeout, nil)
+	switch {
+	case err != nil && s.parent != nil:
+		return s.parent.failAfterLostResult(ctx, err)
+	case err != nil:
+		return err
+	case response.Outcome == protocol.OutcomeCommitted:
+		s.recordCommit(Timestamp(response.Timestamp))
+		return ErrAlreadyCommitted
+	default:
+		s.recordAbort(cause)
+		return nil
+	}
 }
 
 // sendUntilDecided repeats an idempotent request on the handle of s until the coordinator reports an
@@ -327,9 +304,9 @@ func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (
 		case response.Outcome == protocol.OutcomeCommitted:
 			return response, ErrAlreadyCommitted
 		case response.Outcome == protocol.OutcomeAborted:
-			s.recordOutcome(protocol.OutcomeAborted, 0, response.Err)
+			s.recordAbort(response.Err)
 			return response, response.Err
-		case s.hasLostHandle(&request, response.Err):
+		case isUnknownHandle(response.Err):
 			return response, s.failAfterLostHandle(response.Err)
 		case class == RetryAfterOutcomeQuery:
 			return response, s.failAfterLostResult(ctx, response.Err)
@@ -341,23 +318,4 @@ func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (
 			return response, addContextError(ctx, response.Err)
 		}
 	}
-}
-
-// recordFailure prevents the commit of s and stops its renewal.
-func (s *Session) recordFailure(failure error) {
-	s.mutex.Lock()
-	if s.failure == nil {
-		s.failure = failure
-	}
-	s.mutex.Unlock()
-	s.cancel(failure)
-	s.client.renewer.removeSession(s)
-}
-
-func (s *Session) recordOutcome(outcome protocol.Outcome, timestamp Timestamp, cause error) {
-	s.client.observeTimestamp(timestamp)
-	s.mutex.Lock()
-	s.outcome, s.timestamp = outcome, timestamp
-	s.mutex.Unlock()
-	s.recordFailure(cause)
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -51,6 +50,14 @@ func (s *Session) addChild(interrupt context.CancelFunc) *sessionChild {
 	return c
 }
 
+// addFailedChild returns a child that has failed with err.
+func (s *Session) addFailedChild(err error) *sessionChild {
+	c := s.addChild(func() {})
+	c.runErr = err
+	close(c.done)
+	return c
+}
+
 // startChild runs run on a new goroutine. The caller cannot recover its panic, so that fails the child, as in a procedure.
 func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild {
 	ctx, cancel := context.WithCancel(ctx)
@@ -63,9 +70,6 @@ func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild
 		c.runErr = err
 		cancel()
 		close(c.done)
-		if s.commitGuard.isOpen() {
-			s.updateCommitGuard(s.ctx, nil)
-		}
 	})
 	return c
 }
@@ -143,7 +147,6 @@ func (s *Session) forgetChild(c *sessionChild) {
 	if index := slices.Index(s.children, c); index >= 0 {
 		s.children = slices.Delete(s.children, index, index+1)
 		s.receipts.addID(c.id)
-		s.receiptCaller = cmp.Or(c.caller, s.receiptCaller)
 	}
 }
 
@@ -153,7 +156,6 @@ func (c *sessionChild) Wait(ctx context.Context) ([]byte, error) { return c.Wait
 // WaitAndDecode implements hosting.Child.
 func (c *sessionChild) WaitAndDecode(ctx context.Context, decoder hosting.Decoder) ([]byte, error) {
 	result, err := c.receiveResult(ctx, decoder)
-	defer c.parent.updateCommitGuard(ctx, c.caller)
 	if err != nil {
 		return result, err
 	}
@@ -202,25 +204,17 @@ func (c *sessionChild) rejectOutput(err error) {
 
 // Cancel implements hosting.Child.
 func (c *sessionChild) Cancel() {
-	defer c.parent.updateCommitGuard(c.parent.ctx, c.caller)
-	defer c.awaitSharedEnd()
 	c.lockOutcome()
 	defer c.unlockOutcome()
 	c.outcome.MarkCanceled()
 	c.undoChild(nesting.ErrCanceled, protocol.CancelUnread)
 }
 
-// awaitSharedEnd waits up to abortTimeout for a cancelled child of a shared Session. The coordinator refuses a commit until
-// the child has stopped, and only the Commit of its own Session waits for that.
-func (c *sessionChild) awaitSharedEnd() {
-	if !c.parent.isShared.Load() {
-		return
-	}
-	select {
-	case <-c.done:
-	case <-c.parent.ctx.Done():
-	case <-time.After(abortTimeout):
-	}
+// mayFailParent reports whether c runs, or has an outcome that the code of its parent must learn before a commit.
+func (c *sessionChild) mayFailParent() bool {
+	c.lockOutcome()
+	defer c.unlockOutcome()
+	return c.outcome.IsRunning() || c.outcome.GetParentError(c.err) != nil
 }
 
 // undoChild fails c with cause, unless the coordinator has accepted it. It waits for that answer, so that no
@@ -279,6 +273,4 @@ func (s *Session) awaitChildren(ctx context.Context) {
 			s.recordFailure(err)
 		}
 	}
-	s.updateCommitGuard(ctx, nil)
-	s.begunCommitCount.Add(1)
 }

@@ -24,13 +24,16 @@ func (e sessionExecutor) beginBlocking() (end func()) {
 
 func (e sessionExecutor) AccessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
 	defer e.beginBlocking()()
-	response, err := e.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation})
+	s, err := e.session.openWork(ctx)
+	if err != nil {
+		return protocol.Value{}, err
+	}
+	response, err := s.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation})
 	return response.Value, err
 }
 
 // sendCall gives a call or an operation the deadline of ctx as its timeout, unless that is the transaction's own.
-func (e sessionExecutor) sendCall(ctx context.Context, request protocol.Request) (protocol.Response, error) {
-	s := e.session
+func (s *Session) sendCall(ctx context.Context, request protocol.Request) (protocol.Response, error) {
 	deadline, hasDeadline := ctx.Deadline()
 	timeout := max(time.Until(deadline), 1)
 	hasContextTimeout := hasDeadline && !deadline.Equal(s.bodyDeadline) && (request.Timeout == 0 || timeout < request.Timeout) &&
@@ -51,17 +54,22 @@ func (e sessionExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte
 }
 
 func (e sessionExecutor) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
-	return e.session.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
+	defer e.beginBlocking()()
+	s, err := e.session.openWorkForFuture(ctx)
+	if err != nil {
+		return e.session.addFailedChild(err)
+	}
+	return s.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
 		if call.IsOperation {
 			operation := protocol.GetOperation(&wire.Reader{Data: call.Arguments})
-			response, err := e.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: call.Shard, Operation: operation, ChildID: id})
+			response, err := s.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: call.Shard, Operation: operation, ChildID: id})
 			return protocol.AppendOperationResult(nil, response.Value), err
 		}
 		kind := protocol.RequestCall
 		if call.HasAlternatives {
 			kind = protocol.RequestCallFirst
 		}
-		response, err := e.sendCall(ctx, protocol.Request{Kind: kind, Shard: call.Shard, ChildID: id,
+		response, err := s.sendCall(ctx, protocol.Request{Kind: kind, Shard: call.Shard, ChildID: id,
 			Procedure: call.Procedure, Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning})
 		return response.Result, err
 	})
@@ -76,7 +84,7 @@ func (e sessionExecutor) RunCalls(ctx context.Context, calls []hosting.Call, res
 	for index, child := range children {
 		results[index].Output, results[index].Err = child.(*sessionChild).receiveResult(ctx, calls[index].Decoder)
 	}
-	if err := e.session.flushReceipts(ctx); err != nil {
+	if err := e.session.getChildParent().flushReceipts(ctx); err != nil {
 		for index := range children {
 			results[index].Output, results[index].Err = nil, err
 		}
@@ -85,11 +93,11 @@ func (e sessionExecutor) RunCalls(ctx context.Context, calls []hosting.Call, res
 
 func (e sessionExecutor) RunChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) error {
 	defer e.beginBlocking()()
-	return e.runSubtransaction(ctx, 0, body)
+	return e.session.getChildParent().runSubtransaction(ctx, 0, body)
 }
 
-func (e sessionExecutor) runSubtransaction(ctx context.Context, id uint64, body func(context.Context, *Tx) error) error {
-	child, err := e.session.beginChild(ctx, id)
+func (s *Session) runSubtransaction(ctx context.Context, id uint64, body func(context.Context, *Tx) error) error {
+	child, err := s.beginChild(ctx, protocol.Request{ChildID: id})
 	if err == nil {
 		_, err = child.runBody(ctx, body)
 	}
@@ -97,18 +105,25 @@ func (e sessionExecutor) runSubtransaction(ctx context.Context, id uint64, body 
 }
 
 func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) hosting.Child {
-	c := e.session.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
-		return nil, e.runSubtransaction(ctx, id, detachBody(body))
+	defer e.beginBlocking()()
+	s, err := e.session.openWorkForFuture(ctx)
+	if err != nil {
+		return e.session.addFailedChild(err)
+	}
+	c := s.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
+		return nil, s.runSubtransaction(ctx, id, detachBody(body))
 	})
 	c.hasBody = true
 	return c
 }
 
-func (e sessionExecutor) AddFailedChild(err error) hosting.Child {
-	c := e.session.addChild(func() {})
-	c.runErr = err
-	close(c.done)
-	return c
+func (e sessionExecutor) AddFailedChild(ctx context.Context, failure error) hosting.Child {
+	defer e.beginBlocking()()
+	s, err := e.session.openWorkForFuture(ctx)
+	if err != nil {
+		s = e.session
+	}
+	return s.addFailedChild(failure)
 }
 
 // FailRequirement aborts a transaction that another Session can commit, because that would not learn of the failure.
@@ -117,10 +132,8 @@ func (e sessionExecutor) FailRequirement(ctx context.Context) error {
 	for top.parent != nil {
 		top = top.parent
 	}
-	top.mutex.Lock()
-	top.hasRequiredFailure.Store(true)
-	top.mutex.Unlock()
-	if !top.isShared.Load() {
+	top.updateState((*sessionState).failRequirement)
+	if !top.holder.isShared.Load() {
 		return nil
 	}
 	if err := top.abortTopLevel(ctx); err != nil {
@@ -131,6 +144,10 @@ func (e sessionExecutor) FailRequirement(ctx context.Context) error {
 
 func (e sessionExecutor) EmitEvent(ctx context.Context, event []byte) error {
 	defer e.beginBlocking()()
-	_, err := e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestEmit, Arguments: bytes.Clone(event)})
+	s, err := e.session.openWork(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = s.sendOperation(ctx, protocol.Request{Kind: protocol.RequestEmit, Arguments: bytes.Clone(event)})
 	return err
 }

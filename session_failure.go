@@ -27,13 +27,13 @@ func (s *Session) failAfterLostResult(ctx context.Context, err error) error {
 // operationErr for that operation's caller, or an unknown outcome if s may commit nevertheless.
 func (s *Session) preventCommit(ctx context.Context, failure, operationErr error) error {
 	s.recordFailure(failure)
-	s.mutex.Lock()
-	s.hasUnknownContent = true
-	s.mutex.Unlock()
-	if s.begunCommitCount.Load() > 0 {
+	if s.failsParent {
+		return s.parent.preventCommit(ctx, failure, operationErr)
+	}
+	if s.getState().mayHaveCommitted() {
 		return errLateFailure
 	}
-	if s.isShared.Load() {
+	if s.holder.isShared.Load() {
 		if err := s.confirmAbort(ctx); err != nil {
 			return newSharedHandleError(err)
 		}
@@ -77,7 +77,7 @@ func (s *Session) abortTopLevel(ctx context.Context) error {
 // refuseCommit is the Commit of a Session that has failed with failure.
 func (s *Session) refuseCommit(ctx context.Context, failure error) error {
 	switch err := s.confirmAbort(ctx); {
-	case err == nil || !s.isShared.Load():
+	case err == nil || !s.holder.isShared.Load():
 		// The transaction expires if the abort is lost.
 		return failure
 	case errors.Is(err, ErrAlreadyCommitted):
@@ -87,29 +87,13 @@ func (s *Session) refuseCommit(ctx context.Context, failure error) error {
 	}
 }
 
-// recordCommitRefusal follows a Commit that has left s open, and returns its error. It sends the abort that
-// preventCommit has omitted if s failed meanwhile.
-func (s *Session) recordCommitRefusal(ctx context.Context, refusal error) error {
-	if s.begunCommitCount.Add(-1) > 0 || !s.isShared.Load() {
-		return refusal
-	}
-	s.mutex.Lock()
-	failure := s.failure
-	s.mutex.Unlock()
-	if failure != nil {
-		return s.refuseCommit(ctx, failure)
-	}
-	return refusal
-}
-
 func newSharedHandleError(abortErr error) error {
 	return txerror.New(CodeOutcomeUnknown, "an operation has failed, but another holder of the handle may commit it, because the abort failed: %v", abortErr)
 }
 
-// hasLostHandle reports whether err refuses the handle of request, and could be taken for an absent record or should
-// restart the transaction. The write of a resumed Session is neither.
-func (s *Session) hasLostHandle(request *protocol.Request, err *Error) bool {
-	return err.Code == CodeNotFound && err.Reason == protocol.ReasonUnknownHandle && (s.principal != nil || request.Operation.Kind != protocol.OperationPut)
+// isUnknownHandle reports whether err refuses a handle, with a code that could be taken for an absent record.
+func isUnknownHandle(err *Error) bool {
+	return err.Code == CodeNotFound && err.Reason == protocol.ReasonUnknownHandle
 }
 
 // failAfterLostHandle ends s with an error that does not match ErrNotFound.

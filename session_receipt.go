@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
@@ -13,6 +13,9 @@ import (
 // receiptList has the IDs of the children whose outcomes a Session's code has learned, in that order, until the
 // coordinator has them. It accepts the children in that order, which is therefore the order of their events.
 type receiptList struct {
+	// needsFlush means that another Session may have the handle, or that of a child.
+	needsFlush atomic.Bool
+
 	mutex sync.Mutex
 	ids   []uint64
 	// confirmedCount is the number of IDs that have left the start of ids.
@@ -60,24 +63,20 @@ func (s *Session) listCommitReceipts() []uint64 {
 // flushReceipts sends the receipts at once if the next event of s may come from another Session, which lacks them. After
 // an error s can only abort. A commit carries the receipts itself.
 func (s *Session) flushReceipts(ctx context.Context) error {
-	if !s.needsReceiptFlush.Load() || s.pendingCommitCount.Load() > 0 || s.ctx.Err() != nil {
+	if !s.receipts.needsFlush.Load() || s.getState().mayHaveCommitted() || s.ctx.Err() != nil {
 		return nil
 	}
-	s.mutex.Lock()
-	caller, commitErr := s.receiptCaller, s.commitErr
 	ids, endIndex := s.receipts.listIDs(false)
-	s.mutex.Unlock()
-	if len(ids) == 0 || caller == nil || commitErr != nil {
+	if len(ids) == 0 {
 		return nil
 	}
-	flushContext, cancel := context.WithTimeout(auth.WithCaller(s.ctx, caller), commitTimeout)
-	defer cancel()
 	// A child that has succeeded returns its output also after ctx has ended.
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortTimeout, cancel) })()
+	flushContext, cancel := s.extendContext(ctx)
+	defer cancel()
 	if err := s.sendReceipts(flushContext, ids); err == nil {
 		s.receipts.confirmIDs(endIndex)
 	} else if s.ctx.Err() == nil {
-		return s.failAfterLostResult(auth.WithCaller(ctx, caller), err)
+		return s.failAfterLostResult(auth.WithCaller(ctx, s.caller), err)
 	}
 	return nil
 }

@@ -4,17 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
-	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
@@ -90,17 +85,21 @@ func TestOtherHolderOvertakesReceipt(t *testing.T) {
 	}
 	programs := map[string]func(s *fencetx.Session, emitFirst func(*fencetx.Session)){
 		"resumed session calls": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
-			emitFirst(resumeHandle(s))
+			child, err := s.BeginChild(ctx)
+			requireNoError(t, err)
+			resumed := resumeHandle(child)
+			emitFirst(resumed)
+			commitSession(ctx, t, resumed)
 			emitSecond(s)
 		},
 		"call after GetHandle": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
-			resumed := resumeHandle(s)
+			s.GetHandle()
 			emitFirst(s)
-			emitSecond(resumed)
+			emitSecond(s)
 		},
 		"call before GetHandle": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
 			emitFirst(s)
-			emitSecond(resumeHandle(s))
+			requireNoError(t, resumeHandle(s).RunChild(ctx, emitTexts("second")))
 		},
 		"call after GetHandle of a child": func(s *fencetx.Session, emitFirst func(*fencetx.Session)) {
 			resumed := resumeHandle(beginEmittingChild(s))
@@ -180,61 +179,73 @@ func TestOtherHolderCommitsAfterUnreadError(t *testing.T) {
 				_, err = committer.Commit(ctx)
 				checkError(t, err, fencetx.ErrInvalidArgument)
 				readError()
-				_, err = committer.Commit(ctx)
-				requireNoError(t, err)
+				commitSession(ctx, t, worker)
+				commitSession(ctx, t, committer)
 			})
 		}
 	}
+	t.Run("failure without Wait", func(t *testing.T) {
+		owner, err := client.Begin(ctx)
+		requireNoError(t, err)
+		worker := resumeSession(t, service, owner.GetHandle())
+		worker.StartChild(ctx, debitCounter)
+		_, err = worker.Commit(ctx)
+		checkError(t, err, fencetx.ErrNotFound)
+		_, err = owner.Commit(ctx)
+		checkError(t, err, fencetx.ErrAborted)
+	})
 	t.Run("success without Wait", func(t *testing.T) {
-		for _, isOtherHolder := range []bool{false, true} {
-			worker := beginWithWrite(ctx, t, client, key)
-			committer := resumeSession(t, service, worker.GetHandle())
-			worker.StartChild(ctx, debitCounter)
-			if !isOtherHolder {
-				committer = worker
-			}
-			_, err := committer.Commit(ctx)
-			for isOtherHolder && errors.Is(err, fencetx.ErrInvalidArgument) {
-				_, err = committer.Commit(ctx)
-			}
-			requireNoError(t, err)
-			checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 0})
-		}
+		worker := beginWithWrite(ctx, t, client, key)
+		worker.GetHandle()
+		worker.StartChild(ctx, debitCounter)
+		commitSession(ctx, t, worker)
+		checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 0})
 	})
 }
 
-func TestCommitGuardKeepsChildLimits(t *testing.T) {
+func TestSharedSessionKeepsFanOutLimit(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := newKeys(t)
 	session, err := cluster.Dial(0).Begin(ctx)
 	requireNoError(t, err)
 	session.GetHandle()
-	for range fencetx.MaxRunningChildren - 1 {
+	requireNoError(t, session.PutCounter(ctx, key, 1))
+	for range fencetx.MaxRunningChildren {
 		_, err := session.BeginChild(ctx)
 		requireNoError(t, err)
 	}
-	// The second iteration shows that the closed guard has left the limit unchanged.
-	for range 2 {
-		release, started := make(chan struct{}), make(chan struct{})
-		future := session.StartChild(ctx, func(context.Context, *fencetx.Tx) error {
-			close(started)
-			<-release
-			return nil
-		})
-		result := make(chan error, 1)
-		go func() {
-			_, err := future.Wait(ctx)
-			result <- err
-		}()
-		select {
-		case <-started:
-		case err := <-result:
-			t.Fatalf("child %d did not start: %v", fencetx.MaxRunningChildren, err)
-		}
-		_, err = session.BeginChild(ctx)
-		close(release)
+	_, err = session.BeginChild(ctx)
+	checkError(t, err, fencetx.ErrInvalidArgument)
+}
+
+func TestOtherHolderWaitsForUncommittedWork(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	t.Run("both holders commit", func(t *testing.T) {
+		first, second, third := newKeys(t)
+		owner := beginWithWrite(ctx, t, client, first)
+		worker := resumeSession(t, client, owner.GetHandle())
+		requireNoError(t, errors.Join(worker.PutCounter(ctx, second, 1), owner.PutCounter(ctx, third, 1)))
+		// A child can use the locks of its own holder's work.
+		requireNoError(t, worker.RunChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+			return errors.Join(tx.Add(ctx, first, 1, 0, 9), tx.Add(ctx, second, 1, 0, 9))
+		}))
+		_, err := worker.Commit(ctx)
 		checkError(t, err, fencetx.ErrInvalidArgument)
-		requireNoError(t, <-result)
-	}
+		commitSession(ctx, t, owner)
+		checkCounters(ctx, t, client, map[fencetx.Key]int64{first: 2, second: 2, third: 1})
+	})
+	t.Run("the debit reaches no coordinator", func(t *testing.T) {
+		source, target, _ := newKeys(t)
+		owner, service := beginWithWrite(ctx, t, client, source), cluster.Dial(1)
+		worker := resumeSession(t, service, owner.GetHandle())
+		requireNoError(t, errors.Join(worker.PutCounter(ctx, target, 1), service.Close()))
+		worker.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error { return tx.Add(ctx, source, -1, 0, 1) })
+		_, err := owner.Commit(ctx)
+		checkError(t, err, fencetx.ErrInvalidArgument)
+		requireNoError(t, owner.Abort(ctx))
+		checkCounters(ctx, t, client, map[fencetx.Key]int64{source: absent, target: absent})
+	})
 }
 
 func TestSharedSessionAbortsAfterRefusedCommit(t *testing.T) {
@@ -260,7 +271,7 @@ func TestSharedSessionAbortsAfterRefusedCommit(t *testing.T) {
 	checkError(t, err, fencetx.ErrAborted)
 }
 
-func TestCommitGuardKeepsFailuresConsecutive(t *testing.T) {
+func TestSharedSessionKeepsFailuresConsecutive(t *testing.T) {
 	ctx := t.Context() // The children may need longer than the timeout of startCluster.
 	_, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)
@@ -301,27 +312,7 @@ func TestSharedSessionCommitsAtDepthLimit(t *testing.T) {
 	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{key: 1})
 }
 
-func TestUnmarkedGuardIgnoresLimits(t *testing.T) {
-	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
-	client := cluster.Dial(0)
-	client.RemoveGuardMarks()
-	session, err := client.Begin(ctx)
-	requireNoError(t, err)
-	// The limit on depth needs the fewest requests. That on failures needs 4,100 futures.
-	for range fencetx.MaxDepth {
-		session, err = session.BeginChild(ctx)
-		requireNoError(t, err)
-	}
-	session.GetHandle()
-	batch := session.NewBatch()
-	batch.QueueAdd(fencetx.Key{}, 1, 0, 9)
-	batch.Run(ctx)
-	checkError(t, batch.GetError(0), fencetx.ErrInvalidArgument)
-	_, err = session.Commit(ctx)
-	knownbug.ExpectFailure(t, "earlier-coordinator-counts-guards", err)
-}
-
-func TestOtherHolderCommitsAfterCancel(t *testing.T) {
+func TestResumedSessionCommitsAfterCancel(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	client := cluster.Dial(0)
 	_, key, _ := newKeys(t)
@@ -341,50 +332,13 @@ func TestOtherHolderCommitsAfterCancel(t *testing.T) {
 	}
 	// Without an acknowledgement the call runs until its revocation.
 	cluster.CutLink(1, 0)
-	start := time.Now()
 	future.Cancel()
-	// On a busy machine that may need more than the second for which Cancel waits.
-	mayBeRunning := time.Since(start) >= time.Second
-	_, err = owner.Commit(ctx)
+	_, err = worker.Commit(ctx)
 	cluster.HealLinks()
-	for mayBeRunning && errors.Is(err, fencetx.ErrInvalidArgument) {
-		_, err = owner.Commit(ctx)
-	}
 	requireNoError(t, err)
 }
 
-func TestCoordinatorForgetsClosedGuards(t *testing.T) {
-	ctx := t.Context() // The guards may need longer than the timeout of startCluster.
-	_, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
-	key, _, _ := newKeys(t)
-	session := beginWithWrite(ctx, t, cluster.GetClient(0), key)
-	service := rpc.NewTransactionServiceClient(http.DefaultClient, cluster.GetURL(0))
-	beginGuard := func() string {
-		request := connect.NewRequest(&rpc.BeginChildRequest{Handle: string(session.GetHandle())})
-		request.Header().Set("Fencetx-Guard", "true")
-		response, err := service.BeginChild(ctx, request)
-		requireNoError(t, err)
-		return response.Msg.GetHandle()
-	}
-	commitGuard := func(handle string) error {
-		_, err := service.Commit(ctx, connect.NewRequest(&rpc.CommitRequest{Handle: handle}))
-		return err
-	}
-	openHandle := beginGuard()
-	closedHandles := make([]string, 1100)
-	for index := range closedHandles {
-		closedHandles[index] = beginGuard()
-		requireNoError(t, commitGuard(closedHandles[index]))
-	}
-	if commitGuard(closedHandles[0]) == nil {
-		t.Errorf("the coordinator retains the first of %d closed guards", len(closedHandles))
-	}
-	requireNoError(t, commitGuard(closedHandles[len(closedHandles)-1000]))
-	requireNoError(t, commitGuard(openHandle))
-	commitSession(ctx, t, session)
-}
-
-func TestGuardOfResumedChildKeepsCaller(t *testing.T) {
+func TestChildOfResumedSessionKeepsCaller(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	ctx = auth.WithCaller(ctx, &auth.Caller{Name: "first"})
 	client := cluster.GetClient(0)

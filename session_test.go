@@ -172,7 +172,7 @@ func testInvalidHandles(ctx context.Context, t *testing.T, cluster *fencetxtest.
 	session := beginWithWrite(ctx, t, client, key)
 	handle := session.GetHandle()
 	altered := resumeSession(t, client, handle[:len(handle)-10]+"AAAAAAAA"+handle[len(handle)-2:])
-	checkError(t, altered.PutCounter(ctx, key, 2), fencetx.ErrNotFound)
+	checkError(t, altered.PutCounter(ctx, key, 2), &fencetx.Error{Code: fencetx.CodeAborted, Reason: "unknown_handle"})
 	checkError(t, altered.Abort(ctx), fencetx.ErrNotFound)
 	commitSession(ctx, t, session)
 	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 1})

@@ -75,7 +75,6 @@ func (tx *Tx) RunChild(ctx context.Context, body func(ctx context.Context, tx *T
 
 // StartChild is RunChild on a new goroutine. Concurrent children are serializable with each other.
 func (tx *Tx) StartChild(ctx context.Context, body func(ctx context.Context, tx *Tx) error) *Future[struct{}] {
-	defer tx.updateCommitGuard(ctx)
 	return &Future[struct{}]{child: tx.executor.StartChild(ctx, tx.layout, body)}
 }
 

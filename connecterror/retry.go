@@ -71,7 +71,7 @@ func encodeAttempt(mayHaveCopy, keepsStatus bool, failure *txerror.Error) error 
 	if failure.Code == txerror.OutcomeUnknown || !mayHaveCopy {
 		return Encode(failure)
 	}
-	unknown := txerror.New(txerror.OutcomeUnknown, "a proxy or the transport may have sent another copy of the request; this one failed with: %v", failure)
+	unknown := txerror.New(txerror.OutcomeUnknown, "%v; that does not rule out another copy of the request", failure)
 	unknown.Reason, unknown.RetryAfter = failure.Reason, failure.RetryAfter
 	status := connect.CodeUnknown
 	// The status of Unavailable lets the transport continue its retries.

@@ -49,12 +49,19 @@ func (c *Client) attemptHold(ctx context.Context, request bookRequest, result *R
 	}
 	state, err := c.callBooking(ctx, session, request)
 	if err == nil {
-		err = c.renewSession(ctx, session)
+		// The call may have used most of the first deadline.
+		err = session.Renew(ctx)
+	}
+	var handle fencetx.Handle
+	if err == nil {
+		// GetHandle ends the session if the coordinator does not accept the call.
+		handle = session.GetHandle()
+		err = context.Cause(session.GetContext())
 	}
 	if err != nil {
 		return bookingState{}, c.abortAttempt(ctx, session, err)
 	}
-	state.status, result.HoldID = StatusHeld, string(session.GetHandle())
+	state.status, result.HoldID = StatusHeld, string(handle)
 	return state, nil
 }
 
@@ -65,28 +72,19 @@ const skipRenewalInterval = 250 * time.Millisecond
 func (c *Client) callBooking(ctx context.Context, session *fencetx.Session, request bookRequest) (bookingState, error) {
 	renewalContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go c.repeatRenewal(renewalContext, session.GetHandle())
+	go repeatRenewal(renewalContext, session)
 	return bookProcedure.Call(ctx, session.Tx, fencetx.Key{}, request)
 }
 
-func (c *Client) repeatRenewal(ctx context.Context, handle fencetx.Handle) {
+func repeatRenewal(ctx context.Context, session *fencetx.Session) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(skipRenewalInterval):
-			_, _ = c.cluster.Renew(ctx, []fencetx.Handle{handle}) // The call reports the end of the transaction.
+			_ = session.Renew(ctx) // The call reports the end of the transaction.
 		}
 	}
-}
-
-// renewSession gives a new hold a whole deadline. Its call may have used most of the first one.
-func (c *Client) renewSession(ctx context.Context, session *fencetx.Session) error {
-	ended, err := c.cluster.Renew(ctx, []fencetx.Handle{session.GetHandle()})
-	if len(ended) > 0 {
-		return ended[0].Cause
-	}
-	return err
 }
 
 // abortAttempt ends the session of an attempt that has failed with cause, and returns the attempt's error.

@@ -8,6 +8,8 @@ package dispatch
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -63,10 +65,27 @@ func (w *waiter) awaitResponse(ctx context.Context, kind protocol.RequestKind, c
 	defer timer.Stop()
 	select {
 	case response := <-w.responses:
+		response.Err = attributeToTimeout(ctx, response.Err)
 		return response
 	case <-timer.C:
-		return newErrorResponse(txerror.OutcomeUnknown, "outcome unknown: no response within %s of the cancellation", cancelTimeout)
+		cause := txerror.ConvertContext(ctx)
+		response := newErrorResponse(txerror.OutcomeUnknown, "outcome unknown: %s, and no response followed within %s",
+			cause.Message, cancelTimeout)
+		response.Err.Reason = cause.Reason
+		return response
 	}
+}
+
+// attributeToTimeout corrects err, which may be nil, if the deadline of ctx has caused the cancellation that it reports.
+func attributeToTimeout(ctx context.Context, err *txerror.Error) *txerror.Error {
+	if err == nil || err.Code != txerror.Canceled || !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return err
+	}
+	wait, isCancellation := strings.CutPrefix(err.Message, protocol.ErrRequestCanceled.Message)
+	if !isCancellation {
+		return err
+	}
+	return txerror.NewTimeout(txerror.Canceled, "the request reached its timeout%s", wait)
 }
 
 // hasEffect reports whether a request of the given kind can change what a transaction commits.
@@ -85,5 +104,8 @@ func newErrorResponse(code txerror.Code, format string, arguments ...any) protoc
 }
 
 func newCanceledResponse(ctx context.Context) protocol.Response {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return protocol.Response{Err: txerror.NewTimeout(txerror.Canceled, "the request reached its timeout: %v", context.Cause(ctx))}
+	}
 	return newErrorResponse(txerror.Canceled, "request canceled: %v", context.Cause(ctx))
 }

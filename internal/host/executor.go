@@ -94,7 +94,7 @@ func (f *childFrame) runBody(a *activity.Activity) ([]byte, error) {
 	return nil, f.err
 }
 
-func (e activityExecutor[R]) AddFailedChild(err error) hosting.Child {
+func (e activityExecutor[R]) AddFailedChild(_ context.Context, err error) hosting.Child {
 	return e.reference.PinActivity().AddFailedChild(err)
 }
 

@@ -21,7 +21,7 @@ type Executor[Tx any] interface {
 	RunChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) error
 	StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *Tx) error) Child
 	// AddFailedChild returns a child that has failed with err, which the transaction therefore cannot ignore.
-	AddFailedChild(err error) Child
+	AddFailedChild(ctx context.Context, err error) Child
 	// FailRequirement prevents the commit after a required operation has failed, perhaps before it reached a node.
 	// It returns an unknown outcome if the transaction may commit nevertheless.
 	FailRequirement(ctx context.Context) error

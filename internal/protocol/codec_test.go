@@ -33,6 +33,7 @@ var (
 func newSampleRequests() []*Request {
 	requests := []*Request{{Kind: RequestRun}, {Kind: RequestBegin}, {Kind: RequestRunSnapshot, MinTimestamp: 3, MaxStaleness: 4},
 		{Kind: RequestRenew, Handles: []Handle{sampleHandle, {}}}, {Kind: RequestCall, Handle: sampleHandle, Shard: 5, IsLongRunning: true},
+		{Kind: RequestCall, Handle: sampleHandle, FailsParent: true},
 		{Kind: RequestAccess, Handle: sampleHandle, Operation: Operation{Kind: OperationAdd, NoWait: true, Key: sampleKey, Delta: -1, Floor: math.MinInt64, Ceiling: math.MaxInt64}},
 		{Kind: RequestAccess, Handle: sampleHandle, Operation: Operation{Kind: OperationAdd, Key: sampleKey, Delta: 1, Ceiling: math.MaxInt64 - 1}},
 		{Kind: RequestAccess, Operation: Operation{Kind: OperationInsert, SkipsLocked: true, Key: sampleKey, Value: Value{Kind: ValueCounter}}},

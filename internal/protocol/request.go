@@ -52,6 +52,10 @@ const (
 	RequestAnnounce
 )
 
+// ErrRequestCanceled answers a request whose client has stopped waiting. A node may append to its message what the
+// request waited for.
+var ErrRequestCanceled = txerror.New(txerror.Canceled, "the client canceled the request")
+
 // CancelUnread is the Arguments of a RequestCancelChild for a call whose output the client's code has not seen.
 const CancelUnread = "unread"
 
@@ -59,9 +63,9 @@ const CancelUnread = "unread"
 // version 6 ignores it, and aborts only Handle.
 const AbortTopLevel = "top-level"
 
-// BeginGuard is the Arguments of a RequestBeginChild for an empty subtransaction that only delays the commit of Handle,
-// and counts toward no limit of the application. Release 57c3b73 and earlier ones ignore it, and count the subtransaction.
-const BeginGuard = "guard"
+// AbortKeepingParent is the Arguments of a RequestAbort that discards an open subtransaction on purpose, so that it
+// does not fail its parent despite Request.FailsParent. It has no effect on a subtransaction that has already failed.
+const AbortKeepingParent = "keep-parent"
 
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and
 // ParseHandle convert it to and from text.
@@ -91,6 +95,9 @@ type Request struct {
 	Operation    Operation
 	// IsLongRunning lets a call outlast one deadline.
 	IsLongRunning bool
+	// FailsParent makes Handle rollback-only if this operation or call fails, or this subtransaction once it has begun.
+	// A refusal with Overloaded does not count, because the client may repeat the request.
+	FailsParent bool
 	// ChildID, unless 0, is a client's random name for a call or subtransaction that stays tentative after it
 	// has succeeded. ReceivedIDs names those whose results the client's code has received, in that order. A
 	// RequestCommit also has those of the handle's parent. An ID may be repeated.

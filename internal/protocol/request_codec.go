@@ -8,6 +8,22 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
+// The flags of a request on a handle.
+const (
+	requestLongRunning = 1 << iota
+	requestFailsParent
+)
+
+func (r *Request) encodeFlags() (flags byte) {
+	if r.IsLongRunning {
+		flags |= requestLongRunning
+	}
+	if r.FailsParent {
+		flags |= requestFailsParent
+	}
+	return flags
+}
+
 // AppendRequest encodes request, without its Principal, which a client must not choose.
 func AppendRequest(w *wire.Writer, request *Request) {
 	w.PutByte(byte(request.Kind))
@@ -29,7 +45,7 @@ func AppendRequest(w *wire.Writer, request *Request) {
 		putHandle(w, request.Handle)
 		PutGroup(w, request.Shard)
 		PutOperation(w, &request.Operation)
-		w.PutBool(request.IsLongRunning)
+		w.PutByte(request.encodeFlags())
 		w.PutUint(request.ChildID)
 		wire.PutList(w, request.ReceivedIDs, (*wire.Writer).PutFixed)
 	}
@@ -52,7 +68,9 @@ func ReadRequest(r *wire.Reader) *Request {
 		}
 		request.Handles = wire.GetList(r, getHandle)
 	default:
-		request.Handle, request.Shard, request.Operation, request.IsLongRunning = getHandle(r), GetGroup(r), GetOperation(r), r.GetBool()
+		request.Handle, request.Shard, request.Operation = getHandle(r), GetGroup(r), GetOperation(r)
+		flags := r.GetByte()
+		request.IsLongRunning, request.FailsParent = flags&requestLongRunning != 0, flags&requestFailsParent != 0
 		request.OperationID, request.Age = uint64(request.Age), 0
 		request.ChildID, request.ReceivedIDs = r.GetUint(), wire.GetList(r, (*wire.Reader).GetFixed)
 	}

@@ -854,9 +854,11 @@ type BeginChildRequest struct {
 	// Limits the subtransaction. 0 means no limit of its own.
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Unless 0, a random number by which the coordinator refuses a second copy of this request.
-	OperationId   uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// If the subtransaction fails or is aborted without keep_parent, a Commit of handle aborts.
+	RollbackOnFailure bool `protobuf:"varint,4,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BeginChildRequest) Reset() {
@@ -910,6 +912,13 @@ func (x *BeginChildRequest) GetOperationId() uint64 {
 	return 0
 }
 
+func (x *BeginChildRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
+	}
+	return false
+}
+
 type BeginChildResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handle        string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
@@ -961,9 +970,11 @@ type GetRequest struct {
 	// Takes an exclusive lock instead of a shared one.
 	ForUpdate bool `protobuf:"varint,3,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
 	// Fails with a conflict instead of waiting for another transaction.
-	NoWait        bool `protobuf:"varint,4,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NoWait bool `protobuf:"varint,4,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// If the coordinator answers with an error other than overloaded, a Commit of handle aborts with that error.
+	RollbackOnFailure bool `protobuf:"varint,5,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -1020,6 +1031,13 @@ func (x *GetRequest) GetForUpdate() bool {
 func (x *GetRequest) GetNoWait() bool {
 	if x != nil {
 		return x.NoWait
+	}
+	return false
+}
+
+func (x *GetRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
 	}
 	return false
 }
@@ -1136,11 +1154,13 @@ type ReadRangeRequest struct {
 	// Bounds the records of the page. The default is 100, and the maximum 10,000.
 	Limit uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The cursor of the previous page of the same range.
-	Cursor        string    `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	NoWait        bool      `protobuf:"varint,9,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
-	Snapshot      *Snapshot `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor   string    `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	NoWait   bool      `protobuf:"varint,9,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	Snapshot *Snapshot `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// As in GetRequest.
+	RollbackOnFailure bool `protobuf:"varint,11,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadRangeRequest) Reset() {
@@ -1241,6 +1261,13 @@ func (x *ReadRangeRequest) GetSnapshot() *Snapshot {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *ReadRangeRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
+	}
+	return false
 }
 
 type ReadRangeResponse struct {
@@ -1462,9 +1489,11 @@ type PutRequest struct {
 	Value  *Value                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	NoWait bool                   `protobuf:"varint,4,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// As in BeginChildRequest.
-	OperationId   uint64 `protobuf:"fixed64,5,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId uint64 `protobuf:"fixed64,5,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// As in GetRequest.
+	RollbackOnFailure bool `protobuf:"varint,6,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -1532,6 +1561,13 @@ func (x *PutRequest) GetOperationId() uint64 {
 	return 0
 }
 
+func (x *PutRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
+	}
+	return false
+}
+
 type PutResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1574,9 +1610,11 @@ type DeleteRequest struct {
 	Key    *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	NoWait bool                   `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// As in BeginChildRequest.
-	OperationId   uint64 `protobuf:"fixed64,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId uint64 `protobuf:"fixed64,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// As in GetRequest.
+	RollbackOnFailure bool `protobuf:"varint,5,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -1637,6 +1675,13 @@ func (x *DeleteRequest) GetOperationId() uint64 {
 	return 0
 }
 
+func (x *DeleteRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
+	}
+	return false
+}
+
 type DeleteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1684,9 +1729,11 @@ type AddRequest struct {
 	Ceiling *int64 `protobuf:"varint,5,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	NoWait  bool   `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// As in BeginChildRequest.
-	OperationId   uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// As in GetRequest.
+	RollbackOnFailure bool `protobuf:"varint,8,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AddRequest) Reset() {
@@ -1768,6 +1815,13 @@ func (x *AddRequest) GetOperationId() uint64 {
 	return 0
 }
 
+func (x *AddRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
+	}
+	return false
+}
+
 type AddResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1816,9 +1870,11 @@ type CallRequest struct {
 	// Lets the call outlast one deadline.
 	LongRunning bool `protobuf:"varint,6,opt,name=long_running,json=longRunning,proto3" json:"long_running,omitempty"`
 	// As in BeginChildRequest.
-	OperationId   uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// As in GetRequest.
+	RollbackOnFailure bool `protobuf:"varint,8,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CallRequest) Reset() {
@@ -1898,6 +1954,13 @@ func (x *CallRequest) GetOperationId() uint64 {
 		return x.OperationId
 	}
 	return 0
+}
+
+func (x *CallRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
+	}
+	return false
 }
 
 type CallResponse struct {
@@ -2027,9 +2090,11 @@ type CallFirstRequest struct {
 	// From 1 to 4,096. If all fail, the error is the first retryable one, or else the first one.
 	Alternatives []*Alternative `protobuf:"bytes,2,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
 	// As in BeginChildRequest.
-	OperationId   uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// As in GetRequest.
+	RollbackOnFailure bool `protobuf:"varint,4,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CallFirstRequest) Reset() {
@@ -2081,6 +2146,13 @@ func (x *CallFirstRequest) GetOperationId() uint64 {
 		return x.OperationId
 	}
 	return 0
+}
+
+func (x *CallFirstRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
+	}
+	return false
 }
 
 type CallFirstResponse struct {
@@ -2226,8 +2298,10 @@ func (x *CommitResponse) GetTimestamp() int64 {
 }
 
 type AbortRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handle        string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	// Lets the parent commit without this open subtransaction, although that began with rollback_on_failure.
+	KeepParent    bool `protobuf:"varint,2,opt,name=keep_parent,json=keepParent,proto3" json:"keep_parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2267,6 +2341,13 @@ func (x *AbortRequest) GetHandle() string {
 		return x.Handle
 	}
 	return ""
+}
+
+func (x *AbortRequest) GetKeepParent() bool {
+	if x != nil {
+		return x.KeepParent
+	}
+	return false
 }
 
 type AbortResponse struct {
@@ -2648,9 +2729,11 @@ type EmitRequest struct {
 	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	Event  *Event                 `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
 	// As in BeginChildRequest.
-	OperationId   uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// As in GetRequest.
+	RollbackOnFailure bool `protobuf:"varint,4,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EmitRequest) Reset() {
@@ -2702,6 +2785,13 @@ func (x *EmitRequest) GetOperationId() uint64 {
 		return x.OperationId
 	}
 	return 0
+}
+
+func (x *EmitRequest) GetRollbackOnFailure() bool {
+	if x != nil {
+		return x.RollbackOnFailure
+	}
+	return false
 }
 
 type EmitResponse struct {
@@ -3511,26 +3601,28 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\rR\n" +
 	"deadlineMs\x12\x10\n" +
-	"\x03age\x18\x03 \x01(\x03R\x03age\"m\n" +
+	"\x03age\x18\x03 \x01(\x03R\x03age\"\x9d\x01\n" +
 	"\x11BeginChildRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12!\n" +
-	"\foperation_id\x18\x03 \x01(\x06R\voperationId\",\n" +
+	"\foperation_id\x18\x03 \x01(\x06R\voperationId\x12.\n" +
+	"\x13rollback_on_failure\x18\x04 \x01(\bR\x11rollbackOnFailure\",\n" +
 	"\x12BeginChildResponse\x12\x16\n" +
-	"\x06handle\x18\x01 \x01(\tR\x06handle\"\x7f\n" +
+	"\x06handle\x18\x01 \x01(\tR\x06handle\"\xaf\x01\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12!\n" +
 	"\x03key\x18\x02 \x01(\v2\x0f.fencetx.v1.KeyR\x03key\x12\x1d\n" +
 	"\n" +
 	"for_update\x18\x03 \x01(\bR\tforUpdate\x12\x17\n" +
-	"\ano_wait\x18\x04 \x01(\bR\x06noWait\"6\n" +
+	"\ano_wait\x18\x04 \x01(\bR\x06noWait\x12.\n" +
+	"\x13rollback_on_failure\x18\x05 \x01(\bR\x11rollbackOnFailure\"6\n" +
 	"\vGetResponse\x12'\n" +
 	"\x05value\x18\x01 \x01(\v2\x11.fencetx.v1.ValueR\x05value\"T\n" +
 	"\x06Record\x12!\n" +
 	"\x03key\x18\x01 \x01(\v2\x0f.fencetx.v1.KeyR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fencetx.v1.ValueR\x05value\"\x93\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fencetx.v1.ValueR\x05value\"\xc3\x02\n" +
 	"\x10ReadRangeRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
@@ -3542,7 +3634,8 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x06cursor\x18\b \x01(\tR\x06cursor\x12\x17\n" +
 	"\ano_wait\x18\t \x01(\bR\x06noWait\x120\n" +
 	"\bsnapshot\x18\n" +
-	" \x01(\v2\x14.fencetx.v1.SnapshotR\bsnapshot\"w\n" +
+	" \x01(\v2\x14.fencetx.v1.SnapshotR\bsnapshot\x12.\n" +
+	"\x13rollback_on_failure\x18\v \x01(\bR\x11rollbackOnFailure\"w\n" +
 	"\x11ReadRangeResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fencetx.v1.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
@@ -3557,21 +3650,23 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x11ReadIndexResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fencetx.v1.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\xac\x01\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\xdc\x01\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12!\n" +
 	"\x03key\x18\x02 \x01(\v2\x0f.fencetx.v1.KeyR\x03key\x12'\n" +
 	"\x05value\x18\x03 \x01(\v2\x11.fencetx.v1.ValueR\x05value\x12\x17\n" +
 	"\ano_wait\x18\x04 \x01(\bR\x06noWait\x12!\n" +
-	"\foperation_id\x18\x05 \x01(\x06R\voperationId\"\r\n" +
-	"\vPutResponse\"\x86\x01\n" +
+	"\foperation_id\x18\x05 \x01(\x06R\voperationId\x12.\n" +
+	"\x13rollback_on_failure\x18\x06 \x01(\bR\x11rollbackOnFailure\"\r\n" +
+	"\vPutResponse\"\xb6\x01\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12!\n" +
 	"\x03key\x18\x02 \x01(\v2\x0f.fencetx.v1.KeyR\x03key\x12\x17\n" +
 	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x12!\n" +
-	"\foperation_id\x18\x04 \x01(\x06R\voperationId\"\x10\n" +
-	"\x0eDeleteResponse\"\xda\x01\n" +
+	"\foperation_id\x18\x04 \x01(\x06R\voperationId\x12.\n" +
+	"\x13rollback_on_failure\x18\x05 \x01(\bR\x11rollbackOnFailure\"\x10\n" +
+	"\x0eDeleteResponse\"\x8a\x02\n" +
 	"\n" +
 	"AddRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12!\n" +
@@ -3580,10 +3675,11 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x03R\x05floor\x12\x1d\n" +
 	"\aceiling\x18\x05 \x01(\x03H\x00R\aceiling\x88\x01\x01\x12\x17\n" +
 	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12!\n" +
-	"\foperation_id\x18\a \x01(\x06R\voperationIdB\n" +
+	"\foperation_id\x18\a \x01(\x06R\voperationId\x12.\n" +
+	"\x13rollback_on_failure\x18\b \x01(\bR\x11rollbackOnFailureB\n" +
 	"\n" +
 	"\b_ceiling\"\r\n" +
-	"\vAddResponse\"\xe7\x01\n" +
+	"\vAddResponse\"\x97\x02\n" +
 	"\vCallRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1f\n" +
 	"\x02at\x18\x02 \x01(\v2\x0f.fencetx.v1.KeyR\x02at\x12\x1c\n" +
@@ -3592,7 +3688,8 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12!\n" +
 	"\flong_running\x18\x06 \x01(\bR\vlongRunning\x12!\n" +
-	"\foperation_id\x18\a \x01(\x06R\voperationId\"&\n" +
+	"\foperation_id\x18\a \x01(\x06R\voperationId\x12.\n" +
+	"\x13rollback_on_failure\x18\b \x01(\bR\x11rollbackOnFailure\"&\n" +
 	"\fCallResponse\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\"\xac\x01\n" +
 	"\vAlternative\x12\x1f\n" +
@@ -3601,11 +3698,12 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\targuments\x18\x03 \x01(\fR\targuments\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12!\n" +
-	"\flong_running\x18\x05 \x01(\bR\vlongRunning\"\x8a\x01\n" +
+	"\flong_running\x18\x05 \x01(\bR\vlongRunning\"\xba\x01\n" +
 	"\x10CallFirstRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12;\n" +
 	"\falternatives\x18\x02 \x03(\v2\x17.fencetx.v1.AlternativeR\falternatives\x12!\n" +
-	"\foperation_id\x18\x03 \x01(\x06R\voperationId\"P\n" +
+	"\foperation_id\x18\x03 \x01(\x06R\voperationId\x12.\n" +
+	"\x13rollback_on_failure\x18\x04 \x01(\bR\x11rollbackOnFailure\"P\n" +
 	"\x11CallFirstResponse\x12\x19\n" +
 	"\x05index\x18\x01 \x01(\rH\x00R\x05index\x88\x01\x01\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06resultB\b\n" +
@@ -3613,9 +3711,11 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\".\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"&\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"G\n" +
 	"\fAbortRequest\x12\x16\n" +
-	"\x06handle\x18\x01 \x01(\tR\x06handle\">\n" +
+	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1f\n" +
+	"\vkeep_parent\x18\x02 \x01(\bR\n" +
+	"keepParent\">\n" +
 	"\rAbortResponse\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.fencetx.v1.OutcomeR\aoutcome\"+\n" +
 	"\x11GetOutcomeRequest\x12\x16\n" +
@@ -3637,11 +3737,12 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x05Event\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"q\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xa1\x01\n" +
 	"\vEmitRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.fencetx.v1.EventR\x05event\x12!\n" +
-	"\foperation_id\x18\x03 \x01(\x06R\voperationId\"\x0e\n" +
+	"\foperation_id\x18\x03 \x01(\x06R\voperationId\x12.\n" +
+	"\x13rollback_on_failure\x18\x04 \x01(\bR\x11rollbackOnFailure\"\x0e\n" +
 	"\fEmitResponse\"\xe0\x01\n" +
 	"\x0fReadFeedRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +

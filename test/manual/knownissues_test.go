@@ -13,7 +13,7 @@ import (
 
 var (
 	issueHeadingPattern    = regexp.MustCompile("(?m)^## `([^`]+)`$")
-	expectedFailurePattern = regexp.MustCompile(`(?:knownbug\.ExpectFailure\([^,]+|expectFailure\(t),\s*"?([^",]+)`)
+	expectedFailurePattern = regexp.MustCompile(`knownbug\.ExpectFailure\([^,]+,\s*"?([^",]+)`)
 )
 
 // findLabels returns the sorted, distinct values of the first capture group of pattern in text.
@@ -33,7 +33,7 @@ func TestKnownIssuesMatchExpectedFailures(t *testing.T) {
 			return err
 		case entry.IsDir() && path != moduleRoot && (entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".")):
 			return filepath.SkipDir
-		case strings.HasSuffix(path, "_test.go"), strings.HasSuffix(path, ".test.ts"):
+		case strings.HasSuffix(path, "_test.go"):
 			testSources.WriteString(readText(t, path))
 		}
 		return nil

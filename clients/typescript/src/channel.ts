@@ -3,10 +3,9 @@ import type { UnaryResponse } from "@connectrpc/connect";
 
 import { loadCredentials, type CredentialOptions } from "./credentials.js";
 import { Endpoint, type Attempt } from "./endpoint.js";
-import { FencetxError, isFencetxError } from "./errors.js";
+import { FencetxError, isFencetxError, timeoutReason } from "./errors.js";
 import { KeepAliveResponseSchema } from "./gen/fencetx/freight/v1/freight_pb.js";
 import { Outcome, RenewResponseSchema } from "./gen/fencetx/v1/transaction_pb.js";
-import type { CommitGuard } from "./guard.js";
 import { copyRequest } from "./validation.js";
 
 /** ClientOptions describe how to reach a cluster. */
@@ -38,8 +37,6 @@ function hasUnreachableCoordinator(message: unknown): boolean {
 
 /** Channel sends each request to the most preferred node that works. No node receives a request twice. */
 export class Channel {
-  /** The guards whose update is scheduled or running. */
-  readonly updatingGuards = new Set<CommitGuard>();
   readonly #endpoints: Endpoint[];
   readonly #spareEndpoints: Endpoint[];
   readonly #proxyMayRepeat: boolean | undefined;
@@ -47,8 +44,6 @@ export class Channel {
   #startCount = 0;
   readonly #startQueue: (() => void)[] = [];
   #isClosed = false;
-  /** closeConnections is waiting for updates of guards. */
-  #isFinishingGuardUpdates = false;
   #latestTimestamp = 0n;
   /** That of the first successful response. Timestamps and handles are valid only there. */
   #instance: string | null = null;
@@ -87,7 +82,7 @@ export class Channel {
       await start;
       attempt = { ...attempt, timeoutMs: Math.ceil(attempt.timeoutMs - (performance.now() - queueTime)) };
       if (attempt.timeoutMs <= 0) {
-        throw new FencetxError("canceled", "timeoutMs ended while earlier requests were being sent");
+        throw new FencetxError("canceled", "timeoutMs ended while earlier requests were being sent", { reason: timeoutReason });
       }
     }
     const now = performance.now();
@@ -143,20 +138,9 @@ export class Channel {
     return timestamp > this.#latestTimestamp ? timestamp : this.#latestTimestamp;
   }
 
-  /** closeConnections fails pending and later requests. Updates of guards finish first, because no other client can close a guard. */
+  /** closeConnections fails pending and later requests. */
   closeConnections(): void {
-    const updates = this.#isClosed ? [] : [...this.updatingGuards].flatMap((guard) => guard.finishUpdate() ?? []);
     this.#isClosed = true;
-    if (updates.length > 0) {
-      this.#isFinishingGuardUpdates = true;
-      void Promise.allSettled(updates).then(() => this.#closeEndpoints());
-    } else if (!this.#isFinishingGuardUpdates) {
-      this.#closeEndpoints();
-    }
-  }
-
-  #closeEndpoints(): void {
-    this.#isFinishingGuardUpdates = false;
     for (const endpoint of [...this.#endpoints, ...this.#spareEndpoints]) {
       endpoint.closeConnection();
     }
@@ -179,10 +163,9 @@ export class Channel {
     }
   }
 
-  #checkActive({ signal, isGuardRequest }: Attempt): void {
-    const isClosed = this.#isClosed && !(isGuardRequest && this.#isFinishingGuardUpdates);
-    if (isClosed || signal?.aborted) {
-      throw new FencetxError("canceled", isClosed ? "the client is closed" : "signal is aborted", { cause: signal?.reason });
+  #checkActive({ signal }: Attempt): void {
+    if (this.#isClosed || signal?.aborted) {
+      throw new FencetxError("canceled", this.#isClosed ? "the client is closed" : "signal is aborted", { cause: signal?.reason });
     }
   }
 }

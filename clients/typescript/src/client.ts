@@ -7,11 +7,13 @@ import { FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } f
 import type { FeedOptions } from "./feed.js";
 import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse, Snapshot } from "./gen/fencetx/v1/transaction_pb.js";
 import { Outcome, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
+import { Lifecycle } from "./lifecycle.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import { copyLookup, copyRange, type Lookup, type Range } from "./query.js";
 import { Renewer } from "./renewer.js";
 import { checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
-import { runBody, Transaction } from "./transaction.js";
+import { watchSignal } from "./signal.js";
+import { Transaction } from "./transaction.js";
 import { checkString, copyRequest, type MessageCheck } from "./validation.js";
 
 /** SnapshotOptions bound the timestamp of a read. By default it includes every commit that any node has acknowledged. */
@@ -92,19 +94,23 @@ export class Client {
     checkOptionNames(options, ["idempotent"]);
     const priority = { age: 0n };
     return runWithRetries({ effect: options.idempotent ? "idempotent" : "non_idempotent" }, options, async (attempt) => {
-      const transaction = await runWithRetries({ effect: "none" }, { ...attempt, maxAttempts: 1 }, () => this.#sendBegin(priority, attempt));
-      return runBody(transaction, body, options.signal);
+      const lifecycle = await runWithRetries({ effect: "none" }, { ...attempt, maxAttempts: 1 }, () => this.#sendBegin(priority, attempt));
+      return lifecycle.runBody(() => body(new Transaction(this.#channel, lifecycle)), options.signal);
     });
   }
 
   /** beginTransaction opens a transaction that the client renews until it commits or aborts. */
-  beginTransaction(options: RetryOptions = {}): Promise<Transaction> {
-    return runWithRetries({ effect: "none" }, options, (attempt) => this.#sendBegin({ age: 0n }, attempt));
+  async beginTransaction(options: RetryOptions = {}): Promise<Transaction> {
+    const lifecycle = await runWithRetries({ effect: "none" }, options, (attempt) => this.#sendBegin({ age: 0n }, attempt));
+    return new Transaction(this.#channel, lifecycle);
   }
 
-  /** resumeTransaction sends no request. The client does not renew the result, so it still ends if the client that began it dies. */
+  /**
+   * resumeTransaction sends no request. The client does not renew the result, so it still ends if the client that began
+   * it dies. Do the work in runChild or tryChild, or follow it with commit, which also commits the handle.
+   */
   resumeTransaction(handle: string): Transaction {
-    return new Transaction(this.#channel, this.#renewer, handle);
+    return new Transaction(this.#channel, new Lifecycle(this.#channel, handle, { kind: "resumed" }));
   }
 
   /** getOutcome returns the state of the top-level transaction of handle. */
@@ -225,9 +231,12 @@ export class Client {
   }
 
   /** #sendBegin sets priority.age at the first attempt. */
-  async #sendBegin(priority: { age: bigint }, attempt: Attempt): Promise<Transaction> {
+  async #sendBegin(priority: { age: bigint }, attempt: Attempt): Promise<Lifecycle> {
     const { message } = await this.#channel.sendRequest(method.begin, priority, attempt);
     priority.age ||= message.age;
-    return new Transaction(this.#channel, this.#renewer, message.handle, { deadlineMs: message.deadlineMs });
+    const lifecycle = new Lifecycle(this.#channel, message.handle, { kind: "begun" });
+    this.#renewer.addHandle(message.handle, message.deadlineMs, (cause) => lifecycle.recordRenewalFailure(cause));
+    watchSignal(lifecycle.signal, () => this.#renewer.removeHandle(message.handle));
+    return lifecycle;
   }
 }

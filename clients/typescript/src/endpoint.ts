@@ -8,9 +8,10 @@ import { Code, ConnectError, type Transport, type UnaryResponse } from "@connect
 import { createGrpcWebTransport } from "@connectrpc/connect-node";
 
 import type { Credentials } from "./credentials.js";
-import { decodeDetail, FencetxError } from "./errors.js";
+import { decodeDetail, FencetxError, timeoutReason } from "./errors.js";
 import { ErrorSchema } from "./gen/fencetx/v1/error_pb.js";
 import { SessionManager } from "./session.js";
+import { watchSignal } from "./signal.js";
 
 /** The client outwaits the node's timeout by this much, so that a timeout usually has a known outcome. */
 export const responseGraceMs = 250;
@@ -28,8 +29,6 @@ export interface Attempt {
   signal?: AbortSignal;
   /** Selects a second connection, on which no large request delays this one. */
   usesSpareConnection?: boolean;
-  /** The request opens or closes a guard, and may still start while the channel is closing. */
-  isGuardRequest?: boolean;
   headers?: ConstructorParameters<typeof Headers>[0];
 }
 
@@ -95,11 +94,9 @@ export class Endpoint {
     }
     // Connect rejects with the reason of its signal, so that of the caller's could pass for the node's answer.
     const controller = new AbortController();
-    const cancelRequest = () => controller.abort("signal is aborted");
-    // A dependent signal keeps many concurrent requests below the listener limit of the caller's.
-    const signal = attempt.signal && AbortSignal.any([attempt.signal]);
-    signal?.addEventListener("abort", cancelRequest);
-    const timer = setTimeout(() => controller.abort(`no response in ${attempt.timeoutMs} ms`), attempt.timeoutMs + responseGraceMs);
+    const endWatch = watchSignal(attempt.signal, () => controller.abort("signal is aborted"));
+    const timeoutMessage = `no response in ${attempt.timeoutMs} ms`;
+    const timer = setTimeout(() => controller.abort(timeoutMessage), attempt.timeoutMs + responseGraceMs);
     const description = `${method.name} at ${this.url}`;
     try {
       for (let resendCount = 0; resendCount <= maxResendCount; resendCount++) {
@@ -109,14 +106,14 @@ export class Endpoint {
         } catch (error) {
           // REFUSED_STREAM alone proves nothing: HAProxy also sends it for a request that it has forwarded.
           if (!streams.some((stream) => connection.isBeyondGoaway(stream))) {
-            throw decodeError(ConnectError.from(error), description);
+            throw decodeError(ConnectError.from(error), description, controller.signal.reason === timeoutMessage);
           }
         }
       }
       throw new FencetxError("overloaded", `${description}: ${maxResendCount + 1} connections have refused the stream`);
     } finally {
       clearTimeout(timer);
-      signal?.removeEventListener("abort", cancelRequest);
+      endWatch();
     }
   }
 
@@ -147,13 +144,14 @@ function isCertificateError(error: unknown): boolean {
 }
 
 /** decodeError gives an error without a detail an unknown outcome, unless it proves that the handler did not run. */
-function decodeError(error: ConnectError, description: string): FencetxError {
+function decodeError(error: ConnectError, description: string, isTimeout: boolean): FencetxError {
   const [detail] = error.findDetails(ErrorSchema);
   if (detail !== undefined) {
     return decodeDetail(detail, error.metadata);
   }
   const message = `${description}: ${error.rawMessage}`;
-  const options = { metadata: error.metadata, cause: error };
+  const reason = isTimeout || error.code === Code.DeadlineExceeded ? timeoutReason : "";
+  const options = { reason, metadata: error.metadata, cause: error };
   if (error.metadata.has("Content-Type")) {
     switch (error.code) {
       case Code.Unauthenticated:

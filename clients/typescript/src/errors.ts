@@ -1,7 +1,6 @@
 // The errors of docs/errors.md.
 
 import type { Error as ErrorDetail } from "./gen/fencetx/v1/error_pb.js";
-import { matchError } from "./reads.js";
 
 /** RetryClass tells a caller what it may repeat after an error. */
 export type RetryClass = "never" | "request" | "transaction" | "after_outcome_query";
@@ -26,6 +25,9 @@ const retryClasses = {
 
 /** ErrorCode is the stable classification of an error. */
 export type ErrorCode = keyof typeof retryClasses;
+
+/** The reason of every error that a timeout has caused. */
+export const timeoutReason = "deadline_exceeded";
 
 /** FencetxErrorOptions are the optional fields of a FencetxError. */
 export interface FencetxErrorOptions {
@@ -59,7 +61,7 @@ export class FencetxError extends Error {
 
 /** isFencetxError reports whether error is a FencetxError with code and, if given, reason. */
 export function isFencetxError<Code extends ErrorCode>(error: unknown, code: Code, reason?: string): error is FencetxError & { code: Code } {
-  return error instanceof FencetxError && matchError(error, () => error.code === code && (reason === undefined || error.reason === reason));
+  return error instanceof FencetxError && error.code === code && (reason === undefined || error.reason === reason);
 }
 
 /** decodeDetail converts a node's error. A code that this version does not define proves no abort. */

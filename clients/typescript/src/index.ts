@@ -9,4 +9,4 @@ export { bytesCodec, createJsonCodec, createProtobufCodec, defineProcedure, type
 export type { Lookup, PageSelection, Range } from "./query.js";
 export { createId, freeFinished, type RetentionRequest, type RetentionSummary } from "./retention.js";
 export type { RetryOptions, RetryPolicy } from "./retry.js";
-export type { AddOptions, Alternative, CallOptions, Key, LockOptions, ReadOptions, Transaction } from "./transaction.js";
+export type { AddOptions, Alternative, CallOptions, Key, LockOptions, ReadOptions, Transaction, TryResult } from "./transaction.js";

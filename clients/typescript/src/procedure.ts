@@ -49,12 +49,6 @@ export function createProtobufCodec<Schema extends DescMessage>(schema: Schema):
   };
 }
 
-/** JSON.stringify encodes an object of these types without its content. */
-const opaqueTypeChecks: ((value: unknown) => boolean)[] = [
-  types.isMap, types.isSet, types.isWeakMap, types.isWeakSet, types.isMapIterator, types.isSetIterator, types.isGeneratorObject,
-  types.isPromise, types.isRegExp, types.isNativeError, types.isAnyArrayBuffer, types.isDataView,
-];
-
 /** checkJsonMember returns value, unless JSON drops or changes it. */
 function checkJsonMember(name: string, value: unknown): unknown {
   const path = `field ${JSON.stringify(name)}`;
@@ -77,40 +71,42 @@ function checkJsonInput(this: Record<string, unknown>, name: string, value: unkn
     throw newFieldError(path, "is an undefined element of an array");
   }
   const unboxed = types.isBoxedPrimitive(value) ? (value as object).valueOf() : value;
-  if (["bigint", "function", "symbol"].includes(typeof unboxed) || opaqueTypeChecks.some((hasType) => hasType(unboxed))) {
+  if (["bigint", "function", "symbol"].includes(typeof unboxed)) {
     throw newFieldError(path, "has a type that JSON cannot encode");
   }
-  if (typeof unboxed === "object" && unboxed !== null && !Array.isArray(unboxed)) {
-    checkInheritedFields(path, unboxed);
+  if (typeof unboxed === "object" && unboxed !== null) {
+    checkJsonContainer(path, unboxed);
   }
   return checkJsonMember(name, unboxed);
 }
 
-/** Only the source text of a class shows its private fields. A compiler for a target below ES2022 stores each in a WeakMap. */
-const privateStatePatterns = [
-  /\bthis\.#/,
-  // WeakMap.set. Reflect.set and Lodash's _.set define public fields.
-  /(?<!\b(?:Reflect|_))\.set\(\s*(?:_this\d*|this)\s*,(?!\s*["'`])/,
-  // A compiler's helper, such as __privateAdd or _classPrivateFieldInitSpec.
-  /_(?:class_?)?private[\w.]*\)?\(\s*(?:_this\d*|this)\s*,/i,
-  // A minified helper, whose arguments are this, the WeakMap and the value.
-  /(?<![\w$.])[\w$]{1,2}\(this,[\w$]{1,2},(?!void 0)/,
-];
-
-/** checkInheritedFields refuses a getter or a field of a prototype of value, which JSON.stringify would omit, and a value whose fields are all private. */
-function checkInheritedFields(path: string, value: object): void {
-  for (let prototype = Object.getPrototypeOf(value); prototype !== null && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype)) {
-    if (Object.values(value).every((field) => field === undefined) && privateStatePatterns.some((pattern) => pattern.test(String(prototype.constructor)))) {
-      throw newFieldError(path, "has only private fields, which JSON omits; pass a plain object or define toJSON");
-    }
-    for (const [name, descriptor] of Object.entries(Object.getOwnPropertyDescriptors(prototype))) {
-      const isField = descriptor.get !== undefined || (descriptor.enumerable && typeof descriptor.value !== "function");
-      // The Object.prototype of another realm has the getter __proto__.
-      if (isField && name !== "__proto__" && !Object.hasOwn(value, name)) {
-        throw newFieldError(path, `inherits the property ${JSON.stringify(name)}, which JSON omits; pass a plain object or define toJSON`);
-      }
+/**
+ * checkJsonContainer accepts only a plain object or array whose properties JSON.stringify visits. No program can list
+ * the private fields of any other object.
+ */
+function checkJsonContainer(path: string, value: object): void {
+  if (!hasPlainPrototype(value)) {
+    const advice = "pass a plain object with its fields, or define toJSON";
+    throw newFieldError(path, `is not a plain object or array, so JSON may omit a part of it; ${advice}`);
+  }
+  // The keys of an array are its indexes, "length", and then any others.
+  const names = Reflect.ownKeys(value).slice(Array.isArray(value) ? value.length + 1 : 0);
+  for (const name of names) {
+    const isEnumerable = Object.prototype.propertyIsEnumerable.call(value, name);
+    // A hidden symbol is a library's mark, such as Symbol.toStringTag.
+    if (typeof name === "symbol" ? isEnumerable : !isEnumerable || Array.isArray(value)) {
+      throw newFieldError(path, `has the property ${String(name)}, which JSON omits`);
     }
   }
+}
+
+/** hasPlainPrototype also recognizes the Object.prototype and the Array.prototype of another realm. */
+function hasPlainPrototype(value: object): boolean {
+  const prototype: object | null = Object.getPrototypeOf(value);
+  if (Array.isArray(value)) {
+    return Array.isArray(prototype);
+  }
+  return prototype === null || (Object.getPrototypeOf(prototype) === null && Object.hasOwn(prototype, "isPrototypeOf"));
 }
 
 /** decodeOutput throws a FencetxError with code if the output of procedure does not decode. */

@@ -1,10 +1,9 @@
 // Invariant: once an attempt has had an unknown outcome, only a success or a proof of abort resolves
 // it. Every other error is reported as "outcome_unknown", because that attempt can still commit.
 
-import { setTimeout as sleep } from "node:timers/promises";
-
 import type { Attempt } from "./endpoint.js";
-import { FencetxError, getCopyError, hasRecordedOutcome } from "./errors.js";
+import { FencetxError, getCopyError, hasAbortedOutcome, hasRecordedOutcome, isTransientRefusal, timeoutReason } from "./errors.js";
+import { waitForFirst } from "./signal.js";
 
 /** RetryOptions limit a request and its retries. */
 export interface RetryOptions {
@@ -92,15 +91,45 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
       failure = error.code === "canceled" && !signal?.aborted ? (retryableError ?? error) : error;
     }
     if (unknownError !== undefined && failure !== unknownError && copyError === undefined) {
-      throw new FencetxError("outcome_unknown", `${unknownError.message}; attempt ${attemptCount} failed with ${String(failure)}`, { cause: failure });
+      const message = `${unknownError.message}; attempt ${attemptCount} failed with ${String(failure)}`;
+      throw new FencetxError("outcome_unknown", message, { reason: getTimeoutReason(failure), cause: failure });
     }
     throw undecidedError ?? failure;
   }
 }
 
 function newUndecidedError(cause: FencetxError): FencetxError {
-  const message = `a node refused the request with ${cause.code}, but a proxy may have sent another copy: ${cause.message}`;
-  return new FencetxError("outcome_unknown", message, { retryAfterMs: cause.retryAfterMs, cause });
+  const message = `a node refused the request with ${cause.code}: ${cause.message}; that does not rule out another copy`;
+  return new FencetxError("outcome_unknown", message, { reason: getTimeoutReason(cause), retryAfterMs: cause.retryAfterMs, cause });
+}
+
+/** getTimeoutReason returns the only reason that stays true when an error with another code replaces cause. */
+function getTimeoutReason(cause: unknown): string {
+  return cause instanceof FencetxError && cause.reason === timeoutReason ? timeoutReason : "";
+}
+
+/**
+ * isUndecidedOnHandle is RetryPolicy.isUndecided for a request on a handle. Only the coordinator's answer has an age,
+ * and the coordinator forgets an operationId after "overloaded".
+ */
+export function isUndecidedOnHandle(error: FencetxError): boolean {
+  const isDecided = hasAbortedOutcome(error) || (error.metadata.has("Fencetx-Age") && error.code !== "overloaded");
+  const isUnauthenticated = error.code === "unauthenticated" && error.reason !== "cluster_replaced";
+  return !isDecided && (isTransientRefusal(error) || isUnauthenticated);
+}
+
+/** waitForStart returns options with the timeout that remains after start has settled. subject describes start. */
+export async function waitForStart(start: Promise<unknown>, options: RetryOptions, subject: string): Promise<RetryOptions> {
+  const { timeoutMs, maxAttempts, signal } = resolveRetryOptions(options);
+  const deadline = performance.now() + timeoutMs;
+  switch (await waitForFirst(timeoutMs, signal, start)) {
+    case "timeout":
+      throw new FencetxError("canceled", `timeoutMs ended while waiting for ${subject}`, { reason: timeoutReason });
+    case "signal":
+      throw new FencetxError("canceled", `signal was aborted while waiting for ${subject}`, { cause: signal?.reason });
+    case "promise":
+      return { maxAttempts, signal, timeoutMs: Math.max(deadline - performance.now(), 1) };
+  }
 }
 
 /** convertLostResponse returns the definite error of a request whose effects can no longer commit. */
@@ -109,13 +138,13 @@ export function convertLostResponse(error: FencetxError, signal: AbortSignal | u
   if (copyError !== undefined && copyError.code !== "canceled") {
     return copyError;
   }
-  return new FencetxError(signal?.aborted ? "canceled" : "unavailable", error.message, { cause: error });
+  return new FencetxError(signal?.aborted ? "canceled" : "unavailable", error.message, { reason: getTimeoutReason(error), cause: error });
 }
 
 /** waitForBackoff reports whether another attempt may start. */
 async function waitForBackoff(attemptCount: number, retryAfterMs: number, deadline: number, signal: AbortSignal | undefined): Promise<boolean> {
   const delayMs = retryAfterMs + Math.random() * Math.min(minBackoffMs * 2 ** (attemptCount - 1), maxBackoffMs);
-  return performance.now() + delayMs + minAttemptMs < deadline && sleep(delayMs, true, { signal }).catch(() => false);
+  return performance.now() + delayMs + minAttemptMs < deadline && (await waitForFirst(delayMs, signal)) === "timeout";
 }
 
 /** checkOptionNames refuses an option that is neither one of RetryOptions nor in otherNames, because it would be ignored. */

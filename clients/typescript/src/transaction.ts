@@ -1,27 +1,23 @@
-// Invariant: a transaction whose content is no longer known, because the result of an operation or of
-// a child's commit or abort was lost, never sends a commit. That makes the lost result a definite failure.
-// Once its handle is shared, only an abort that the coordinator has confirmed does.
-// A transaction commits without a failed operation only if the application's code received that error.
+// Invariant: an operation whose promise rejects has made its transaction rollback-only, whatever the application does
+// with that promise. A lost result therefore is a definite failure. On a shared handle, each operation runs in this
+// holder's own subtransaction, which no other holder can commit or omit.
 
 import { randomBytes } from "node:crypto";
-import { setImmediate as waitForNextTask } from "node:timers/promises";
-import { types } from "node:util";
 
+import { isMessage } from "@bufbuild/protobuf";
 import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
 import type { Channel } from "./channel.js";
-import type { Attempt } from "./endpoint.js";
-import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
+import { convertUnknownHandle, FencetxError, hasAbortedOutcome, isFencetxError } from "./errors.js";
 import type { Topic } from "./feed.js";
-import { Outcome, TransactionService, type ReadRangeResponse, type Value } from "./gen/fencetx/v1/transaction_pb.js";
-import { CommitGuard } from "./guard.js";
-import { Observation, ObservedPromise, type ErrorState } from "./operation.js";
-import { KeyOrder } from "./order.js";
+import { AddRequestSchema, GetRequestSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
+import type { ReadRangeResponse, Value } from "./gen/fencetx/v1/transaction_pb.js";
+import { Lifecycle } from "./lifecycle.js";
+import { KeyOrder, type AccessKind } from "./order.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import { copyRange, type Range } from "./query.js";
-import { newAlreadyCommittedError, type Renewer } from "./renewer.js";
-import { checkOptionNames, convertLostResponse, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
-import { enableTracing, getRunningCode, recordBody, recordCommitCall, type RunningCode } from "./trace.js";
+import { checkOptionNames, convertLostResponse, isUndecidedOnHandle, runWithRetries, waitForStart } from "./retry.js";
+import type { RetryOptions, RetryPolicy } from "./retry.js";
 import { checkPresent, copyRequest } from "./validation.js";
 
 /** Key names a record. A record without a site is global. */
@@ -66,6 +62,12 @@ export interface Alternative<Input> extends Pick<CallOptions, "at" | "callTimeou
   input: Input;
 }
 
+/** TryResult is the result of a try method. After a failure, nothing of the attempt commits and the transaction is open. */
+export type TryResult<Value, Failure = FencetxError> = { ok: true; value: Value } | { ok: false; error: Failure };
+
+type ChildKind = "child" | "contained_child";
+type FailureMode = { rollbackOnFailure: boolean };
+
 const { method } = TransactionService;
 /** The options of each method, apart from RetryOptions. */
 const optionNames: Record<string, string[]> = {
@@ -76,99 +78,49 @@ const optionNames: Record<string, string[]> = {
   add: ["noWait", "floor", "ceiling"],
   call: ["at", "callTimeoutMs", "longRunning"],
 };
-const commitTimeoutMs = 10_000;
-const abortTimeoutMs = 1000;
 /** Inside a transaction, only a request that did not start may be sent again. */
 const operationPolicy: RetryPolicy = { effect: "non_idempotent", isFinal: (error) => error.retryClass === "transaction" };
-const decisionPolicy: RetryPolicy = { effect: "idempotent", isFinal: hasAbortedOutcome };
-const writePolicy: RetryPolicy = { ...operationPolicy, isUndecided };
-const commitPolicy: RetryPolicy = { ...decisionPolicy, isUndecided };
+const writePolicy: RetryPolicy = { ...operationPolicy, isUndecided: isUndecidedOnHandle };
 
-/** Transaction is an open transaction or subtransaction. It holds its locks until it commits or aborts. */
+/**
+ * Transaction is an open transaction or subtransaction. It holds its locks until it commits or aborts. A failed
+ * operation, call or child makes it rollback-only, unless a try method contains that failure.
+ */
 export class Transaction {
-  /** Is aborted, with a FencetxError as its reason, when the client learns that this transaction or an ancestor has ended. */
+  /** Is aborted, with a FencetxError as its reason, once this transaction or an ancestor has failed or ended. */
   readonly signal: AbortSignal;
-  readonly #handle: string;
-  /** Another process may have the handle, and so may commit it. */
-  #isShared: boolean;
-  /** An operation has failed only because this object sends no commit. */
-  #hasLostResult = false;
   readonly #channel: Channel;
-  readonly #renewer: Renewer;
-  readonly #parent: Transaction | undefined;
-  readonly #controller = new AbortController();
-  readonly #pendingOperations = new Map<Promise<unknown>, Observation>();
-  /** The errors of the failed operations. */
-  readonly #errors = new Map<Observation, unknown>();
-  #lastFailure: Observation | undefined;
-  /** The failed operations that reject only once they have a continuation, each with the function that ends its wait. */
-  readonly #deferredOperations = new Map<Promise<unknown>, () => void>();
-  /** The operations whose delivery waits for the guard or for the next task. A later result must not overtake them. */
-  readonly #delayedOperations = new Set<Observation>();
-  readonly #commitGuard = new CommitGuard({
-    transaction: this,
-    mayOthersCommit: () => this.#mayOthersCommit(),
-    getUpdatingGuards: () => this.#channel.updatingGuards,
-    beginSubtransaction: async () => {
-      const request = copyRequest(method.beginChild.input, { handle: this.#handle });
-      const { handle } = await this.#sendRequest(method.beginChild, request, { timeoutMs: commitTimeoutMs }, { headers: { "Fencetx-Guard": "true" }, isGuardRequest: true });
-      const guard = new Transaction(this.#channel, this.#renewer, handle, { parent: this });
-      return () => guard.#sendCommit({}, { isGuardRequest: true });
-    },
-    // These two codes refuse a guard at an earlier release's limit on subtransactions, or a handle that is not valid.
-    handleError: async (error) =>
-      this.signal.aborted || isFencetxError(error, "invalid_argument") || isFencetxError(error, "not_found") || this.#preventCommit(error as FencetxError),
-  });
+  readonly #lifecycle: Lifecycle;
   readonly #keyOrder = new KeyOrder();
-  /** The results of beginChild. No promise of this transaction reports their errors. */
-  readonly #children = new Set<Transaction>();
-  readonly #openChildren = new Set<Transaction>();
-  /** This result of beginChild has overlapped other work of its parent, so a combinator may have dropped its error. */
-  #isConcurrent = false;
-  #activeCommitCount = 0;
-  /** A commit can overtake the failure of a child, like that of another holder. */
-  #hasSentCommit = false;
-  #commitTimestamp: bigint | undefined;
-  #isAborted = false;
-  /** A renewal has reported a commit, and nothing has failed since, so commit asks for its timestamp. */
-  #isCommittedByOtherHolder = false;
-  /** If the application has ended the transaction with abort, the code that called it. Later errors need no receipt. */
-  #abortCaller: RunningCode | undefined;
-  /** Set while a commit has been sent and its outcome is not known. */
-  #unknownCommitError: FencetxError | undefined;
+  /** The requests that are pending or wait in #keyOrder. */
+  #requestCount = 0;
 
-  /** Use the methods of Client instead. With deadlineMs, renewer renews the transaction. */
-  constructor(channel: Channel, renewer: Renewer, handle: string, { parent, deadlineMs }: { parent?: Transaction; deadlineMs?: number } = {}) {
+  /** Use the methods of Client instead. */
+  constructor(channel: Channel, lifecycle: Lifecycle) {
     this.#channel = channel;
-    this.#renewer = renewer;
-    this.#parent = parent;
-    this.#handle = handle;
-    this.#isShared = parent === undefined && deadlineMs === undefined;
-    this.signal = parent ? AbortSignal.any([parent.signal, this.#controller.signal]) : this.#controller.signal;
-    if (parent === undefined) {
-      enableTracing(this.signal);
-    }
-    if (deadlineMs !== undefined) {
-      renewer.addHandle(handle, deadlineMs, (cause) => {
-        this.#recordEnd(cause);
-        this.#isCommittedByOtherHolder = cause.reason === "already_committed";
-      });
-    }
+    this.#lifecycle = lifecycle;
+    this.signal = lifecycle.signal;
   }
 
   /**
-   * A secret that lets Client.resumeTransaction, in any process and language, act in this transaction. If it is first
-   * read after a lost result whose abort is not confirmed, it is empty, because its holder could commit that operation.
+   * A secret that lets Client.resumeTransaction, in any process and language, act in this transaction. Another holder
+   * can commit the work that precedes the first read. Later work needs the commit of this object.
+   *
+   * The first read throws while an operation is pending. After a failure whose abort is not confirmed, it is empty.
    */
   get handle(): string {
-    this.#isShared ||= !this.#hasLostResult || this.#isAborted;
-    this.#commitGuard.scheduleUpdate();
-    return this.#isShared ? this.#handle : "";
+    const lifecycle = this.#lifecycle;
+    if (!lifecycle.isShared && this.#requestCount > 0 && !this.signal.aborted) {
+      const problem = `handle was first read while ${this.#requestCount} operations were pending`;
+      throw new FencetxError("invalid_argument", `${problem}; await them, or read handle before they start`);
+    }
+    lifecycle.isShared ||= !lifecycle.needsAbort;
+    return lifecycle.isShared ? lifecycle.handle : "";
   }
 
   /** getBytes returns undefined for an absent record, which the lock also covers. */
   getBytes(key: Key, options: ReadOptions = {}): Promise<Uint8Array | undefined> {
-    return this.#trackOperation(async () => {
+    return this.#lifecycle.runOperation(async () => {
       const kind = await this.#getValue(key, options);
       if (kind?.case === "counter") {
         throw new FencetxError("invalid_argument", `record ${JSON.stringify(key)} is a counter; expected bytes`);
@@ -179,7 +131,7 @@ export class Transaction {
 
   /** getCounter returns undefined for an absent record, which the lock also covers. */
   getCounter(key: Key, options: ReadOptions = {}): Promise<bigint | undefined> {
-    return this.#trackOperation(async () => {
+    return this.#lifecycle.runOperation(async () => {
       const kind = await this.#getValue(key, options);
       if (kind?.case === "data") {
         throw new FencetxError("invalid_argument", `record ${JSON.stringify(key)} has bytes; expected a counter`);
@@ -190,67 +142,74 @@ export class Transaction {
 
   /** readRange returns a page of range, and locks the part of the range that the page covers against all writes. */
   readRange(range: Range, options: LockOptions = {}): Promise<ReadRangeResponse> {
-    return this.#trackOperation(() => this.#sendOperation(method.readRange, { ...copyRange(range), handle: this.#handle, noWait: options.noWait }, options));
+    return this.#lifecycle.runOperation(async () =>
+      this.#sendOperation(method.readRange, { ...copyRange(range), noWait: options.noWait }, options),
+    );
   }
 
   /** putBytes creates or replaces a record. */
   putBytes(key: Key, value: Uint8Array, options: LockOptions = {}): Promise<void> {
-    return this.#trackOperation(async () => {
-      await this.#sendOperation(method.put, { handle: this.#handle, key, value: { kind: { case: "data", value } }, noWait: options.noWait }, options);
+    return this.#lifecycle.runOperation(async () => {
+      await this.#sendOperation(method.put, { key, value: { kind: { case: "data", value } }, noWait: options.noWait }, options);
     });
   }
 
   /** putCounter creates or replaces a counter. */
   putCounter(key: Key, value: bigint, options: LockOptions = {}): Promise<void> {
-    return this.#trackOperation(async () => {
-      await this.#sendOperation(method.put, { handle: this.#handle, key, value: { kind: { case: "counter", value } }, noWait: options.noWait }, options);
+    return this.#lifecycle.runOperation(async () => {
+      await this.#sendOperation(method.put, { key, value: { kind: { case: "counter", value } }, noWait: options.noWait }, options);
     });
   }
 
   /** deleteRecord removes a record, if it exists. */
   deleteRecord(key: Key, options: LockOptions = {}): Promise<void> {
-    return this.#trackOperation(async () => {
-      await this.#sendOperation(method.delete, { handle: this.#handle, key, noWait: options.noWait }, options);
+    return this.#lifecycle.runOperation(async () => {
+      await this.#sendOperation(method.delete, { key, noWait: options.noWait }, options);
     });
   }
 
   /** addToCounter adds delta under an escrow lock. It fails with "out_of_bounds" if the result would leave its bounds. */
   addToCounter(key: Key, delta: bigint, options: AddOptions = {}): Promise<void> {
-    return this.#trackOperation(async () => {
-      checkPresent("delta", delta);
-      const { floor, ceiling, noWait } = options;
-      await this.#sendOperation(method.add, { handle: this.#handle, key, delta, floor, ceiling, noWait }, options);
-    });
+    return this.#lifecycle.runOperation(() => this.#sendAdd(key, delta, options, { rollbackOnFailure: true }));
+  }
+
+  /** tryAddToCounter is addToCounter whose failure is a result. It rejects only if the transaction cannot continue. */
+  tryAddToCounter(key: Key, delta: bigint, options: AddOptions = {}): Promise<TryResult<void>> {
+    return this.#containFailure(() => this.#sendAdd(key, delta, options, { rollbackOnFailure: false }));
   }
 
   /** emitEvent adds an event, which enters the change feed if this transaction and all its ancestors commit. key selects its partition. */
   emitEvent<Content>(topic: Topic<Content>, key: string, value: Content, options: RetryOptions = {}): Promise<void> {
-    return this.#trackOperation(async () => {
+    return this.#lifecycle.runOperation(async () => {
       checkPresent("key", key);
-      await this.#sendOperation(method.emit, { handle: this.#handle, event: { topic: topic.name, key, value: topic.codec.encodeValue(value) } }, options);
+      await this.#sendOperation(method.emit, { event: { topic: topic.name, key, value: topic.codec.encodeValue(value) } }, options);
     });
   }
 
-  /** callProcedure runs procedure as a subtransaction. If it fails, its writes are undone and this transaction may continue. */
+  /** callProcedure runs procedure as a subtransaction. */
   callProcedure<Input, Output>(procedure: Procedure<Input, Output>, input: Input, options: CallOptions = {}): Promise<Output> {
-    return this.#trackOperation(async () => {
-      const { at, callTimeoutMs: timeoutMs, longRunning } = options;
-      const request = { handle: this.#handle, procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
-      const { result } = await this.#sendOperation(method.call, request, options);
-      return this.#decodeCallOutput(procedure, result);
-    });
+    return this.#lifecycle.runOperation(() => this.#sendCall(procedure, input, options, { rollbackOnFailure: true }));
+  }
+
+  /** tryCallProcedure is callProcedure whose failure is a result. It rejects only if the transaction cannot continue. */
+  tryCallProcedure<Input, Output>(
+    procedure: Procedure<Input, Output>,
+    input: Input,
+    options: CallOptions = {},
+  ): Promise<TryResult<Output>> {
+    return this.#containFailure(() => this.#sendCall(procedure, input, options, { rollbackOnFailure: false }));
   }
 
   /**
    * callFirst runs alternatives in parallel and keeps the first that succeeds. The others never commit, and nothing waits
-   * for them. If all fail, it throws the first retryable error, or else the first error, and this transaction may continue.
+   * for them. If all fail, so does callFirst, with the first retryable error or else the first error.
    */
   callFirst<Input, Output>(
     procedure: Procedure<Input, Output>,
     alternatives: readonly Alternative<Input>[],
     options: RetryOptions = {},
   ): Promise<{ index: number; output: Output }> {
-    return this.#trackOperation(async () => {
+    return this.#lifecycle.runOperation(async () => {
       checkOptionNames(options, []);
       const encoded = alternatives.map(({ input, at, callTimeoutMs: timeoutMs, longRunning, ...unknown }) => {
         if (Object.keys(unknown).length > 0) {
@@ -258,229 +217,149 @@ export class Transaction {
         }
         return { procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
       });
-      const { index = 0, result } = await this.#sendOperation(method.callFirst, { handle: this.#handle, alternatives: encoded }, options);
-      return { index, output: await this.#decodeCallOutput(procedure, result) };
+      const { index = 0, result } = await this.#sendOperation(method.callFirst, { alternatives: encoded }, options);
+      return { index, output: this.#decodeCallOutput(procedure, result) };
     });
   }
 
-  async #decodeCallOutput<Input, Output>(procedure: Procedure<Input, Output>, result: Uint8Array): Promise<Output> {
-    try {
-      return decodeOutput(procedure, result, "internal");
-    } catch (error) {
-      // The call's writes already belong to this transaction, which another holder of the handle could commit.
-      throw await this.#preventCommit(error as FencetxError);
-    }
-  }
-
-  /** beginChild opens a subtransaction, which must end before this transaction commits. */
+  /** beginChild opens a subtransaction, which must end before this transaction commits. Its abort is no failure. */
   beginChild(options: RetryOptions = {}): Promise<Transaction> {
-    return this.#trackOperation(async () => {
-      const child = await this.#sendBeginChild(options);
-      child.#isConcurrent = this.#pendingOperations.size > 1 || this.#openChildren.size > 0;
-      this.#children.add(child);
-      this.#openChildren.add(child);
-      return child;
-    });
+    return this.#lifecycle.runOperation(() => this.#sendBeginChild("child", options));
   }
 
-  async #sendBeginChild(options: RetryOptions): Promise<Transaction> {
-    const { handle } = await this.#sendOperation(method.beginChild, { handle: this.#handle }, options);
-    return new Transaction(this.#channel, this.#renewer, handle, { parent: this });
-  }
-
-  /** runChild runs body in a subtransaction. If body throws, only its writes are undone, and runChild rethrows. */
+  /** runChild runs body in a subtransaction, and commits that if body returns. */
   runChild<Result>(body: (child: Transaction) => Promise<Result>): Promise<Result> {
-    return this.#trackOperation(async () => runBody(await this.#sendBeginChild({}), body));
-  }
-
-  /** #listErrors includes those of the results of beginChild. Any received error of such a child shows that it has failed. */
-  #listErrors(committer: Transaction): { state: ErrorState; error: unknown }[] {
-    const childErrors = [...this.#children].flatMap((child) => {
-      const errors = child.#commitTimestamp === undefined ? child.#listErrors(committer) : [];
-      if (errors.some(({ state }) => state === "received")) {
-        return [];
-      }
-      const isDropped = child.#abortCaller?.hasReceivedError !== false && errors.every(({ state }) => state === "dropped");
-      return child.#isConcurrent || isDropped ? errors : [];
-    });
-    return [...[...this.#errors].map(([observation, error]) => ({ state: observation.classifyError(committer), error })), ...childErrors];
+    return this.#lifecycle.runOperation(() => this.#runChild("child", body));
   }
 
   /**
-   * commit waits for pending operations, and returns the commit timestamp, which is 0 for a subtransaction. If a
-   * response is lost, it asks again, for 10 s by default. After "outcome_unknown", call it again.
-   *
-   * It aborts instead if the application has not received an operation's error, or if other code still waits for one.
+   * tryChild is runChild whose failure is a result, and undoes only the child. error is what body or the child's commit
+   * has thrown. It rejects only if this transaction cannot continue.
+   */
+  tryChild<Result>(body: (child: Transaction) => Promise<Result>): Promise<TryResult<Result, unknown>> {
+    return this.#containFailure(() => this.#runChild("contained_child", body), () => true);
+  }
+
+  /**
+   * commit waits for the pending operations, commits, and returns the commit timestamp, which is 0 for a subtransaction.
+   * A rollback-only transaction aborts, with the code and the reason of its first failure. After "outcome_unknown",
+   * call commit again.
    */
   commit(options: RetryOptions = {}): Promise<bigint> {
-    recordCommitCall(this);
-    const commit = this.#checkAndCommit(options);
-    if (this.#parent === undefined || !this.#parent.#children.has(this)) {
-      return commit;
-    }
-    const observation = new Observation();
-    return new ObservedPromise(commit.catch((error: unknown) => (this.signal.aborted ? this.#deliverError(observation, error) : Promise.reject(error))), observation);
-  }
-
-  async #checkAndCommit(options: RetryOptions): Promise<bigint> {
-    this.#lastFailure?.recordSuccessor();
-    // An await attaches its continuation one microtask later.
-    await Promise.resolve();
-    if ([...this.#pendingOperations.values()].some(({ hasContinuation }) => hasContinuation) && this.#activeCommitCount === 0) {
-      this.#recordEnd(new FencetxError("invalid_argument", "the commit began while other code was waiting for an operation; await that code first"));
-    }
-    this.#activeCommitCount++;
-    try {
-      await Promise.allSettled(this.#pendingOperations.keys());
-      if (this.#deferredOperations.size > 0) {
-        this.#deferredOperations.forEach((endWait) => endWait());
-        await Promise.allSettled(this.#deferredOperations.keys());
-        await waitForNextTask();
-      }
-      for (const { state, error } of this.#listErrors(this)) {
-        if (state !== "received") {
-          this.#recordEnd(error);
-        }
-      }
-      const guardUpdate = this.#commitGuard.updateGuard();
-      if (guardUpdate !== undefined) {
-        await guardUpdate;
-      }
-      return await this.#sendCommit(options);
-    } finally {
-      this.#activeCommitCount--;
-    }
-  }
-
-  async #sendCommit(options: RetryOptions, { isGuardRequest = false } = {}): Promise<bigint> {
-    if (this.#commitTimestamp !== undefined) {
-      return this.#commitTimestamp;
-    }
-    if (this.signal.aborted && this.#unknownCommitError === undefined && !this.#isCommittedByOtherHolder) {
-      return this.#resolveEnd();
-    }
-    this.#hasSentCommit = true;
-    try {
-      const { maxAttempts, signal } = options;
-      const { message } = await runWithRetries(commitPolicy, { maxAttempts, signal, timeoutMs: options.timeoutMs ?? commitTimeoutMs }, (attempt) =>
-        this.#channel.sendRequest(method.commit, { handle: this.#handle }, { ...attempt, isGuardRequest }),
-      );
-      this.#channel.observeTimestamp(message.timestamp);
-      this.#commitTimestamp = message.timestamp;
-      this.#recordEnd(newAlreadyCommittedError());
-      return message.timestamp;
-    } catch (error) {
-      throw await this.#recordCommitError(error as FencetxError, options.signal);
-    }
+    return this.#lifecycle.commit(options);
   }
 
   /** abort undoes the writes. It succeeds if the transaction has aborted, now or earlier, and fails with the reason "already_committed". */
-  async abort(): Promise<void> {
-    if (this.#commitTimestamp !== undefined) {
-      throw newAlreadyCommittedError();
-    }
-    if (this.#isAborted) {
-      return;
-    }
-    if (!this.signal.aborted) {
-      this.#abortCaller = getRunningCode();
-    }
-    this.#recordEnd(new FencetxError("aborted", "Transaction.abort was called"));
-    let outcome: Outcome;
+  abort(): Promise<void> {
+    return this.#lifecycle.abort();
+  }
+
+  #containFailure<Value, Failure>(
+    run: () => Promise<Value>,
+    isFailure = (error: unknown): boolean => error instanceof FencetxError,
+  ): Promise<TryResult<Value, Failure>> {
+    return this.#lifecycle.runOperation<TryResult<Value, Failure>>(async () => {
+      try {
+        return { ok: true, value: await run() };
+      } catch (error) {
+        if (isFailure(error) && !this.signal.aborted) {
+          return { ok: false, error: error as Failure };
+        }
+        throw error;
+      }
+    });
+  }
+
+  async #runChild<Result>(kind: ChildKind, body: (child: Transaction) => Promise<Result>): Promise<Result> {
+    const child = await this.#sendBeginChild(kind, {});
+    return child.#lifecycle.runBody(() => body(child));
+  }
+
+  async #sendBeginChild(kind: ChildKind, options: RetryOptions): Promise<Transaction> {
+    const { handle } = await this.#sendOperation(method.beginChild, { rollbackOnFailure: kind === "child" }, options);
+    return new Transaction(this.#channel, new Lifecycle(this.#channel, handle, { kind, parent: this.#lifecycle }));
+  }
+
+  async #sendAdd(key: Key, delta: bigint, options: AddOptions, mode: FailureMode): Promise<void> {
+    checkPresent("delta", delta);
+    const { floor, ceiling, noWait } = options;
+    await this.#sendOperation(method.add, { key, delta, floor, ceiling, noWait, ...mode }, options);
+  }
+
+  async #sendCall<Input, Output>(
+    procedure: Procedure<Input, Output>,
+    input: Input,
+    options: CallOptions,
+    mode: FailureMode,
+  ): Promise<Output> {
+    const { at, callTimeoutMs: timeoutMs, longRunning } = options;
+    const call = { procedure: procedure.name, arguments: procedure.input.encodeValue(input), at, timeoutMs, longRunning };
+    const { result } = await this.#sendOperation(method.call, { ...call, ...mode }, options);
+    return this.#decodeCallOutput(procedure, result);
+  }
+
+  #decodeCallOutput<Input, Output>(procedure: Procedure<Input, Output>, result: Uint8Array): Output {
     try {
-      const response = await runWithRetries(decisionPolicy, { timeoutMs: abortTimeoutMs }, (attempt) =>
-        this.#channel.sendRequest(method.abort, { handle: this.#handle }, attempt),
-      );
-      outcome = response.message.outcome;
+      return decodeOutput(procedure, result, "internal");
     } catch (error) {
-      if (!hasAbortedOutcome(error as FencetxError)) {
-        throw this.#parent ? await this.#parent.#recordLostResult(error as FencetxError, undefined) : error;
-      }
-      outcome = Outcome.ABORTED;
+      // The call's writes already belong to this transaction, so tryCallProcedure cannot contain the failure.
+      this.#lifecycle.recordFailure(error);
+      throw error;
     }
-    if (outcome === Outcome.COMMITTED) {
-      throw newAlreadyCommittedError();
-    }
-    if (outcome !== Outcome.ABORTED && this.#unknownCommitError !== undefined) {
-      throw this.#unknownCommitError;
-    }
-    this.#recordAbort(this.signal.reason);
-  }
-
-  /** @internal abortAfterFailure returns failure once the writes of transaction can never commit, and otherwise an error that says so. */
-  static async abortAfterFailure(transaction: Transaction, failure: unknown): Promise<unknown> {
-    const abortError = await transaction.#confirmAbort();
-    if (abortError === undefined) {
-      return failure;
-    }
-    const unknown = new FencetxError("outcome_unknown", `the body or its commit has failed, and so has the abort: ${abortError.message}`, { cause: failure });
-    return transaction.#parent ? transaction.#parent.#recordLostResult(unknown, undefined) : unknown;
-  }
-
-  /** #resolveEnd is the commit of a transaction that has ended. Another holder of the handle may have committed it. */
-  async #resolveEnd(): Promise<never> {
-    const cause: unknown = this.signal.reason;
-    throw (await this.#confirmAbort()) ?? cause;
-  }
-
-  /** #confirmAbort aborts, and returns an error unless the writes of this transaction can never commit. */
-  async #confirmAbort(isCommitPending = false): Promise<FencetxError | undefined> {
-    const error = await this.abort().then(() => undefined, (error: FencetxError) => error);
-    if (error === undefined || error.reason === "already_committed") {
-      return error;
-    }
-    // After any other error of a child, abort has prevented the commit of an ancestor.
-    const mayCommit = (this.#isShared || isCommitPending) && (this.#parent === undefined || error.code === "outcome_unknown");
-    return mayCommit ? newSharedHandleError(error) : undefined;
-  }
-
-  async #recordCommitError(error: FencetxError, signal: AbortSignal | undefined): Promise<FencetxError> {
-    if (hasAbortedOutcome(error)) {
-      this.#recordAbort(error);
-      return error;
-    }
-    if (error.code === "outcome_unknown") {
-      this.#recordEnd(error);
-      const failure = this.#parent ? await this.#parent.#recordLostResult(error, signal) : error;
-      if (failure.code !== "outcome_unknown") {
-        return failure;
-      }
-      this.#unknownCommitError = failure;
-    }
-    return this.#unknownCommitError ?? error;
   }
 
   async #getValue(key: Key, options: ReadOptions): Promise<Value["kind"] | undefined> {
     const { forUpdate, noWait } = options;
-    return (await this.#sendOperation(method.get, { handle: this.#handle, key, forUpdate, noWait }, options)).value?.kind;
+    return (await this.#sendOperation(method.get, { key, forUpdate, noWait }, options)).value?.kind;
   }
 
+  /** #sendOperation copies input before it returns. rollbackOnFailure is true unless input has it. */
   async #sendOperation<I extends DescMessage, O extends DescMessage>(
     operation: DescMethodUnary<I, O>,
     input: MessageInitShape<I>,
     options: RetryOptions,
   ): Promise<MessageShape<O>> {
-    this.signal.throwIfAborted();
     checkOptionNames(options, optionNames[operation.localName] ?? []);
-    if (!this.#handle) {
-      // A node would read a range from a snapshot, without a lock.
+    if (!this.#lifecycle.handle) {
       throw new FencetxError("invalid_argument", "the handle of the resumed transaction is empty");
     }
-    const request = copyRequest(operation.input, input);
-    const { key, event, delta } = request as { key?: Key; event?: { key: string }; delta?: bigint };
-    const send = (remaining: RetryOptions) => this.#sendRequest(operation, request, remaining);
-    if (key === undefined && event === undefined) {
-      return send(options);
+    const request = copyRequest(operation.input, { rollbackOnFailure: true, ...input });
+    const { key, event } = request as { key?: Key; event?: { key: string } };
+    // A child is its holder's own, so it needs the holder's subtransaction only for the locks that this already has.
+    const workHandle = operation.localName === "beginChild" ? this.#lifecycle.workHandle : this.#openWork();
+    const send = async (limits: RetryOptions) => {
+      const remaining = workHandle ? await waitForStart(workHandle, limits, "the holder's subtransaction") : limits;
+      const handle = (await workHandle) ?? this.#lifecycle.handle;
+      return this.#sendRequest(operation, Object.assign(request, { handle }), remaining);
+    };
+    this.#requestCount++;
+    try {
+      if (key === undefined && event === undefined) {
+        return await send(options);
+      }
+      const orderKey = JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]);
+      return await this.#keyOrder.runInOrder(orderKey, getAccessKind(request), options, send);
+    } finally {
+      this.#requestCount--;
     }
-    const kind = operation.localName === "get" ? "read" : delta === undefined ? undefined : delta < 0n ? "decrement" : "increment";
-    return this.#keyOrder.runInOrder(JSON.stringify([key?.site, key?.affinity, key?.name, event?.key]), kind, options, send);
+  }
+
+  /** #openWork returns the handle of this holder's subtransaction, or undefined if the transaction is not shared. */
+  #openWork(): Promise<string> | undefined {
+    const lifecycle = this.#lifecycle;
+    if (lifecycle.isShared && lifecycle.workHandle === undefined) {
+      const request = copyRequest(method.beginChild.input, { handle: lifecycle.handle, rollbackOnFailure: true });
+      const response = this.#sendRequest(method.beginChild, request, { signal: this.signal });
+      lifecycle.workHandle = response.then(({ handle }) => handle);
+      lifecycle.workHandle.catch((error: unknown) => lifecycle.recordFailure(error));
+    }
+    return lifecycle.workHandle;
   }
 
   async #sendRequest<I extends DescMessage, O extends DescMessage>(
     operation: DescMethodUnary<I, O>,
     request: MessageShape<I>,
     options: RetryOptions,
-    guardFields?: Pick<Attempt, "headers" | "isGuardRequest">,
   ): Promise<MessageShape<O>> {
     this.signal.throwIfAborted();
     let policy = operationPolicy;
@@ -489,158 +368,33 @@ export class Transaction {
       request.operationId = randomBytes(8).readBigUInt64LE();
     }
     try {
-      return (await runWithRetries(policy, options, (attempt) => this.#channel.sendRequest(operation, request, { ...attempt, ...guardFields }))).message;
+      return (await runWithRetries(policy, options, (attempt) => this.#channel.sendRequest(operation, request, attempt))).message;
     } catch (error) {
-      if (error instanceof FencetxError && hasAbortedOutcome(error)) {
-        this.#recordAbort(error);
-      } else if (isFencetxError(error, "outcome_unknown")) {
-        throw await this.#recordLostResult(error, options.signal);
-      } else if (isFencetxError(error, "not_found", "unknown_handle") && ["add", "call", "callFirst"].includes(operation.localName)) {
-        this.#recordEnd(convertUnknownHandle(error));
-        throw this.signal.reason;
-      }
-      throw error;
+      this.signal.throwIfAborted();
+      throw error instanceof FencetxError ? this.#recordFatalError(error, options.signal) : error;
     }
   }
 
-  #trackOperation<Result>(runOperation: () => Promise<Result>): Promise<Result> {
-    // No commit will report these two errors, so an unhandled one stays an unhandled rejection.
-    if (this.#commitTimestamp !== undefined) {
-      return Promise.reject(newAlreadyCommittedError());
+  /** #recordFatalError ends the transaction if no try method can contain error. It returns the operation's error. */
+  #recordFatalError(error: FencetxError, signal: AbortSignal | undefined): FencetxError {
+    if (hasAbortedOutcome(error)) {
+      this.#lifecycle.recordTopLevelAbort(error);
+      return error;
     }
-    if (this.#activeCommitCount > 0) {
-      return Promise.reject(new FencetxError("invalid_argument", "the operation began after the commit of its transaction"));
+    const isLost = error.code === "outcome_unknown";
+    if (!isLost && !isFencetxError(error, "not_found", "unknown_handle")) {
+      return error;
     }
-    this.#lastFailure?.recordSuccessor();
-    const observation = new Observation();
-    // Any later pending operation or open child is already marked.
-    const [oldestPending] = this.#pendingOperations.values();
-    if (oldestPending !== undefined) {
-      oldestPending.isConcurrent = observation.isConcurrent = true;
-    }
-    const [oldestChild] = this.#openChildren;
-    if (oldestChild !== undefined) {
-      oldestChild.#isConcurrent = true;
-    }
-    this.#commitGuard.addOperation(observation);
-    const operation: Promise<Result> = runOperation()
-      .then(
-        (result) => this.#deliverResult(observation, result),
-        (error: unknown) => (this.#mayOthersCommit() ? this.#deliverSharedError(operation, observation, error) : this.#deliverError(observation, error)),
-      )
-      .finally(() => {
-        this.#pendingOperations.delete(operation);
-        this.#deferredOperations.delete(operation);
-        this.#delayedOperations.delete(observation);
-        this.#commitGuard.scheduleUpdate();
-      });
-    this.#pendingOperations.set(operation, observation);
-    return new ObservedPromise(operation, observation).suppressUnhandledRejection();
-  }
-
-  /** #hasAbortRequest reports whether the application has aborted this transaction or an ancestor. */
-  #hasAbortRequest(): boolean {
-    return this.#abortCaller !== undefined || (this.#parent !== undefined && this.#parent.#hasAbortRequest());
-  }
-
-  #mayOthersCommit(): boolean {
-    return this.#isShared && !this.signal.aborted;
-  }
-
-  /** #deliverResult first updates the guard, because the continuation may ask another holder to commit. */
-  #deliverResult<Result>(observation: Observation, result: Result): Result | Promise<Result> {
-    this.#commitGuard.recordSuccess(observation);
-    const guardUpdate = this.#commitGuard.updateGuard();
-    if (guardUpdate === undefined && this.#delayedOperations.size === 0) {
-      return result;
-    }
-    this.#delayedOperations.add(observation);
-    // Tasks run in order, and each delayed operation has scheduled its task or waits for the same update.
-    return (guardUpdate?.then(() => waitForNextTask()) ?? waitForNextTask()).then(() => result);
-  }
-
-  /** #deliverSharedError defers the rejection until operation has a continuation, so that the guard closes before that runs. */
-  async #deliverSharedError(operation: Promise<unknown>, observation: Observation, error: unknown): Promise<never> {
-    if (!observation.mayHandleError) {
-      // An error of the arguments precedes the continuation of an await.
-      await waitForNextTask();
-    }
-    if (!observation.hasContinuation && !observation.mayHandleError && this.#activeCommitCount === 0) {
-      this.#pendingOperations.delete(operation);
-      void this.#commitGuard.updateGuard();
-      await new Promise<void>((endWait) => {
-        this.#deferredOperations.set(operation, endWait);
-        observation.onContinuation = () => setImmediate(endWait);
-      });
-    }
-    this.#delayedOperations.add(observation);
-    const guardUpdate = this.#commitGuard.updateGuard();
-    if (guardUpdate !== undefined) {
-      await guardUpdate;
-    }
-    return this.#deliverError(observation, error);
-  }
-
-  #deliverError(observation: Observation, error: unknown): Promise<never> {
-    if (!this.#hasAbortRequest()) {
-      this.#errors.set(observation, error);
-      this.#commitGuard.recordError(observation, error);
-    }
-    this.#lastFailure = observation;
-    return observation.deliverError(error);
-  }
-
-  #recordLostResult(error: FencetxError, signal: AbortSignal | undefined): Promise<FencetxError> {
-    return this.#preventCommit(convertLostResponse(error, signal));
-  }
-
-  /** #preventCommit aborts, which is the only way left to undo an operation. It returns failure, or else an unknown outcome. */
-  async #preventCommit(failure: FencetxError): Promise<FencetxError> {
-    this.#hasLostResult = true;
-    this.#recordEnd(failure);
-    const error = await this.#confirmAbort(this.#hasSentCommit);
-    return error === undefined ? failure : newSharedHandleError(failure);
-  }
-
-  #recordAbort(cause: FencetxError): void {
-    this.#isAborted = true;
-    this.#unknownCommitError = undefined;
-    this.#recordEnd(cause);
-  }
-
-  /** #recordEnd prevents further operations and a first commit, and stops the renewal. */
-  #recordEnd(cause: unknown): void {
-    this.#isCommittedByOtherHolder = false;
-    this.#renewer.removeHandle(this.#handle);
-    if (this.#parent !== undefined) {
-      this.#parent.#openChildren.delete(this);
-    }
-    this.#controller.abort(cause);
+    const failure = isLost ? convertLostResponse(error, signal) : convertUnknownHandle(error);
+    this.#lifecycle.recordFailure(failure);
+    return failure;
   }
 }
 
-/** isUndecided is RetryPolicy.isUndecided for a handle. Only the coordinator's answer has an age, and it forgets an operationId after "overloaded". */
-function isUndecided(error: FencetxError): boolean {
-  const isDecided = hasAbortedOutcome(error) || (error.metadata.has("Fencetx-Age") && error.code !== "overloaded");
-  return !isDecided && (isTransientRefusal(error) || (error.code === "unauthenticated" && error.reason !== "cluster_replaced"));
-}
-
-function newSharedHandleError(cause: FencetxError): FencetxError {
-  return new FencetxError("outcome_unknown", `no abort is confirmed, so a holder of the handle may commit it: ${cause.message}`, { cause });
-}
-
-/** runBody commits transaction if body returns, and aborts it if body or the commit throws. */
-export async function runBody<Result>(transaction: Transaction, body: (transaction: Transaction) => Promise<Result>, signal?: AbortSignal): Promise<Result> {
-  try {
-    const bodyPromise = body(transaction);
-    // Another function could return the promise of a combinator.
-    if (types.isAsyncFunction(body)) {
-      recordBody(bodyPromise, transaction);
-    }
-    const result = await bodyPromise;
-    await transaction.commit({ signal });
-    return result;
-  } catch (error) {
-    throw await Transaction.abortAfterFailure(transaction, error);
+function getAccessKind(request: unknown): AccessKind {
+  // The order of tryAddToCounter calls decides which of them commit.
+  if (isMessage(request, AddRequestSchema) && request.rollbackOnFailure) {
+    return `add ${[request.delta < 0n, request.floor, request.ceiling]}`;
   }
+  return isMessage(request, GetRequestSchema) ? "read" : "write";
 }

@@ -2,62 +2,30 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { tracingChannel } from "node:diagnostics_channel";
-import { once } from "node:events";
+import { getEventListeners, once } from "node:events";
 import { constants } from "node:http2";
-import { after, before, test, type TestContext } from "node:test";
-import { setImmediate as waitForNextTask, setTimeout as sleep } from "node:timers/promises";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
+import { runInNewContext } from "node:vm";
 
 import { fromBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 
-import type { Channel } from "../src/channel.js";
 import { Endpoint } from "../src/endpoint.js";
 import { BookingSchema, createFreightClient, type Booking } from "../src/freight.js";
 import { BeginRequestSchema, KeySchema, RenewRequestSchema, RunRequestSchema, TransactionService } from "../src/gen/fencetx/v1/transaction_pb.js";
-import { CommitGuard } from "../src/guard.js";
-import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, isFencetxError, type Key } from "../src/index.js";
-import type { ObservedPromise } from "../src/operation.js";
+import { bytesCodec, Client, createJsonCodec, createProtobufCodec, decodeEvent, defineProcedure, defineTopic, FencetxError, isFencetxError, type Key, type Transaction } from "../src/index.js";
 import { KeyOrder } from "../src/order.js";
-import type { Renewer } from "../src/renewer.js";
 import { SessionManager } from "../src/session.js";
-import { Transaction } from "../src/transaction.js";
-import { Cluster, findFreePorts, sites, waitUntil } from "./cluster.js";
-import { expectFailure } from "./knownbug.js";
+import { findFreePorts, sites, waitUntil } from "./cluster.js";
+import { cluster, createClient, createCounter, createProxiedClient, finishJob, getPool, submitJob } from "./fixture.js";
 import { FaultProxy, startSlowLink } from "./proxy.js";
 
-interface Resources {
-  cpuCount: number;
-  gpuCount: number;
-}
-type Pool = Resources & { site: string };
-
-const submitJob = defineProcedure<Resources & { id: string; sites: string[] }, Pool>("scheduler.submit_job");
-const finishJob = defineProcedure<string, void>("scheduler.finish_job");
-const getPool = defineProcedure<string, Pool>("scheduler.get_pool");
-
-const cluster = new Cluster();
-before(() => cluster.startDev("./examples/scheduler"));
-after(() => cluster.stopCluster());
-
-function createClient(t: TestContext, urls = cluster.urls, proxyMayRepeat?: boolean): Client {
-  const client = new Client({ urls, token: "unused-token", proxyMayRepeat });
-  t.after(() => client.close());
-  return client;
-}
-
-async function createProxiedClient(t: TestContext, proxyMayRepeat?: boolean): Promise<{ client: Client; proxy: FaultProxy }> {
-  const proxy = new FaultProxy();
-  t.after(() => proxy.stopProxy());
-  return { client: createClient(t, [await proxy.startProxy(cluster.urls[0]!)], proxyMayRepeat), proxy };
-}
-
-/** createCounter returns the key of a new counter at 0, and a function that reads its committed value. */
-async function createCounter(t: TestContext): Promise<{ key: Key; readCounter: () => Promise<bigint | undefined> }> {
-  const client = createClient(t);
-  const key = { site: "site-02", name: `test/${t.name}` };
-  await client.runTransaction((transaction) => transaction.putCounter(key, 0n));
-  return { key, readCounter: () => client.runTransaction((transaction) => transaction.getCounter(key)) };
+/** checkChildFailure runs body in a child of transaction, where it must fail with expected. */
+async function checkChildFailure(transaction: Transaction, body: (child: Transaction) => Promise<unknown>, expected: object): Promise<void> {
+  const result = await transaction.tryChild(body);
+  await assert.rejects(result.ok ? Promise.resolve() : Promise.reject(result.error), expected);
 }
 
 test("a procedure runs alone, as a snapshot and as a subtransaction", async (t) => {
@@ -67,7 +35,8 @@ test("a procedure runs alone, as a snapshot and as a subtransaction", async (t) 
   assert.deepEqual(await client.runProcedure(getPool, "site-02", { snapshot: true }), { site: "site-02", cpuCount: 56, gpuCount: 2 });
   await client.runTransaction(async (transaction) => {
     const oversizedJob = { ...job, id: "job-2", gpuCount: 99 };
-    await assert.rejects(transaction.callProcedure(submitJob, oversizedJob), { code: "application", reason: "no_capacity", retryClass: "never" });
+    const result = await transaction.tryCallProcedure(submitJob, oversizedJob);
+    assert.ok(!result.ok && isFencetxError(result.error, "application", "no_capacity") && result.error.retryClass === "never");
     assert.deepEqual(await transaction.callProcedure(finishJob, job.id, { at: { name: "job/job-1" } }), {});
   });
   assert.deepEqual(await client.runProcedure(getPool, "site-02", { snapshot: true }), { site: "site-02", cpuCount: 64, gpuCount: 4 });
@@ -80,11 +49,10 @@ test("callFirst keeps exactly one success", async (t) => {
   const listAlternatives = (gpuCount: number) =>
     sites.map((site) => ({ at: { site, name: "job" }, input: { id: `first-${gpuCount}-${site}`, sites: [site], cpuCount: 1, gpuCount } }));
   const initialCounts = await countFreeCPUs();
-  const { index, output } = await client.runTransaction(async (transaction) => {
-    await assert.rejects(transaction.callFirst(submitJob, []), { code: "invalid_argument" });
-    await assert.rejects(transaction.callFirst(getPool, [{ input: "site-01", timeoutMs: 1 } as { input: string }]), { code: "invalid_argument" });
-    return transaction.callFirst(submitJob, listAlternatives(1));
-  });
+  for (const invalid of [[], [{ input: "site-01", timeoutMs: 1 }]]) {
+    await assert.rejects(client.runTransaction((transaction) => transaction.callFirst(getPool, invalid)), { code: "invalid_argument" });
+  }
+  const { index, output } = await client.runTransaction((transaction) => transaction.callFirst(submitJob, listAlternatives(1)));
   assert.ok(index > 0 && output.site === sites[index], `alternative ${index} ran at ${output.site}, and site-01 has no GPU`);
   assert.deepEqual(await countFreeCPUs(), initialCounts.map((count, siteIndex) => count - Number(siteIndex === index)));
   await assert.rejects(client.runTransaction((transaction) => transaction.callFirst(submitJob, listAlternatives(99))), { reason: "no_capacity" });
@@ -103,10 +71,10 @@ test("records are written, read and deleted", async (t) => {
   await createClient(t).runTransaction(async (transaction) => {
     await transaction.putBytes(key, new Uint8Array());
     assert.equal((await transaction.getBytes(key, { forUpdate: true }))?.length, 0);
-    await assert.rejects(transaction.getCounter(key), { code: "invalid_argument" });
-    await assert.rejects(transaction.putCounter(key, 2n ** 63n), { code: "invalid_argument" });
+    await checkChildFailure(transaction, (child) => child.getCounter(key), { code: "invalid_argument" });
+    await checkChildFailure(transaction, (child) => child.putCounter(key, 2n ** 63n), { code: "invalid_argument" });
     await transaction.putCounter(key, 1n);
-    await assert.rejects(transaction.addToCounter(key, 2n, { ceiling: 2n }), { code: "out_of_bounds" });
+    await checkChildFailure(transaction, (child) => child.addToCounter(key, 2n, { ceiling: 2n }), { code: "out_of_bounds" });
     await transaction.deleteRecord(key);
     assert.equal(await transaction.getBytes(key), undefined);
   });
@@ -117,11 +85,11 @@ test("an aborted child undoes its committed children, and its parent commits", a
   const failure = new Error("the child fails");
   await createClient(t).runTransaction(async (transaction) => {
     await Promise.all([1n, 2n].map((delta) => transaction.runChild((child) => child.addToCounter(key, delta))));
-    const abortedChild = transaction.runChild(async (child) => {
+    const result = await transaction.tryChild(async (child) => {
       await child.runChild((grandchild) => grandchild.addToCounter(key, 100n));
       throw failure;
     });
-    await assert.rejects(abortedChild, failure);
+    assert.deepEqual(result, { ok: false, error: failure });
   });
   assert.equal(await readCounter(), 3n);
 });
@@ -205,7 +173,7 @@ test("a lost result inside a child aborts only that child", async (t) => {
   const { client, proxy } = await createProxiedClient(t);
   proxy.dropCounts.set("Add", 1);
   await client.runTransaction(async (transaction) => {
-    await assert.rejects(transaction.runChild((child) => child.addToCounter(key, 100n)), { code: "unavailable" });
+    await checkChildFailure(transaction, (child) => child.addToCounter(key, 100n), { code: "unavailable" });
     await transaction.addToCounter(key, 1n);
   });
   assert.equal(await readCounter(), 1n);
@@ -251,7 +219,8 @@ test("a call whose output does not decode cannot commit", async (t) => {
   const transaction = await client.beginTransaction();
   await assert.rejects(transaction.callProcedure(mismatched, job), { code: "internal", reason: "output_undecodable" });
   await assert.rejects(client.resumeTransaction(transaction.handle).commit(), { code: "aborted" });
-  await client.runTransaction((parent) => assert.rejects(parent.runChild((child) => child.callProcedure(mismatched, job))));
+  await client.runTransaction((parent) => checkChildFailure(parent, (child) => child.callProcedure(mismatched, job), { code: "internal" }));
+  await assert.rejects(client.runTransaction((parent) => parent.tryCallProcedure(mismatched, job)), { reason: "output_undecodable" });
   assert.deepEqual(await client.runProcedure(getPool, "site-02"), initialPool);
   await assert.rejects(client.runProcedure(mismatched, job), { code: "outcome_unknown", reason: "output_undecodable" });
 });
@@ -266,468 +235,6 @@ test("an input arrives unchanged or is refused", async (t) => {
   await assert.rejects(client.runProcedure(submitJob, job, { idempotencykey: "key" } as object), unknownOption);
   await assert.rejects(client.runTransaction((transaction) => transaction.addToCounter({ name: "a" }, 1n, { celing: 0n } as object)), unknownOption);
   await assert.rejects(client.runProcedure({ ...submitJob, name: "absent" }, job), { code: "unimplemented" });
-});
-
-test("a transaction commits without an operation only if its code received the error", async (t) => {
-  const { key, readCounter } = await createCounter(t);
-  const client = createClient(t);
-  const runAfterAdd = (body: (transaction: Transaction) => unknown) =>
-    client.runTransaction(async (transaction) => {
-      await transaction.addToCounter(key, 1n);
-      await body(transaction);
-    });
-  const overdraw = (transaction: Transaction) => transaction.addToCounter(key, -100n);
-  await assert.rejects(runAfterAdd((transaction) => void overdraw(transaction)), { code: "out_of_bounds" });
-  await assert.rejects(runAfterAdd((transaction) => void transaction.runChild(overdraw)), { code: "out_of_bounds" });
-  const failEarly = async (transaction: Transaction) => {
-    void transaction.putCounter(key, 2n ** 63n);
-    await transaction.getCounter(key);
-  };
-  await assert.rejects(runAfterAdd(failEarly), { code: "invalid_argument" });
-  const abandoned = { code: "invalid_argument", message: /other code was waiting/ };
-  await assert.rejects(runAfterAdd((transaction) => Promise.race([transaction.addToCounter(key, 1n), "timeout"])), abandoned);
-  await assert.rejects(runAfterAdd((transaction) => void overdraw(transaction).catch(() => undefined)), abandoned);
-  assert.equal(await readCounter(), 0n);
-
-  await runAfterAdd((transaction) => overdraw(transaction).then(String).finally(Date.now).catch(String));
-  await runAfterAdd((transaction) => void transaction.addToCounter(key, 10n));
-  assert.equal(await readCounter(), 12n);
-});
-
-test("an error that a promise combinator drops prevents the commit", async (t) => {
-  const { key, readCounter } = await createCounter(t);
-  const client = createClient(t);
-  const combinators: ((early: () => Promise<void>, late: Promise<void>) => Promise<unknown>)[] = [
-    (early, late) => assert.rejects(Promise.all([early(), late]), { code: "not_found" }),
-    (early, late) => assert.rejects(Promise.all([early(), (async () => await late)()]), { code: "not_found" }),
-    (_, late) => Promise.race([late, "timeout"]),
-    (_, late) => Promise.any([late, "other"]),
-  ];
-  for (const combine of combinators) {
-    const run = client.runTransaction(async (transaction) => {
-      let startDebit = () => {};
-      const combined = new Promise<void>((resolve) => (startDebit = resolve));
-      const debit = transaction.runChild((child) => combined.then(() => child.addToCounter(key, -100n)));
-      const settled = new Promise<void>((resolve) => void Promise.allSettled([debit]).then(() => setTimeout(resolve)));
-      await combine(() => transaction.addToCounter({ name: "test/absent" }, 1n), debit);
-      startDebit();
-      await settled;
-      await transaction.addToCounter(key, 1n);
-    });
-    await assert.rejects(run, { code: "out_of_bounds" });
-  }
-  assert.equal(await readCounter(), 0n);
-});
-
-test("a transaction commits after an error that its code has read, handled or directly followed", async (t) => {
-  const { key, readCounter } = await createCounter(t);
-  await createClient(t).runTransaction(async (transaction) => {
-    const overdraw = () => transaction.addToCounter(key, -100n);
-    for (const result of await Promise.allSettled([overdraw(), overdraw()])) {
-      assert.ok(result.status === "rejected" && result.reason.code === "out_of_bounds");
-    }
-    await Promise.all([overdraw().catch(() => undefined), overdraw().catch(() => undefined)]);
-    try {
-      await overdraw();
-    } catch {
-      await transaction.addToCounter(key, 1n);
-    }
-    try {
-      await transaction.runChild(() => Promise.reject("no alternative"));
-    } catch {}
-  });
-  assert.equal(await readCounter(), 1n);
-});
-
-/** runWithDroppedError returns "committed" or the error code of a transaction in which Promise.race has dropped the error of runHelper. */
-function runWithDroppedError(t: TestContext, runHelper: (transaction: Transaction) => Promise<void>): Promise<string> {
-  const run = createClient(t).runTransaction(async (transaction) => {
-    const helper = runHelper(transaction);
-    await Promise.race([helper, "timeout"]);
-    await Promise.allSettled([helper]);
-    await sleep(1);
-  });
-  return run.then(() => "committed", (error: FencetxError) => error.code);
-}
-
-test("a dropped error that isFencetxError did not match prevents the commit", async (t) => {
-  const { key } = await createCounter(t);
-  const outcome = await runWithDroppedError(t, async (transaction) => {
-    try {
-      await transaction.addToCounter(key, -1n);
-    } catch (error) {
-      if (!isFencetxError(error, "not_found")) throw error;
-    }
-  });
-  assert.equal(outcome, "out_of_bounds");
-});
-
-test("a dropped error that passed a finally block prevents the commit", async (t) => {
-  const { key } = await createCounter(t);
-  const outcome = await runWithDroppedError(t, async (transaction) => {
-    try {
-      await transaction.addToCounter(key, -1n);
-    } finally {
-      await transaction.getCounter(key);
-    }
-  });
-  assert.equal(outcome, "out_of_bounds");
-});
-
-test("an error that a helper has read and passed to a settled promise prevents the commit", async (t) => {
-  const { key } = await createCounter(t);
-  const outcome = await runWithDroppedError(t, async (transaction) => {
-    let rejectResult: (error: unknown) => void = () => {};
-    await new Promise((resolve, reject) => resolve(void (rejectResult = reject)));
-    try {
-      await transaction.addToCounter(key, -1n);
-    } catch (error) {
-      if ((error as FencetxError).code !== "not_found") rejectResult(error);
-    }
-  });
-  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
-});
-
-test("an error that a helper has read and throws again after the commit prevents that commit", async (t) => {
-  const { key } = await createCounter(t);
-  const transaction = await createClient(t).beginTransaction();
-  const debit = transaction.addToCounter(key, -1n);
-  const helper = debit.catch((error: unknown) => once(transaction.signal, "abort").then(() => Promise.reject(error)));
-  await Promise.race([helper, Promise.allSettled([debit])]);
-  const outcome = await transaction.commit().then(() => "committed", (error: FencetxError) => error.code);
-  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
-});
-
-test("a rethrown error of a helper that a generator starts inside a combinator prevents the commit", async (t) => {
-  const { key } = await createCounter(t);
-  const outcome = await runWithDroppedError(t, async (transaction) => {
-    let helper: Promise<void> | undefined;
-    function* startMembers(): Generator<unknown> {
-      yield "timeout";
-      yield (helper = transaction.addToCounter(key, -1n).catch((error: unknown) => Promise.reject(error)));
-    }
-    await Promise.race(startMembers());
-    await Promise.allSettled([helper]);
-  });
-  expectFailure(t, "typescript-rethrown-error-dropped", () => assert.notEqual(outcome, "committed"));
-});
-
-/** WorkerBody acts in a shared transaction. debit fails, and credit succeeds on another record. */
-type WorkerBody = (operations: { worker: Transaction; debit: () => Promise<void>; credit: () => Promise<void> }) => Promise<unknown>;
-
-/** commitAfterWorker runs body, commits through another holder of the handle or through the worker, and returns the outcome. */
-async function commitAfterWorker(client: Client, key: Key, body: WorkerBody, committer: "owner" | "parent" | "resumed" | "worker"): Promise<string> {
-  const top = await client.beginTransaction();
-  const owner = committer === "parent" ? await top.beginChild() : top;
-  const resumed = client.resumeTransaction(owner.handle);
-  const [worker, otherHolder] = committer === "resumed" ? [owner, resumed] : [resumed, owner];
-  try {
-    await body({ worker, debit: () => worker.addToCounter(key, -1n), credit: () => worker.addToCounter({ ...key, name: `${key.name}/credit` }, 1n) });
-    return await (committer === "worker" ? worker : otherHolder).commit().then(() => "committed", (error: FencetxError) => error.code);
-  } finally {
-    await top.abort().catch(() => undefined);
-  }
-}
-
-test("an unreceived error prevents the commit of another holder of the handle", async (t) => {
-  const { key } = await createCounter(t);
-  const client = createClient(t);
-  await client.runTransaction((transaction) => transaction.putCounter({ ...key, name: `${key.name}/credit` }, 0n));
-  // It replaces a listener of "unhandledRejection" that ignores the error, which the test runner does not allow.
-  const suppressRejection = (promise: Promise<void>) => (promise as ObservedPromise<void>).suppressUnhandledRejection();
-  const bodies: Record<string, WorkerBody> = {
-    "ignored operation": ({ worker, debit }) => (void debit(), worker.getCounter(key)),
-    "ignored operation on another record": ({ debit, credit }) => (void debit(), credit()),
-    "ignored child": ({ worker, credit }) => (void worker.runChild((child) => child.addToCounter(key, -1n)), credit()),
-    "then without an error handler": ({ worker, debit }) => (suppressRejection(debit().then(() => {})), worker.getCounter(key)),
-    "finally": ({ worker, debit }) => (suppressRejection(debit().finally(() => {})), worker.getCounter(key)),
-    "member of Promise.race": async ({ worker, debit, credit }) => {
-      await Promise.race([debit(), Promise.resolve()]);
-      await worker.getCounter(key); // It follows the Add.
-      await credit();
-    },
-  };
-  for (const [name, body] of Object.entries(bodies)) {
-    for (const committer of ["owner", "parent", "resumed", "worker"] as const) {
-      assert.equal(await commitAfterWorker(client, key, body, committer), committer === "worker" ? "out_of_bounds" : "invalid_argument", `${name}, ${committer}`);
-    }
-  }
-});
-
-test("another holder of the handle commits at once after a received error", async (t) => {
-  const { key } = await createCounter(t);
-  const { client, proxy } = await createProxiedClient(t);
-  await client.runTransaction((transaction) => transaction.putCounter({ ...key, name: `${key.name}/credit` }, 0n));
-  const readErrors = async (operations: Promise<unknown>[]) => (await Promise.allSettled(operations)).map((result) => result.status === "rejected" && String(result.reason));
-  const bodiesWithoutGuard: Record<string, WorkerBody> = {
-    "handler": ({ debit }) => debit().catch(() => undefined),
-    "handler after then and finally": ({ debit }) => debit().then(() => {}).finally(() => {}).catch(() => undefined),
-    "invalid argument": ({ worker }) => assert.rejects(worker.addToCounter(key, undefined as never), { code: "invalid_argument" }),
-    "Promise.all": ({ credit }) => Promise.all([credit(), credit()]),
-    "Promise.allSettled": ({ debit, credit }) => readErrors([debit(), debit(), credit()]),
-  };
-  const bodiesWithGuard: Record<string, WorkerBody> = {
-    "late await": async ({ worker, debit }) => {
-      const operation = debit();
-      await worker.getCounter(key);
-      await readErrors([operation]);
-    },
-    "late await of a success": async ({ credit }) => {
-      for (const operation of [credit(), credit(), credit()]) {
-        await operation;
-      }
-    },
-    "Promise.allSettled after Promise.all": async ({ worker, debit }) => {
-      const operations = [debit(), debit(), worker.getCounter(key)];
-      await Promise.all(operations).catch(() => readErrors(operations));
-    },
-    "read of a dropped error": async ({ worker, debit, credit }) => {
-      const operation = debit();
-      await Promise.race([operation, Promise.resolve()]);
-      await worker.getCounter(key);
-      await credit();
-      await readErrors([operation]);
-      await credit();
-    },
-  };
-  for (const bodies of [bodiesWithoutGuard, bodiesWithGuard]) {
-    for (const [name, body] of Object.entries(bodies)) {
-      for (const committer of ["owner", "worker"] as const) {
-        assert.equal(await commitAfterWorker(client, key, body, committer), "committed", `${name}, ${committer}`);
-      }
-    }
-    assert.equal(proxy.getBodies("BeginChild").length > 0, bodies === bodiesWithGuard);
-  }
-  const catchWithoutRead: WorkerBody = async ({ debit }) => {
-    try {
-      await debit();
-    } catch {
-      await sleep(10);
-    }
-  };
-  assert.equal(await commitAfterWorker(client, key, catchWithoutRead, "owner"), "committed");
-  const attachLateHandler: WorkerBody = async ({ worker, debit }) => {
-    const operation = debit();
-    await worker.getCounter(key);
-    void operation.catch(() => undefined);
-  };
-  assert.equal(await commitAfterWorker(client, key, attachLateHandler, "worker"), "committed");
-});
-
-test("an operation of a shared transaction rejects through Promise.prototype.then", { timeout: 60_000 }, async (t) => {
-  const { key } = await createCounter(t);
-  const client = createClient(t);
-  const channel = tracingChannel(t.name);
-  channel.error.subscribe(() => {});
-  const bodies: Record<string, WorkerBody> = {
-    "tracePromise": ({ debit }) => assert.rejects(Promise.resolve(channel.tracePromise(debit)), { code: "out_of_bounds" }),
-    "late call": async ({ worker, debit }) => {
-      const operation = debit();
-      await worker.getCounter(key);
-      await assert.rejects(Promise.prototype.then.call(operation), { code: "out_of_bounds" });
-    },
-  };
-  for (const [name, body] of Object.entries(bodies)) {
-    for (const committer of ["owner", "worker"] as const) {
-      assert.equal(await commitAfterWorker(client, key, body, committer), "committed", `${name}, ${committer}`);
-    }
-  }
-});
-
-test("close lets the guard close after a late read of a dropped error", async (t) => {
-  const { key } = await createCounter(t);
-  const owner = await createClient(t).beginTransaction();
-  const client = createClient(t);
-  const worker = client.resumeTransaction(owner.handle);
-  const operation = worker.addToCounter(key, -1n);
-  await Promise.race([operation, Promise.resolve()]);
-  await worker.getCounter(key);
-  await worker.getCounter(key);
-  await assert.rejects(owner.commit(), { message: /unfinished/ });
-  await assert.rejects(operation, { code: "out_of_bounds" });
-  client.close();
-  await assert.rejects(client.beginTransaction(), { code: "canceled" });
-  await waitUntil(() => owner.commit());
-});
-
-test("a result does not overtake an operation that has waited for the guard", async (t) => {
-  for (const error of [undefined, new FencetxError("out_of_bounds", "the first operation fails")]) {
-    const responders: (() => void)[] = [];
-    const sendRequest = async () => {
-      const index = responders.length;
-      await new Promise<void>((resolve) => responders.push(resolve));
-      return index === 0 && error !== undefined ? Promise.reject(error) : { message: {} };
-    };
-    let finishUpdate = () => {};
-    let guardUpdate: Promise<void> | undefined = new Promise((resolve) => (finishUpdate = resolve));
-    const updateGuard = t.mock.method(CommitGuard.prototype, "updateGuard", () => guardUpdate);
-    const transaction = new Transaction({ sendRequest, updatingGuards: new Set() } as unknown as Channel, {} as Renewer, "handle");
-    const settledIndexes: number[] = [];
-    const operations = [0, 1].map((index) => transaction.putCounter({ name: "test/order" }, 1n).catch(() => {}).then(() => settledIndexes.push(index)));
-    for (const index of [0, 1]) {
-      while (responders.length <= index) {
-        await waitForNextTask();
-      }
-      if (index === 1) {
-        // The update ends in the task in which the second response arrives.
-        await waitForNextTask();
-        guardUpdate = undefined;
-        finishUpdate();
-      }
-      responders[index]!();
-    }
-    await Promise.all(operations);
-    updateGuard.mock.restore();
-    assert.deepEqual(settledIndexes, [0, 1], String(error));
-  }
-});
-
-test("a shared subtransaction at the depth limit has a guard, or commits without one at an earlier release", async (t) => {
-  const { key } = await createCounter(t);
-  const { client, proxy } = await createProxiedClient(t);
-  const runAtDepth = async (transaction: Transaction, depth: number): Promise<void> => {
-    if (depth < 32) {
-      return transaction.runChild((child) => runAtDepth(child, depth + 1));
-    }
-    assert.notEqual(transaction.handle, "");
-    const operation = transaction.addToCounter(key, -1n);
-    await assert.rejects(transaction.getCounter(key), { message: /depth/ });
-    if (!proxy.removesGuardMarks) {
-      await assert.rejects(client.resumeTransaction(transaction.handle).commit(), { message: /unfinished/ });
-    }
-    await assert.rejects(operation, { message: /depth/ });
-  };
-  for (proxy.removesGuardMarks of [false, true]) {
-    await client.runTransaction((transaction) => runAtDepth(transaction, 0));
-  }
-});
-
-test("a dropped error prevents another holder's commit that precedes the guard", async (t) => {
-  const { key } = await createCounter(t);
-  const { client, proxy } = await createProxiedClient(t);
-  const owner = await createClient(t).beginTransaction();
-  const worker = client.resumeTransaction(owner.handle);
-  const commit = new Promise<string>((resolve) => (proxy.onRepeat = () => owner.commit().then(() => resolve("committed"), (error: FencetxError) => resolve(error.code))));
-  // The proxy answers the worker only after the owner's commit.
-  proxy.repeatedMethods.add("Add");
-  await Promise.race([worker.addToCounter(key, -1n), Promise.resolve()]);
-  const outcome = await commit;
-  expectFailure(t, "shared-handle-hides-unread-error", () => assert.notEqual(outcome, "committed"));
-});
-
-test("another holder commits at once after a handler that follows finally", async (t) => {
-  const { key } = await createCounter(t);
-  const { client } = await createProxiedClient(t);
-  const owner = await createClient(t).beginTransaction();
-  // The proxy forwards the Commit that closes the guard only after the owner's commit.
-  let releaseGuardCommit = () => {};
-  const release = new Promise<void>((resolve) => (releaseGuardCommit = resolve));
-  const forwardRequest = fetch;
-  t.mock.method(globalThis, "fetch", async (url: string, options: RequestInit) => {
-    if (url.endsWith("/Commit")) {
-      // The timeout ends the wait of a client that closes the guard before it calls the handler.
-      await Promise.race([release, sleep(20_000, undefined, { ref: false })]);
-    }
-    return forwardRequest(url, options);
-  });
-  const operation = client.resumeTransaction(owner.handle).addToCounter(key, -1n);
-  await new Promise<void>((resolve) => (operation.finally(resolve) as ObservedPromise<void>).suppressUnhandledRejection());
-  assert.equal(await operation.catch((error: FencetxError) => error.code), "out_of_bounds");
-  const outcome = await owner.commit().then(() => "committed", (error: FencetxError) => error.message);
-  releaseGuardCommit();
-  assert.match(outcome, /^committed$|unfinished/);
-  expectFailure(t, "typescript-finally-keeps-guard-open", () => assert.equal(outcome, "committed"));
-  await waitUntil(() => owner.commit());
-});
-
-test("a read of a signal's reason is no receipt of a child's dropped error", async (t) => {
-  const signal = AbortSignal.abort();
-  const run = createClient(t).runTransaction(async (transaction) => {
-    await Promise.allSettled([transaction.runChild(async () => signal.throwIfAborted())]);
-    await sleep(1);
-    void (signal.reason as DOMException).name;
-  });
-  await assert.rejects(run, { name: "AbortError" });
-});
-
-test("a read of a thrown object's own property counts as receipt, and leaves it unchanged", async (t) => {
-  const errors: [object, (error: never) => boolean][] = [
-    [{ code: "sold_out" }, (error: { code: string }) => error.code === "sold_out"],
-    [new FencetxError("application", "text"), (error) => isFencetxError(error, "not_found") || isFencetxError(error, "application")],
-  ];
-  for (const [error, isExpected] of errors) {
-    const properties = Object.getOwnPropertyDescriptors(error);
-    await createClient(t).runTransaction(async (transaction) => {
-      const [result] = await Promise.allSettled([transaction.runChild(() => Promise.reject(error))]);
-      await sleep(1);
-      assert.ok(result.status === "rejected" && isExpected(result.reason as never));
-    });
-    assert.deepEqual(Object.getOwnPropertyDescriptors(error), properties);
-  }
-});
-
-test("a transaction commits after a catch block that ignores its error and waits", async (t) => {
-  const { key } = await createCounter(t);
-  const run = createClient(t).runTransaction(async (transaction) => {
-    try {
-      await transaction.addToCounter(key, -1n);
-    } catch {
-      await sleep(1);
-    }
-  });
-  const outcome = await run.then(() => "committed", (error: FencetxError) => error.code);
-  expectFailure(t, "typescript-unread-error-aborts", () => assert.notEqual(outcome, "out_of_bounds"));
-});
-
-test("a dropped error in a concurrent child from beginChild prevents the commit, and a received one does not", async (t) => {
-  const { key } = await createCounter(t);
-  const client = createClient(t);
-  const bodies: ((child: Transaction) => Promise<unknown>)[] = [
-    (child) => child.addToCounter(key, -1n),
-    (child) => Promise.all([child.addToCounter(key, -1n), child.addToCounter(key, -1n)]),
-    async (child) => void child.addToCounter(key, -1n),
-  ];
-  for (const runBody of bodies) {
-    const runHelper = async (transaction: Transaction) => {
-      const child = await transaction.beginChild();
-      try {
-        await runBody(child);
-        await child.commit();
-      } finally {
-        await child.abort().catch(() => undefined);
-      }
-    };
-    const runHelpers = (readCount: number) =>
-      client.runTransaction(async (transaction) => {
-        const results = await Promise.allSettled([runHelper(transaction), runHelper(transaction)]);
-        assert.ok(results.slice(0, readCount).every((result) => result.status === "rejected" && result.reason.code === "out_of_bounds"));
-      });
-    await assert.rejects(runHelpers(1), { code: "out_of_bounds" });
-    await runHelpers(2);
-    await client.runTransaction((transaction) => runHelper(transaction).catch(() => undefined));
-  }
-});
-
-test("a dropped error that a wrapper has passed to another promise prevents the commit", async (t) => {
-  const { key } = await createCounter(t);
-  const forwardError = async (operation: Promise<void>, reject: (error: unknown) => void) => {
-    try {
-      await operation;
-    } catch (error) {
-      reject(error);
-    }
-  };
-  const wrappers: ((operation: Promise<void>, onEnd: () => void) => Promise<void>)[] = [
-    (operation, onEnd) => new Promise((_, reject) => void Promise.all([forwardError(operation, reject)]).finally(onEnd)),
-    // A timeout has already resolved this promise.
-    (operation, onEnd) => new Promise((resolve, reject) => resolve(void forwardError(operation, reject).finally(onEnd))),
-    // A queue reaches the operation after its failure.
-    (operation, onEnd) => new Promise((_, reject) => void sleep(300).then(() => forwardError(operation, reject)).finally(onEnd)),
-  ];
-  for (const wrapOperation of wrappers) {
-    const runHelper = (transaction: Transaction) => new Promise<void>((onEnd) => void Promise.race(["other", wrapOperation(transaction.addToCounter(key, -1n), onEnd)]));
-    assert.equal(await runWithDroppedError(t, runHelper), "out_of_bounds");
-  }
 });
 
 test("concurrent operations on one record run in the order of their calls", async (t) => {
@@ -745,17 +252,41 @@ test("of two concurrent Adds of one sign, the later one fails at a bound", async
   const { client, proxy } = await createProxiedClient(t);
   await client.runTransaction(async (transaction) => {
     proxy.delaysMs.push(1000);
-    await Promise.all([5n, 3n].map((amount) => transaction.addToCounter(key, amount, { ceiling: 5n }).catch(String)));
+    await Promise.all([5n, 3n].map((amount) => transaction.tryAddToCounter(key, amount, { ceiling: 5n })));
   });
-  const counter = await readCounter();
-  expectFailure(t, "typescript-adds-reorder", () => assert.equal(counter, 5n));
+  assert.equal(await readCounter(), 5n);
+});
+
+test("concurrent Adds keep their order wherever it decides whether they succeed", async (t) => {
+  const { key, readCounter } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  for (const [firstBounds, secondBounds] of [[{ ceiling: 5n }, {}], [{ floor: 5n }, { floor: 5n }]]) {
+    await client.runTransaction(async (transaction) => {
+      await transaction.putCounter(key, 0n);
+      proxy.delaysMs.push(200);
+      await Promise.all([transaction.addToCounter(key, 5n, firstBounds), transaction.addToCounter(key, 3n, secondBounds)]);
+    });
+    assert.equal(await readCounter(), 8n);
+  }
+});
+
+test("Adds of one kind run concurrently after the first", async () => {
+  const order = new KeyOrder();
+  let finishedCount = 0;
+  const sendAdd = async () => {
+    const countAtStart = finishedCount;
+    await sleep(1);
+    finishedCount++;
+    return countAtStart;
+  };
+  assert.deepEqual(await Promise.all([0, 1, 2, 3].map(() => order.runInOrder("key", "add 0", {}, sendAdd))), [0, 1, 1, 1]);
 });
 
 test("the default timeout ends the wait for an earlier operation", async (t) => {
   const order = new KeyOrder();
-  void order.runInOrder("key", undefined, {}, () => sleep(10));
+  void order.runInOrder("key", "write", {}, () => sleep(10));
   t.mock.timers.enable({ apis: ["setTimeout"] });
-  const operation = order.runInOrder("key", undefined, {}, async () => {});
+  const operation = order.runInOrder("key", "write", {}, async () => {});
   t.mock.timers.tick(30_000);
   t.mock.timers.reset();
   await assert.rejects(operation, { code: "canceled" });
@@ -766,7 +297,8 @@ test("the timeout of an operation includes its wait for an earlier one", async (
   const { client, proxy } = await createProxiedClient(t);
   await client.runTransaction(async (transaction) => {
     proxy.delaysMs.push(300);
-    await Promise.all([transaction.putCounter(key, 1n), assert.rejects(transaction.putCounter(key, 20n, { timeoutMs: 100 }), { code: "canceled" }), transaction.addToCounter(key, 300n)]);
+    const [, result] = await Promise.all([transaction.putCounter(key, 1n), transaction.tryAddToCounter(key, 20n, { timeoutMs: 100 }), transaction.addToCounter(key, 300n)]);
+    assert.ok(!result.ok && isFencetxError(result.error, "canceled", "deadline_exceeded"));
   });
   assert.equal(await readCounter(), 301n);
 });
@@ -807,15 +339,14 @@ test("the recorded error of a body's own run resolves no unknown commit", async 
   await assert.rejects(client.runTransaction(runBody, { idempotent: true }), { code: "outcome_unknown" });
 });
 
-test("a lost result of a shared handle is definite only after its abort", async (t) => {
+test("a lost result of a shared handle is definite, also without a confirmed abort", async (t) => {
   const { key, readCounter } = await createCounter(t);
   const { client, proxy } = await createProxiedClient(t);
   const owner = createClient(t);
-  for (const [lostAbortCount, code] of [[0, "unavailable"], [Infinity, "outcome_unknown"]] as const) {
+  for (const lostAbortCount of [0, Infinity]) {
     const transaction = await owner.beginTransaction();
     proxy.dropCounts.set("Add", 1).set("Abort", lostAbortCount);
-    // On a busy machine, the abort's confirmation can miss its timeout.
-    await assert.rejects(client.resumeTransaction(transaction.handle).addToCounter(key, 1n), { code: new RegExp(`${code}|outcome_unknown`) });
+    await assert.rejects(client.resumeTransaction(transaction.handle).addToCounter(key, 1n), { code: "unavailable" });
     await waitUntil(async () => assert.equal((await owner.getOutcome(transaction.handle)).outcome, "aborted"));
     await assert.rejects(transaction.commit(), { code: "aborted" });
   }
@@ -970,7 +501,8 @@ test("strings, map keys and reused buffers keep their values", async (t) => {
 });
 
 test("a value that an encoder would change is refused", async (t) => {
-  for (const value of [new Date(NaN), [undefined], new Number(NaN), /a/, new Error("text"), new ArrayBuffer(1), new Map().keys()]) {
+  const partialValues = [Object.assign([1], { total: 1 }), { [Symbol("cents")]: 5 }, Object.defineProperty({}, "cents", { value: 5 }), new Uint8Array(1)];
+  for (const value of [new Date(NaN), [undefined], new Number(NaN), /a/, new Error("text"), new ArrayBuffer(1), new Map().keys(), ...partialValues]) {
     assert.throws(() => createJsonCodec().encodeValue({ value }), { code: "invalid_argument" });
   }
   const service = createClient(t).createServiceClient(TransactionService);
@@ -986,96 +518,76 @@ test("an inherited field is encoded or refused", async (t) => {
   }
   const codec = createJsonCodec();
   for (const job of [new Job(), new (class extends Job {})(), Object.create({ cpuCount: 1 })]) {
-    assert.throws(() => codec.encodeValue([job]), { code: "invalid_argument", message: /cpuCount/ });
+    assert.throws(() => codec.encodeValue([job]), { code: "invalid_argument", message: /not a plain object/ });
   }
-  for (const job of [new (class { id = "a"; getId() {} })(), Object.assign(new Job(), { toJSON: () => ({ id: "a" }) }), { get id() { return "a"; } }]) {
+  for (const job of [runInNewContext("({ id: 'a' })"), Object.assign(new Job(), { toJSON: () => ({ id: "a" }) }), { get id() { return "a"; } }]) {
     assert.deepEqual(codec.decodeValue(codec.encodeValue(job)), { id: "a" });
   }
   const key: Key = Object.create({ name: "test/\ud83d" });
   await assert.rejects(createClient(t).runTransaction((transaction) => transaction.getBytes(key)), { message: /name is not valid Unicode/ });
 });
 
-test("an object that has only private fields is refused", () => {
-  class Amount {
-    #cents = 5;
-    getCents() {
-      return this.#cents;
-    }
-  }
+test("an instance of a class needs toJSON, whatever the source text of the class", () => {
+  const classSources = [
+    "class { #cents = 5; getCents() { return this.#cents; } }",
+    "class { id = 1; site; #cents = 5; }",
+    "class extends class { #cents = 5; } {}",
+    "class extends Array { #cents = 5; }",
+    // A private field as tsc compiles it, and as Babel and a minifier do.
+    "class { constructor() { i.set(this, 5); } }",
+    "class{constructor(t){a(this,i,void 0),a(this,i,5)}}",
+    // A minified derived class without a private field.
+    "function t(){var e;return e=o(this,t,[]),e}",
+  ];
+  const helpers = "const i = new WeakMap(), a = (self, map, value) => map.set(self, value), o = (self) => self;";
   const codec = createJsonCodec();
-  for (const amount of [new Amount(), new (class extends Amount {})()]) {
-    assert.throws(() => codec.encodeValue({ amount }), { code: "invalid_argument", message: /"amount" has only private/ });
+  for (const source of classSources) {
+    const amount: object = new Function(`${helpers} return new (${source})()`)();
+    assert.throws(() => codec.encodeValue({ amount }), { code: "invalid_argument", message: /"amount" is not a plain.*toJSON/ }, source);
+    assert.equal(codec.decodeValue(codec.encodeValue(Object.assign(amount, { toJSON: () => 5 }))), 5, source);
   }
-  for (const value of [{}, Object.create(null), new (class { getColor() { return "#fff"; } })(), Object.assign(new Amount(), { id: 1 }), Object.assign(new Amount(), { toJSON: () => 5 })]) {
+  for (const value of [{}, { site: undefined }, Object.create(null), [[1], {}], runInNewContext("[{}]"), new Date(0)]) {
     assert.equal(Buffer.from(codec.encodeValue(value)).toString(), JSON.stringify(value));
   }
 });
 
-test("an object whose private fields are compiled to WeakMaps is refused", () => {
-  // The initialization of a field #cents for a target below ES2022, by tsc, esbuild, Babel and a minifier.
-  const initializers = ["_Amount_cents.set(this, 5)", "__privateAdd(this, _cents, 5)", "_classPrivateFieldInitSpec(this, _cents, 5)", "e(this,t,5)"];
-  for (const initializer of initializers) {
-    const { prototype } = new Function(`return class { constructor() { ${initializer} } }`)() as Function;
-    assert.throws(() => createJsonCodec().encodeValue(Object.create(prototype)), { code: "invalid_argument", message: /only private/ }, initializer);
-  }
+test("finished requests and children leave nothing in a long-lived signal", async (t) => {
+  const { key } = await createCounter(t);
+  const client = createClient(t);
+  const { signal } = new AbortController();
+  const emitWarning = t.mock.method(process, "emitWarning");
+  // Node.js keeps the results of AbortSignal.any as WeakRefs in a hidden property of each source.
+  const countReferences = (source: AbortSignal) => {
+    const properties = Reflect.ownKeys(source).map((name) => Reflect.get(source, name));
+    return getEventListeners(source, "abort").length + inspect(properties).split("WeakRef").length - 1;
+  };
+  await client.runTransaction(async (transaction) => {
+    const initialCount = countReferences(transaction.signal);
+    await Promise.all(Array.from({ length: 20 }, () => transaction.addToCounter(key, 1n, { signal })));
+    await transaction.runChild((child) => child.getCounter(key, { signal }));
+    assert.equal(countReferences(transaction.signal), initialCount);
+  }, { signal });
+  assert.deepEqual([countReferences(signal), emitWarning.mock.callCount()], [0, 0]);
 });
 
-test("an object without a defined field is encoded although its class passes this to a function", () => {
-  const statements = [
-    "Object.assign(this, fields)", "Object.assign(this,e,t)", "assign(this, fields)", "n(this,e)", "Base.call(this, fields)", "this.save.bind(this, 1)",
-    'Object.defineProperty(this, "status", {})', '__publicField(this, "status")', 'e(this,"status",t)', "Reflect.set(this, name, value)", "_.set(this, name, value)",
-    "this.status = __runInitializers(this, _status_initializers, void 0)", "this.status=e(this,t,void 0)",
-  ];
-  for (const statement of statements) {
-    const { prototype } = new Function(`return class { constructor() { ${statement} } }`)() as Function;
-    assert.equal(Buffer.from(createJsonCodec().encodeValue(Object.create(prototype))).toString(), "{}", statement);
-  }
-});
+test("an error after timeoutMs has the reason deadline_exceeded", async (t) => {
+  const { key } = await createCounter(t);
+  const { client, proxy } = await createProxiedClient(t);
+  const expected = { reason: "deadline_exceeded", message: /^(?!.*(client canceled|proxy))/ };
+  await client.describeCluster();
+  proxy.delaysMs.push(2000);
+  await assert.rejects(client.runProcedure(getPool, "site-01", { snapshot: true, timeoutMs: 100 }), expected);
 
-/** encodeInstance returns the JSON or the error code for an instance without fields, of the class with the source text classSource. */
-function encodeInstance(classSource: string): string {
-  const { prototype } = new Function(`return ${classSource}`)() as Function;
-  try {
-    return Buffer.from(createJsonCodec().encodeValue(Object.create(prototype))).toString();
-  } catch (error) {
-    return (error as FencetxError).code;
-  }
-}
-
-test("an object whose private fields are compiled and minified is refused", (t) => {
-  // The form in which Babel and a minifier initialize and set a field #amount.
-  const outcome = encodeInstance("class{constructor(t){a(this,i,void 0),c(i,this,t)}getAmount(){return n(i,this)}}");
-  expectFailure(t, "typescript-minified-class-misjudged", () => assert.equal(outcome, "invalid_argument"));
-});
-
-test("an object of a minified derived class without private fields is encoded", (t) => {
-  // The form of Babel's _callSuper(this, Money, args) for ES5, after a minifier.
-  const outcome = encodeInstance('function t(){var e;return e=o(this,t,[].concat(r)),u(e,"amount",void 0),e}');
-  expectFailure(t, "typescript-minified-class-misjudged", () => assert.equal(outcome, "{}"));
-});
-
-test("an undefined public field does not hide that all others are private", () => {
-  class Filter {
-    site: string | undefined;
-    constructor(site?: string) {
-      this.site = site;
-    }
-  }
-  class Amount extends Filter {
-    #cents = 5;
-    getCents() {
-      return this.#cents;
-    }
-  }
-  assert.throws(() => createJsonCodec().encodeValue(new Amount()), { code: "invalid_argument", message: /only private/ });
-  assert.equal(Buffer.from(createJsonCodec().encodeValue(new Filter())).toString(), "{}");
+  const transaction = await createClient(t).beginTransaction();
+  await (await transaction.beginChild()).putCounter(key, 1n);
+  await assert.rejects(transaction.putCounter(key, 2n, { timeoutMs: 200 }), expected);
 });
 
 test("a queued operation keeps its inherited options", async () => {
   const order = new KeyOrder();
   const options = { maxAttempts: 1, signal: new AbortController().signal };
-  void order.runInOrder("key", undefined, {}, async () => {});
-  const { maxAttempts, signal } = await order.runInOrder("key", undefined, Object.create(options), async (remaining) => remaining);
+  void order.runInOrder("key", "write", {}, async () => {});
+  const { maxAttempts, signal } = await order.runInOrder("key", "write", Object.create(options), async (remaining) => remaining);
   assert.deepEqual({ maxAttempts, signal }, options);
 });
 
@@ -1094,15 +606,15 @@ test("an operation refuses a missing argument, and an option that it would ignor
   const { key } = await createCounter(t);
   await createClient(t).runTransaction(async (transaction) => {
     for (const missing of [undefined, null] as never[]) {
-      await assert.rejects(transaction.addToCounter(key, missing), { code: "invalid_argument", message: /delta/ });
-      await assert.rejects(transaction.emitEvent(defineTopic("notes"), missing, {}), { code: "invalid_argument", message: /key/ });
-      await assert.rejects(transaction.putCounter(key, missing), { code: "invalid_argument" });
-      await assert.rejects(transaction.putBytes(key, missing), { code: "invalid_argument" });
-      await assert.rejects(transaction.deleteRecord(missing), { code: "invalid_argument" });
+      await checkChildFailure(transaction, (child) => child.addToCounter(key, missing), { code: "invalid_argument", message: /delta/ });
+      await checkChildFailure(transaction, (child) => child.emitEvent(defineTopic("notes"), missing, {}), { code: "invalid_argument", message: /key/ });
+      await checkChildFailure(transaction, (child) => child.putCounter(key, missing), { code: "invalid_argument" });
+      await checkChildFailure(transaction, (child) => child.putBytes(key, missing), { code: "invalid_argument" });
+      await checkChildFailure(transaction, (child) => child.deleteRecord(missing), { code: "invalid_argument" });
     }
-    await assert.rejects(transaction.putCounter(key, -1n, { floor: 0n } as object), { code: "invalid_argument", message: /floor/ });
-    await assert.rejects(transaction.readRange({ prefix: "test/" }, { forUpdate: true } as object), { message: /option forUpdate/ });
-    await assert.rejects(transaction.callProcedure(finishJob, "absent-job", { noWait: true } as object), { message: /option noWait/ });
+    await checkChildFailure(transaction, (child) => child.putCounter(key, -1n, { floor: 0n } as object), { code: "invalid_argument", message: /floor/ });
+    await checkChildFailure(transaction, (child) => child.readRange({ prefix: "test/" }, { forUpdate: true } as object), { message: /option forUpdate/ });
+    await checkChildFailure(transaction, (child) => child.callProcedure(finishJob, "absent-job", { noWait: true } as object), { message: /option noWait/ });
   });
 });
 
@@ -1203,7 +715,7 @@ test("a body that fails after its handle has committed is neither repeated nor r
     await client.resumeTransaction(transaction.handle).commit();
     throw new FencetxError("unavailable", "the other service's response is lost");
   };
-  const fallBack = (parent: Transaction) => parent.runChild(commitAndFail).catch(() => parent.addToCounter(key, 10n));
+  const fallBack = (parent: Transaction) => parent.tryChild(commitAndFail).then(() => parent.addToCounter(key, 10n));
   await assert.rejects(client.runTransaction(fallBack, { maxAttempts: 1 }), { code: "unavailable" });
   assert.equal(await readCounter(), 0n);
   await assert.rejects(client.runTransaction(commitAndFail, { maxAttempts: 2 }), { code: "outcome_unknown" });

@@ -14,14 +14,11 @@ const gpus = { site: "site-03", name: "example/gpus" };
 const freeCpuCount = await client.runTransaction(async (transaction) => {
   await transaction.putCounter(cpus, 8n);
   await transaction.putCounter(gpus, 0n);
-  try {
-    await transaction.runChild(async (child) => {
-      await child.addToCounter(cpus, -2n);
-      await child.addToCounter(gpus, -1n); // Fails, which undoes the line above.
-    });
-  } catch (error) {
-    if (!isFencetxError(error, "out_of_bounds")) throw error;
-  }
+  const result = await transaction.tryChild(async (child) => {
+    await child.addToCounter(cpus, -2n);
+    await child.addToCounter(gpus, -1n); // Fails, which undoes the line above.
+  });
+  if (!result.ok && !isFencetxError(result.error, "out_of_bounds")) throw result.error;
   return transaction.getCounter(cpus);
 });
 console.log(freeCpuCount); // 8n

@@ -5,7 +5,7 @@ import { after, before, test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { BookingStatus, createFreightClient, RejectionCause } from "../src/freight.js";
-import { Client, createId, freeFinished, type ClientOptions } from "../src/index.js";
+import { Client, createId, freeFinished, isFencetxError, type ClientOptions } from "../src/index.js";
 import { Cluster, runCommand, waitUntil } from "./cluster.js";
 
 const cluster = new Cluster();
@@ -148,9 +148,10 @@ test("an archived booking is stored, and its ID expires", async (t) => {
 
 test("a handle works only with the token that began its transaction", async (t) => {
   const transaction = await createClient(t).beginTransaction();
-  await assert.rejects(transaction.putCounter({ site: "site-02", name: "v/V1" }, 1n), { code: "permission_denied" });
+  const result = await transaction.tryChild((child) => child.putCounter({ site: "site-02", name: "v/V1" }, 1n));
+  assert.ok(!result.ok && isFencetxError(result.error, "permission_denied"));
   const otherClient = createClient(t, { tokenFile: cluster.getDeploymentPath("tokens/second.token") });
-  await assert.rejects(otherClient.resumeTransaction(transaction.handle).putCounter({ name: "example/counter" }, 1n), { code: "not_found" });
+  await assert.rejects(otherClient.resumeTransaction(transaction.handle).putCounter({ name: "example/counter" }, 1n), { code: "aborted", reason: "unknown_handle" });
   await assert.rejects(otherClient.resumeTransaction(transaction.handle).addToCounter({ name: "example/counter" }, 1n), { code: "aborted" });
   assert.equal(await transaction.getCounter({ name: "example/counter" }), undefined);
   await transaction.commit();

@@ -50,8 +50,6 @@ export class FaultProxy {
   readonly claimReplacements: string[] = [];
   /** Each Renew and KeepAlive is answered as by a node that reaches no coordinator. */
   isPartitioned = false;
-  /** The header Fencetx-Guard is not forwarded, as if the node had an earlier release. */
-  removesGuardMarks = false;
   /** How the next streams are refused without being forwarded. */
   readonly refusals: ("reset" | "goaway")[] = [];
   readonly #drainingSessions = new WeakSet<object>();
@@ -95,9 +93,6 @@ export class FaultProxy {
     }
     if (request.headers["fencetx-claim"] !== undefined && this.claimReplacements.length > 0) {
       request.headers["fencetx-claim"] = this.claimReplacements.shift();
-    }
-    if (this.removesGuardMarks) {
-      delete request.headers["fencetx-guard"];
     }
     const headers = Object.entries(request.headers).flatMap(([name, value]): [string, string][] => (/^(content-type|grpc-timeout|fencetx-)/.test(name) ? [[name, String(value)]] : []));
     const sendRequest = () => fetch(this.#targetUrl + request.url, { method: "POST", headers, body });

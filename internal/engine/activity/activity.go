@@ -74,10 +74,8 @@ type parentState struct {
 	children []*Child
 	// runningCount counts the running children, and awaitedCount those of them for which there is a wait.
 	runningCount, awaitedCount int32
-	// guardCount counts the running children that are guards.
-	guardCount int32
-	phase      phase
-	isFenced   bool
+	phase                      phase
+	isFenced                   bool
 	// isFinishQueued reports that a finishEffect is queued.
 	isFinishQueued bool
 	// hasWrites reports writes or exclusive locks of the activity or of its accepted descendants.

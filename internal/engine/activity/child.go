@@ -65,8 +65,6 @@ type childExtra struct {
 	isExemptFromSerialOrder bool
 	// needsFailureAck reports that the callee waits for a protocol.RequiredFailureAck.
 	needsFailureAck bool
-	// isGuard marks a subtransaction of protocol.BeginGuard.
-	isGuard bool
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
 }
@@ -118,22 +116,12 @@ func (a *Activity) addChild(c *Child, invalid *txerror.Error) {
 }
 
 func (a *Activity) checkChildLimits(c *Child) *txerror.Error {
-	// Guards and other children have a limit each.
-	count := a.runningCount - a.guardCount
-	if c.getExtra().isGuard {
-		count = a.guardCount
-	}
 	switch {
-	case a.self != nil && a.self.getExtra().isGuard:
-		return txerror.New(txerror.InvalidArgument, "subtransaction %s is a guard, which must stay empty", a.getID())
-	case c.getExtra().isGuard && count < narrowFanOut:
-		// A guard is empty, and its refusal would abort a session that can otherwise commit.
-		return nil
 	case a.path.GetDepth() >= protocol.MaxDepth:
 		return txerror.New(txerror.InvalidArgument, "nesting depth %d is above the limit %d", a.path.GetDepth()+1, protocol.MaxDepth)
-	case count >= protocol.MaxRunningChildren:
+	case a.runningCount >= protocol.MaxRunningChildren:
 		return txerror.New(txerror.InvalidArgument, "fan-out %d is above the limit %d on unfinished children",
-			count+1, protocol.MaxRunningChildren)
+			a.runningCount+1, protocol.MaxRunningChildren)
 	default:
 		return cmp.Or(a.tree.checkFailureCount(protocol.MaxFailedChildren), a.checkFanOutCapacity())
 	}
@@ -150,9 +138,6 @@ func (a *Activity) appendChild(c *Child) {
 		a.tree.runtime.wideChildCount++
 	}
 	a.runningCount++
-	if c.getExtra().isGuard {
-		a.guardCount++
-	}
 }
 
 // AddFailedChild returns a child that has failed with err, which a therefore cannot ignore.

@@ -7,14 +7,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // maxHandles bounds the subtransactions of one interactive transaction.
 const maxHandles = 1 << 16
-
-// maxRetainedGuards bounds the closed guards whose commit can be repeated. A later repeat gets the answer to an unknown handle.
-const maxRetainedGuards = 1024
 
 // errClientAborted is the cause of an activity that its client aborted.
 var errClientAborted = txerror.New(txerror.Aborted, "the client aborted the transaction")
@@ -29,8 +27,6 @@ type session struct {
 	// children keeps finished subtransactions too, so that a commit or an abort can be repeated.
 	children   map[[16]byte]*Activity
 	cancelable cancelableSet
-	// guardTokens has the guards in children, in the order of their eviction.
-	guardTokens [][16]byte
 	// operationIDs has each Request.OperationID whose operation may have run.
 	operationIDs map[uint64]bool
 	// hasSentResult reports that the client may know the result of an operation or a call.
@@ -135,6 +131,8 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		if response.Err != nil && response.Err.Code == txerror.Overloaded {
 			// The client may send the same request again.
 			delete(t.session.operationIDs, request.OperationID)
+		} else if response.Err != nil && request.FailsParent && request.Kind != protocol.RequestBeginChild {
+			a.recordFailure(response.Err)
 		}
 		if response.Age = t.age; t.state == rootAborting || (t.state == rootEnded && t.top.err != nil) {
 			response.Outcome = protocol.OutcomeAborted
@@ -194,6 +192,9 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	return nil
 }
 
+// recordFailure makes a rollback-only: its commit, by any holder of its handle, fails with err or an earlier failure.
+func (a *Activity) recordFailure(err *txerror.Error) { a.addChild(&Child{}, err) }
+
 // claimOperationID refuses an operation that a proxy has repeated.
 func (s *session) claimOperationID(id uint64) *txerror.Error {
 	switch {
@@ -229,7 +230,7 @@ type childTicket Child
 
 func (c *childTicket) Cancel() {
 	child := (*Child)(c)
-	child.interruptChild(appendWait(errRequestCanceled, child.describeWait()))
+	child.interruptChild(appendWait(protocol.ErrRequestCanceled, child.describeWait()))
 }
 
 // awaitResult calls onDone once a client's operation has a result.
@@ -258,15 +259,16 @@ func (c *childTimeout) HandleTimer() {
 func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	t := a.tree.root
 	c, invalid := t.session.cancelable.newChild(a, request.ChildID)
-	isGuard := string(request.Arguments) == protocol.BeginGuard
-	if isGuard {
-		c.ensureExtra().isGuard = true
-	} else if count := len(t.session.children) - len(t.session.guardTokens); count >= maxHandles {
+	if count := len(t.session.children); count >= maxHandles {
 		invalid = txerror.New(txerror.InvalidArgument, "subtransaction count %d is above the limit %d", count+1, maxHandles)
 	}
 	a.openLocal(c, invalid)
 	if c.local == nil {
 		return protocol.Response{Err: c.err}
+	}
+	if request.FailsParent {
+		// No code has learned of a failure that is not reported, so it fails the commit of a.
+		c.outcome = nesting.Outcome{}
 	}
 	if env := t.runtime.env; request.Timeout > 0 {
 		env.Timers.Set(&c.ensureExtra().timer, addTimeout(env.Clock.GetNow(), request.Timeout), (*childTimeout)(c))
@@ -276,24 +278,7 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 		t.session.children = map[[16]byte]*Activity{}
 	}
 	t.session.children[token] = c.local
-	if isGuard {
-		t.session.addGuard(token)
-	}
 	return protocol.Response{Handle: protocol.Handle{Transaction: t.id, Token: token}, Outcome: protocol.OutcomeOpen}
-}
-
-// addGuard evicts closed guards above maxRetainedGuards. An open one keeps its handle, so each call examines two.
-func (s *session) addGuard(token [16]byte) {
-	s.guardTokens = append(s.guardTokens, token)
-	for range min(len(s.guardTokens)-maxRetainedGuards, 2) {
-		oldest := s.guardTokens[0]
-		s.guardTokens = s.guardTokens[1:]
-		if s.children[oldest].phase == phaseFinished {
-			delete(s.children, oldest)
-		} else {
-			s.guardTokens = append(s.guardTokens, oldest)
-		}
-	}
 }
 
 // commitOrAbort commits or aborts a, and responds with its outcome. A repeat gets the same outcome.
@@ -301,11 +286,15 @@ func (a *Activity) commitOrAbort(request *protocol.Request, respond func(protoco
 	isCommit := request.Kind == protocol.RequestCommit
 	if isCommit && a.phase == phaseRunning && a.runningCount > 0 {
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen,
-			Err: txerror.New(txerror.InvalidArgument, "activity %s has %d unfinished operations or subtransactions", a.getID(), a.runningCount)})
+			Err: txerror.New(txerror.InvalidArgument, "activity %s has %d unfinished operations or subtransactions; "+
+				"each child must end first, and each holder of a shared handle must commit its own work", a.getID(), a.runningCount)})
 		return
 	}
 	if t := a.tree.root; a.self == nil {
 		t.listeners = append(t.listeners, func(response protocol.Response) { respond(adaptOutcome(request, response)) })
+	}
+	if string(request.Arguments) == protocol.AbortKeepingParent && !isCommit && a.self != nil && a.phase == phaseRunning {
+		a.self.outcome.MarkReported()
 	}
 	if isCommit {
 		a.handleReturn(nil, nil)
@@ -335,8 +324,7 @@ func (a *Activity) findAbortCause() *txerror.Error {
 func (s *session) describeCommit() *coordinator.Retained {
 	retained := &coordinator.Retained{Secret: bindSecret(s.secret, s.principal)}
 	for token, a := range s.children {
-		// maxHandles does not bound the guards, and their outcomes do not matter.
-		if a.findAbortCause() != nil && !a.self.getExtra().isGuard {
+		if a.findAbortCause() != nil {
 			retained.AbortedNonces = append(retained.AbortedNonces, getNonce(token))
 		}
 	}

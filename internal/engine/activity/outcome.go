@@ -32,9 +32,6 @@ func (c *Child) stopChild() {
 	parent.tree.unlockSerial(c)
 	parent.tree.scheduleStatus()
 	parent.runningCount--
-	if c.getExtra().isGuard {
-		parent.guardCount--
-	}
 	if parent.runningCount >= narrowFanOut {
 		parent.tree.runtime.wideChildCount--
 	}
@@ -115,23 +112,9 @@ func (c *Child) undoChild(cause *txerror.Error, isViewShared bool) {
 	}
 }
 
-// getAdjacentFailureStatus returns the status of a failed sibling next to c, or else Settled. A guard has no locks, so it
-// can join that range of failures, which it would otherwise split.
-func (c *Child) getAdjacentFailureStatus() nesting.Status {
-	for _, failure := range c.parent.tree.knowledge.GetFailures() {
-		if failure.Parent == c.parent.path && (failure.Last+1 == c.index || failure.First == c.index+1) {
-			return failure.Status
-		}
-	}
-	return nesting.Settled
-}
-
 // settleChild makes the final outcome of c known to the tree and to the shards that wait for it.
 func (c *Child) settleChild(status nesting.Status) {
 	parent := c.parent
-	if status == nesting.Settled && c.getExtra().isGuard {
-		status = c.getAdjacentFailureStatus()
-	}
 	if status != nesting.Settled {
 		parent.tree.addFacts(nesting.Fact{Status: status, Parent: parent.path, First: c.index, Last: c.index})
 	}

@@ -43,7 +43,7 @@ type releaseWaiter struct {
 func (w *releaseWaiter) Cancel() {
 	if index := slices.Index(w.pending.waiters, w); index >= 0 {
 		w.pending.waiters = slices.Delete(w.pending.waiters, index, index+1)
-		w.done(protocol.Response{Err: errRequestCanceled})
+		w.done(protocol.Response{Err: protocol.ErrRequestCanceled})
 	}
 }
 

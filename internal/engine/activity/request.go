@@ -72,7 +72,7 @@ func (q *queuedRequest) HandleAdmission(delay time.Duration, refusal admission.R
 
 func (q *queuedRequest) Cancel() {
 	if q.Withdraw() {
-		q.done(protocol.Response{Err: errRequestCanceled, Outcome: protocol.OutcomeAborted})
+		q.done(protocol.Response{Err: protocol.ErrRequestCanceled, Outcome: protocol.OutcomeAborted})
 	} else if q.ticket != nil {
 		q.ticket.Cancel()
 	}

@@ -34,8 +34,7 @@ const (
 	rootEnded
 )
 
-// errRequestCanceled is the cause of a transaction whose client gave up.
-var errRequestCanceled = txerror.New(txerror.Canceled, "the client canceled the request")
+
 
 // root is the tree of a top-level transaction.
 type root struct {
@@ -114,7 +113,7 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 }
 
 // Cancel implements Ticket.
-func (t *root) Cancel() { t.fenceTree(appendWait(errRequestCanceled, t.top.describeWait())) }
+func (t *root) Cancel() { t.fenceTree(appendWait(protocol.ErrRequestCanceled, t.top.describeWait())) }
 
 // GetFailures implements coordinator.Root.
 func (t *root) GetFailures() []nesting.Fact { return t.knowledge.GetFailures() }

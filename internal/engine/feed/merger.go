@@ -64,7 +64,7 @@ func (p *PageRequest) getPollBytes() int { return min(p.estimateBytes(), pollByt
 // Cancel fails the request, unless it has been answered.
 func (p *PageRequest) Cancel() {
 	if p.reader != nil && p.reader.request == p {
-		p.reader.closeReader(txerror.New(txerror.Canceled, "the client canceled the request"))
+		p.reader.closeReader(protocol.ErrRequestCanceled)
 	}
 }
 

@@ -94,7 +94,8 @@ func (f *forward) failRequest() {
 	err := txerror.New(txerror.OutcomeUnknown, "the leader of coordinator %s did not answer, and may have executed the request", name)
 	switch {
 	case f.delivery.Node == 0 && f.isCanceled:
-		err = errCanceled
+		err = txerror.New(txerror.Canceled, "%s while waiting for a leader of coordinator %s",
+			protocol.ErrRequestCanceled.Message, name)
 	case f.delivery.Node == 0:
 		err = txerror.New(txerror.Unavailable, "coordinator %s has no reachable leader", name)
 	case request.Kind == protocol.RequestBegin || request.Kind == protocol.RequestRenew || request.Kind == protocol.RequestGetOutcome,

@@ -95,7 +95,7 @@ func (s *freshSnapshot) validateResponse() {
 		s.response.Timestamp = min(s.response.Timestamp, g.env.Clock.GetNow())
 		s.finishRequest(s.response)
 	case s.isCanceled:
-		s.finishRequest(protocol.Response{Err: errCanceled})
+		s.finishRequest(protocol.Response{Err: protocol.ErrRequestCanceled})
 	case isStale:
 		s.timer.Stop()
 		g.waiting.PushBack(&s.waitingLink, s)
@@ -176,7 +176,7 @@ func (s *freshSnapshot) Cancel() {
 	s.isCanceled = true
 	switch {
 	case s.waitingLink.IsLinked():
-		s.finishRequest(protocol.Response{Err: errCanceled})
+		s.finishRequest(protocol.Response{Err: protocol.ErrRequestCanceled})
 	case s.done != nil && s.ticket != nil:
 		s.ticket.Cancel()
 	}

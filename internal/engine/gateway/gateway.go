@@ -34,10 +34,7 @@ const (
 	maxRenewHandles = 1 << 18
 )
 
-var (
-	errAbandoned = txerror.New(txerror.Unavailable, "the request was abandoned while it waited")
-	errCanceled  = txerror.New(txerror.Canceled, "the client canceled the request")
-)
+var errAbandoned = txerror.New(txerror.Unavailable, "the request was abandoned while it waited")
 
 // Gateway is the entry of one node's clients.
 type Gateway struct {
@@ -287,7 +284,7 @@ func (w *clockWait) HandleTimer() {
 
 func (w *clockWait) Cancel() {
 	if w.link.IsLinked() {
-		w.failRequest(errCanceled)
+		w.failRequest(protocol.ErrRequestCanceled)
 	} else if w.ticket != nil {
 		w.ticket.Cancel()
 	}

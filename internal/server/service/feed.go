@@ -18,7 +18,8 @@ func (s *Service) Emit(ctx context.Context, call *connect.Request[rpc.EmitReques
 	var w wire.Writer
 	event := call.Msg.Event
 	changefeed.PutEvent(&w, event.GetTopic(), event.GetKey(), event.GetValue())
-	request := protocol.Request{Kind: protocol.RequestEmit, Arguments: w.Data, OperationID: call.Msg.OperationId}
+	request := protocol.Request{Kind: protocol.RequestEmit, Arguments: w.Data, OperationID: call.Msg.OperationId,
+		FailsParent: call.Msg.RollbackOnFailure}
 	return executeOnHandle(ctx, s, call.Msg.Handle, request, newEmptyResponse[rpc.EmitResponse])
 }
 

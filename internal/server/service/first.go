@@ -26,7 +26,8 @@ func (s *Service) CallFirst(ctx context.Context, call *connect.Request[rpc.CallF
 	if err != nil {
 		return nil, connecterror.Encode(err)
 	}
-	request := protocol.Request{Kind: protocol.RequestCallFirst, Arguments: arguments, OperationID: call.Msg.OperationId}
+	request := protocol.Request{Kind: protocol.RequestCallFirst, Arguments: arguments, OperationID: call.Msg.OperationId,
+		FailsParent: call.Msg.RollbackOnFailure}
 	return executeOnHandle(ctx, s, call.Msg.Handle, request, func(response protocol.Response) *rpc.CallFirstResponse {
 		index, output := protocol.DecodeSelection(response.Result)
 		return &rpc.CallFirstResponse{Index: &index, Result: output}

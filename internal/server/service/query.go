@@ -18,7 +18,8 @@ import (
 // ReadRange implements rpc.TransactionServiceHandler.
 func (s *Service) ReadRange(ctx context.Context, call *connect.Request[rpc.ReadRangeRequest]) (*connect.Response[rpc.ReadRangeResponse], error) {
 	message := call.Msg
-	return s.readPage(ctx, message.Handle, message.Snapshot, &query.Request{Site: message.Site, Affinity: message.Affinity, Prefix: message.Prefix,
+	source := pageSource{handle: message.Handle, failsParent: message.RollbackOnFailure, snapshot: message.Snapshot}
+	return s.readPage(ctx, source, &query.Request{Site: message.Site, Affinity: message.Affinity, Prefix: message.Prefix,
 		Start: message.Start, End: message.End, Limit: int(message.Limit), Cursor: message.Cursor, NoWait: message.NoWait})
 }
 
@@ -28,23 +29,30 @@ func (s *Service) ReadIndex(ctx context.Context, call *connect.Request[rpc.ReadI
 	if message.Index == "" {
 		return nil, connecterror.Encode(txerror.New(txerror.InvalidArgument, "index is empty"))
 	}
-	page, err := s.readPage(ctx, "", message.Snapshot, &query.Request{Site: message.Site, Index: message.Index, Term: string(message.Term),
-		Limit: int(message.Limit), Cursor: message.Cursor})
+	page, err := s.readPage(ctx, pageSource{snapshot: message.Snapshot}, &query.Request{Site: message.Site,
+		Index: message.Index, Term: string(message.Term), Limit: int(message.Limit), Cursor: message.Cursor})
 	if err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(&rpc.ReadIndexResponse{Records: page.Msg.Records, Cursor: page.Msg.Cursor, Timestamp: page.Msg.Timestamp}), nil
 }
 
-// readPage runs selection in the transaction of handle or, if that is empty, in a snapshot.
-func (s *Service) readPage(ctx context.Context, handle string, snapshot *rpc.Snapshot, selection *query.Request) (*connect.Response[rpc.ReadRangeResponse], error) {
+// pageSource is the transaction of handle or, if that is empty, a snapshot.
+type pageSource struct {
+	handle      string
+	failsParent bool
+	snapshot    *rpc.Snapshot
+}
+
+func (s *Service) readPage(ctx context.Context, source pageSource, selection *query.Request) (*connect.Response[rpc.ReadRangeResponse], error) {
 	request := protocol.Request{Kind: protocol.RequestCall, Procedure: query.ProcedureName, Arguments: selection.Encode()}
 	var err error
 	switch {
-	case handle == "":
-		setSnapshot(&request, snapshot)
-	case snapshot == nil:
-		request.Handle, err = protocol.ParseHandle(handle)
+	case source.handle == "":
+		setSnapshot(&request, source.snapshot)
+	case source.snapshot == nil:
+		request.FailsParent = source.failsParent
+		request.Handle, err = protocol.ParseHandle(source.handle)
 	default:
 		err = txerror.New(txerror.InvalidArgument, "handle and snapshot are both set; expected at most one")
 	}

@@ -18,6 +18,7 @@ type recordRequest interface {
 	GetHandle() string
 	GetKey() *rpc.Key
 	GetNoWait() bool
+	GetRollbackOnFailure() bool
 }
 
 // executeAccess is executeOnHandle for an operation on the record that message names.
@@ -32,7 +33,8 @@ func executeAccess[Message any](ctx context.Context, s *Service, message recordR
 		return nil, connecterror.Encode(err)
 	}
 	operation.Key, operation.NoWait = key, message.GetNoWait()
-	request := protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation}
+	request := protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation,
+		FailsParent: message.GetRollbackOnFailure()}
 	if write, isWrite := message.(interface{ GetOperationId() uint64 }); isWrite {
 		request.OperationID = write.GetOperationId()
 	}

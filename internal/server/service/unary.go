@@ -127,15 +127,10 @@ func (s *Service) Begin(ctx context.Context, call *connect.Request[rpc.BeginRequ
 	})
 }
 
-// headerGuard is a request header of BeginChild, which marks it with protocol.BeginGuard.
-const headerGuard = "Fencetx-Guard"
-
 // BeginChild implements rpc.TransactionServiceHandler.
 func (s *Service) BeginChild(ctx context.Context, call *connect.Request[rpc.BeginChildRequest]) (*connect.Response[rpc.BeginChildResponse], error) {
 	request := protocol.Request{Kind: protocol.RequestBeginChild, OperationID: call.Msg.OperationId, Timeout: convertMilliseconds(call.Msg.TimeoutMs)}
-	if call.Header().Get(headerGuard) == "true" {
-		request.Arguments = []byte(protocol.BeginGuard)
-	}
+	request.FailsParent = call.Msg.RollbackOnFailure
 	return executeOnHandle(ctx, s, call.Msg.Handle, request, func(response protocol.Response) *rpc.BeginChildResponse {
 		return &rpc.BeginChildResponse{Handle: protocol.EncodeHandle(response.Handle)}
 	})
@@ -149,7 +144,8 @@ func (s *Service) Call(ctx context.Context, call *connect.Request[rpc.CallReques
 		return nil, connecterror.Encode(err)
 	}
 	request := protocol.Request{Kind: protocol.RequestCall, Shard: shard, Procedure: message.Procedure, Arguments: message.Arguments,
-		Timeout: convertMilliseconds(message.TimeoutMs), IsLongRunning: message.LongRunning, OperationID: message.OperationId}
+		Timeout: convertMilliseconds(message.TimeoutMs), IsLongRunning: message.LongRunning, OperationID: message.OperationId,
+		FailsParent: message.RollbackOnFailure}
 	return executeOnHandle(ctx, s, message.Handle, request, func(response protocol.Response) *rpc.CallResponse {
 		return &rpc.CallResponse{Result: response.Result}
 	})
@@ -164,7 +160,11 @@ func (s *Service) Commit(ctx context.Context, call *connect.Request[rpc.CommitRe
 
 // Abort implements rpc.TransactionServiceHandler.
 func (s *Service) Abort(ctx context.Context, call *connect.Request[rpc.AbortRequest]) (*connect.Response[rpc.AbortResponse], error) {
-	return executeOnHandle(ctx, s, call.Msg.Handle, protocol.Request{Kind: protocol.RequestAbort}, func(response protocol.Response) *rpc.AbortResponse {
+	request := protocol.Request{Kind: protocol.RequestAbort}
+	if call.Msg.KeepParent {
+		request.Arguments = []byte(protocol.AbortKeepingParent)
+	}
+	return executeOnHandle(ctx, s, call.Msg.Handle, request, func(response protocol.Response) *rpc.AbortResponse {
 		return &rpc.AbortResponse{Outcome: outcomeMessages[response.Outcome]}
 	})
 }

@@ -1,0 +1,367 @@
+// Invariant: a transaction sends no commit after a failure that no try method has contained. The failure of a child
+// passes to its ancestors, up to the nearest child of tryChild, and the client aborts the last of them.
+
+import { setImmediate as waitForNextTask } from "node:timers/promises";
+import { inspect } from "node:util";
+
+import type { Channel } from "./channel.js";
+import { FencetxError, hasAbortedOutcome } from "./errors.js";
+import { Outcome, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
+import { newAlreadyCommittedError } from "./renewer.js";
+import { convertLostResponse, isUndecidedOnHandle, runWithRetries } from "./retry.js";
+import type { RetryOptions, RetryPolicy } from "./retry.js";
+import { watchSignal } from "./signal.js";
+
+/**
+ * State is what the client knows about a transaction's outcome:
+ *
+ * - "open" accepts operations.
+ * - "draining" is a commit that waits for the pending operations.
+ * - "committing" has sent a commit, which is pending or has an unknown outcome.
+ * - "committed_by_other" has learned of another holder's commit from a renewal, without its timestamp.
+ * - "committed" and "aborted" are confirmed by the coordinator.
+ * - "unrenewed" sends no commit because its renewals have ended, although none of its work has failed.
+ * - "rollback_only" sends no first commit, and its abort is not confirmed.
+ */
+type State =
+  | { name: "open" | "draining" | "committed_by_other" }
+  | { name: "committing"; unknownError?: FencetxError }
+  | { name: "committed"; timestamp: bigint }
+  | { name: "unrenewed" | "rollback_only" | "aborted"; error: FencetxError };
+
+/** Origin says how a transaction began. A failure of a contained child leaves its parent open. */
+export type Origin = { kind: "begun" | "resumed" } | { kind: "child" | "contained_child"; parent: Lifecycle };
+
+const { method } = TransactionService;
+const commitTimeoutMs = 10_000;
+const abortTimeoutMs = 1000;
+const abortPolicy: RetryPolicy = { effect: "idempotent", isFinal: hasAbortedOutcome };
+const commitPolicy: RetryPolicy = { ...abortPolicy, isUndecided: isUndecidedOnHandle };
+
+/** Lifecycle decides whether a transaction or subtransaction may commit, and sends its commit or abort. */
+export class Lifecycle {
+  readonly handle: string;
+  /** Another process may have the handle, and so may commit it. */
+  isShared: boolean;
+  /** The handle of the subtransaction that has this holder's work on a shared handle. Only commit ends it. */
+  workHandle: Promise<string> | undefined;
+  readonly #channel: Channel;
+  readonly #parent: Lifecycle | undefined;
+  readonly #failsParent: boolean;
+  readonly #controller = new AbortController();
+  readonly #pendingOperations = new Set<Promise<unknown>>();
+  #state: State = { name: "open" };
+  #pendingCommit: Promise<bigint> | undefined;
+  #pendingAbort: Promise<FencetxError | undefined> | undefined;
+
+  constructor(channel: Channel, handle: string, origin: Origin) {
+    this.#channel = channel;
+    this.handle = handle;
+    this.isShared = origin.kind === "resumed";
+    this.#failsParent = origin.kind === "child";
+    if ("parent" in origin) {
+      const { signal } = origin.parent;
+      this.#parent = origin.parent;
+      const endWatch = watchSignal(signal, () => this.#preventCommit(signal.reason));
+      watchSignal(this.signal, endWatch);
+    }
+  }
+
+  get signal(): AbortSignal {
+    return this.#controller.signal;
+  }
+
+  /** Reports a failure that the coordinator may not know, so that a new holder of the handle could commit. */
+  get needsAbort(): boolean {
+    return this.#state.name === "rollback_only" && (this.#getFailedParent()?.needsAbort ?? true);
+  }
+
+  /** runOperation makes commit wait for run. If run throws, the transaction becomes rollback-only. */
+  runOperation<Result>(run: () => Promise<Result>): Promise<Result> {
+    const { name } = this.#state;
+    if (name === "committing" || name === "committed") {
+      // The parent would otherwise commit a part of this child's work.
+      this.#parent?.recordFailure(newLateOperationError());
+      // No commit may be left to report the error, so an unhandled one stays an unhandled rejection.
+      return Promise.reject(name === "committed" ? newAlreadyCommittedError() : newLateOperationError());
+    }
+    const start = name === "open" ? run() : Promise.reject(this.signal.reason ?? newLateOperationError());
+    const operation = start.catch((error: unknown) => this.#rejectOperation(error));
+    const forgetOperation = () => this.#pendingOperations.delete(operation);
+    this.#pendingOperations.add(operation);
+    // This also prevents an unhandled rejection, because commit reports the error.
+    void operation.then(forgetOperation, forgetOperation);
+    return operation;
+  }
+
+  async #rejectOperation(error: unknown): Promise<never> {
+    const isConsequence = error === this.signal.reason;
+    this.recordFailure(error);
+    await this.#confirmAbort();
+    if (isConsequence) {
+      // The first error must reach a Promise.all before those that it has caused.
+      await waitForNextTask();
+    }
+    throw error;
+  }
+
+  /** recordFailure makes the transaction rollback-only, and starts its abort. */
+  recordFailure(error: unknown): void {
+    if (this.#state.name === "unrenewed") {
+      this.#state = { name: "rollback_only", error: this.#state.error };
+    }
+    if (this.#hasFailed()) {
+      return;
+    }
+    if (this.#failsParent) {
+      this.#parent?.recordFailure(error);
+    }
+    this.#preventCommit(newRollbackOnlyError(error));
+    void this.#confirmAbort();
+  }
+
+  /** recordTopLevelAbort follows the coordinator's answer that the whole transaction has aborted. */
+  recordTopLevelAbort(error: FencetxError): void {
+    this.#recordAbort(error);
+    for (let ancestor = this.#parent; ancestor !== undefined; ancestor = ancestor.#parent) {
+      ancestor.recordFailure(error);
+    }
+  }
+
+  /** recordRenewalFailure follows the end of the transaction, or of its renewals. */
+  recordRenewalFailure(cause: FencetxError): void {
+    const isCommitted = cause.reason === "already_committed";
+    if (this.#state.name === "open" && this.#pendingOperations.size === 0) {
+      this.#state = isCommitted ? { name: "committed_by_other" } : { name: "unrenewed", error: cause };
+      this.#controller.abort(cause);
+    } else if (!isCommitted) {
+      this.#preventCommit(cause);
+    }
+  }
+
+  /** runBody commits if body returns, and aborts if body or the commit throws. */
+  async runBody<Result>(body: () => Promise<Result>, signal?: AbortSignal): Promise<Result> {
+    try {
+      const result = await body();
+      await this.commit({ signal });
+      return result;
+    } catch (cause) {
+      this.recordFailure(cause);
+      const abortError = await this.#confirmAbort();
+      if (abortError === undefined) {
+        throw cause;
+      }
+      const message = `the body or its commit has failed, and so has the abort: ${abortError.message}`;
+      throw new FencetxError("outcome_unknown", message, { cause });
+    }
+  }
+
+  /** commit implements Transaction.commit. */
+  commit(options: RetryOptions): Promise<bigint> {
+    this.#pendingCommit ??= this.#runCommit(options).finally(() => (this.#pendingCommit = undefined));
+    return this.#pendingCommit;
+  }
+
+  async #runCommit(options: RetryOptions): Promise<bigint> {
+    if (this.#state.name === "open" || this.#state.name === "committed_by_other") {
+      await this.#drainOperations();
+      await this.#commitWork(options);
+    }
+    const state = this.#state;
+    if (state.name === "committed") {
+      return state.timestamp;
+    }
+    if ("error" in state) {
+      throw (await this.#confirmAbort()) ?? state.error;
+    }
+    const unknownError = state.name === "committing" ? state.unknownError : undefined;
+    this.#state = { name: "committing", unknownError };
+    try {
+      const timestamp = await this.#sendCommit(this.handle, options);
+      this.#channel.observeTimestamp(timestamp);
+      this.#state = { name: "committed", timestamp };
+      this.#controller.abort(newAlreadyCommittedError());
+      return timestamp;
+    } catch (error) {
+      throw await this.#recordCommitError(error as FencetxError, unknownError, options.signal);
+    }
+  }
+
+  async #drainOperations(): Promise<void> {
+    this.#state = { name: "draining" };
+    if (this.#pendingOperations.size > 0) {
+      await Promise.allSettled(this.#pendingOperations);
+      // Code that has awaited an operation may start another, which must prevent the commit.
+      await waitForNextTask();
+    }
+  }
+
+  /** #commitWork commits workHandle. It throws only a refusal that leaves the transaction open. */
+  async #commitWork(options: RetryOptions): Promise<void> {
+    if (this.workHandle === undefined || this.#hasFailed()) {
+      return;
+    }
+    try {
+      await this.#sendCommit(await this.workHandle, options);
+      this.workHandle = undefined;
+    } catch (thrown) {
+      const error = thrown as FencetxError;
+      if (hasAbortedOutcome(error)) {
+        this.recordFailure(error);
+      } else if (error.code === "outcome_unknown") {
+        this.recordFailure(convertLostResponse(error, options.signal));
+      } else if (!this.#hasFailed()) {
+        this.#state = { name: "open" };
+        throw error;
+      }
+    }
+  }
+
+  async #sendCommit(handle: string, { maxAttempts, signal, timeoutMs }: RetryOptions): Promise<bigint> {
+    const options = { maxAttempts, signal, timeoutMs: timeoutMs ?? commitTimeoutMs };
+    const { message } = await runWithRetries(commitPolicy, options, (attempt) =>
+      this.#channel.sendRequest(method.commit, { handle }, attempt),
+    );
+    return message.timestamp;
+  }
+
+  /** #recordCommitError returns the error for the caller. unknownError is that of an earlier commit. */
+  async #recordCommitError(error: FencetxError, unknownError?: FencetxError, signal?: AbortSignal): Promise<FencetxError> {
+    if (hasAbortedOutcome(error)) {
+      this.#recordAbort(error);
+      if (this.#failsParent) {
+        this.#parent?.recordFailure(error);
+      }
+      return error;
+    }
+    if ("error" in this.#state) {
+      return this.#state.error;
+    }
+    if (error.code !== "outcome_unknown") {
+      if (unknownError === undefined) {
+        this.#state = this.signal.aborted ? { name: "rollback_only", error: this.signal.reason } : { name: "open" };
+      }
+      return unknownError ?? error;
+    }
+    if (this.#parent === undefined) {
+      this.#state = { name: "committing", unknownError: error };
+      this.#controller.abort(error);
+      return error;
+    }
+    // The parent no longer knows its content, and only its abort makes the failure definite.
+    const failure = convertLostResponse(error, signal);
+    this.#state = { name: "rollback_only", error: failure };
+    this.#parent.recordFailure(failure);
+    return (await this.#confirmAbort()) ?? failure;
+  }
+
+  /** abort implements Transaction.abort. */
+  async abort(): Promise<void> {
+    const keepParent = !this.#hasFailed();
+    this.#preventCommit(new FencetxError("aborted", "Transaction.abort was called"));
+    let error = await (this.#getFailedParent() ? this.#confirmAbort() : this.#requestAbort(keepParent));
+    if (error !== undefined && error.reason !== "already_committed" && this.#parent !== undefined) {
+      const failure = convertLostResponse(error, undefined);
+      this.#parent.recordFailure(failure);
+      error = (await this.#confirmAbort()) ?? failure;
+    }
+    if (error !== undefined) {
+      throw error;
+    }
+  }
+
+  /** #confirmAbort follows a failure, and returns an error unless the writes of this transaction can never commit. */
+  async #confirmAbort(): Promise<FencetxError | undefined> {
+    if (this.#getFailedParent() === undefined) {
+      const error = await this.#requestAbort(false);
+      if (error === undefined) {
+        return undefined;
+      }
+      if (this.#parent === undefined) {
+        const mayCommit = this.isShared || this.#state.name === "committing";
+        return error.reason === "already_committed" ? error : mayCommit ? newUnconfirmedAbortError(error) : undefined;
+      }
+      this.#parent.recordFailure(convertLostResponse(error, undefined));
+    }
+    const parentError = await this.#parent!.#confirmAbort();
+    return parentError?.reason === "already_committed" ? newUnconfirmedAbortError(parentError) : parentError;
+  }
+
+  /** #requestAbort returns an error unless the coordinator confirms the abort. Concurrent calls share a request. */
+  async #requestAbort(keepParent: boolean): Promise<FencetxError | undefined> {
+    switch (this.#state.name) {
+      case "aborted":
+        return undefined;
+      case "committed":
+        return newAlreadyCommittedError();
+      default:
+        this.#pendingAbort ??= this.#sendAbort(keepParent).finally(() => (this.#pendingAbort = undefined));
+        return this.#pendingAbort;
+    }
+  }
+
+  async #sendAbort(keepParent: boolean): Promise<FencetxError | undefined> {
+    try {
+      const { message } = await runWithRetries(abortPolicy, { timeoutMs: abortTimeoutMs }, (attempt) =>
+        this.#channel.sendRequest(method.abort, { handle: this.handle, keepParent }, attempt),
+      );
+      if (message.outcome === Outcome.COMMITTED) {
+        return newAlreadyCommittedError();
+      }
+      if (message.outcome !== Outcome.ABORTED) {
+        return new FencetxError("outcome_unknown", `the abort has the outcome ${Outcome[message.outcome]}`);
+      }
+    } catch (error) {
+      if (!hasAbortedOutcome(error as FencetxError)) {
+        return error as FencetxError;
+      }
+    }
+    this.#recordAbort(this.signal.reason);
+    return undefined;
+  }
+
+  #recordAbort(cause: FencetxError): void {
+    // The abort resolves an unknown outcome of this transaction's own commit.
+    const isResolved = this.#state.name === "committing" && cause.code === "outcome_unknown";
+    const error = isResolved ? convertLostResponse(cause, undefined) : cause;
+    this.#state = { name: "aborted", error: "error" in this.#state ? this.#state.error : error };
+    this.#controller.abort(error);
+  }
+
+  /** #preventCommit ends the operations. It takes effect after a pending commit only if that is refused. */
+  #preventCommit(error: FencetxError): void {
+    if (["open", "draining", "committed_by_other"].includes(this.#state.name)) {
+      this.#state = { name: "rollback_only", error };
+    }
+    this.#controller.abort(error);
+  }
+
+  #hasFailed(): boolean {
+    return "error" in this.#state;
+  }
+
+  /** #getFailedParent returns the parent if its abort also covers this child. */
+  #getFailedParent(): Lifecycle | undefined {
+    return this.#parent !== undefined && this.#parent.#hasFailed() ? this.#parent : undefined;
+  }
+}
+
+/** newRollbackOnlyError keeps the code and the reason of cause, which decide whether the transaction is retried. */
+function newRollbackOnlyError(cause: unknown): FencetxError {
+  const description = cause instanceof Error ? cause.message : inspect(cause);
+  const advice = "use tryChild, tryAddToCounter or tryCallProcedure to continue after a failure";
+  const message = `${description}; this failure made the transaction rollback-only: ${advice}`;
+  if (cause instanceof FencetxError) {
+    return new FencetxError(cause.code, message, { reason: cause.reason, retryAfterMs: cause.retryAfterMs, cause });
+  }
+  return new FencetxError("invalid_argument", message, { reason: "rollback_only", cause });
+}
+
+function newLateOperationError(): FencetxError {
+  return new FencetxError("invalid_argument", "the operation began after the commit of its transaction; await it first");
+}
+
+function newUnconfirmedAbortError(cause: FencetxError): FencetxError {
+  const message = `no abort is confirmed, so a holder of the handle may commit it: ${cause.message}`;
+  return new FencetxError("outcome_unknown", message, { cause });
+}

@@ -1,0 +1,131 @@
+package fencetx
+
+import (
+	"cmp"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
+)
+
+// sessionPhase is what a Session knows about its own outcome.
+type sessionPhase uint8
+
+const (
+	sessionOpen sessionPhase = iota
+	// sessionRequirementFailed still runs operations, but cannot commit, because a required one has failed.
+	sessionRequirementFailed
+	// sessionRollbackOnly sends no operation and no commit. No coordinator has confirmed its abort.
+	sessionRollbackOnly
+	// sessionCommitting waits for the answer to its first commit request.
+	sessionCommitting
+	// sessionCommitUnknown has sent a commit without learning the outcome, and may repeat it.
+	sessionCommitUnknown
+	sessionCommitted
+	sessionAborted
+)
+
+// sessionState is the state machine of a Session. Its methods send no request.
+type sessionState struct {
+	phase sessionPhase
+	// err is the first failure or, in sessionCommitUnknown, the error of the commit.
+	err error
+	// timestamp is set in sessionCommitted.
+	timestamp Timestamp
+}
+
+// mayHaveCommitted reports whether the Session has sent a commit that was not refused.
+func (s sessionState) mayHaveCommitted() bool {
+	return s.phase == sessionCommitting || s.phase == sessionCommitUnknown || s.phase == sessionCommitted
+}
+
+// needsAbort reports a failure that the coordinator may not know.
+func (s sessionState) needsAbort() bool {
+	return s.phase == sessionRequirementFailed || s.phase == sessionRollbackOnly
+}
+
+func (s *sessionState) failRequirement() {
+	if s.phase == sessionOpen {
+		s.phase = sessionRequirementFailed
+	}
+	if s.phase == sessionCommitting {
+		s.markFailed(nesting.ErrRequiredFailed)
+	}
+}
+
+// markFailed takes effect after a pending commit only if that is refused.
+func (s *sessionState) markFailed(failure error) {
+	s.err = cmp.Or(s.err, failure)
+	if s.phase == sessionOpen || s.phase == sessionRequirementFailed {
+		s.phase = sessionRollbackOnly
+	}
+}
+
+func (s *sessionState) beginCommit() {
+	if s.phase == sessionRequirementFailed {
+		s.markFailed(nesting.ErrRequiredFailed)
+	}
+	if s.phase == sessionOpen {
+		s.phase = sessionCommitting
+	}
+}
+
+// markRefused follows a commit request that has left the transaction open.
+func (s *sessionState) markRefused() {
+	switch {
+	case s.phase != sessionCommitting:
+	case s.err == nil:
+		s.phase = sessionOpen
+	default:
+		s.phase = sessionRollbackOnly
+	}
+}
+
+func (s *sessionState) markUnknown(commitErr error) {
+	if s.phase == sessionCommitting {
+		s.phase, s.err = sessionCommitUnknown, commitErr
+	}
+}
+
+func (s *Session) getState() sessionState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
+
+// updateState applies transition and returns the new state.
+func (s *Session) updateState(transition func(*sessionState)) sessionState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	transition(&s.state)
+	return s.state
+}
+
+// recordFailure prevents the commit of s and stops its renewal.
+func (s *Session) recordFailure(failure error) {
+	s.updateState(func(state *sessionState) { state.markFailed(failure) })
+	s.stopOperations(failure)
+	if s.failsParent {
+		s.parent.recordFailure(failure)
+	}
+}
+
+// recordAbort follows an abort that the coordinator has reported.
+func (s *Session) recordAbort(cause error) {
+	s.recordFailure(cause)
+	s.updateState(func(state *sessionState) {
+		if state.phase == sessionCommitUnknown {
+			state.err = cause
+		}
+		state.phase = sessionAborted
+	})
+}
+
+func (s *Session) recordCommit(timestamp Timestamp) {
+	s.client.observeTimestamp(timestamp)
+	s.updateState(func(state *sessionState) { *state = sessionState{phase: sessionCommitted, timestamp: timestamp} })
+	s.stopOperations(ErrAlreadyCommitted)
+}
+
+func (s *Session) stopOperations(cause error) {
+	s.cancel(cause)
+	s.client.renewer.removeSession(s)
+}
