@@ -363,9 +363,7 @@ func TestFutureFloorRefusesNewID(t *testing.T) {
 	stepClocks(2 * time.Hour)
 	f.archiveOrders(time.Now().Add(time.Hour), nil)
 	stepClocks(-2 * time.Hour)
-	err := f.putOrder(fencetx.NewID(), "open")
-	if err != nil {
-		checkError(t, err, fencetx.ErrIDExpired)
-	}
-	knownbug.ExpectFailure(t, "future-floor-refuses-new-ids", err)
+	// A floor never decreases, and it does not apply to an ID that is not a UUIDv7 (docs/limits.md).
+	checkError(t, f.putOrder(fencetx.NewID(), "open"), fencetx.ErrIDExpired)
+	requireNoError(t, f.putOrder("order-1", "open"))
 }

@@ -134,3 +134,18 @@ Steal is the time that the vCPUs waited for the host, divided by the command's w
 | 51,500 | 20 | 91d68da | 49,855 | 179 / 245 | 209 / **260** | 0.52 | 0.0 | Missed |
 | 44,000 | 15 | 01f83a7 | 35,873 | 308 / **817** | 312 / **792** | 0.61 | 4.3 | Void; **15%** failed |
 | 51,500 | 15 | 01f83a7 | 39,356 | 319 / **680** | 316 / **670** | 0.58 | 4.0 | Void; **21%** failed |
+
+## Cost of the fixes
+
+The [fixes](../CHANGELOG.md) of cluster versions 5 to 7 cost about 4% of the nodes' CPU, and 18 ms of a booking's p99. `fencetx bench --scenario mix --rate 52000 --warm-up 10s --duration 40s`
+ran with the two commits in turn on one fresh machine, after one run of each that is not listed. In no listed run did its CPUs wait for the host's for more than 1 s.
+
+| Commit | Goodput | Booking p50 / p99, ms | Quote p50 / p99, ms | Node CPU per booking, ms |
+| --- | --- | --- | --- | --- |
+| 2928f5f, version 7 | 50,408 | 154 / 211 | 173 / 206 | 0.414 |
+| | 50,359 | 153 / 208 | 172 / 204 | 0.407 |
+| | 50,439 | 155 / 219 | 174 / 215 | 0.413 |
+| 9e281f6, version 4 | 50,473 | 149 / 193 | 169 / 198 | 0.396 |
+| | 50,431 | 150 / 193 | 170 / 198 | 0.400 |
+| | 50,482 | 150 / 197 | 169 / 205 | 0.395 |
+

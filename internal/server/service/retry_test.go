@@ -15,7 +15,6 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
@@ -171,7 +170,7 @@ func TestEqualRequestsWithoutIDBothRun(t *testing.T) {
 	checkRepeat("Emit", fmt.Sprintf(`{"handle": %q, "event": {"topic": "notes"}}`, fields["handle"]))
 }
 
-// A node receives the same bytes in TestEqualRequestsWithoutIDBothRun, so no node can pass both checks.
+// A node receives the same bytes in TestEqualRequestsWithoutIDBothRun, so it must run both requests (docs/limits.md).
 func TestUnmarkedRepeatWithoutIDRunsTwice(t *testing.T) {
 	cluster := startCluster(t)
 	_, fields := postJSON(t, cluster.GetURL(0), "Begin", `{}`)
@@ -186,11 +185,9 @@ func TestUnmarkedRepeatWithoutIDRunsTwice(t *testing.T) {
 	if !hasValue {
 		t.Fatalf("Get returned %v, expected a value", fields)
 	}
-	var violation error
-	if value["counter"] == "2" {
-		violation = errors.New("one Add of 1 has raised the counter from 0 to 2")
+	if value["counter"] != "2" {
+		t.Errorf("the counter is %v after two unmarked Adds of 1 without an operationId, expected 2", value["counter"])
 	}
-	knownbug.ExpectFailure(t, "unmarked-repeat-without-id", violation)
 }
 
 func TestRepeatOfClaimedRunRunsTwice(t *testing.T) {
