@@ -58,6 +58,7 @@ the choice.
 - [Loss beyond the promise](loss-beyond-the-promise.md)
 - [Measuring tails, uneven traffic and slow machines](measuring-tails.md)
 - [The runtime's monitor thread](monitor-thread.md)
+- [Mutants beside their tests, compiled once](mutants-compiled-once.md)
 - [Do the hazard tests detect anything?](mutation-run.md)
 - [Node runtime](node-runtime.md)
 - [Observability](observability.md)

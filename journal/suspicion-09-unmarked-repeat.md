@@ -21,7 +21,7 @@ and retries if it was first. It does not after a lost response, because an older
 
 **What no node can fix** (`unmarked-repeat-without-id`). Take two executions. In one, a plain client deliberately sends two equal `Add`s, or two clients each send one. In the other, a client sends one and its proxy repeats it. The nodes receive the same bytes at the same times,
 so they act alike. The first execution requires two effects, and the second one. Refusing every second equal request, or every request without an ID, would break the API's plainest use. The manual therefore requires IDs behind such a proxy,
-and `TestEqualRequestsWithoutIDBothRun` shows the first execution. `TestUnmarkedRepeatWithoutIDRunsTwice` shows the second, as an expected failure.
+and `TestEqualRequestsWithoutIDBothRun` shows the first execution. `TestUnmarkedRepeatWithoutIDRunsTwice` shows the second.
 
 **Cost.** One map entry for each such operation until its transaction ends. The protection needs the receiving node and the coordinator to be upgraded.
 
