@@ -59,7 +59,7 @@ type Session struct {
 	receipts    receiptList
 	holder      holderState
 	// commitMutex is held during Commit.
-	commitMutex sync.Mutex
+	commitMutex requestLock
 
 	mutex sync.Mutex
 	state sessionState

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -32,7 +31,7 @@ type sessionChild struct {
 	runErr error
 
 	// mutex is held while the coordinator decides a cancellation.
-	mutex       sync.Mutex
+	mutex       requestLock
 	outcome     nesting.Outcome
 	err         error
 	waiterCount int

@@ -18,6 +18,9 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		return dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: time.Minute}), p
 	}
 	loseWrite := func(p *proxy, session *fencetx.Session, key fencetx.Key) error {
+		// The read opens the holder's subtransaction, so that the lost result is that of the write.
+		_, err := session.GetCounter(ctx, key)
+		checkError(t, err, fencetx.ErrNotFound)
 		p.isMuted.Store(true)
 		ctx, cancel := context.WithCancel(ctx)
 		defer time.AfterFunc(500*time.Millisecond, cancel).Stop()
@@ -38,8 +41,10 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 			p := startProxy(t, cluster.GetURL(0))
 			client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, FailureTimeout: failureTimeout})
 			owner := beginWithWrite(ctx, t, other, balance)
+			resumed := resumeSession(t, client, owner.GetHandle())
+			_, _ = resumed.GetCounter(ctx, balance) // After a failure of this read, the write returns its error.
 			p.isMuted.Store(true)
-			err := resumeSession(t, client, owner.GetHandle()).PutCounter(ctx, balance, 0)
+			err := resumed.PutCounter(ctx, balance, 0)
 			if err == nil || errors.Is(err, fencetx.ErrOutcomeUnknown) {
 				requireNoError(t, owner.Abort(ctx))
 				continue
@@ -55,22 +60,34 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 	t.Run("resumed child", func(t *testing.T) {
 		first, second, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
-		child, err := beginWithWrite(ctx, t, other, first).BeginChild(ctx)
+		owner := beginWithWrite(ctx, t, other, first)
+		child, err := owner.BeginChild(ctx)
 		requireNoError(t, err)
 		checkError(t, loseWrite(p, resumeSession(t, client, child.GetHandle()), second), fencetx.ErrOutcomeUnknown)
+		if _, err = child.Commit(ctx); err == nil {
+			t.Error("the owner committed a child with a lost write")
+		}
+		requireNoError(t, child.Abort(ctx))
+		commitSession(ctx, t, owner)
+		checkCounters(ctx, t, other, map[fencetx.Key]int64{first: 1, second: absent})
 	})
 	t.Run("lost commit of a resumed session's child", func(t *testing.T) {
 		first, second, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
-		resumed := resumeSession(t, client, beginWithWrite(ctx, t, other, first).GetHandle())
-		ctx, cancel := context.WithCancel(ctx)
+		owner := beginWithWrite(ctx, t, other, first)
+		resumed := resumeSession(t, client, owner.GetHandle())
+		childContext, cancel := context.WithCancel(ctx)
 		defer cancel()
-		checkError(t, resumed.RunChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+		checkError(t, resumed.RunChild(childContext, func(ctx context.Context, tx *fencetx.Tx) error {
 			err := tx.PutCounter(ctx, second, 1)
 			p.isMuted.Store(true)
 			time.AfterFunc(time.Second, cancel)
 			return err
 		}), fencetx.ErrOutcomeUnknown)
+		// The proxy drops only responses, so the abort arrives, and these reads wait for it.
+		checkCounters(ctx, t, other, map[fencetx.Key]int64{first: absent, second: absent})
+		_, err := owner.Commit(ctx)
+		checkError(t, err, fencetx.ErrAborted)
 	})
 	for name, isSharedFirst := range map[string]bool{"shared before the loss": true, "shared after the loss": false} {
 		t.Run(name, func(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +20,7 @@ import (
 type holderState struct {
 	isShared atomic.Bool
 	// shareMutex is held during GetHandle, and openMutex while work opens.
-	shareMutex, openMutex sync.Mutex
+	shareMutex, openMutex requestLock
 	// work is the holder's subtransaction. It is nil before its first operation and after its commit.
 	work atomic.Pointer[Session]
 }

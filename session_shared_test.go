@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
@@ -246,6 +250,42 @@ func TestOtherHolderWaitsForUncommittedWork(t *testing.T) {
 		requireNoError(t, owner.Abort(ctx))
 		checkCounters(ctx, t, client, map[fencetx.Key]int64{source: absent, target: absent})
 	})
+}
+
+func TestCoordinatorRecordsFailure(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client, service := cluster.Dial(0), rpc.NewTransactionServiceClient(http.DefaultClient, cluster.GetURL(1))
+	addToAbsentCounter := func(handle string, rollsBack bool) {
+		request := &rpc.AddRequest{Handle: handle, Key: &rpc.Key{Name: "absent"}, Delta: 1, RollbackOnFailure: rollsBack}
+		if _, err := service.Add(ctx, connect.NewRequest(request)); connect.CodeOf(err) != connect.CodeNotFound {
+			t.Errorf("the Add returned %v, expected not_found", err)
+		}
+	}
+	abortChild := func(handle string, keepsParent ...bool) {
+		child, err := service.BeginChild(ctx, connect.NewRequest(&rpc.BeginChildRequest{Handle: handle, RollbackOnFailure: true}))
+		requireNoError(t, err)
+		for _, keepParent := range keepsParent {
+			_, err = service.Abort(ctx, connect.NewRequest(&rpc.AbortRequest{Handle: child.Msg.Handle, KeepParent: keepParent}))
+			requireNoError(t, err)
+		}
+	}
+	for name, test := range map[string]struct {
+		runFailure func(handle string)
+		expected   error
+	}{
+		"plain operation":           {func(handle string) { addToAbsentCounter(handle, false) }, nil},
+		"recorded operation":        {func(handle string) { addToAbsentCounter(handle, true) }, fencetx.ErrNotFound},
+		"discarded child":           {func(handle string) { abortChild(handle, true, false) }, nil},
+		"failed child":              {func(handle string) { abortChild(handle, false) }, fencetx.ErrAborted},
+		"discarded after a failure": {func(handle string) { abortChild(handle, false, true) }, fencetx.ErrAborted},
+	} {
+		owner, err := client.Begin(ctx)
+		requireNoError(t, err)
+		test.runFailure(string(owner.GetHandle()))
+		if _, err = owner.Commit(ctx); !errors.Is(err, test.expected) {
+			t.Errorf("%s: the commit returned %v, expected %v", name, err, test.expected)
+		}
+	}
 }
 
 func TestSharedSessionAbortsAfterRefusedCommit(t *testing.T) {

@@ -22,6 +22,7 @@ the choice.
 - [Checkpoint store](checkpoint-store.md)
 - [A child's outcome](child-outcome.md)
 - [Client authentication](client-authentication.md)
+- [One rule for a client's errors](client-error-rule.md)
 - [Cluster version](cluster-version.md)
 - [Recovery of a replica whose disk may be old (F10)](consensus-recovery.md)
 - [Checkpoints, log retention and snapshots](consensus-snapshots.md)

@@ -20,3 +20,5 @@ Counting one read for both was considered and not built: a combinator may have d
 Counting reads of inherited properties caused a wrong commit, which the model-labelled tester of fixes showed in 2 of 2 runs. `Promise.all` dropped a child's `fetch` timeout, another `fetch` with
 the same signal failed, and its handler read `error.name` of the shared `DOMException`. The credit committed without the debit. An abort is better, so only own properties count again, and the two test cases
 of inherited properties are gone. The test "a read of a signal's reason is no receipt of a child's dropped error" guards this. Those caught errors stay under `typescript-unread-error-aborts`.
+
+**Later.** [One rule for a client's errors](client-error-rule.md) replaced this mechanism, and ended the issues that were open here.

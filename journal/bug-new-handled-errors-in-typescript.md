@@ -57,3 +57,5 @@ A model-labelled tester read these from the code, and a test in `client.test.ts`
   A queue of writes of one record that takes over 30 s now needs `timeoutMs`.
 - `resumeTransaction("")` read ranges from a snapshot without a lock. It now fails.
 - The recorded error of a keyed run inside a body passed for the answer to that transaction's earlier, unknown commit. It now counts only for a request that has an ID itself.
+
+**Later.** [One rule for a client's errors](client-error-rule.md) replaced this mechanism, and ended the issues that were open here.

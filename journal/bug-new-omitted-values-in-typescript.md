@@ -35,3 +35,5 @@ No fix was tried, because source text cannot decide every case. A pattern for Ba
 
 **Inherited options.** A review found three more spreads. An operation that waited for an earlier one, and `commit`, lost an inherited `signal` or `maxAttempts`. `new Client` lost an inherited `token`, `tokenFile` or `caFile`, and used the environment's.
 Each now reads the fields by name. "a queued operation keeps its inherited options", "a commit keeps its inherited options" and "a client keeps its inherited credentials" fail without that.
+
+**Later.** [One rule for a client's errors](client-error-rule.md) replaced this mechanism, and ended the issues that were open here.

@@ -13,3 +13,5 @@
 **Cost.** A `catch` block of a concurrent operation that only rules out other codes with `isFencetxError` now aborts the transaction.
 
 **Test.** "a dropped error that isFencetxError did not match prevents the commit" in `client.test.ts`, and the expected failure after it.
+
+**Later.** [One rule for a client's errors](client-error-rule.md) replaced this mechanism, and ended the issues that were open here.

@@ -41,3 +41,5 @@ The model-labelled tester of the clients' fixes ran 837 programs, and found four
 - **A needless abort** if a converted error is only tested with `instanceof`, which no hook shows. It is open. 75 of the 837 programs, which 57c3b73 commits, now abort needlessly. The veto stays, because the old bug was a wrong commit.
 
 Promise libraries and an ignored `allSettled` still drop a rethrown error, as in 57c3b73. Only the concurrency limiter's form has an expected failure.
+
+**Later.** [One rule for a client's errors](client-error-rule.md) replaced this mechanism, and ended the issues that were open here.

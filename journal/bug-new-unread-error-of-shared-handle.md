@@ -61,3 +61,5 @@ A discarded `Promise.resolve(operation)` reads the operation's `constructor`, as
 Another holder's immediate commit was refused once, in 4 of 5 runs, and in 0 of 5 after a wait with a timer. Nothing is lost, and a repeat commits. A client without the guard has no such refusal.
 `finally` is a continuation but no handler, so `#deliverSharedError` rejects with the guard open, and the later handler runs before the guard closes. No fix was tried: counting `finally` as a handler lets another holder commit past the error.
 "another holder commits at once after a handler that follows finally" is expected to fail. It holds the request that closes the guard until the owner's commit has returned.
+
+**Later.** [One rule for a client's errors](client-error-rule.md) replaced this mechanism, and ended the issues that were open here.
