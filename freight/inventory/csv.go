@@ -3,12 +3,10 @@ package inventory
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -26,8 +24,6 @@ type header struct {
 	// cellCount includes the empty cells at the end, and columnCount does not.
 	line, columnCount, cellCount                     int
 	kindColumn, siteColumn, idColumn, quantityColumn int
-	// hasTextAfterQuantity reports that the name of the column after the quantity matches textColumnName.
-	hasTextAfterQuantity bool
 }
 
 func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error {
@@ -37,14 +33,13 @@ func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error 
 	}
 	var source bytes.Buffer
 	reader, titleLineCount := newCSVReader(text, columns.separator, &source), columns.line-1
-	var groups digitGroupCheck
-	var nextColumn nextColumnCheck
+	splits := splitQuantityCheck{columns: columns}
 	for isHeader := true; ; isHeader = false {
 		offset := reader.InputOffset()
 		cells, err := reader.Read()
 		rowSource := source.Next(int(reader.InputOffset() - offset))
 		if err == io.EOF {
-			return nextColumn.getError()
+			return nil
 		} else if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
 			return &LineError{titleLineCount + parseErr.StartLine, parseErr.Err}
 		} else if err != nil {
@@ -62,12 +57,11 @@ func readCSV(text *bufio.Reader, addRow func(line int, fields row) error) error 
 		}
 		fields := row{getCell(cells, columns.kindColumn), unescapeCell(getCell(cells, columns.siteColumn)),
 			unescapeCell(getCell(cells, columns.idColumn)), getCell(cells, columns.quantityColumn)}
-		isQuoted := func(column int) bool { return bytes.HasPrefix(getCellSource(reader, rowSource, column), []byte(`"`)) }
-		if err := cmp.Or(addRow(line, fields), groups.checkRow(columns, line, cells, isQuoted)); err != nil {
+		if err := addRow(line, fields); err != nil {
 			return err
 		}
-		if columns.canSplitQuantity() && columns.quantityColumn+1 < len(cells) {
-			nextColumn.addRow(columns, line, cells, getCellSource(reader, rowSource, columns.quantityColumn))
+		if err := splits.checkRow(line, cells, reader, rowSource); err != nil {
+			return err
 		}
 	}
 }
@@ -90,107 +84,6 @@ func (h header) hasIgnoredValue(cells []string) bool {
 	return false
 }
 
-// digitGroupCheck finds an unquoted 1,200 before a further column. In a file whose rows omit their empty last cells, the
-// length of its row does not show it.
-type digitGroupCheck struct {
-	// shortestCount is the least number of cells of a row, and groupedCount the greatest of a row with such digits.
-	shortestCount, groupedCount int
-	groupedErr                  error
-}
-
-// groupedDigits matches a digit group with any fraction and unit, or a decimal comma with any currency.
-var groupedDigits = regexp.MustCompile(`^\+?[0-9]+,([0-9]{3}(\.[0-9]*)?(\pZ+\PZ+)?` + optionalUnit + `|[0-9]{1,2}(?i:\pZ*(` + currencies + `))?)$`)
-
-func (c *digitGroupCheck) checkRow(columns header, line int, cells []string, isQuoted func(column int) bool) error {
-	if columns.separator != ',' || columns.quantityColumn < 0 {
-		return nil
-	}
-	c.shortestCount = min(cmp.Or(c.shortestCount, len(cells)), len(cells))
-	if next := getCell(cells, columns.quantityColumn+1); next != "" && len(cells) > c.groupedCount {
-		text := cells[columns.quantityColumn] + "," + strings.TrimSpace(next)
-		if groupedDigits.MatchString(text) && !isQuoted(columns.quantityColumn) && !isQuoted(columns.quantityColumn+1) {
-			c.groupedCount, c.groupedErr = len(cells), &LineError{line, fmt.Errorf("%q may be one quantity or two values, because the rows differ in length; "+
-				"write only digits in a quantity, quote the value after it, or give every row as many values as the header", text)}
-		}
-	}
-	if max(c.groupedCount, columns.columnCount) > c.shortestCount {
-		return c.groupedErr
-	}
-	return nil
-}
-
-// canSplitQuantity reports whether a row with an unquoted comma in its quantity could pass for a valid one.
-func (h header) canSplitQuantity() bool {
-	return h.separator == ',' && h.quantityColumn > max(h.kindColumn, h.siteColumn) && h.idColumn != h.columnCount-1
-}
-
-// getCellSource returns the text, with its quotes, from a cell of reader's last row to the end of the line.
-func getCellSource(reader *csv.Reader, rowSource []byte, column int) []byte {
-	firstLine, _ := reader.FieldPos(0)
-	line, position := reader.FieldPos(column)
-	return bytes.Split(bytes.TrimLeft(rowSource, "\r\n"), []byte("\n"))[line-firstLine][position-1:]
-}
-
-// nextColumnCheck finds an unquoted 1,200 in a row that has the header's length. That counts as two values only if
-// another row shows that the column after the quantity has numbers.
-type nextColumnCheck struct {
-	hasNumber  bool
-	groupedErr error
-	// hasAmount and amountErr are the same for a column of free text, where a unit or empty cells may follow the number.
-	hasAmount bool
-	amountErr error
-}
-
-// optionalUnit matches a unit that a quantity can have. With any other word, as in "200 reefers", the cell is a note.
-const optionalUnit = `(?i:\pZ*(teus?|feus?|slots|containers|units|cents|` + currencies + `))?`
-
-const currencies = `usd|eur|gbp|\p{Sc}`
-
-var (
-	groupedNumber  = regexp.MustCompile(`^\+?[1-9][0-9]*,[0-9]{3}(\.[0-9]*)?$`)
-	plainNumber    = regexp.MustCompile(`^[0-9]+(\.[0-9]*)?$`)
-	groupedAmount  = regexp.MustCompile(`^\+?[1-9][0-9]{0,2},[0-9]{3}(\.[0-9]*)?` + optionalUnit + `$`)
-	plainAmount    = regexp.MustCompile(`^[0-9]+(\.[0-9]*)?` + optionalUnit + `$`)
-	textColumnName = regexp.MustCompile(`^(note|comment|remark|description|memo)s?\s*(\(.*\))?$`)
-)
-
-func (c *nextColumnCheck) addRow(columns header, line int, cells []string, quantitySource []byte) {
-	next := strings.TrimSpace(cells[columns.quantityColumn+1])
-	text := cells[columns.quantityColumn] + "," + next
-	// A row that ends with an empty cell has omitted none, and a berth has no quantity.
-	isAmbiguous := len(trimEmptyCells(cells)) == columns.columnCount && !columns.isBerth(cells) &&
-		groupedNumber.MatchString(text) && bytes.HasPrefix(quantitySource, []byte(text))
-	if !isAmbiguous {
-		c.hasNumber = c.hasNumber || plainNumber.MatchString(next)
-	} else if c.groupedErr == nil {
-		c.groupedErr = newGroupedError(line, text)
-	}
-	if !columns.hasTextAfterQuantity {
-		return
-	}
-	if columns.isBerth(cells) || !groupedAmount.MatchString(text) || !bytes.HasPrefix(quantitySource, []byte(text)) {
-		c.hasAmount = c.hasAmount || plainAmount.MatchString(next)
-	} else if c.amountErr == nil {
-		c.amountErr = newGroupedError(line, text)
-	}
-}
-
-func newGroupedError(line int, text string) error {
-	return &LineError{line, fmt.Errorf("%.64q may be one quantity or two values; for one, write only digits; "+
-		"for two, quote either value in this row, or make the quantity the last column", text)}
-}
-
-func (c *nextColumnCheck) getError() error {
-	switch {
-	case !c.hasNumber && c.groupedErr != nil:
-		return c.groupedErr
-	case !c.hasAmount:
-		return c.amountErr
-	default:
-		return nil
-	}
-}
-
 // findHeader consumes the lines before the first row that names the columns kind, site and id.
 func findHeader(text *bufio.Reader) (header, error) {
 	for line := 1; line <= maxHeaderLine; line++ {
@@ -209,9 +102,8 @@ func findHeader(text *bufio.Reader) (header, error) {
 			for index, name := range names {
 				names[index] = strings.ToLower(strings.TrimSpace(name))
 			}
-			quantityColumn := slices.Index(names, "quantity")
 			columns := header{separator, line, len(names), len(cells), slices.Index(names, "kind"), slices.Index(names, "site"),
-				slices.Index(names, "id"), quantityColumn, textColumnName.MatchString(getCell(names, quantityColumn+1))}
+				slices.Index(names, "id"), slices.Index(names, "quantity")}
 			if end != 0 && min(columns.kindColumn, columns.siteColumn, columns.idColumn) >= 0 {
 				return columns, checkColumns(line, names, columns)
 			}

@@ -9,7 +9,6 @@ import (
 	"testing/iotest"
 
 	"github.com/galloway-freight/fencetx/freight"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -78,16 +77,8 @@ func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 		"kind,site,id,quantity,price\nvoyage,site-01,V1,\"5\",200\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,price\n\r\nvoyage,site-01,V1,5,\"200\"\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,price\nvoyage, site-01, V1, 5, 200\nberth,site-01,\"B\r1\",,\n",
-		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,350\n",
-		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,\nvoyage,site-01,V1,5,95.50\n",
 		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,2000\nberth,site-01,\"B\r1\",,\n",
-		"kind,site,id,quantity,price,note\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,,\n",
-		"kind,site,id,quantity,plugs,note\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,n/a,\n",
-		"kind,site,id,quantity,capacity\nvoyage,site-01,V1,5,200 TEU\nberth,site-01,\"B\r1\",,unknown\n",
-		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,200 reefers\nberth,site-01,\"B\r1\",,late\n",
 		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,\"200 TEU\"\nberth,site-01,\"B\r1\",,late\n",
-		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,200 TEU\nberth,site-01,\"B\r1\",,8000 TEU\n",
-		"kind,site,id,quantity,note number,owner\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,,\n",
 		"kind,site,id,quantity,type\nvoyage,site-01,V1,5,40HC\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,feet\nvoyage,site-01,V1,5,40\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,date\nvoyage,site-01,V1,5,3 March\nberth,site-01,\"B\r1\",,\n",
@@ -103,24 +94,32 @@ func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 	}
 }
 
-func TestGroupedQuantityLoadsAsOne(t *testing.T) {
+func TestReadRefusesDigitGroupBeforeAnyColumn(t *testing.T) {
 	for _, content := range []string{
+		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,350\n",
+		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,200\nberth,site-01,\"B\r1\",,\nvoyage,site-01,V1,5,95.50\n",
+		"kind,site,id,quantity,price,note\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,,\n",
+		"kind,site,id,quantity,plugs,note\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,n/a,\n",
+		"kind,site,id,quantity,capacity\nvoyage,site-01,V1,5,200 TEU\nberth,site-01,\"B\r1\",,unknown\n",
+		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,200 reefers\nberth,site-01,\"B\r1\",,late\n",
+		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,200 TEU\nberth,site-01,\"B\r1\",,8000 TEU\n",
+		"kind,site,id,quantity,note number,owner\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,,\n",
+		"kind,site,id,quantity,vessel,owner\nvoyage,site-01,V,1,20,000\n",
 		"kind,site,id,quantity,vessel,owner\nvoyage,site-01,V,1,200,\nvoyage,site-01,W,500,Aurora,port\n",
 		"kind,site,id,quantity,vessel\nvoyage,site-01,V,1,200pcs\nvoyage,site-01,W,500\n",
 		"kind,site,id,quantity,vessel\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,Aurora\n",
 	} {
-		var violation error
-		if items, err := Read(strings.NewReader(content), sites); err == nil && items[0].Quantity == 1 {
-			violation = errors.New("1,200 has loaded as 1")
+		items, err := Read(strings.NewReader(content), sites)
+		if items != nil || err == nil || !strings.Contains(err.Error(), "may be one quantity or two values") {
+			t.Errorf("%q: read %v with error %v, expected a refusal of the ambiguous row", content, items, err)
 		}
-		knownbug.ExpectFailure(t, "grouped-quantity-loads-as-one", violation)
 	}
 }
 
 func TestReadRefusesUnitSpellingsBesideShorterRow(t *testing.T) {
 	for cells, isRefused := range map[string]bool{
 		"1,200TEU": true, "1,200\u00a0TEU": true, "1,200  boxes": true, "1,200 free slots": true, "1,200€": true, "12,50 EUR": true,
-		"5,123E": false, "5,40HC": false, "5,40 TEU": false, "5,3 March": false, "5,120 Harbour Road": false,
+		"5,123E": true, "12,50kr": true, "5,40 TEU": true, "5,2027-03-01": false, "5,Aurora 200": false,
 		`1200,"20 EUR"`: false, `1200, "200 reefer containers"`: false, `"1200",100 extra slots`: false, `5,"200"`: false,
 	} {
 		items, err := Read(strings.NewReader("kind,site,id,quantity,other\nvoyage,site-01,V,"+cells+"\nvoyage,site-01,W,5\n"), sites)
@@ -152,7 +151,7 @@ func TestReadNamesLineAndCause(t *testing.T) {
 		{"kind,site,quantity,id,note\nvoyage,site-01,1,200,V1,\n", 2, "6 values"},
 		{"kind,site,id,quantity,note\nvoyage,site-01,V1,1,200\nvoyage,site-01,V2,800\n", 2, `"1,200" may be one quantity`},
 		{"kind,site,id,quantity,note,,\nvoyage,site-01,V2,800,\nvoyage,site-01,V1,1,200,\n", 3, `"1,200" may be one quantity`},
-		{"kind,site,id,quantity,note\naccount,site-01,A,1,200.50\nvoyage,site-01,V,5\n", 2, `"1,200.50" may be one quantity`},
+		{"kind,site,id,quantity,note\naccount,site-01,A,1,200.50\nvoyage,site-01,V,5\n", 2, `"1,200" may be one quantity`},
 		{"kind,site,id,quantity,note\naccount,site-01,A,+1,200\nvoyage,site-01,V,5\n", 2, `"+1,200" may be one quantity`},
 		{"kind,site,id,quantity,note\naccount,site-01,A,1200,50\nvoyage,site-01,V,5\n", 2, `"1200,50" may be one quantity`},
 		{"kind,site,id,quantity,note,owner\nvoyage,site-01,V,1,200\n", 2, `"1,200" may be one quantity`},
@@ -160,13 +159,13 @@ func TestReadNamesLineAndCause(t *testing.T) {
 		{"title\rkind,site,id,quantity,note\r\rvoyage,site-01,\"V\n1\",1,200\rberth,site-01,B,,", 4, `"1,200" may be one quantity`},
 		{"kind,site,id,quantity,note\naccount,site-01,A,1234,567\n", 2, `"1234,567" may be one quantity`},
 		{"kind,site,id,quantity,note\naccount,site-01,A,1234,567\nvoyage,site-01,W,5,6\nvoyage,site-01,V,5\n", 2, `"1234,567" may be one quantity`},
-		{"kind,site,id,quantity,note\naccount,site-01,A,1,200.00\naccount,site-01,B,2,500.00\n", 2, `"1,200.00" may be one quantity`},
-		{"kind,site,id,quantity,note\nvoyage,site-01,V,1, 200\nvoyage,site-01,W,5\n", 2, `"1,200" may be one quantity`},
+		{"kind,site,id,quantity,note\naccount,site-01,A,1,200.00\naccount,site-01,B,2,500.00\n", 2, `"1,200" may be one quantity`},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V,1, 200\nvoyage,site-01,W,5\n", 2, `"1, 200" may be one quantity`},
 		{"kind,site,quantity,id,note\nvoyage,site-01,1,200,V\n", 2, `"1,200" may be one quantity`},
-		{"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,5\n", 2, `"1,200 TEU" may be one quantity`},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,5\n", 2, `"1,200" may be one quantity`},
 		{"kind,site,id,quantity,note,owner\nvoyage,site-01,V,1,200,\nvoyage,site-01,W,500,late,port\n", 2, `"1,200" may be one quantity`},
-		{"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,late\n", 2, `"1,200 TEU" may be one quantity`},
-		{"kind,site,id,quantity,Comments (optional),owner\naccount,site-01,A,12,500.00 EUR,\n", 2, `"12,500.00 EUR" may be one quantity`},
+		{"kind,site,id,quantity,note\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,late\n", 2, `"1,200" may be one quantity`},
+		{"kind,site,id,quantity,Comments (optional),owner\naccount,site-01,A,12,500.00 EUR,\n", 2, `"12,500" may be one quantity`},
 		{cleanCSV + "berth,site-01,Terminal,2,\n", 5, "5 values"},
 		{cleanCSV + "berth,site-01,Terminal 1, North\n", 5, `quantity "North"`},
 		{"\r\ntitle\r\nkind,site,id,quantity,\"a\nb\"\r\nship,site-01,V1,5\r\n", 5, `kind "ship"`},
