@@ -9,6 +9,7 @@ One entry for each design decision: the problem, every option that was tried wit
 the choice.
 
 - [Admission control](admission.md)
+- [One refusal for an unquoted digit group](ambiguous-quantities.md)
 - [An application's own procedures](application-procedures.md)
 - [The baseline](baseline.md)
 - [When to send, propose and sync](batching.md)
@@ -51,6 +52,7 @@ the choice.
 - [Membership in each group's own log](group-membership.md)
 - [A port for gRPC](grpc-port.md)
 - [The gRPC port's own transport](grpc-transport.md)
+- [A key's digest that cannot decide](inconclusive-key-digests.md)
 - [Independent check](independent-check.md)
 - [Queued effects, assertions and poison](invariants.md)
 - [The Go library and its client](library-api.md)

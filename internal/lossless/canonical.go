@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -56,7 +57,7 @@ func canonicalizeGeneral(data []byte, valueType reflect.Type) ([]byte, *EarlierF
 	remover.removeZeroMembers(tree, valueType)
 	canonical := encodeTree(tree)
 	if getPlan(valueType).hasEmbeddedPointer {
-		// No result of EarlierForms.IterateCanonicals ends so.
+		// No form of EarlierForms.SearchCanonicals ends so.
 		canonical = append(canonical, 0)
 	}
 	return canonical, &EarlierForms{ZeroMembers: slices.Sorted(maps.Keys(remover.removed)), data: data, canonical: canonical, valueType: valueType}
@@ -76,8 +77,8 @@ func encodeTree(tree any) []byte {
 type zeroRemover struct {
 	// removed, unless nil, receives the text of each removed member.
 	removed map[string]bool
-	// keepsEmpty is nil except in EarlierForms.IterateCanonicals. It decides whether a list or map without elements is present.
-	keepsEmpty func(field *jsonField, isEmpty bool) bool
+	// keepsEmpty is nil except in EarlierForms.SearchCanonicals. It decides whether a list or map without elements is present.
+	keepsEmpty func(isEmpty bool) bool
 	// hasZeroEmbedded accompanies keepsEmpty. It becomes true if an embedded pointer is nil or has only zero and empty members.
 	hasZeroEmbedded *bool
 }
@@ -97,7 +98,7 @@ func (s zeroRemover) removeZeroMembers(tree any, valueType reflect.Type) {
 			s.removeZeroMembers(element, valueType.Elem())
 		}
 	case reflect.Map:
-		for _, element := range object {
+		for _, element := range s.iterateMembers(object) {
 			s.removeZeroMembers(element, valueType.Elem())
 		}
 	case reflect.Struct:
@@ -107,10 +108,24 @@ func (s zeroRemover) removeZeroMembers(tree any, valueType reflect.Type) {
 	}
 }
 
+// iterateMembers sorts the members if keepsEmpty is set, because that function identifies a choice by its index.
+func (s zeroRemover) iterateMembers(object map[string]any) iter.Seq2[string, any] {
+	if s.keepsEmpty == nil {
+		return maps.All(object)
+	}
+	return func(yield func(string, any) bool) {
+		for _, name := range slices.Sorted(maps.Keys(object)) {
+			if !yield(name, object[name]) {
+				return
+			}
+		}
+	}
+}
+
 func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 	var embeddedPointers []string
 	var kept, nonzero []*jsonField
-	for name, member := range object {
+	for name, member := range s.iterateMembers(object) {
 		var memberType reflect.Type
 		field := info.findField(name)
 		if field != nil {
@@ -121,7 +136,7 @@ func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 		if text == nil && s.keepsEmpty != nil {
 			nonzero = append(nonzero, field)
 		}
-		if text == nil || s.keepsEmpty != nil && field != nil && isEmptyTree(member, memberType) && s.keepsEmpty(field, true) {
+		if text == nil || s.keepsEmpty != nil && field != nil && isEmptyTree(member, memberType) && s.keepsEmpty(true) {
 			kept = append(kept, field)
 			continue
 		}
@@ -154,7 +169,7 @@ func (s zeroRemover) addEmptyFields(object map[string]any, info *typeInfo, kept,
 		if field.omission != "" || slices.Contains(kept, field) {
 			continue
 		}
-		if empty := getEmptyTree(field.Type); empty != nil && s.keepsEmpty(field, false) {
+		if empty := getEmptyTree(field.Type); empty != nil && s.keepsEmpty(false) {
 			object[field.memberName] = empty
 		} else if field.Type.Kind() == reflect.Struct {
 			nested := map[string]any{}

@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// maxCombinedFields and maxEarlierBytes bound the work of IterateCanonicals.
-const maxCombinedFields, maxEarlierBytes = 8, 8 << 20
+// maxEarlierForms and maxEarlierBytes bound the work of SearchCanonicals.
+const maxEarlierForms, maxEarlierBytes = 1024, 8 << 20
 
 // EarlierForms derives from an input the texts whose digests earlier releases have stored with idempotency keys.
 type EarlierForms struct {
@@ -114,34 +114,45 @@ func (s encodingStyle) appendValue(text []byte, tree any, valueType reflect.Type
 	return append(bytes.TrimSuffix(text, []byte(",")), '}')
 }
 
-// IterateCanonicals yields the canonical forms that equal inputs had while those kept empty lists and maps, and ignored
-// embedded pointers: that of the input itself, and then those in which other fields were empty. These are each set of
-// the first maxCombinedFields, each later field alone, and all. An input with a nil or zero embedded pointer has only the
-// first form, because the search for exact texts, which alone tells those apart, does not vary the empty fields.
-func (f *EarlierForms) IterateCanonicals(yield func([]byte) bool) {
-	var fields []*jsonField
+// CanonicalSearch is the result of SearchCanonicals.
+type CanonicalSearch struct {
+	IsFound bool
+	// IsConclusive reports that IsFound equals the equality of the two inputs.
+	IsConclusive bool
+}
+
+// SearchCanonicals looks for a recorded form among those that equal inputs had while the canonical form kept empty lists
+// and maps, and ignored embedded pointers. It tries the input's own form, and then every choice between nil and empty.
+// A hit is inconclusive if an embedded pointer is nil or zero, and a miss if a bound ended the search.
+func (f *EarlierForms) SearchCanonicals(isRecorded func(canonical []byte) bool) CanonicalSearch {
 	var hasZeroEmbedded bool
-	remainingCount := maxEarlierBytes / len(f.data)
-	yieldForm := func(keepsEmpty func(fieldIndex int, isEmpty bool) bool) (shouldContinue bool) {
+	matchesForm := func(keepsEmpty func(isEmpty bool) bool) bool {
 		tree, _ := parseTree(f.data)
-		remover := zeroRemover{hasZeroEmbedded: &hasZeroEmbedded, keepsEmpty: func(field *jsonField, isEmpty bool) bool {
-			if !slices.Contains(fields, field) {
-				fields = append(fields, field)
+		zeroRemover{hasZeroEmbedded: &hasZeroEmbedded, keepsEmpty: keepsEmpty}.removeZeroMembers(tree, f.valueType)
+		return isRecorded(encodeTree(tree))
+	}
+	isFound := matchesForm(func(isEmpty bool) bool { return isEmpty })
+	// choices is a path in the tree of choices, which the loop visits depth first.
+	var choices []bool
+	for remainingCount := min(maxEarlierForms, maxEarlierBytes/len(f.data)); !isFound; remainingCount-- {
+		if remainingCount == 0 {
+			return CanonicalSearch{}
+		}
+		choiceCount := 0
+		isFound = matchesForm(func(bool) bool {
+			if choiceCount == len(choices) {
+				choices = append(choices, false)
 			}
-			return keepsEmpty(slices.Index(fields, field), isEmpty)
-		}}
-		remover.removeZeroMembers(tree, f.valueType)
-		remainingCount--
-		return yield(encodeTree(tree)) && remainingCount >= 0
+			choiceCount++
+			return choices[choiceCount-1]
+		})
+		for len(choices) > 0 && choices[len(choices)-1] {
+			choices = choices[:len(choices)-1]
+		}
+		if len(choices) == 0 {
+			break
+		}
+		choices[len(choices)-1] = true
 	}
-	shouldContinue := yieldForm(func(_ int, isEmpty bool) bool { return isEmpty }) && !hasZeroEmbedded
-	for mask := 0; shouldContinue && mask < 1<<min(len(fields), maxCombinedFields); mask++ {
-		shouldContinue = yieldForm(func(fieldIndex int, _ bool) bool { return mask>>fieldIndex&1 != 0 })
-	}
-	for index := maxCombinedFields; shouldContinue && index < len(fields); index++ {
-		shouldContinue = yieldForm(func(fieldIndex int, _ bool) bool { return fieldIndex == index })
-	}
-	if shouldContinue && len(fields) > maxCombinedFields {
-		yieldForm(func(int, bool) bool { return true })
-	}
+	return CanonicalSearch{IsFound: isFound, IsConclusive: !isFound || !hasZeroEmbedded}
 }

@@ -8,11 +8,12 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
 	halfHashBytes = sha256.Size / 2
-	// maxSearchCandidates and maxSearchBytes bound the work of matchesEarlierEncoding.
+	// maxSearchCandidates and maxSearchBytes bound the work of compareEarlierHash.
 	maxSearchCandidates = 4096
 	maxSearchBytes      = 32 << 20
 )
@@ -39,35 +40,48 @@ func (i *Invocation) computeDigest(arguments []byte) [sha256.Size]byte {
 	return [sha256.Size]byte(hash.Sum(w.Data[:0]))
 }
 
-// MatchesHash reports whether recorded is the hash of an invocation with the same procedure and input.
-func (i *Invocation) MatchesHash(recorded [sha256.Size]byte) bool {
+// CheckRepeat returns nil if record is that of an invocation with the same procedure and input. Otherwise its error has
+// ReasonKeyReused, or ReasonInputUnknown if the record's hash cannot decide.
+func (i *Invocation) CheckRepeat(record *Record) *txerror.Error {
 	hash := i.ComputeHash()
-	return bytes.Equal(hash[:halfHashBytes], recorded[:halfHashBytes]) ||
-		bytes.Equal(hash[halfHashBytes:], recorded[halfHashBytes:]) ||
-		i.Canonicalize != nil && i.matchesEarlierEncoding(recorded)
+	isEqual := bytes.Equal(hash[:halfHashBytes], record.Hash[:halfHashBytes]) ||
+		bytes.Equal(hash[halfHashBytes:], record.Hash[halfHashBytes:])
+	isConclusive := true
+	if !isEqual && record.HasEarlierHash && i.Canonicalize != nil {
+		isEqual, isConclusive = i.compareEarlierHash(record.Hash)
+	}
+	var err *txerror.Error
+	if !isConclusive {
+		err = txerror.New(txerror.OutcomeUnknown, "an earlier release recorded idempotency key %.64q with a digest that "+
+			"cannot show whether this input is the same; repeat the exact bytes of the first input", i.Key)
+		err.Reason = ReasonInputUnknown
+	} else if !isEqual {
+		err = txerror.New(txerror.InvalidArgument, "idempotency key %.64q was used with another procedure or input", i.Key)
+		err.Reason = ReasonKeyReused
+	}
+	return err
 }
 
-// matchesEarlierEncoding handles the record of an earlier release. That of 0.1.0 has only the digest of the exact
+// compareEarlierHash handles the record of an earlier release. That of 0.1.0 has only the digest of the exact
 // arguments, and a later one may have that of another canonical form.
-func (i *Invocation) matchesEarlierEncoding(recorded [sha256.Size]byte) bool {
+func (i *Invocation) compareEarlierHash(recorded [sha256.Size]byte) (isEqual, isConclusive bool) {
 	var compact bytes.Buffer
 	_, earlier := i.Canonicalize(i.Arguments, true)
 	if earlier == nil || json.Compact(&compact, i.Arguments) != nil {
-		return false
+		return false, true
 	}
 	encodings := slices.AppendSeq([][]byte{compact.Bytes()}, earlier.IterateEncodings)
 	for index, encoding := range encodings {
 		if text := i.findRecordedText(encoding, recorded, maxSearchBytes>>min(index, 3)); text != nil {
 			// A removal by text can also have hit the entry of a map.
-			return earlier.IsEqualInput(text)
+			return earlier.IsEqualInput(text), true
 		}
 	}
-	for canonical := range earlier.IterateCanonicals {
-		if digest := i.computeDigest(canonical); bytes.Equal(digest[halfHashBytes:], recorded[halfHashBytes:]) {
-			return true
-		}
-	}
-	return false
+	search := earlier.SearchCanonicals(func(canonical []byte) bool {
+		digest := i.computeDigest(canonical)
+		return bytes.Equal(digest[halfHashBytes:], recorded[halfHashBytes:])
+	})
+	return search.IsFound, search.IsConclusive
 }
 
 // findRecordedText returns the exact arguments of recorded, or nil. It tries encoding without each subset of its zero

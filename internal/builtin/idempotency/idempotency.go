@@ -22,6 +22,9 @@ const (
 // ReasonKeyReused is the reason of the error for a key that was used with another procedure or input.
 const ReasonKeyReused = "idempotency_key_reused"
 
+// ReasonInputUnknown is the reason of the error for a key whose stored digest cannot show whether the input is the same.
+const ReasonInputUnknown = "idempotency_input_unknown"
+
 // Invocation is the decoded arguments of RunProcedure.
 type Invocation struct {
 	Key, Procedure string

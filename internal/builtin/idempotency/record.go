@@ -24,10 +24,15 @@ func IsTombstone(value []byte) bool { return string(value) == Tombstone }
 // errorFlag is the bit of the stored creation time that marks a record with an error.
 const errorFlag = 1 << 63
 
+// currentHashFlag is the bit of the stored creation time that marks a hash of Invocation.ComputeHash.
+const currentHashFlag = 1 << 62
+
 // Record is what a key's first commit stores. Its fields are in the order of the disk format.
 type Record struct {
 	// Hash is that of the Invocation.
 	Hash [sha256.Size]byte
+	// HasEarlierHash reports that an earlier release computed Hash, perhaps from another canonical form.
+	HasEarlierHash bool
 	// CreatedAt is from the coordinator's wall clock, because a fence timestamp means nothing after a restore.
 	CreatedAt time.Time
 	Result    []byte
@@ -38,6 +43,9 @@ type Record struct {
 // Encode returns the stored value.
 func (r Record) Encode() []byte {
 	createdAt, answer := uint64(max(r.CreatedAt.UnixMilli(), 0)), r.Result
+	if !r.HasEarlierHash {
+		createdAt |= currentHashFlag
+	}
 	if r.Err != nil {
 		var w wire.Writer
 		protocol.PutError(&w, r.Err)
@@ -55,7 +63,8 @@ func DecodeRecord(key string, value []byte) (Record, error) {
 		return Record{}, txerror.New(txerror.Internal, "record of idempotency key %.64q has %d bytes, expected at least %d", key, len(value), RecordOverheadBytes)
 	}
 	createdAt := binary.LittleEndian.Uint64(value[sha256.Size:])
-	record := Record{Hash: [sha256.Size]byte(value), CreatedAt: time.UnixMilli(int64(createdAt &^ errorFlag))}
+	record := Record{Hash: [sha256.Size]byte(value), HasEarlierHash: createdAt&currentHashFlag == 0,
+		CreatedAt: time.UnixMilli(int64(createdAt &^ (errorFlag | currentHashFlag)))}
 	if createdAt&errorFlag == 0 {
 		record.Result = value[RecordOverheadBytes:]
 		return record, nil

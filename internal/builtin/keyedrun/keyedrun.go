@@ -107,9 +107,8 @@ func answerRepeat(root *activity.Activity, invocation *idempotency.Invocation, s
 	if err != nil {
 		return nil, err
 	}
-	if !invocation.MatchesHash(record.Hash) {
-		record.Err = txerror.New(txerror.InvalidArgument, "idempotency key %.64q was used with another procedure or input", invocation.Key)
-		record.Err.Reason = idempotency.ReasonKeyReused
+	if mismatch := invocation.CheckRepeat(&record); mismatch != nil {
+		record.Result, record.Err = nil, mismatch
 	}
 	return record.Result, root.SetFinalAnswer(activity.FinalAnswer{DiscardsWrites: true, Err: record.Err})
 }
