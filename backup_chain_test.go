@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func openChain[Input any](backups ...[]byte) (chain []Input) {
@@ -27,6 +28,10 @@ func writeIncrement(ctx context.Context, t *testing.T, client *fencetx.Client, c
 }
 
 func TestIncrementKeepsRemovedRecord(t *testing.T) {
+	virtualtest.Run(t, testIncrementKeepsRemovedRecord)
+}
+
+func testIncrementKeepsRemovedRecord(t *testing.T) {
 	ctx, source := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := source.Dial()
 	putRecords(ctx, t, client, []fencetx.Record{{Key: fencetx.Key{Name: "unchanged"}, Value: make([]byte, 10_000)}})
@@ -58,7 +63,7 @@ func TestIncrementKeepsRemovedRecord(t *testing.T) {
 		checkError(t, err, fencetx.ErrBackupDamaged)
 	}
 	for point := 1; point < len(states); point++ {
-		t.Run(fmt.Sprint("point=", point), func(t *testing.T) {
+		virtualtest.RunStep(t, fmt.Sprint("point=", point), func(t *testing.T) {
 			ctx, target := startCluster(t, fencetxtest.Options{StableLeaders: true})
 			_, err := target.GetClient(0).RestoreChain(ctx, openChain[io.ReadSeeker](backups[:point+1]...), nil)
 			requireNoError(t, err)

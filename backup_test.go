@@ -19,7 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/rpc"
-	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func writeBackup(ctx context.Context, t *testing.T, client *fencetx.Client) []byte {
@@ -75,9 +75,8 @@ func checkRefusedDuringRestore(ctx context.Context, t *testing.T, client *fencet
 
 func checkGRPCRefusedDuringRestore(ctx context.Context, t *testing.T, urls ...string) {
 	t.Helper()
-	transport := &http.Transport{Protocols: &http.Protocols{}}
+	transport := virtualtest.NewTransport(t)
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	defer transport.CloseIdleConnections()
 	arguments, err := json.Marshal(increment{Key: fencetx.Key{Name: "counter"}, Delta: 1})
 	requireNoError(t, err)
 	for _, url := range urls {
@@ -91,8 +90,9 @@ func checkGRPCRefusedDuringRestore(ctx context.Context, t *testing.T, urls ...st
 	}
 }
 
-func TestBackupAndRestore(t *testing.T) {
-	t.Parallel()
+func TestBackupAndRestore(t *testing.T) { virtualtest.Run(t, testBackupAndRestore) }
+
+func testBackupAndRestore(t *testing.T) {
 	ctx, source := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := source.Dial()
 	model := map[string][]fencetx.Record{"": generateRecords(""), "site-02": generateRecords("site-02")}
@@ -116,7 +116,7 @@ func TestBackupAndRestore(t *testing.T) {
 	isSoldOut.Store(false)
 	backup, otherBackup := writeBackup(ctx, t, client), writeBackup(ctx, t, client)
 
-	t.Run("refusals change nothing", func(t *testing.T) {
+	virtualtest.RunStep(t, "refusals change nothing", func(t *testing.T) {
 		ctx, target := startCluster(t, fencetxtest.Options{SiteCount: 4, StableLeaders: true})
 		client := target.Dial()
 		damaged := slices.Clone(backup)
@@ -134,7 +134,7 @@ func TestBackupAndRestore(t *testing.T) {
 		}
 	})
 
-	t.Run("repeat after an interruption, with other shard counts", func(t *testing.T) {
+	virtualtest.RunStep(t, "repeat after an interruption, with other shard counts", func(t *testing.T) {
 		ctx, target := startCluster(t, fencetxtest.Options{NodesPerSite: 2, FixedPlacement: true})
 		client := target.Dial()
 		interruptedContext, interrupt := context.WithCancel(ctx)
@@ -169,7 +169,7 @@ func TestBackupAndRestore(t *testing.T) {
 		}
 	})
 
-	t.Run("a leader changes during the comparison", func(t *testing.T) {
+	virtualtest.RunStep(t, "a leader changes during the comparison", func(t *testing.T) {
 		ctx, target := startCluster(t, fencetxtest.Options{FixedPlacement: true})
 		restartNodes := sync.OnceFunc(func() {
 			for index := range 3 {
@@ -184,7 +184,7 @@ func TestBackupAndRestore(t *testing.T) {
 		}))
 	})
 
-	t.Run("a second restore finishes first", func(t *testing.T) {
+	virtualtest.RunStep(t, "a second restore finishes first", func(t *testing.T) {
 		ctx, target := startCluster(t, fencetxtest.Options{StableLeaders: true})
 		client := target.Dial()
 		// The second restore runs once the first has written its records, and before it compares them.
@@ -197,7 +197,7 @@ func TestBackupAndRestore(t *testing.T) {
 		}
 	})
 
-	t.Run("transaction from before the restore", func(t *testing.T) {
+	virtualtest.RunStep(t, "transaction from before the restore", func(t *testing.T) {
 		ctx, target := startCluster(t, fencetxtest.Options{StableLeaders: true})
 		tx, err := target.GetClient(0).Begin(ctx)
 		requireNoError(t, err)
@@ -211,10 +211,11 @@ func TestBackupAndRestore(t *testing.T) {
 	})
 }
 
-func TestFailoverDuringBackup(t *testing.T) {
-	t.Parallel()
+func TestFailoverDuringBackup(t *testing.T) { virtualtest.Run(t, testFailoverDuringBackup) }
+
+func testFailoverDuringBackup(t *testing.T) {
 	// Node 1 must lead the shard of site-02 when the backup pins it.
-	ctx, source := startCluster(t, fencetxtest.Options{StableLeaders: !testmode.IsStrict()})
+	ctx, source := startCluster(t, fencetxtest.Options{})
 	putRecords(ctx, t, source.GetClient(0), generateRecords("site-02"))
 	// The header follows the pin and precedes every page.
 	output := &hookedWriter{onFirstWrite: func() { source.StopNode(1) }}

@@ -8,9 +8,12 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
-func TestInvalidStepRunsBatch(t *testing.T) {
+func TestInvalidStepRunsBatch(t *testing.T) { virtualtest.Run(t, testInvalidStepRunsBatch) }
+
+func testInvalidStepRunsBatch(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{})
 	client := cluster.Dial()
 	counter, other, _ := newKeys(t)
@@ -55,6 +58,10 @@ func TestInvalidStepRunsBatch(t *testing.T) {
 }
 
 func TestFallbackErrorDescribesOtherSteps(t *testing.T) {
+	virtualtest.Run(t, testFallbackErrorDescribesOtherSteps)
+}
+
+func testFallbackErrorDescribesOtherSteps(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	key, _, _ := newKeys(t)
@@ -79,6 +86,10 @@ func TestFallbackErrorDescribesOtherSteps(t *testing.T) {
 }
 
 func TestCounterErrorDescribesOtherSteps(t *testing.T) {
+	virtualtest.Run(t, testCounterErrorDescribesOtherSteps)
+}
+
+func testCounterErrorDescribesOtherSteps(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	counter, _, _ := newKeys(t)

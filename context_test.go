@@ -7,9 +7,14 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestCalleeReportsTheDeadlineOfItsCallersContextAsCanceled(t *testing.T) {
+	virtualtest.Run(t, testCalleeReportsTheDeadlineOfItsCallersContextAsCanceled)
+}
+
+func testCalleeReportsTheDeadlineOfItsCallersContextAsCanceled(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	key, causes := fencetx.Key{Site: "site-02", Name: "record"}, make(chan error, 1)
 	err := runRoot(ctx, cluster.GetClient(0), func(ctx context.Context, tx *fencetx.Tx) error {

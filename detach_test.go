@@ -7,9 +7,12 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
-func TestInnerRunCommitsAlone(t *testing.T) {
+func TestInnerRunCommitsAlone(t *testing.T) { virtualtest.Run(t, testInnerRunCommitsAlone) }
+
+func testInnerRunCommitsAlone(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.GetClient(0)
 	doNothing := func(context.Context, *fencetx.Tx) error { return nil }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -19,7 +18,8 @@ import (
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
-	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/internal/socket"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // failureTimeout exceeds the delays of a healthy node on a busy machine.
@@ -33,7 +33,7 @@ type proxy struct {
 }
 
 func startProxy(t *testing.T, targetURL string) *proxy {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	requireNoError(t, err)
 	p := &proxy{url: "http://" + listener.Addr().String()}
 	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
@@ -43,7 +43,7 @@ func startProxy(t *testing.T, targetURL string) *proxy {
 			if err != nil {
 				return
 			}
-			node, err := net.Dial("tcp", strings.TrimPrefix(targetURL, "http://"))
+			node, err := socket.Dial(t.Context(), "tcp", strings.TrimPrefix(targetURL, "http://"))
 			if err != nil {
 				_ = client.Close()
 				continue
@@ -77,20 +77,22 @@ func dialCluster(ctx context.Context, t *testing.T, config fencetx.ClientConfig)
 	return client
 }
 
-func TestSilentNode(t *testing.T) {
-	ctx, cluster := startCluster(t, testmode.SelectValue(fencetxtest.Options{}, fencetxtest.Options{Deadline: 10 * time.Second, StableLeaders: true}))
+func TestSilentNode(t *testing.T) { virtualtest.Run(t, testSilentNode) }
+
+func testSilentNode(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{})
 	dialThroughProxy := func(t *testing.T) (*fencetx.Client, *proxy) {
 		p := startProxy(t, cluster.GetURL(0))
 		return dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, FailureTimeout: failureTimeout}), p
 	}
-	t.Run("slow request", func(t *testing.T) {
+	virtualtest.RunStep(t, "slow request", func(t *testing.T) {
 		client, _ := dialThroughProxy(t)
 		requireNoError(t, runRoot(ctx, client, func(context.Context, *fencetx.Tx) error {
 			time.Sleep(2 * failureTimeout)
 			return nil
 		}))
 	})
-	t.Run("unknown outcome", func(t *testing.T) {
+	virtualtest.RunStep(t, "unknown outcome", func(t *testing.T) {
 		_, key, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
 		p.isMuted.Store(true)
@@ -99,7 +101,7 @@ func TestSilentNode(t *testing.T) {
 		_, err = echoProcedure.Run(ctx, client, nil)
 		requireNoError(t, err)
 	})
-	t.Run("idempotency key", func(t *testing.T) {
+	virtualtest.RunStep(t, "idempotency key", func(t *testing.T) {
 		_, key, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
 		p.isMuted.Store(true)
@@ -110,7 +112,7 @@ func TestSilentNode(t *testing.T) {
 		}
 		checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 1})
 	})
-	t.Run("lost operation", func(t *testing.T) {
+	virtualtest.RunStep(t, "lost operation", func(t *testing.T) {
 		_, second, third := newKeys(t)
 		client, p := dialThroughProxy(t)
 		session := beginWithWrite(ctx, t, client, second)
@@ -120,7 +122,7 @@ func TestSilentNode(t *testing.T) {
 		checkError(t, err, fencetx.ErrUnavailable)
 		checkCounters(ctx, t, client, map[fencetx.Key]int64{second: absent, third: absent})
 	})
-	t.Run("lost commit", func(t *testing.T) {
+	virtualtest.RunStep(t, "lost commit", func(t *testing.T) {
 		_, key, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
 		session := beginWithWrite(ctx, t, client, key)
@@ -137,8 +139,8 @@ func TestFailover(t *testing.T) {
 		"shutdown":  (*fencetxtest.Cluster).DrainNode,
 		"partition": (*fencetxtest.Cluster).IsolateNode,
 	} {
-		t.Run(name, func(t *testing.T) {
-			ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Second, FixedPlacement: !testmode.IsStrict()})
+		virtualtest.RunSubtest(t, name, func(t *testing.T) {
+			ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Second})
 			first, second, _ := newKeys(t)
 			client := cluster.Dial(0)
 			const runsPerKey = 20
@@ -165,8 +167,11 @@ func TestFailover(t *testing.T) {
 }
 
 func TestRunTransactionSurvivesCoordinatorCrash(t *testing.T) {
-	t.Parallel()
-	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: !testmode.IsStrict()})
+	virtualtest.Run(t, testRunTransactionSurvivesCoordinatorCrash)
+}
+
+func testRunTransactionSurvivesCoordinatorCrash(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{})
 	_, key, _ := newKeys(t)
 	client := cluster.Dial(0)
 	stopCoordinator := sync.OnceFunc(func() { cluster.StopNode(0) })
@@ -183,7 +188,9 @@ func TestRunTransactionSurvivesCoordinatorCrash(t *testing.T) {
 	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 1})
 }
 
-func TestDial(t *testing.T) {
+func TestDial(t *testing.T) { virtualtest.Run(t, testDial) }
+
+func testDial(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{NodesPerSite: 2, StableLeaders: true})
 	urls := []string{cluster.GetURL(0)}
 	muted := startProxy(t, cluster.GetURL(0))
@@ -218,6 +225,10 @@ func TestDial(t *testing.T) {
 }
 
 func TestClientReturnsToPreferredNode(t *testing.T) {
+	virtualtest.Run(t, testClientReturnsToPreferredNode)
+}
+
+func testClientReturnsToPreferredNode(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	preferred, fallback := startProxy(t, cluster.GetURL(0)), startProxy(t, cluster.GetURL(1))
 	client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{preferred.url, fallback.url}, DisableDiscovery: true, FailureTimeout: failureTimeout})
@@ -229,7 +240,9 @@ func TestClientReturnsToPreferredNode(t *testing.T) {
 	}
 }
 
-func TestClientRefusesOtherServers(t *testing.T) {
+func TestClientRefusesOtherServers(t *testing.T) { virtualtest.Run(t, testClientRefusesOtherServers) }
+
+func testClientRefusesOtherServers(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	_, other := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{cluster.GetURL(0), other.GetURL(0)}, DisableDiscovery: true})
@@ -237,7 +250,7 @@ func TestClientRefusesOtherServers(t *testing.T) {
 	_, err := echoProcedure.Run(ctx, client, nil, fencetx.WithSnapshot(), fencetx.WithMaxAttempts(3))
 	checkError(t, err, fencetx.ErrUnavailable)
 
-	webServer := httptest.NewServer(http.NotFoundHandler())
+	webServer := virtualtest.StartServer(t, http.NotFoundHandler())
 	defer webServer.Close()
 	if _, err := fencetx.Dial(ctx, fencetx.ClientConfig{URLs: []string{webServer.URL}}); !errors.Is(err, fencetx.ErrUnavailable) || !strings.Contains(err.Error(), "404") {
 		t.Errorf("error is %#v, expected an unavailable node with status 404", err)
@@ -245,6 +258,10 @@ func TestClientRefusesOtherServers(t *testing.T) {
 }
 
 func TestCommitWaitsForAQuorumOfSlowDisks(t *testing.T) {
+	virtualtest.Run(t, testCommitWaitsForAQuorumOfSlowDisks)
+}
+
+func testCommitWaitsForAQuorumOfSlowDisks(t *testing.T) {
 	const delay = 200 * time.Millisecond
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	for index := range 3 {

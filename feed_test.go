@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 var (
@@ -60,6 +61,10 @@ func checkTexts(ctx context.Context, t *testing.T, client *fencetx.Client, reque
 }
 
 func TestEventCommitsOnlyWithAllItsAncestors(t *testing.T) {
+	virtualtest.Run(t, testEventCommitsOnlyWithAllItsAncestors)
+}
+
+func testEventCommitsOnlyWithAllItsAncestors(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial(0)
 	_, second, third := newKeys(t)
@@ -97,7 +102,9 @@ func TestEventCommitsOnlyWithAllItsAncestors(t *testing.T) {
 	}
 }
 
-func TestEventLimits(t *testing.T) {
+func TestEventLimits(t *testing.T) { virtualtest.Run(t, testEventLimits) }
+
+func testEventLimits(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial(0)
 	_, second, _ := newKeys(t)
@@ -127,7 +134,9 @@ func TestEventLimits(t *testing.T) {
 	checkTexts(ctx, t, client, fencetx.FeedRequest{})
 }
 
-func TestCursorsAndPartitions(t *testing.T) {
+func TestCursorsAndPartitions(t *testing.T) { virtualtest.Run(t, testCursorsAndPartitions) }
+
+func testCursorsAndPartitions(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client, start := cluster.Dial(1), time.Now()
 	var texts []string
@@ -173,7 +182,10 @@ func TestCursorsAndPartitions(t *testing.T) {
 }
 
 func TestCursorOfTopicWithEqualChecksumIsRefused(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testCursorOfTopicWithEqualChecksumIsRefused)
+}
+
+func testCursorOfTopicWithEqualChecksumIsRefused(t *testing.T) {
 	// These names have one CRC-32.
 	const first, second = "plumless", "buckeroo"
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})

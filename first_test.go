@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func newAlternative(at fencetx.Key, body txFunc) fencetx.Call[int64] {
@@ -42,8 +43,9 @@ func raceThreeAlternatives(ctx context.Context, tx *fencetx.Tx, keys [3]fencetx.
 	return err
 }
 
-func TestCallFirst(t *testing.T) {
-	t.Parallel()
+func TestCallFirst(t *testing.T) { virtualtest.Run(t, testCallFirst) }
+
+func testCallFirst(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	for name, run := range map[string]func(txFunc) error{
@@ -58,7 +60,7 @@ func TestCallFirst(t *testing.T) {
 			}, fencetx.WithIdempotent())
 		},
 	} {
-		t.Run(name+" keeps one success", func(t *testing.T) {
+		virtualtest.RunStep(t, name+" keeps one success", func(t *testing.T) {
 			failed, winner, loser := newKeys(t)
 			requireNoError(t, run(func(ctx context.Context, tx *fencetx.Tx) error {
 				return raceThreeAlternatives(ctx, tx, [...]fencetx.Key{failed, winner, loser}, func(ctx context.Context, tx *fencetx.Tx, key fencetx.Key) error {
@@ -67,7 +69,7 @@ func TestCallFirst(t *testing.T) {
 			}))
 			checkCounters(ctx, t, client, map[fencetx.Key]int64{failed: absent, winner: 1, loser: absent})
 		})
-		t.Run(name+" continues after an error", func(t *testing.T) {
+		virtualtest.RunStep(t, name+" continues after an error", func(t *testing.T) {
 			first, second, third := newKeys(t)
 			requireNoError(t, run(func(ctx context.Context, tx *fencetx.Tx) error {
 				return errors.Join(checkCallFirstErrors(ctx, tx, first, second), tx.PutCounter(ctx, third, 1))
@@ -75,7 +77,7 @@ func TestCallFirst(t *testing.T) {
 			checkCounters(ctx, t, client, map[fencetx.Key]int64{first: absent, second: absent, third: 1})
 		})
 	}
-	t.Run("snapshot", func(t *testing.T) {
+	virtualtest.RunStep(t, "snapshot", func(t *testing.T) {
 		first, second, third := newKeys(t)
 		requireNoError(t, runRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
 			return raceThreeAlternatives(ctx, tx, [...]fencetx.Key{first, second, third}, func(ctx context.Context, tx *fencetx.Tx, key fencetx.Key) error {
@@ -123,7 +125,10 @@ func checkCallFirstErrors(ctx context.Context, tx *fencetx.Tx, first, second fen
 }
 
 func TestAlternativeCallsInternalProcedure(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testAlternativeCallsInternalProcedure)
+}
+
+func testAlternativeCallsInternalProcedure(t *testing.T) {
 	registry := fencetx.NewRegistry()
 	echoProcedure.Register(registry, func(_ context.Context, _ *fencetx.Tx, input []byte) ([]byte, error) { return input, nil })
 	cluster := fencetxtest.Start(t, fencetx.Application{Registry: registry}, fencetxtest.Options{StableLeaders: true})

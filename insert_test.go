@@ -11,9 +11,12 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
-func TestFinalAnswers(t *testing.T) {
+func TestFinalAnswers(t *testing.T) { virtualtest.Run(t, testFinalAnswers) }
+
+func testFinalAnswers(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	for name, runCase := range map[string]func(context.Context, *testing.T, *fencetx.Client){
 		"recorded error":          testRecordedError,
@@ -24,8 +27,7 @@ func TestFinalAnswers(t *testing.T) {
 		"keyed Tx after the body": testKeyedTxAfterBody,
 		"skip and release":        testSkipAndRelease,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtualtest.RunStep(t, name, func(t *testing.T) {
 			runCase(ctx, t, cluster.Dial(0))
 		})
 	}
@@ -104,7 +106,7 @@ func testKeyedAnswers(ctx context.Context, t *testing.T, client *fencetx.Client)
 		"output first": {{succeed, nil}, {reject, nil}, {conflict, nil}, {raisePanic, nil}, {exitGoroutine, nil}},
 		"no answer":    {{conflict, fencetx.ErrConflict}, {raisePanic, fencetx.ErrInternal}, {exitGoroutine, fencetx.ErrInternal}, {succeed, nil}},
 	} {
-		counter, expectedValue := fencetx.Key{Site: "site-02", Name: t.Name() + name}, int64(absent)
+		counter, expectedValue := fencetx.Key{Site: "site-02", Name: virtualtest.GetName(t) + name}, int64(absent)
 		var runIndex atomic.Int64
 		id := storeClosure(func(ctx context.Context, tx *fencetx.Tx) error {
 			index := runIndex.Load()
@@ -127,7 +129,7 @@ func testKeyedOutputSizes(ctx context.Context, t *testing.T, client *fencetx.Cli
 		fencetx.MaxValueBytes: fencetx.ErrInvalidArgument} {
 		input := bytes.Repeat([]byte("x"), size)
 		for range 2 {
-			output, err := echoProcedure.Run(ctx, client, input, fencetx.WithIdempotencyKey(fmt.Sprint(t.Name(), size)))
+			output, err := echoProcedure.Run(ctx, client, input, fencetx.WithIdempotencyKey(fmt.Sprint(virtualtest.GetName(t), size)))
 			if !errors.Is(err, expected) || err == nil && !bytes.Equal(output, input) {
 				t.Errorf("an input of %d bytes gives %d bytes and error %v, expected error %v", size, len(output), err, expected)
 			}
@@ -155,7 +157,7 @@ func testKeyedTxAfterBody(ctx context.Context, t *testing.T, client *fencetx.Cli
 	var repeat started
 	for range 2 {
 		go func() {
-			_, err := closureProcedure.Run(ctx, client, id, fencetx.WithIdempotencyKey(t.Name()), fencetx.WithMaxAttempts(1))
+			_, err := closureProcedure.Run(ctx, client, id, fencetx.WithIdempotencyKey(virtualtest.GetName(t)), fencetx.WithMaxAttempts(1))
 			results <- err
 		}()
 		repeat = receiveValue(ctx, t, starts)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func wipeNodes(cluster *fencetxtest.Cluster) {
@@ -31,7 +32,10 @@ func putMarker(ctx context.Context, client *fencetx.Client) error {
 }
 
 func TestClientAcceptsAnotherInstance(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testClientAcceptsAnotherInstance)
+}
+
+func testClientAcceptsAnotherInstance(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{FixedPlacement: true})
 	checkRefused := func(client *fencetx.Client) {
 		t.Helper()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // checkFinalError runs fail under a key, and repeats the key with a procedure that would then commit.
@@ -32,12 +33,16 @@ func checkFinalError(t *testing.T, expected error, fail txFunc) {
 	checkCounters(ctx, t, client, map[fencetx.Key]int64{order: absent})
 }
 
-func TestKeyForgetsErrorWithoutCode(t *testing.T) {
+func TestKeyForgetsErrorWithoutCode(t *testing.T) { virtualtest.Run(t, testKeyForgetsErrorWithoutCode) }
+
+func testKeyForgetsErrorWithoutCode(t *testing.T) {
 	failure := &fencetx.Error{Reason: "closed", Message: "the shop is closed"}
 	checkFinalError(t, failure, func(context.Context, *fencetx.Tx) error { return failure })
 }
 
-func TestKeyForgetsPermanentAbort(t *testing.T) {
+func TestKeyForgetsPermanentAbort(t *testing.T) { virtualtest.Run(t, testKeyForgetsPermanentAbort) }
+
+func testKeyForgetsPermanentAbort(t *testing.T) {
 	checkFinalError(t, fencetx.ErrInvalidArgument, func(ctx context.Context, tx *fencetx.Tx) error {
 		if err := tx.Add(ctx, fencetx.Key{Name: "absent"}, -1, 0, 1, fencetx.Required()); !errors.Is(err, fencetx.ErrNotFound) {
 			return err
@@ -47,6 +52,10 @@ func TestKeyForgetsPermanentAbort(t *testing.T) {
 }
 
 func TestKeyedRunReachesTheSizeLimits(t *testing.T) {
+	virtualtest.Run(t, testKeyedRunReachesTheSizeLimits)
+}
+
+func testKeyedRunReachesTheSizeLimits(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client, paddedIncrement := cluster.Dial(), fencetx.NewProcedure[[]byte, int64]("increment")
 	input := `{"Key": {"Name": "counter"}, "Delta": 1}`

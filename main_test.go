@@ -13,12 +13,13 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// testTimeout makes a test fail instead of hang.
-var testTimeout = testmode.SelectValue(time.Minute, 3*time.Minute)
+// getTestTimeout returns the timeout that makes a test fail instead of hang.
+func getTestTimeout() time.Duration { return testmode.SelectValue(time.Minute, 3*time.Minute) }
 
 type txFunc = func(ctx context.Context, tx *fencetx.Tx) error
 
@@ -70,7 +71,7 @@ func newApplication() fencetx.Application {
 func startCluster(t *testing.T, options fencetxtest.Options) (context.Context, *fencetxtest.Cluster) {
 	t.Helper()
 	cluster := fencetxtest.Start(t, newApplication(), options)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), getTestTimeout())
 	t.Cleanup(cancel)
 	return ctx, cluster
 }
@@ -89,7 +90,7 @@ func callAt(ctx context.Context, tx *fencetx.Tx, at fencetx.Key, body txFunc, op
 
 // newKeys returns one key at each of the three sites. Its name is the test's.
 func newKeys(t *testing.T) (first, second, third fencetx.Key) {
-	return fencetx.Key{Site: "site-01", Name: t.Name()}, fencetx.Key{Site: "site-02", Name: t.Name()}, fencetx.Key{Site: "site-03", Name: t.Name()}
+	return fencetx.Key{Site: "site-01", Name: virtualtest.GetName(t)}, fencetx.Key{Site: "site-02", Name: virtualtest.GetName(t)}, fencetx.Key{Site: "site-03", Name: virtualtest.GetName(t)}
 }
 
 func requireNoError(t *testing.T, err error) {

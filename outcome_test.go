@@ -10,6 +10,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // mistypedIncrement is incrementProcedure as a caller of another version declares it.
@@ -163,6 +164,10 @@ var outcomeCases = map[string]struct {
 }
 
 func TestWhatCallerIsToldAgreesWithWhatCommits(t *testing.T) {
+	virtualtest.Run(t, testWhatCallerIsToldAgreesWithWhatCommits)
+}
+
+func testWhatCallerIsToldAgreesWithWhatCommits(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.GetClient(0)
 	runners := map[string]func(txFunc) error{
@@ -176,7 +181,7 @@ func TestWhatCallerIsToldAgreesWithWhatCommits(t *testing.T) {
 	}
 	for runnerName, run := range runners {
 		for name, test := range outcomeCases {
-			t.Run(runnerName+"/"+name, func(t *testing.T) {
+			virtualtest.RunStep(t, runnerName+"/"+name, func(t *testing.T) {
 				f := outcomeFixture{T: t}
 				_, f.booking, f.payment = newKeys(t)
 				checkError(t, run(func(ctx context.Context, tx *fencetx.Tx) error {
@@ -199,6 +204,10 @@ func TestWhatCallerIsToldAgreesWithWhatCommits(t *testing.T) {
 }
 
 func TestHandleOfAbortedChildStaysAborted(t *testing.T) {
+	virtualtest.Run(t, testHandleOfAbortedChildStaysAborted)
+}
+
+func testHandleOfAbortedChildStaysAborted(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.GetClient(0)
 	root, err := client.Begin(ctx)
@@ -226,6 +235,10 @@ func TestHandleOfAbortedChildStaysAborted(t *testing.T) {
 }
 
 func TestSiblingDeadlockNeedsOneRetry(t *testing.T) {
+	virtualtest.Run(t, testSiblingDeadlockNeedsOneRetry)
+}
+
+func testSiblingDeadlockNeedsOneRetry(t *testing.T) {
 	const siblingCount = 8
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.GetClient(0)
@@ -260,6 +273,10 @@ func runInBothModes(ctx context.Context, t *testing.T, client *fencetx.Client, b
 
 // The first attempt always deadlocks, because each child waits for the other's read.
 func TestSerialRetryProceedsBesideAnEndlessFuture(t *testing.T) {
+	virtualtest.Run(t, testSerialRetryProceedsBesideAnEndlessFuture)
+}
+
+func testSerialRetryProceedsBesideAnEndlessFuture(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: sessionDeadline, StableLeaders: true})
 	undone, written, contended := newKeys(t)
 	runInBothModes(ctx, t, cluster.GetClient(0), func(ctx context.Context, tx *fencetx.Tx) error {
@@ -281,6 +298,10 @@ func TestSerialRetryProceedsBesideAnEndlessFuture(t *testing.T) {
 }
 
 func TestSlowSiblingsRunOneAtATimeInTheEnd(t *testing.T) {
+	virtualtest.Run(t, testSlowSiblingsRunOneAtATimeInTheEnd)
+}
+
+func testSlowSiblingsRunOneAtATimeInTheEnd(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: sessionDeadline, StableLeaders: true})
 	_, _, contended := newKeys(t)
 	runInBothModes(ctx, t, cluster.GetClient(0), func(ctx context.Context, tx *fencetx.Tx) error {
@@ -311,6 +332,10 @@ func runDeadlockingChildren(ctx context.Context, tx *fencetx.Tx, key fencetx.Key
 }
 
 func TestParentDoesNotWaitForACanceledBody(t *testing.T) {
+	virtualtest.Run(t, testParentDoesNotWaitForACanceledBody)
+}
+
+func testParentDoesNotWaitForACanceledBody(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	_, written, undone := newKeys(t)
 	unblocked, unblock := context.WithTimeout(ctx, 30*time.Second)

@@ -5,10 +5,15 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // The reads add up to more than a transaction's limit for outputs that it has not received.
 func TestReceivedOutputsAreNotCharged(t *testing.T) {
+	virtualtest.Run(t, testReceivedOutputsAreNotCharged)
+}
+
+func testReceivedOutputsAreNotCharged(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)
 	session, err := cluster.GetClient(0).Begin(ctx)

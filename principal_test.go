@@ -8,10 +8,15 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // A handler of Application.Mount may keep a Session after its request has ended.
 func TestNodeClientRenewsAndCommitsForEachPrincipal(t *testing.T) {
+	virtualtest.Run(t, testNodeClientRenewsAndCommitsForEachPrincipal)
+}
+
+func testNodeClientRenewsAndCommitsForEachPrincipal(t *testing.T) {
 	const deadline = time.Second
 	client := fencetxtest.Start(t, fencetx.Application{}, fencetxtest.Options{Deadline: deadline, StableLeaders: true}).GetClient(0)
 	var sessions []*fencetx.Session

@@ -7,10 +7,15 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // The race detector must accept memory that only a call and its reply order.
 func TestCallOrdersMemoryBetweenNodesOfOneProcess(t *testing.T) {
+	virtualtest.Run(t, testCallOrdersMemoryBetweenNodesOfOneProcess)
+}
+
+func testCallOrdersMemoryBetweenNodesOfOneProcess(t *testing.T) {
 	const callCount = 20
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Minute, StableLeaders: true})
 	_, remote, _ := newKeys(t)

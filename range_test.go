@@ -12,6 +12,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // wordIndex has the words of each record whose name starts with "text/".
@@ -36,15 +37,16 @@ func collectPages(limit int, readPage func(cursor string) (fencetx.Page, error))
 	}
 }
 
-func TestQueries(t *testing.T) {
-	t.Parallel()
+func TestQueries(t *testing.T) { virtualtest.Run(t, testQueries) }
+
+func testQueries(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{NodesPerSite: 2, StableLeaders: true})
 	client := cluster.Dial()
 	for name, check := range map[string]func(context.Context, *testing.T, *fencetx.Client){
 		"pages": checkRangePages, "lock": checkRangeLock, "write skew": checkConcurrentInserts, "affinity": checkAffinity,
 		"index": checkIndex, "invalid requests": checkInvalidQueries,
 	} {
-		t.Run(name, func(t *testing.T) { check(ctx, t, client) })
+		virtualtest.RunStep(t, name, func(t *testing.T) { check(ctx, t, client) })
 	}
 }
 
@@ -202,6 +204,10 @@ func checkInvalidQueries(ctx context.Context, t *testing.T, client *fencetx.Clie
 }
 
 func TestAffinityAndIndexSurviveRestoreIntoOtherShards(t *testing.T) {
+	virtualtest.Run(t, testAffinityAndIndexSurviveRestoreIntoOtherShards)
+}
+
+func testAffinityAndIndexSurviveRestoreIntoOtherShards(t *testing.T) {
 	ctx, source := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	var records []fencetx.Record
 	for number := range 20 {

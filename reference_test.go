@@ -7,13 +7,16 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // The next call at the same shard reuses the memory of the ended one, unless user code can still reach that.
-func TestRetainedTxReachesLaterCall(t *testing.T) {
+func TestRetainedTxReachesLaterCall(t *testing.T) { virtualtest.Run(t, testRetainedTxReachesLaterCall) }
+
+func testRetainedTxReachesLaterCall(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{})
 	for _, usesContext := range []bool{true, false} {
-		t.Run(fmt.Sprintf("usesContext=%t", usesContext), func(t *testing.T) {
+		virtualtest.RunStep(t, fmt.Sprintf("usesContext=%t", usesContext), func(t *testing.T) {
 			key, _, _ := newKeys(t)
 			retained := make(chan func() (contextErr, putErr error), 1)
 			// It accesses no record, because a call that waits for the store or for a lock is not recycled.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // listHosts returns the ways to run body as part of a transaction that then commits.
@@ -26,7 +27,9 @@ func listHosts(ctx context.Context, client *fencetx.Client, first, second fencet
 	}
 }
 
-func TestRequiredErrorAllowsCommit(t *testing.T) {
+func TestRequiredErrorAllowsCommit(t *testing.T) { virtualtest.Run(t, testRequiredErrorAllowsCommit) }
+
+func testRequiredErrorAllowsCommit(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	locked, other, order := newKeys(t)
@@ -73,6 +76,10 @@ func TestRequiredErrorAllowsCommit(t *testing.T) {
 }
 
 func TestRequiredErrorOfResumedSession(t *testing.T) {
+	virtualtest.Run(t, testRequiredErrorOfResumedSession)
+}
+
+func testRequiredErrorOfResumedSession(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	for failingIndex := range 2 {
 		owner, err := cluster.Dial().Begin(ctx)

@@ -90,13 +90,13 @@ func (c *Client) FreeFinished(ctx context.Context, request RetentionRequest) (Re
 	if err != nil {
 		return RetentionSummary{}, err
 	}
-	run := &retentionRun{RetentionRequest: request, client: c, criteria: plan.Criteria}
+	run := &retentionRun{RetentionRequest: request, client: c, criteria: plan.Criteria,
+		summaryLock: make(chan struct{}, 1)}
 	run.summary.Cutoff = plan.Criteria.Before.AsTime().Truncate(time.Millisecond)
-	run.raiseFloor = sync.OnceValue(func() error {
-		_, err := runAsOperator(ctx, c, raiseFloorProcedure, &rpc.RaiseFloorRequest{Criteria: plan.Criteria})
-		return err
+	run.raiseFloor = memoizeRequest(func() (*rpc.RaiseFloorResponse, error) {
+		return runAsOperator(ctx, c, raiseFloorProcedure, &rpc.RaiseFloorRequest{Criteria: plan.Criteria})
 	})
-	run.ensureIdentity = sync.OnceValues(func() (uint64, error) { return c.getBackupCluster(nil).EnsureIdentity(ctx) })
+	run.ensureIdentity = memoizeRequest(func() (uint64, error) { return c.getBackupCluster(nil).EnsureIdentity(ctx) })
 	switch {
 	case request.IsDryRun:
 	case plan.IsArchived == (request.Directory == ""):
@@ -134,10 +134,11 @@ type retentionRun struct {
 	client   *Client
 	criteria *rpc.RetentionCriteria
 	// raiseFloor runs only if there is a record to free, so a configured rule leaves an empty cluster ready for a restore.
-	raiseFloor     func() error
+	raiseFloor     func() (*rpc.RaiseFloorResponse, error)
 	ensureIdentity func() (uint64, error)
-	mutex          sync.Mutex
-	summary        RetentionSummary
+	// summaryLock is a channel, because OnProgress may block and a wait for a sync.Mutex stops virtual time.
+	summaryLock chan struct{}
+	summary     RetentionSummary
 }
 
 // resumeSegments finishes the segments of an interrupted run, by the criteria of this one.
@@ -259,7 +260,7 @@ func (r *retentionRun) finishSegment(ctx context.Context, segment *archivefile.S
 
 // freeRecords reports for each token whether its document must leave segment, which is nil unless the rule is archived.
 func (r *retentionRun) freeRecords(ctx context.Context, segment *archivefile.Segment, batches []archivefile.Batch) ([]bool, error) {
-	if err := r.raiseFloor(); err != nil {
+	if _, err := r.raiseFloor(); err != nil {
 		return nil, err
 	}
 	isChanged := make([][]bool, len(batches))
@@ -294,13 +295,23 @@ func (r *retentionRun) freeBatch(ctx context.Context, segment *archivefile.Segme
 
 // addCounts accepts a nil response.
 func (r *retentionRun) addCounts(finishedCount int, response *rpc.FreeFinishedResponse) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.summaryLock <- struct{}{}
+	defer func() { <-r.summaryLock }()
 	r.summary.FinishedCount += int64(finishedCount)
 	r.summary.DeletedCount += int64(response.GetDeletedCount())
 	r.summary.TombstoneCount += int64(response.GetTombstoneCount())
 	r.summary.KeptCount += int64(response.GetKeptCount()) + int64(len(response.GetChangedIndexes()))
 	if r.OnProgress != nil {
 		r.OnProgress(r.Rule, r.summary.FinishedCount, -1)
+	}
+}
+
+// memoizeRequest is sync.OnceValues whose concurrent callers wait on a channel, which lets virtual time advance.
+func memoizeRequest[Response any](sendRequest func() (Response, error)) func() (Response, error) {
+	sendOnce, lock := sync.OnceValues(sendRequest), make(chan struct{}, 1)
+	return func() (Response, error) {
+		lock <- struct{}{}
+		defer func() { <-lock }()
+		return sendOnce()
 	}
 }

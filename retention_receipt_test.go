@@ -21,6 +21,7 @@ import (
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // visitRule is orderRule for site records. It frees nothing while the record visitGuard exists, and with parameters only the visit of that ID.
@@ -116,8 +117,9 @@ func (f *retentionFixture) interruptBeforeCommit() {
 	f.requireManifest()
 }
 
-func TestRepeatDropsFreedDocument(t *testing.T) {
-	t.Parallel()
+func TestRepeatDropsFreedDocument(t *testing.T) { virtualtest.Run(t, testRepeatDropsFreedDocument) }
+
+func testRepeatDropsFreedDocument(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.putVisit("a", "done-in-january")
 	f.interruptAfterCommit()
@@ -127,7 +129,10 @@ func TestRepeatDropsFreedDocument(t *testing.T) {
 }
 
 func TestMissingReceiptDropsDocument(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testMissingReceiptDropsDocument)
+}
+
+func testMissingReceiptDropsDocument(t *testing.T) {
 	source, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
 	source.putVisit("a", "done")
 	source.putVisit("b", "done")
@@ -139,8 +144,9 @@ func TestMissingReceiptDropsDocument(t *testing.T) {
 	target.checkDocuments(map[string]string{"a": "done", "b": "done"})
 }
 
-func TestRebuiltClusterFinishesFile(t *testing.T) {
-	t.Parallel()
+func TestRebuiltClusterFinishesFile(t *testing.T) { virtualtest.Run(t, testRebuiltClusterFinishesFile) }
+
+func testRebuiltClusterFinishesFile(t *testing.T) {
 	source, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
 	source.putVisit("a", "done")
 	source.interruptBeforeCommit()
@@ -160,7 +166,10 @@ func restoreUnrelatedCluster(t *testing.T) *retentionFixture {
 }
 
 func TestUnrelatedRestoredClusterFinishesFile(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testUnrelatedRestoredClusterFinishesFile)
+}
+
+func testUnrelatedRestoredClusterFinishesFile(t *testing.T) {
 	source, target := newRetentionFixture(t, fencetxtest.Options{}), restoreUnrelatedCluster(t)
 	source.putVisit("a", "done")
 	source.interruptBeforeCommit()
@@ -170,15 +179,19 @@ func TestUnrelatedRestoredClusterFinishesFile(t *testing.T) {
 }
 
 func TestUnrelatedClusterContinuesChain(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testUnrelatedClusterContinuesChain)
+}
+
+func testUnrelatedClusterContinuesChain(t *testing.T) {
 	source, target := newRetentionFixture(t, fencetxtest.Options{}), restoreUnrelatedCluster(t)
 	source.putVisit("a", "done")
 	_, err := target.client.WriteIncrementalBackup(target.ctx, io.Discard, []io.Reader{bytes.NewReader(writeBackup(source.ctx, t, source.client))}, nil)
 	checkError(t, err, fencetx.ErrInvalidArgument)
 }
 
-func TestSecondRestoreFinishesFile(t *testing.T) {
-	t.Parallel()
+func TestSecondRestoreFinishesFile(t *testing.T) { virtualtest.Run(t, testSecondRestoreFinishesFile) }
+
+func testSecondRestoreFinishesFile(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.putVisit("a", "done")
 	f.interruptBeforeCommit()
@@ -192,7 +205,10 @@ func TestSecondRestoreFinishesFile(t *testing.T) {
 }
 
 func TestResumedRunIgnoresItsCriteria(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testResumedRunIgnoresItsCriteria)
+}
+
+func testResumedRunIgnoresItsCriteria(t *testing.T) {
 	for _, corrected := range []fencetx.RetentionRequest{{Parameters: "a"}, {IDPrefix: "a"}} {
 		f := newRetentionFixture(t, fencetxtest.Options{})
 		f.putVisit("a", "done")
@@ -206,7 +222,10 @@ func TestResumedRunIgnoresItsCriteria(t *testing.T) {
 }
 
 func TestOverlappingRunsArchiveTwice(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testOverlappingRunsArchiveTwice)
+}
+
+func testOverlappingRunsArchiveTwice(t *testing.T) {
 	first := newRetentionFixture(t, fencetxtest.Options{})
 	for _, lastState := range []string{"done", "done-and-refunded"} {
 		for _, id := range []string{lastState, newOldID(len(lastState))} {
@@ -234,7 +253,10 @@ func TestOverlappingRunsArchiveTwice(t *testing.T) {
 }
 
 func TestOpenTransactionStopsRetention(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testOpenTransactionStopsRetention)
+}
+
+func testOpenTransactionStopsRetention(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{Deadline: time.Minute})
 	session, err := f.client.Begin(f.ctx)
 	requireNoError(t, err)
@@ -252,8 +274,9 @@ func TestOpenTransactionStopsRetention(t *testing.T) {
 	f.checkDocuments(map[string]string{"unread": "done"})
 }
 
-func TestBatchIgnoresRecordBytes(t *testing.T) {
-	t.Parallel()
+func TestBatchIgnoresRecordBytes(t *testing.T) { virtualtest.Run(t, testBatchIgnoresRecordBytes) }
+
+func testBatchIgnoresRecordBytes(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	const recordCount = 12
 	for number := range recordCount {
@@ -264,8 +287,9 @@ func TestBatchIgnoresRecordBytes(t *testing.T) {
 	}
 }
 
-func TestFreeAcceptsFutureCutoff(t *testing.T) {
-	t.Parallel()
+func TestFreeAcceptsFutureCutoff(t *testing.T) { virtualtest.Run(t, testFreeAcceptsFutureCutoff) }
+
+func testFreeAcceptsFutureCutoff(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.putVisit("a", "done")
 	service := f.dialService()
@@ -280,8 +304,9 @@ func TestFreeAcceptsFutureCutoff(t *testing.T) {
 }
 
 // Each raise upgrades its shared lock on the first floor of every shard.
-func TestConcurrentRaisesFinish(t *testing.T) {
-	t.Parallel()
+func TestConcurrentRaisesFinish(t *testing.T) { virtualtest.Run(t, testConcurrentRaisesFinish) }
+
+func testConcurrentRaisesFinish(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	service := f.dialService()
 	var raises sync.WaitGroup
@@ -298,15 +323,17 @@ func TestConcurrentRaisesFinish(t *testing.T) {
 }
 
 func (f *retentionFixture) dialService() rpc.TransactionServiceClient {
-	transport := &http.Transport{}
-	f.Cleanup(transport.CloseIdleConnections)
+	transport := virtualtest.NewTransport(f.T)
 	return rpc.NewTransactionServiceClient(&http.Client{Transport: transport}, f.cluster.GetURL(0),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(retryRequests)))
 }
 
 // The backup has the visit but not the receipt, so the repeat cannot tell which run has freed it.
 func TestResumedFileKeepsOutdatedLine(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testResumedFileKeepsOutdatedLine)
+}
+
+func testResumedFileKeepsOutdatedLine(t *testing.T) {
 	source, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
 	source.putVisit("a", "done")
 	earlierBackup := writeBackup(source.ctx, t, source.client)
@@ -327,7 +354,10 @@ func TestResumedFileKeepsOutdatedLine(t *testing.T) {
 }
 
 func TestServiceKeepsOutdatedDocument(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testServiceKeepsOutdatedDocument)
+}
+
+func testServiceKeepsOutdatedDocument(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.putVisit("a", "done")
 	service, criteria := f.dialService(), &rpc.RetentionCriteria{Rule: visitRule.Name, Before: timestamppb.New(testEpoch)}
@@ -351,8 +381,9 @@ func (f *retentionFixture) listFirstPage(service rpc.TransactionServiceClient, c
 	return plan.Msg.Cursors[0], page.Msg
 }
 
-func TestFutureFloorRefusesNewID(t *testing.T) {
-	t.Parallel()
+func TestFutureFloorRefusesNewID(t *testing.T) { virtualtest.Run(t, testFutureFloorRefusesNewID) }
+
+func testFutureFloorRefusesNewID(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	requireNoError(t, f.putOrder(newOldID(0), "done"))
 	stepClocks := func(step time.Duration) {

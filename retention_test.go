@@ -21,6 +21,7 @@ import (
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 const orderPrefix = "order/"
@@ -120,7 +121,9 @@ func (f *retentionFixture) checkDocuments(expectedStates map[string]string) {
 	}
 }
 
-func TestSlotIgnoresFloor(t *testing.T) {
+func TestSlotIgnoresFloor(t *testing.T) { virtualtest.Run(t, testSlotIgnoresFloor) }
+
+func testSlotIgnoresFloor(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	old, recent := newOldID(0xab), fencetx.NewID()
 	for _, id := range []string{old, recent, "plain"} {
@@ -142,7 +145,9 @@ func TestSlotIgnoresFloor(t *testing.T) {
 	f.checkInsert("other-prefix/"+old, false)
 }
 
-func TestFloorFalls(t *testing.T) {
+func TestFloorFalls(t *testing.T) { virtualtest.Run(t, testFloorFalls) }
+
+func testFloorFalls(t *testing.T) {
 	f := checkArchivedOrderExpires(t)
 	f.checkInsert("plain", false)
 	f.archiveOrders(testEpoch.Add(-time.Hour), nil)
@@ -158,14 +163,17 @@ func checkArchivedOrderExpires(t *testing.T) *retentionFixture {
 	return f
 }
 
-func TestLockIgnoresFloor(t *testing.T) { checkArchivedOrderExpires(t) }
+func TestLockIgnoresFloor(t *testing.T) { virtualtest.Run(t, testLockIgnoresFloor) }
 
-func TestDeletionPrecedesFloor(t *testing.T) {
+func testLockIgnoresFloor(t *testing.T) { checkArchivedOrderExpires(t) }
+
+func TestDeletionPrecedesFloor(t *testing.T) { virtualtest.Run(t, testDeletionPrecedesFloor) }
+
+func testDeletionPrecedesFloor(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.checkInsert(newOldID(0), false)
-	transport := &http.Transport{Protocols: &http.Protocols{}}
+	transport := virtualtest.NewTransport(t)
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	defer transport.CloseIdleConnections()
 	service := rpc.NewTransactionServiceClient(&http.Client{Transport: transport}, f.cluster.GetGRPCURL(0), connect.WithGRPC(),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(retryRequests)))
 	criteria := &rpc.RetentionCriteria{Rule: orderRule.Name, Before: timestamppb.New(testEpoch.Add(time.Hour))}
@@ -198,6 +206,10 @@ func retryRequests(next connect.UnaryFunc) connect.UnaryFunc {
 
 // An insert from before the floor may still commit, so a repeat must not learn that the ID has expired.
 func TestExpiryPrecedesPendingInsert(t *testing.T) {
+	virtualtest.Run(t, testExpiryPrecedesPendingInsert)
+}
+
+func testExpiryPrecedesPendingInsert(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{Deadline: time.Minute})
 	session, err := f.client.Begin(f.ctx)
 	requireNoError(t, err)
@@ -213,9 +225,13 @@ func TestExpiryPrecedesPendingInsert(t *testing.T) {
 	f.checkInsert(newOldID(0), true)
 }
 
-func TestLeaderKeepsCachedFloor(t *testing.T) { checkArchivedOrderExpires(t) }
+func TestLeaderKeepsCachedFloor(t *testing.T) { virtualtest.Run(t, testLeaderKeepsCachedFloor) }
 
-func TestFreeIgnoresChangedDocument(t *testing.T) {
+func testLeaderKeepsCachedFloor(t *testing.T) { checkArchivedOrderExpires(t) }
+
+func TestFreeIgnoresChangedDocument(t *testing.T) { virtualtest.Run(t, testFreeIgnoresChangedDocument) }
+
+func testFreeIgnoresChangedDocument(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.checkInsert(newOldID(0), false)
 	// The progress report follows the listing of the record, and precedes its file.
@@ -232,7 +248,9 @@ func TestFreeIgnoresChangedDocument(t *testing.T) {
 	f.checkDocuments(map[string]string{newOldID(0): "done-later"})
 }
 
-func TestPlainKeyLosesTombstone(t *testing.T) {
+func TestPlainKeyLosesTombstone(t *testing.T) { virtualtest.Run(t, testPlainKeyLosesTombstone) }
+
+func testPlainKeyLosesTombstone(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	counter := fencetx.Key{Name: "counter"}
 	runWithKey := func(key string) error {
@@ -256,7 +274,9 @@ func TestPlainKeyLosesTombstone(t *testing.T) {
 }
 
 // The target has other shards, and each partition's floor must arrive with its records.
-func TestBackupOmitsFloor(t *testing.T) {
+func TestBackupOmitsFloor(t *testing.T) { virtualtest.Run(t, testBackupOmitsFloor) }
+
+func testBackupOmitsFloor(t *testing.T) {
 	source, target := checkArchivedOrderExpires(t), newRetentionFixture(t, fencetxtest.Options{SiteCount: 4})
 	requireNoError(t, restoreBackup(target.ctx, target.client, writeBackup(source.ctx, t, source.client), nil))
 	for number := range 20 {
@@ -264,7 +284,9 @@ func TestBackupOmitsFloor(t *testing.T) {
 	}
 }
 
-func TestRestoreObeysFloor(t *testing.T) {
+func TestRestoreObeysFloor(t *testing.T) { virtualtest.Run(t, testRestoreObeysFloor) }
+
+func testRestoreObeysFloor(t *testing.T) {
 	source := newRetentionFixture(t, fencetxtest.Options{})
 	source.checkInsert(newOldID(0), false)
 	requireNoError(t, source.putOrder(newOldID(1), "open"))

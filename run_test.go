@@ -13,9 +13,12 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
-func TestRun(t *testing.T) {
+func TestRun(t *testing.T) { virtualtest.Run(t, testRun) }
+
+func testRun(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Second, StableLeaders: true})
 	for name, test := range map[string]func(context.Context, *testing.T, *fencetxtest.Cluster){
 		"pipelining":          testPipelining,
@@ -28,7 +31,7 @@ func TestRun(t *testing.T) {
 		"idempotency key":     testIdempotencyKey,
 		"concurrent repeats":  testConcurrentRepeats,
 	} {
-		t.Run(name, func(t *testing.T) { test(ctx, t, cluster) })
+		virtualtest.RunStep(t, name, func(t *testing.T) { test(ctx, t, cluster) })
 	}
 }
 
@@ -174,6 +177,10 @@ func testIdempotencyKey(ctx context.Context, t *testing.T, cluster *fencetxtest.
 }
 
 func TestPruneDeletesOnlyKeysBeforeCutoff(t *testing.T) {
+	virtualtest.Run(t, testPruneDeletesOnlyKeysBeforeCutoff)
+}
+
+func testPruneDeletesOnlyKeysBeforeCutoff(t *testing.T) {
 	const oldKeyCount = 3300 // more than one transaction for each shard
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()

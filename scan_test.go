@@ -16,6 +16,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func collectRecords(records iter.Seq2[fencetx.Record, error]) (collected []fencetx.Record, _ error) {
@@ -84,8 +85,9 @@ func checkRecords(t *testing.T, expected []fencetx.Record) func([]fencetx.Record
 	}
 }
 
-func TestScanYieldsPrefixInOrder(t *testing.T) {
-	t.Parallel()
+func TestScanYieldsPrefixInOrder(t *testing.T) { virtualtest.Run(t, testScanYieldsPrefixInOrder) }
+
+func testScanYieldsPrefixInOrder(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{NodesPerSite: 2, StableLeaders: true})
 	client := cluster.Dial()
 	model := map[string][]fencetx.Record{"": generateRecords(""), "site-02": generateRecords("site-02"), "site-03": nil}
@@ -110,6 +112,10 @@ func TestScanYieldsPrefixInOrder(t *testing.T) {
 }
 
 func TestEmptyScanFailsWithACancelledContext(t *testing.T) {
+	virtualtest.Run(t, testEmptyScanFailsWithACancelledContext)
+}
+
+func testEmptyScanFailsWithACancelledContext(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	checkError(t, runRoot(ctx, cluster.Dial(), func(ctx context.Context, tx *fencetx.Tx) error {
 		ctx, cancel := context.WithCancelCause(ctx)
@@ -119,7 +125,9 @@ func TestEmptyScanFailsWithACancelledContext(t *testing.T) {
 	}, fencetx.WithSnapshot()), fencetx.ErrCanceled)
 }
 
-func TestScanRefusesInvalidUse(t *testing.T) {
+func TestScanRefusesInvalidUse(t *testing.T) { virtualtest.Run(t, testScanRefusesInvalidUse) }
+
+func testScanRefusesInvalidUse(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	scanAll := func(ctx context.Context, tx *fencetx.Tx) error {
@@ -136,7 +144,10 @@ func TestScanRefusesInvalidUse(t *testing.T) {
 
 // A shard that leaked a view for each early stop would refuse a scan once it had 256.
 func TestScanThatStopsEarlyReleasesItsViews(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testScanThatStopsEarlyReleasesItsViews)
+}
+
+func testScanThatStopsEarlyReleasesItsViews(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: time.Minute, StableLeaders: true})
 	client := cluster.GetClient(0)
 	putRecords(ctx, t, client, generateRecords("site-01")[100:])
@@ -163,7 +174,9 @@ func TestScanThatStopsEarlyReleasesItsViews(t *testing.T) {
 }
 
 // Each transaction inserts one new key at two sites, so a scan that skipped a prepared insert would see one.
-func TestScanSeesWholeTransactions(t *testing.T) {
+func TestScanSeesWholeTransactions(t *testing.T) { virtualtest.Run(t, testScanSeesWholeTransactions) }
+
+func testScanSeesWholeTransactions(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{RoundTrip: 10 * time.Millisecond, StableLeaders: true})
 	writeContext, stopWriters := context.WithCancel(ctx)
 	var writers sync.WaitGroup
@@ -195,7 +208,10 @@ func TestScanSeesWholeTransactions(t *testing.T) {
 }
 
 func TestSnapshotOutlivesVersionsButNotItsLeader(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testSnapshotOutlivesVersionsButNotItsLeader)
+}
+
+func testSnapshotOutlivesVersionsButNotItsLeader(t *testing.T) {
 	const deadline = time.Second
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: deadline, StableLeaders: true})
 	client, prefix, records := cluster.GetClient(0), fencetx.Key{Site: "site-03"}, generateRecords("site-03")[:40]

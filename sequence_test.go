@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // sequenceFixture has a counter with the value 5 and a record with the value "first", at one shard.
@@ -24,7 +25,9 @@ func newSequenceFixture(ctx context.Context, t *testing.T, cluster *fencetxtest.
 	return f
 }
 
-func TestUndecodableFallbackCommits(t *testing.T) {
+func TestUndecodableFallbackCommits(t *testing.T) { virtualtest.Run(t, testUndecodableFallbackCommits) }
+
+func testUndecodableFallbackCommits(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	f := newSequenceFixture(ctx, t, cluster)
 	checkError(t, runRoot(ctx, f.client, func(ctx context.Context, tx *fencetx.Tx) error {
@@ -37,7 +40,9 @@ func TestUndecodableFallbackCommits(t *testing.T) {
 	checkCounters(ctx, t, f.client, map[fencetx.Key]int64{f.counter: 5})
 }
 
-func TestSequences(t *testing.T) {
+func TestSequences(t *testing.T) { virtualtest.Run(t, testSequences) }
+
+func testSequences(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	for name, runCase := range map[string]func(context.Context, *testing.T, sequenceFixture){
 		"results of single steps": testSequenceResults,
@@ -45,8 +50,7 @@ func TestSequences(t *testing.T) {
 		"conflict":                testSequenceConflict,
 		"invalid steps":           testInvalidSequences,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtualtest.RunStep(t, name, func(t *testing.T) {
 			runCase(ctx, t, newSequenceFixture(ctx, t, cluster))
 		})
 	}

@@ -10,11 +10,13 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/socket"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // startSlowProxy returns the URL of a proxy that needs at least 5 s for 1 MiB, in each direction of each connection.
 func startSlowProxy(t *testing.T, targetURL string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	requireNoError(t, err)
 	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
 	copySlowly := func(destination, source net.Conn) {
@@ -27,7 +29,7 @@ func startSlowProxy(t *testing.T, targetURL string) string {
 			if err != nil {
 				return
 			}
-			if node, err := net.Dial("tcp", strings.TrimPrefix(targetURL, "http://")); err == nil {
+			if node, err := socket.Dial(t.Context(), "tcp", strings.TrimPrefix(targetURL, "http://")); err == nil {
 				go copySlowly(node, client)
 				go copySlowly(client, node)
 			}
@@ -44,7 +46,9 @@ func (w slowWriter) Write(data []byte) (int, error) {
 }
 
 // Each transfer outlasts both the client's failure timeout and the transaction's deadline.
-func TestLargeValueCrossesASlowLink(t *testing.T) {
+func TestLargeValueCrossesASlowLink(t *testing.T) { virtualtest.Run(t, testLargeValueCrossesASlowLink) }
+
+func testLargeValueCrossesASlowLink(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 3 * time.Second, StableLeaders: true})
 	client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{startSlowProxy(t, cluster.GetURL(0))}, DisableDiscovery: true})
 	key, _, _ := newKeys(t)
@@ -58,6 +62,10 @@ func TestLargeValueCrossesASlowLink(t *testing.T) {
 }
 
 func TestOversizedRequestIsRefusedBeforeItIsSent(t *testing.T) {
+	virtualtest.Run(t, testOversizedRequestIsRefusedBeforeItIsSent)
+}
+
+func testOversizedRequestIsRefusedBeforeItIsSent(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client, text := cluster.Dial(0), strings.Repeat("x", 9<<20)
 	_, err := client.ReadRange(ctx, fencetx.Range{Start: text})

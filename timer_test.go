@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // timerCount is enough to give each of three shards a timer.
@@ -44,7 +45,10 @@ func waitForCounter(ctx context.Context, t *testing.T, client *fencetx.Client, k
 }
 
 func TestTimersFireOnceAfterRestarts(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testTimersFireOnceAfterRestarts)
+}
+
+func testTimersFireOnceAfterRestarts(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{FixedPlacement: true})
 	first, later, aborted := newKeys(t)
 	cancelled := scheduleIncrements(ctx, t, cluster.GetClient(0), first, time.Now().Add(time.Hour))
@@ -73,8 +77,9 @@ func TestTimersFireOnceAfterRestarts(t *testing.T) {
 	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{first: timerCount - 1, later: timerCount, aborted: absent})
 }
 
-func TestBackupHasTimers(t *testing.T) {
-	t.Parallel()
+func TestBackupHasTimers(t *testing.T) { virtualtest.Run(t, testBackupHasTimers) }
+
+func testBackupHasTimers(t *testing.T) {
 	_, source := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	ctx, target := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	key, _, _ := newKeys(t)
@@ -86,8 +91,9 @@ func TestBackupHasTimers(t *testing.T) {
 	waitForCounter(ctx, t, target.GetClient(0), key, timerCount)
 }
 
-func TestClusterTimeFollowsOneClock(t *testing.T) {
-	t.Parallel()
+func TestClusterTimeFollowsOneClock(t *testing.T) { virtualtest.Run(t, testClusterTimeFollowsOneClock) }
+
+func testClusterTimeFollowsOneClock(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{LogLevel: slog.LevelError, FixedPlacement: true})
 	checkClusterTime := func(node int) {
 		requireNoError(t, runRoot(ctx, cluster.GetClient(node), func(ctx context.Context, tx *fencetx.Tx) error {
@@ -118,7 +124,10 @@ func TestClusterTimeFollowsOneClock(t *testing.T) {
 }
 
 func TestFailedTimerRunsAgainAndDelaysNoOther(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testFailedTimerRunsAgainAndDelaysNoOther)
+}
+
+func testFailedTimerRunsAgainAndDelaysNoOther(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{LogLevel: slog.LevelError, StableLeaders: true})
 	client, dueAt := cluster.GetClient(0), time.Now()
 	failing, other, _ := newKeys(t)
@@ -150,8 +159,9 @@ func TestFailedTimerRunsAgainAndDelaysNoOther(t *testing.T) {
 }
 
 // The process's own wall clock is two days behind the cluster time.
-func TestKeyAgeFollowsOneClock(t *testing.T) {
-	t.Parallel()
+func TestKeyAgeFollowsOneClock(t *testing.T) { virtualtest.Run(t, testKeyAgeFollowsOneClock) }
+
+func testKeyAgeFollowsOneClock(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{LogLevel: slog.LevelError, StableLeaders: true})
 	for index := range cluster.GetNodeCount() {
 		cluster.StepClock(index, 48*time.Hour, 0)

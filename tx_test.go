@@ -12,7 +12,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
-	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // txFixture runs transactions with one kind of Tx.
@@ -22,7 +22,9 @@ type txFixture struct {
 }
 
 // TestTx checks that a Tx behaves the same in a root procedure, a called procedure and a client.
-func TestTx(t *testing.T) {
+func TestTx(t *testing.T) { virtualtest.Run(t, testTx) }
+
+func testTx(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial(0)
 	runners := map[string]func(txFunc) error{
@@ -52,7 +54,7 @@ func TestTx(t *testing.T) {
 		"depth limit":        testDepthLimit,
 	} {
 		for kind, run := range runners {
-			t.Run(name+"/"+kind, func(t *testing.T) { test(ctx, t, txFixture{client, run}) })
+			virtualtest.RunStep(t, name+"/"+kind, func(t *testing.T) { test(ctx, t, txFixture{client, run}) })
 		}
 	}
 }
@@ -61,7 +63,7 @@ var errSoldOut = fencetx.NewError("sold_out", "voyage is sold out")
 
 func testRecords(_ context.Context, t *testing.T, f txFixture) {
 	first, second, _ := newKeys(t)
-	global := fencetx.Key{Name: t.Name()}
+	global := fencetx.Key{Name: virtualtest.GetName(t)}
 	requireNoError(t, f.run(func(ctx context.Context, tx *fencetx.Tx) error {
 		value := []byte("abc")
 		err := errors.Join(tx.Put(ctx, first, nil), tx.Put(ctx, second, value), tx.Put(ctx, global, value))
@@ -204,7 +206,7 @@ func testCallAll(ctx context.Context, t *testing.T, f txFixture) {
 
 func testBatch(ctx context.Context, t *testing.T, f txFixture) {
 	first, second, third := newKeys(t)
-	text, missing := fencetx.Key{Name: t.Name()}, fencetx.Key{Site: "site-02", Name: `"missing"`}
+	text, missing := fencetx.Key{Name: virtualtest.GetName(t)}, fencetx.Key{Site: "site-02", Name: `"missing"`}
 	requireNoError(t, f.run(func(ctx context.Context, tx *fencetx.Tx) error {
 		return errors.Join(tx.PutCounter(ctx, first, 5), tx.PutCounter(ctx, second, math.MaxInt64), tx.Put(ctx, text, []byte("abc")))
 	}))
@@ -310,7 +312,7 @@ func repeatUntilStarted(t *testing.T, started <-chan struct{}, attempt func()) {
 	t.Helper()
 	for len(started) == 0 && !t.Failed() {
 		attempt()
-		if len(started) == 0 && testmode.IsStrict() {
+		if len(started) == 0 {
 			t.Error("the body has not started within its timeout")
 		}
 	}

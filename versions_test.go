@@ -8,9 +8,14 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestCallerWithAnotherVersionOfProcedure(t *testing.T) {
+	virtualtest.Run(t, testCallerWithAnotherVersionOfProcedure)
+}
+
+func testCallerWithAnotherVersionOfProcedure(t *testing.T) {
 	type payment struct{ Amount int64 }
 	type extendedPayment struct{ Amount, Fee int64 }
 	type renamedPayment struct{ Total int64 }

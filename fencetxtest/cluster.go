@@ -3,6 +3,9 @@
 //
 // Nodes are numbered from 0, site by site. Call the methods of a Cluster from the test's goroutine:
 // they end the test on an error. The test's cleanup stops the cluster.
+//
+// Inside synctest.Test, a cluster runs in virtual time on an in-memory network, which only fencetx clients of that
+// bubble reach. Such a test must not be parallel.
 package fencetxtest
 
 import (
@@ -73,6 +76,10 @@ type Cluster struct {
 func Start(t TB, application fencetx.Application, options Options) *Cluster {
 	t.Helper()
 	virtualtime.EnableDetection()
+	if virtualtime.IsActive() {
+		virtualtime.EmptyPools()
+		t.Cleanup(virtualtime.EmptyPools)
+	}
 	tuning := config.Tuning{FixedPlacement: options.FixedPlacement}
 	if options.StableLeaders {
 		tuning = devcluster.StableLeaderTuning

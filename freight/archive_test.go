@@ -13,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // newCutoff returns a time after the epoch of every ID so far.
@@ -47,6 +48,10 @@ func newArchiveFixture(t *testing.T) *fixture {
 }
 
 func TestArchivedIDsNeverTakeEffectAgain(t *testing.T) {
+	virtualtest.Run(t, testArchivedIDsNeverTakeEffectAgain)
+}
+
+func testArchivedIDsNeverTakeEffectAgain(t *testing.T) {
 	f := newArchiveFixture(t)
 	voyage, windows := f.createVoyage(siteA, "V", 100), f.createWindows(siteB, siteB, siteB, siteB)
 	slots := withSlots(voyage, 1)
@@ -114,6 +119,10 @@ func TestArchivedIDsNeverTakeEffectAgain(t *testing.T) {
 }
 
 func TestAmendmentKeepsItsChoiceAfterClosedOne(t *testing.T) {
+	virtualtest.Run(t, testAmendmentKeepsItsChoiceAfterClosedOne)
+}
+
+func testAmendmentKeepsItsChoiceAfterClosedOne(t *testing.T) {
 	f := newArchiveFixture(t)
 	windows := f.createWindows(siteB, siteB, siteB)
 	first, second := f.newBooking("first", withBerth(windows[0])), f.newBooking("second", withBerth(windows[0], windows[2]))
@@ -134,6 +143,10 @@ func TestAmendmentKeepsItsChoiceAfterClosedOne(t *testing.T) {
 }
 
 func TestAmendmentKeepsWindowsOfOverlappingRequests(t *testing.T) {
+	virtualtest.Run(t, testAmendmentKeepsWindowsOfOverlappingRequests)
+}
+
+func testAmendmentKeepsWindowsOfOverlappingRequests(t *testing.T) {
 	f := newArchiveFixture(t)
 	windows := f.createWindows(siteB, siteB, siteB, siteB, siteB)
 	closed := windows[0]
@@ -155,6 +168,10 @@ func TestAmendmentKeepsWindowsOfOverlappingRequests(t *testing.T) {
 
 // The names of these bookings' fallback records exceed the input of one call.
 func TestLongIDsWithManyBerthRequestsAreListedAndArchived(t *testing.T) {
+	virtualtest.Run(t, testLongIDsWithManyBerthRequestsAreListedAndArchived)
+}
+
+func testLongIDsWithManyBerthRequestsAreListedAndArchived(t *testing.T) {
 	const bookingCount = 550
 	// A site has one shard, which gets all those names.
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true, Deadline: time.Minute}))
@@ -184,7 +201,9 @@ func TestLongIDsWithManyBerthRequestsAreListedAndArchived(t *testing.T) {
 	f.archiveBookings(freight.Horizon{BeforeWindow: math.MaxInt64}, bookingCount)
 }
 
-func TestFreedWindowIsSoldAgain(t *testing.T) {
+func TestFreedWindowIsSoldAgain(t *testing.T) { virtualtest.Run(t, testFreedWindowIsSoldAgain) }
+
+func testFreedWindowIsSoldAgain(t *testing.T) {
 	f := newArchiveFixture(t)
 	windows := f.createWindows(siteB, siteB, siteB, siteB)
 	mixed, other := f.newBooking("mixed", withBerth(windows[1], windows[2]), withBerth(windows[3])), f.newBooking("other", withBerth(windows[2]))
@@ -209,7 +228,9 @@ func TestFreedWindowIsSoldAgain(t *testing.T) {
 	}
 }
 
-func TestOpenSessionBlocksRetention(t *testing.T) {
+func TestOpenSessionBlocksRetention(t *testing.T) { virtualtest.Run(t, testOpenSessionBlocksRetention) }
+
+func testOpenSessionBlocksRetention(t *testing.T) {
 	f := newArchiveFixture(t)
 	client := f.cluster.GetClient(0)
 	booking := f.newBooking("", withNewID, withSlots(f.createVoyage(siteA, "V", 1), 1))
@@ -236,7 +257,9 @@ func TestOpenSessionBlocksRetention(t *testing.T) {
 	}
 }
 
-func TestUnchangedFloorAbortsReader(t *testing.T) {
+func TestUnchangedFloorAbortsReader(t *testing.T) { virtualtest.Run(t, testUnchangedFloorAbortsReader) }
+
+func testUnchangedFloorAbortsReader(t *testing.T) {
 	f := newArchiveFixture(t)
 	client, voyage := f.cluster.GetClient(0), f.createVoyage(siteA, "V", 1)
 	archiveBooking := func(id string, age time.Duration) {

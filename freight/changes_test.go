@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func (f *fixture) readAllChanges() (changes []freight.Change) {
@@ -25,7 +26,10 @@ func (f *fixture) readAllChanges() (changes []freight.Change) {
 }
 
 func TestEachCommittedStepIsOneChange(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testEachCommittedStepIsOneChange)
+}
+
+func testEachCommittedStepIsOneChange(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	voyage, windows := f.createVoyage(siteA, "V", 5), f.createWindows(siteA, siteB)
 	first := f.newBooking("first", withSlots(voyage, 1), withBerth(windows...))
@@ -60,10 +64,13 @@ func TestEachCommittedStepIsOneChange(t *testing.T) {
 
 // Repeated names take two bytes in an event, so the limit on a page's events does not bound its response.
 func TestPageOfLargeBookingsIsShortened(t *testing.T) {
+	virtualtest.Run(t, testPageOfLargeBookingsIsShortened)
+}
+
+func testPageOfLargeBookingsIsShortened(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test books 90,000 slots")
 	}
-	t.Parallel()
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	const bookingCount = 90
 	voyage := strings.Repeat("V", 15) + "1"

@@ -13,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestConcurrentRequests(t *testing.T) {
@@ -149,6 +150,10 @@ func checkRefundsUnderLoad(f *fixture) {
 // Every booking takes one slot of each voyage and one unit of money, so every consistent state has three
 // equal quantities, also while the clients' node crashes and they resolve unknown outcomes elsewhere.
 func TestQuotesAndIDsStayConsistentThroughCrash(t *testing.T) {
+	virtualtest.Run(t, testQuotesAndIDsStayConsistentThroughCrash)
+}
+
+func testQuotesAndIDsStayConsistentThroughCrash(t *testing.T) {
 	const initialQuantity, workerCount = 1_000_000, 8
 	cluster := startCluster(t, fencetxtest.Options{RoundTrip: 10 * time.Millisecond})
 	f := newFixture(t, cluster)

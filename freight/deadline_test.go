@@ -12,11 +12,11 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // newReservationFixture returns a cluster of its own with a reservation of an hour.
 func newReservationFixture(t *testing.T, options fencetxtest.Options) (*fixture, freight.Booking) {
-	t.Parallel()
 	options.LogLevel = slog.LevelError
 	f := newFixture(t, startCluster(t, options))
 	booking := f.newBooking("bk", withSlots(f.createVoyage(siteB, "V", 3), 1))
@@ -32,6 +32,10 @@ func (f *fixture) passDeadline() {
 
 // Either of the two running sites may have the correct time.
 func TestConfirmationAtUncertainTime(t *testing.T) {
+	virtualtest.Run(t, testConfirmationAtUncertainTime)
+}
+
+func testConfirmationAtUncertainTime(t *testing.T) {
 	f, booking := newReservationFixture(t, fencetxtest.Options{FixedPlacement: true})
 	f.cluster.StopNode(2)
 	f.cluster.StepClock(0, 2*time.Hour, 0)
@@ -56,9 +60,8 @@ func TestConfirmationAtUncertainTime(t *testing.T) {
 }
 
 func TestOpenTransactionPostponesConfirmation(t *testing.T) {
-	t.Parallel()
 	for name, quote := range map[string]string{"freight.v1.confirm": `"`, "freight.confirm": ""} {
-		t.Run(name, func(t *testing.T) {
+		virtualtest.RunSubtest(t, name, func(t *testing.T) {
 			f, booking := newReservationFixture(t, fencetxtest.Options{StableLeaders: true})
 			err := f.cluster.GetClient(0).RunTransaction(f.ctx, func(ctx context.Context, tx *fencetx.Tx) error {
 				_, err := fencetx.NewProcedure[[]byte, []byte](name).Call(ctx, tx, fencetx.Key{}, []byte(quote+booking.ID+quote))
@@ -73,7 +76,10 @@ func TestOpenTransactionPostponesConfirmation(t *testing.T) {
 
 // The confirmation waits for the lock of a one-shot reader while the deadline passes.
 func TestTimelyConfirmationExpiresInLockWait(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testTimelyConfirmationExpiresInLockWait)
+}
+
+func testTimelyConfirmationExpiresInLockWait(t *testing.T) {
 	registry, locked := fencetx.NewRegistry(), make(chan struct{}, 1)
 	unlockContext, unlock := context.WithCancel(t.Context())
 	defer unlock()

@@ -9,11 +9,11 @@ import (
 
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // newDistantFixture returns a cluster on which 15 remote steps in turn exceed the deadline.
 func newDistantFixture(t *testing.T, nodesPerSite int) *fixture {
-	t.Parallel()
 	return newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 120 * time.Millisecond, NodesPerSite: nodesPerSite, StableLeaders: true}))
 }
 
@@ -51,7 +51,6 @@ func (f *fixture) createRemoteChoices() []freight.BerthWindow {
 }
 
 func TestReleasesExceedDeadline(t *testing.T) {
-	t.Parallel()
 	for name, endBooking := range map[string]func(*fixture, string){
 		"cancel": func(f *fixture, id string) { f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, id)) },
 		"amend": func(f *fixture, id string) {
@@ -64,7 +63,7 @@ func TestReleasesExceedDeadline(t *testing.T) {
 		},
 	} {
 		for nodesPerSite := 1; nodesPerSite <= 2; nodesPerSite++ {
-			t.Run(fmt.Sprint(name, "-", nodesPerSite), func(t *testing.T) {
+			virtualtest.RunSubtest(t, fmt.Sprint(name, "-", nodesPerSite), func(t *testing.T) {
 				f := newDistantFixture(t, nodesPerSite)
 				booking, fallbacks := f.createFallbackBooking()
 				f.expectStatus(freight.StatusReserved, fallbacks...)(f.client.Reserve(f.ctx, booking, time.Hour))
@@ -76,6 +75,10 @@ func TestReleasesExceedDeadline(t *testing.T) {
 }
 
 func TestDeferredRefundsExceedDeadline(t *testing.T) {
+	virtualtest.Run(t, testDeferredRefundsExceedDeadline)
+}
+
+func testDeferredRefundsExceedDeadline(t *testing.T) {
 	f := newDistantFixture(t, 1)
 	booking := f.newBooking("bk")
 	var voyages []freight.Item
@@ -94,6 +97,10 @@ func TestDeferredRefundsExceedDeadline(t *testing.T) {
 }
 
 func TestOverlappingClaimsExceedDeadlineInAmendment(t *testing.T) {
+	virtualtest.Run(t, testOverlappingClaimsExceedDeadlineInAmendment)
+}
+
+func testOverlappingClaimsExceedDeadlineInAmendment(t *testing.T) {
 	f := newDistantFixture(t, 1)
 	choices := f.createRemoteChoices()
 	f.commitBooking(f.newBooking("bk", withBerth(choices[1])), choices[1])
@@ -102,7 +109,9 @@ func TestOverlappingClaimsExceedDeadlineInAmendment(t *testing.T) {
 	f.expectStatus(freight.StatusCommitted, choices...)(f.client.GetBooking(f.ctx, booking.ID))
 }
 
-func TestTakenChoicesExceedDeadline(t *testing.T) {
+func TestTakenChoicesExceedDeadline(t *testing.T) { virtualtest.Run(t, testTakenChoicesExceedDeadline) }
+
+func testTakenChoicesExceedDeadline(t *testing.T) {
 	f := newDistantFixture(t, 1)
 	choices := f.createRemoteChoices()
 	taken, free := choices[:len(choices)-1], choices[len(choices)-1]
@@ -112,6 +121,10 @@ func TestTakenChoicesExceedDeadline(t *testing.T) {
 }
 
 func TestOverlappingClaimsExceedDeadlineInHold(t *testing.T) {
+	virtualtest.Run(t, testOverlappingClaimsExceedDeadlineInHold)
+}
+
+func testOverlappingClaimsExceedDeadlineInHold(t *testing.T) {
 	f := newDistantFixture(t, 1)
 	choices := f.createRemoteChoices()
 	booking := f.newBooking("bk", slices.Repeat([]bookingPart{withBerth(choices...)}, len(choices))...)

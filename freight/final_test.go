@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestRejectionsAreFinal(t *testing.T) {
@@ -75,6 +76,10 @@ func checkFinalAdjustment(f *fixture) {
 
 // With the round trip, the losers meet the winner's pending reservation, so a snapshot decides their rejection.
 func TestRejectionFromSnapshotIsFinal(t *testing.T) {
+	virtualtest.Run(t, testRejectionFromSnapshotIsFinal)
+}
+
+func testRejectionFromSnapshotIsFinal(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 20 * time.Millisecond, StableLeaders: true}))
 	voyage := f.createVoyage(siteB, "V", 1)
 	bookAll := func() (statuses [6]freight.Status) {
@@ -100,7 +105,9 @@ func TestRejectionFromSnapshotIsFinal(t *testing.T) {
 }
 
 // A release takes half a round trip to the window's site, where the next booking starts at once.
-func TestFreedWindowIsNotSkipped(t *testing.T) {
+func TestFreedWindowIsNotSkipped(t *testing.T) { virtualtest.Run(t, testFreedWindowIsNotSkipped) }
+
+func testFreedWindowIsNotSkipped(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 40 * time.Millisecond, StableLeaders: true}))
 	windows := f.createWindows(siteC, siteC)
 	bookAtWindowSite := func(name string, window freight.BerthWindow) {

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 const (
@@ -63,7 +64,8 @@ func runCases(t *testing.T, cases map[string]func(*fixture)) {
 }
 
 func (f *fixture) qualifyName(name string) string {
-	return f.Name()[strings.LastIndex(f.Name(), "/")+1:] + "-" + name
+	testName := virtualtest.GetName(f.T)
+	return testName[strings.LastIndex(testName, "/")+1:] + "-" + name
 }
 
 func (f *fixture) loadItems(items ...freight.Item) {

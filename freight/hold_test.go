@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 const renewalInterval = 100 * time.Millisecond
@@ -167,6 +168,10 @@ func checkMalformedHoldID(f *fixture) {
 }
 
 func TestOnlyRenewedHoldOutlivesDeadline(t *testing.T) {
+	virtualtest.Run(t, testOnlyRenewedHoldOutlivesDeadline)
+}
+
+func testOnlyRenewedHoldOutlivesDeadline(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	windows := f.createWindows(siteB, siteC)
 	renewedID := f.openHold(f.newBooking("renewed", withBerth(windows[0])), windows[0])

@@ -9,10 +9,14 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestHoldThatWaitedHasWholeDeadline(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testHoldThatWaitedHasWholeDeadline)
+}
+
+func testHoldThatWaitedHasWholeDeadline(t *testing.T) {
 	const deadline = 15 * time.Second
 	f := newFixture(t, startCluster(t, fencetxtest.Options{Deadline: deadline, StableLeaders: true}))
 	windows := f.createWindows(siteC)
@@ -33,8 +37,9 @@ func TestHoldThatWaitedHasWholeDeadline(t *testing.T) {
 }
 
 // The second hold waits for the slots and then for the window, in one sequence.
-func TestHoldBehindHoldIsConflict(t *testing.T) {
-	t.Parallel()
+func TestHoldBehindHoldIsConflict(t *testing.T) { virtualtest.Run(t, testHoldBehindHoldIsConflict) }
+
+func testHoldBehindHoldIsConflict(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	voyage, windows := f.createVoyage(siteB, "V", 1), f.createWindows(siteB, siteB)
 	session, err := f.cluster.GetClient(0).Begin(f.ctx)
@@ -55,7 +60,6 @@ func TestHoldBehindHoldIsConflict(t *testing.T) {
 
 // newSkipFixture returns a skipLocked booking whose choices are all held, except the last, which it also returns.
 func newSkipFixture(t *testing.T) (*fixture, freight.Booking, freight.BerthWindow) {
-	t.Parallel()
 	f := newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 120 * time.Millisecond, StableLeaders: true}))
 	windows := f.createWindows(slices.Repeat([]string{siteB}, freight.MaxChoices)...)
 	held, free := f.newBooking("held"), windows[len(windows)-1]
@@ -74,7 +78,9 @@ func newSkipFixture(t *testing.T) (*fixture, freight.Booking, freight.BerthWindo
 	return f, booking, free
 }
 
-func TestSkipsExceedDeadline(t *testing.T) {
+func TestSkipsExceedDeadline(t *testing.T) { virtualtest.Run(t, testSkipsExceedDeadline) }
+
+func testSkipsExceedDeadline(t *testing.T) {
 	f, booking, free := newSkipFixture(t)
 	hold := f.expectStatus(freight.StatusHeld, free)(f.client.Hold(f.ctx, booking))
 	f.expectStatus(freight.StatusAborted)(f.client.AbortHold(f.ctx, hold.HoldID))
@@ -82,6 +88,10 @@ func TestSkipsExceedDeadline(t *testing.T) {
 }
 
 func TestSkipsExceedDeadlineInAmendment(t *testing.T) {
+	virtualtest.Run(t, testSkipsExceedDeadlineInAmendment)
+}
+
+func testSkipsExceedDeadlineInAmendment(t *testing.T) {
 	f, booking, free := newSkipFixture(t)
 	original := booking
 	original.Berths = []freight.BerthRequest{{Choices: []freight.BerthWindow{free}}}
@@ -90,6 +100,10 @@ func TestSkipsExceedDeadlineInAmendment(t *testing.T) {
 }
 
 func TestSkipsExceedDeadlineInComposedBooking(t *testing.T) {
+	virtualtest.Run(t, testSkipsExceedDeadlineInComposedBooking)
+}
+
+func testSkipsExceedDeadlineInComposedBooking(t *testing.T) {
 	f, booking, free := newSkipFixture(t)
 	var outcome freight.Outcome
 	err := f.cluster.GetClient(0).RunTransaction(f.ctx, func(ctx context.Context, tx *fencetx.Tx) (err error) {
@@ -102,6 +116,10 @@ func TestSkipsExceedDeadlineInComposedBooking(t *testing.T) {
 }
 
 func TestSkipsExceedDeadlineInOverlappingRequest(t *testing.T) {
+	virtualtest.Run(t, testSkipsExceedDeadlineInOverlappingRequest)
+}
+
+func testSkipsExceedDeadlineInOverlappingRequest(t *testing.T) {
 	f, booking, free := newSkipFixture(t)
 	other := free
 	other.Window += freight.MaxChoices
@@ -111,7 +129,10 @@ func TestSkipsExceedDeadlineInOverlappingRequest(t *testing.T) {
 
 // A call at a shard that is not long-running cannot start one that is.
 func TestSkipLockedInsideOrdinaryCall(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testSkipLockedInsideOrdinaryCall)
+}
+
+func testSkipLockedInsideOrdinaryCall(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	windows := f.createWindows(slices.Repeat([]string{siteB}, freight.MaxChoices)...)
 	f.expectStatus(freight.StatusCommitted, windows[0])(f.client.Book(f.ctx, f.newBooking("first", withBerth(windows[0]))))

@@ -7,9 +7,14 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestOversizedReadStopsAtItsShard(t *testing.T) {
+	virtualtest.Run(t, testOversizedReadStopsAtItsShard)
+}
+
+func testOversizedReadStopsAtItsShard(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	booking := f.newBooking("large", withSlots(f.createVoyage("site-01", "V", 1), 1))
 	booking.Metadata = map[string]string{"note": strings.Repeat("x", 4000)}

@@ -9,12 +9,17 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func withSkipLocked(b *freight.Booking) { b.SkipLocked = true }
 
 // The response of the first Hold is lost, so its repeat meets its locks until its deadline.
 func TestRepeatDoesNotSkipItsOwnHold(t *testing.T) {
+	virtualtest.Run(t, testRepeatDoesNotSkipItsOwnHold)
+}
+
+func testRepeatDoesNotSkipItsOwnHold(t *testing.T) {
 	const deadline = time.Second
 	f := newFixture(t, startCluster(t, fencetxtest.Options{Deadline: deadline, StableLeaders: true}))
 	windows := f.createWindows(siteC)
@@ -45,8 +50,7 @@ func TestHoldReportedAsEndedIsNotSkipped(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtualtest.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 			windows := f.createWindows(siteC)
 			held := f.expectStatus(freight.StatusHeld, windows...)(f.client.Hold(f.ctx, f.newBooking("held", withBerth(windows...))))
@@ -79,7 +83,10 @@ func (f *fixture) locateKey(key fencetx.Key) uint64 {
 }
 
 func TestUnconfirmedAbortIsUnknownOutcome(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testUnconfirmedAbortIsUnknownOutcome)
+}
+
+func testUnconfirmedAbortIsUnknownOutcome(t *testing.T) {
 	// In lazy, only the shard's acknowledgement ends the wait for the release.
 	f := newFixture(t, startCluster(t, fencetxtest.Options{Elimination: "lazy", StableLeaders: true}))
 	windows := f.createWindows(siteC)

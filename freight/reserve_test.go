@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestReservations(t *testing.T) {
@@ -142,7 +143,10 @@ func checkConfirmationsNearTheDeadline(f *fixture) {
 
 // The timer is not visible before the commit, so only the confirmation can find the deadline.
 func TestConfirmationIgnoresDeadline(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testConfirmationIgnoresDeadline)
+}
+
+func testConfirmationIgnoresDeadline(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	voyage := f.createVoyage(siteB, "V", 3)
 	booking := f.newBooking("bk", withSlots(voyage, 2))
@@ -158,8 +162,9 @@ func TestConfirmationIgnoresDeadline(t *testing.T) {
 	f.expectSlots(voyage, 3)
 }
 
-func TestExpiryIgnoresConfirmation(t *testing.T) {
-	t.Parallel()
+func TestExpiryIgnoresConfirmation(t *testing.T) { virtualtest.Run(t, testExpiryIgnoresConfirmation) }
+
+func testExpiryIgnoresConfirmation(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	voyage := f.createVoyage(siteB, "V", 3)
 	booking := f.newBooking("bk", withSlots(voyage, 2))
@@ -189,8 +194,9 @@ func (f *fixture) readInOverlappingSessions(ctx context.Context, window freight.
 	}
 }
 
-func TestExpiryPrecedesLaterReaders(t *testing.T) {
-	t.Parallel()
+func TestExpiryPrecedesLaterReaders(t *testing.T) { virtualtest.Run(t, testExpiryPrecedesLaterReaders) }
+
+func testExpiryPrecedesLaterReaders(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true, LogLevel: slog.LevelError}))
 	windows := f.createWindows(siteB, siteB, siteC)
 	booking := f.newBooking("bk", withBerth(windows[0]), withBerth(windows[1]), withBerth(windows[2]))

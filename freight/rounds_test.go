@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func startLoadedCluster(t *testing.T, items ...Item) *Client {
@@ -23,7 +24,9 @@ func startLoadedCluster(t *testing.T, items ...Item) *Client {
 }
 
 // A repeat finds its state in the first round, unless its claims leave several choices possible.
-func TestRepeatReportsWrongWindow(t *testing.T) {
+func TestRepeatReportsWrongWindow(t *testing.T) { virtualtest.Run(t, testRepeatReportsWrongWindow) }
+
+func testRepeatReportsWrongWindow(t *testing.T) {
 	ctx, client := t.Context(), startLoadedCluster(t, Item{KindBerth, "site-02", "B", 0}, Item{KindBerth, "site-03", "B", 0})
 	requireResult := func(result Result, err error) Result {
 		t.Helper()
@@ -68,7 +71,9 @@ func TestRepeatReportsWrongWindow(t *testing.T) {
 	}
 }
 
-func TestFirstAttemptOnHeldStock(t *testing.T) {
+func TestFirstAttemptOnHeldStock(t *testing.T) { virtualtest.Run(t, testFirstAttemptOnHeldStock) }
+
+func testFirstAttemptOnHeldStock(t *testing.T) {
 	ctx, client := t.Context(), startLoadedCluster(t, Item{KindVoyage, "site-02", "V", 1}, Item{KindVoyage, "site-01", "empty", 0})
 	held, empty := SlotRequest{"site-02", "V", 1}, SlotRequest{"site-01", "empty", 1}
 	if _, err := client.Hold(ctx, Booking{ID: "held", Slots: []SlotRequest{held}}); err != nil {

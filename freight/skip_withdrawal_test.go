@@ -8,11 +8,15 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // The voyage's failure withdraws the skip, which waits for the hold's coordinator.
 func TestWithdrawnSkipKeepsRejection(t *testing.T) {
-	t.Parallel()
+	virtualtest.Run(t, testWithdrawnSkipKeepsRejection)
+}
+
+func testWithdrawnSkipKeepsRejection(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 60 * time.Millisecond, StableLeaders: true}))
 	window, voyage := f.createWindows(siteB)[0], f.createVoyage(siteA, "sold-out", 0)
 	session, err := f.cluster.GetClient(0).Begin(f.ctx)
@@ -29,8 +33,9 @@ func TestWithdrawnSkipKeepsRejection(t *testing.T) {
 }
 
 // The window is free whether the open transaction commits or aborts.
-func TestSkipOfWindowFreedInSession(t *testing.T) {
-	t.Parallel()
+func TestSkipOfWindowFreedInSession(t *testing.T) { virtualtest.Run(t, testSkipOfWindowFreedInSession) }
+
+func testSkipOfWindowFreedInSession(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{Deadline: testTimeout, StableLeaders: true}))
 	windows := f.createWindows(siteB, siteB, siteB)
 	amended, cancelled := f.newBooking("amended", withBerth(windows[0])), f.newBooking("cancelled", withBerth(windows[1]))

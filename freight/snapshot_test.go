@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 const initialQuantity = 1_000_000
@@ -87,6 +88,10 @@ func (f *fixture) checkConservation() (bookingCount int64) {
 }
 
 func TestBackupUnderLoadRestoresConsistentState(t *testing.T) {
+	virtualtest.Run(t, testBackupUnderLoadRestoresConsistentState)
+}
+
+func testBackupUnderLoadRestoresConsistentState(t *testing.T) {
 	source := newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 10 * time.Millisecond, StableLeaders: true}))
 	for _, site := range testSites {
 		source.loadItems(freight.Item{Kind: freight.KindVoyage, Site: site, ID: "V", Quantity: initialQuantity}, freight.Item{Kind: freight.KindBerth, Site: site, ID: "B"},

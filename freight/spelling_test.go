@@ -10,9 +10,14 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestSpellingCreatesSecondRecord(t *testing.T) {
+	virtualtest.Run(t, testSpellingCreatesSecondRecord)
+}
+
+func testSpellingCreatesSecondRecord(t *testing.T) {
 	const site, composed, decomposed = "site-02", "G\u00f6teborg", "Go\u0308teborg"
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	expectCommitted := f.expectStatus(freight.StatusCommitted)

@@ -5,12 +5,18 @@ import (
 	"errors"
 	"maps"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 )
 
-func TestOnlyOneCarrierLosesSlots(t *testing.T) {
+func TestOnlyOneCarrierLosesSlots(t *testing.T) { synctest.Test(t, testOnlyOneCarrierLosesSlots) }
+
+func testOnlyOneCarrierLosesSlots(t *testing.T) {
+	// The losing call sleeps on after the test, and a bubble must not end before its goroutines.
+	t.Cleanup(func() { time.Sleep(time.Minute) })
 	ctx, client := t.Context(), fencetxtest.Start(t, newApplication(), fencetxtest.Options{StableLeaders: true}).Dial()
 	if _, err := createSlots.Run(ctx, client, struct{}{}, fencetx.WithIdempotencyKey("create")); err != nil {
 		t.Fatal(err)

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
-	"github.com/galloway-freight/fencetx/internal/testmode"
 )
 
 // startCluster returns a cluster whose three sites have 64 CPUs each, and 0, 4 and 8 GPUs.
@@ -30,12 +30,13 @@ func checkPool(t *testing.T, client *fencetx.Client, site string, expected Resou
 	}
 }
 
-func TestAbortedChildReturnsItsCPUs(t *testing.T) {
-	cluster, client := startCluster(t, fencetxtest.Options{FixedPlacement: !testmode.IsStrict()})
+func TestAbortedChildReturnsItsCPUs(t *testing.T) { synctest.Test(t, testAbortedChildReturnsItsCPUs) }
+
+func testAbortedChildReturnsItsCPUs(t *testing.T) {
+	cluster, client := startCluster(t, fencetxtest.Options{})
 	job := Job{"job-1", cluster.GetSites(), Resources{8, 2}}
-	options := testmode.SelectValue(nil, []fencetx.RunOption{fencetx.WithIdempotent()})
 	for range 2 {
-		if allocation, err := submitJob.Run(t.Context(), client, job, options...); err != nil || allocation.Site != "site-02" {
+		if allocation, err := submitJob.Run(t.Context(), client, job); err != nil || allocation.Site != "site-02" {
 			t.Fatalf("allocation = %+v, %v; expected site-02", allocation, err)
 		}
 	}
@@ -52,6 +53,10 @@ func TestAbortedChildReturnsItsCPUs(t *testing.T) {
 }
 
 func TestConcurrentJobsTakeEachGPUOnce(t *testing.T) {
+	synctest.Test(t, testConcurrentJobsTakeEachGPUOnce)
+}
+
+func testConcurrentJobsTakeEachGPUOnce(t *testing.T) {
 	cluster, client := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	var runningCount atomic.Int64
 	var submissions sync.WaitGroup
@@ -75,6 +80,10 @@ func TestConcurrentJobsTakeEachGPUOnce(t *testing.T) {
 }
 
 func TestClientCannotCreateResources(t *testing.T) {
+	synctest.Test(t, testClientCannotCreateResources)
+}
+
+func testClientCannotCreateResources(t *testing.T) {
 	_, client := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	if _, err := submitJob.Run(t.Context(), client, Job{"job-1", []string{"site-01"}, Resources{1, -1}}); !errors.Is(err, errInvalidResources) {
 		t.Errorf("negative gpuCount: error = %v; expected %v", err, errInvalidResources)

@@ -3,13 +3,14 @@ package testmode
 
 import (
 	"os"
-
-	"github.com/galloway-freight/fencetx/internal/virtualtime"
 )
 
-// IsStrict reports whether FENCETX_TEST_STRICT is set or the caller runs in virtual time. Those tests then use the
+// StrictVariable is the environment variable that selects the strict mode.
+const StrictVariable = "FENCETX_TEST_STRICT"
+
+// IsStrict reports whether StrictVariable is set. Those tests then use the
 // default placement and timers, and single attempts. The ones in real time need an idle machine.
-func IsStrict() bool { return os.Getenv("FENCETX_TEST_STRICT") != "" || virtualtime.IsActive() }
+func IsStrict() bool { return os.Getenv(StrictVariable) != "" }
 
 // SelectValue returns strict if IsStrict, and otherwise tolerant.
 func SelectValue[T any](strict, tolerant T) T {

@@ -5,6 +5,7 @@
 package virtualtime
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -21,4 +22,12 @@ func IsActive() bool { return isEnabled.Load() && !hasMonotonicClock() }
 func hasMonotonicClock() bool {
 	now := time.Now()
 	return now != now.Round(0) //nolint:staticcheck // Time.Equal would ignore the monotonic reading.
+}
+
+// EmptyPools empties every sync.Pool, which takes two garbage collections. Pebble pools channels, and the use of a
+// channel outside its bubble is fatal. So a fixture calls EmptyPools before and after a bubble's nodes run, and no
+// other node of the process may run meanwhile.
+func EmptyPools() {
+	runtime.GC()
+	runtime.GC()
 }

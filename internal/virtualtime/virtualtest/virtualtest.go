@@ -2,12 +2,16 @@
 package virtualtest
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/socket"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 	"github.com/galloway-freight/fencetx/internal/virtualtime"
 )
 
@@ -17,16 +21,13 @@ const exitTimeout = time.Minute
 // stepNames maps a *testing.T to the full name of its current step.
 var stepNames sync.Map
 
-// Run runs test in a new bubble of testing/synctest, in parallel with other tests. The clock starts at the real time.
+// Run runs test in a new bubble of testing/synctest, in the strict mode. The clock starts at the real time.
+// It panics if t or a parent is parallel, for the reason that virtualtime.EmptyPools gives.
 func Run(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	t.Parallel()
-	RunSerially(t, test)
-}
-
-// RunSerially is Run for a test that changes or measures the state of the process.
-func RunSerially(t *testing.T, test func(*testing.T)) {
-	t.Helper()
+	t.Setenv(testmode.StrictVariable, "1")
+	virtualtime.EmptyPools()
+	defer virtualtime.EmptyPools()
 	virtualtime.EnableDetection()
 	realTime := time.Now().Round(0)
 	synctest.Test(t, func(t *testing.T) {
@@ -69,4 +70,25 @@ func GetName(t testing.TB) string {
 		return name.(string)
 	}
 	return t.Name()
+}
+
+// NewTransport returns an HTTP transport that reaches nodes in virtual and in real time. The test's cleanup closes
+// its idle connections.
+func NewTransport(t testing.TB) *http.Transport {
+	transport := &http.Transport{DialContext: socket.Dial, Protocols: new(http.Protocols)}
+	t.Cleanup(transport.CloseIdleConnections)
+	return transport
+}
+
+// StartServer is httptest.NewServer for virtual and real time. The test's cleanup closes the server.
+func StartServer(t testing.TB, handler http.Handler) *httptest.Server {
+	t.Helper()
+	listener, err := socket.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	server.Start()
+	t.Cleanup(server.Close)
+	return server
 }
