@@ -1,0 +1,38 @@
+# Tests of real nodes in virtual time
+
+## Problem
+
+At 412e638, `go test ./...` took 15 minutes on four cores, and `.ci/run` 30 minutes on 32. Tests of real nodes waited
+for timers. A stall of 300 ms causes an election, so CI ran some of them again, one at a time, with the default timers.
+
+## Decision
+
+Run the nodes under `testing/synctest`, on an in-memory network with bounded buffers.
+
+| option | result |
+| --- | --- |
+| Select the network with a build tag | Not built: a plain `go test` would omit those tests. |
+| Pass a network through every configuration | Not built: it adds a test-only field to the public API of nodes and clients. |
+| Detect the bubble, after a fixture has enabled detection | Chosen. Production pays one atomic load for each check. It relies on `time.Now` omitting the monotonic reading in a bubble. |
+
+## What failed
+
+- **Parallel bubbles.** The tests passed in one process each, but together they died with "send on synctest channel from
+  outside bubble": Pebble's table writer keeps channels in a `sync.Pool`. Bubbles now run one at a time, and two garbage
+  collections empty the pools between them. One process for each test would restore parallelism, but lose coverage and debuggers.
+- **Four retention tests hung.** A retention run held a `sync.Once` across a request, and a `sync.Mutex` across `OnProgress`.
+  That is correct in real time, but a goroutine that waits for either stops the clock. Both waits now use channels.
+- **Subtests.** Package testing forbids `t.Run` in a bubble. Cases that share a cluster became steps of one test, so
+  `-run` cannot select one, and a fatal failure ends the later ones.
+
+## Figures
+
+Single runs on four cores of a shared host.
+
+| run | time |
+| --- | --- |
+| 42 tests of the library, one process each, four at once | 23 s in sum, 19 CPU-seconds |
+| 139 tests in virtual time, four packages at once | library 71 s, `freight` 46 s, two examples 2.5 s |
+
+The whole suite has not been timed again. `test/cluster`, `test/deployment`, `test/limits`, `internal/bench`, the
+session tests and `freight`'s parallel cases on a shared cluster still run in real time.
