@@ -101,6 +101,7 @@ the choice.
 - [The TypeScript client](typescript-client.md)
 - [Forty machines as they come](unchosen-machines.md)
 - [Uneven workloads and operation sizes](uneven-workloads.md)
+- [Tests of real nodes in virtual time](virtual-time-tests.md)
 - [Write-ahead log](write-ahead-log.md)
 
 ## Bugs

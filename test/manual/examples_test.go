@@ -1,7 +1,6 @@
 package manual
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
