@@ -98,7 +98,7 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest, topics ...st
 
 func decodeFeedPage(encoded *changefeed.Page, filter changefeed.Filter) FeedPage {
 	page := FeedPage{HasMore: encoded.HasMore, filter: filter,
-		origin: changefeed.Page{Instance: encoded.Instance, AllowsFilterDigest: encoded.AllowsFilterDigest}}
+		origin: changefeed.Page{Instance: encoded.Instance}}
 	page.Cursor = page.formatCursor(encoded.Next)
 	var topic string
 	for coordinator, change := range encoded.IterateChanges() {

@@ -62,7 +62,7 @@ func NewCommand(name string, application fencetx.Application, options Options) *
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	root.AddCommand(newDevCommand(options), newInitCommand(), newTopologyCommand(), newTokenCommand(), newNodeCommand(application, options), newStatusCommand(), newFaultCommand(), newDeclareCurrentCommand())
 	root.AddCommand(newTransactionsCommand(), newLocksCommand(options.RecordFlags), newBackupCommand(), newRestoreCommand(), newPruneCommand(), newVersionCommand())
-	root.AddCommand(newRecordsCommand(), newFinalizeUpgradeCommand(), newRecoverCommand(), newFreeCommand(), newCheckArchiveCommand())
+	root.AddCommand(newRecordsCommand(), newRecoverCommand(), newFreeCommand(), newCheckArchiveCommand())
 	root.Version = describeBuild().String()
 	root.SetVersionTemplate("{{.Name}} {{.Version}}\n")
 	return root

@@ -149,12 +149,6 @@ func (r *recovery) startRecovery(ctx context.Context, group *adminv1.GroupRecove
 		return fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group)
 	}
 	names := container.ConvertSlice(r.reachableNodes, (*adminv1.NodeStatus).GetName)
-	// The node at --url may run a release without this check.
-	if index := slices.Index(names, group.Node); index >= 0 {
-		if err := admin.CheckSourceRelease(r.reachableNodes[index]); err != nil {
-			return err
-		}
-	}
 	return r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node,
 		Generation: group.Generation, ReachableNodes: names, IsSourceNamed: r.sourceNode != ""})
 }

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
@@ -32,4 +35,17 @@ func newVersionCommand() *cobra.Command {
 			return PrintResult(command, build, command.Root().Name()+" "+build.String())
 		},
 	}
+}
+
+// describeVersions returns the rows of `status` for the cluster version and for each binary in use.
+func describeVersions(status *adminv1.ClusterStatus) [][]any {
+	nodeCounts := map[string]int{}
+	for _, node := range status.Nodes {
+		nodeCounts[node.Release]++
+	}
+	rows := [][]any{{"Cluster version", fmt.Sprint(status.ClusterVersion)}}
+	for _, release := range slices.Sorted(maps.Keys(nodeCounts)) {
+		rows = append(rows, []any{"Binary", fmt.Sprintf("%s, on %d of %d nodes", release, nodeCounts[release], len(status.Nodes))})
+	}
+	return rows
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
 type locatedReplica struct {
@@ -182,16 +181,6 @@ func ListConflictingGenerations(group string, nodes []*adminv1.NodeStatus) (gene
 // HasSeveralSites reports whether nodes can store two replicas of a group.
 func HasSeveralSites(nodes []*adminv1.NodeStatus) bool {
 	return slices.ContainsFunc(nodes, func(node *adminv1.NodeStatus) bool { return node.Site != nodes[0].Site })
-}
-
-// CheckSourceRelease fails if source would announce a recovery without its age, or without identifying itself as the source.
-// Returning replicas on upgraded nodes would then conflict.
-func CheckSourceRelease(source *adminv1.NodeStatus) error {
-	if version.Number(source.MaxVersion) < version.V6 {
-		return fmt.Errorf("node %s supports cluster versions up to %d, and the source of a recovery needs %d; restart it with this release first",
-			source.Name, source.MaxVersion, version.V6)
-	}
-	return nil
 }
 
 // CheckRecovery fails if request would discard commits that its plan did not show: those of another recovery, of

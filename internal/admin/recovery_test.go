@@ -130,15 +130,6 @@ func TestReplicasWithoutTermsNeedNamedSource(t *testing.T) {
 	}
 }
 
-func TestSourceMustSendRecoveryAge(t *testing.T) {
-	for versions, isAllowed := range map[[2]uint32]bool{{4, 4}: false, {4, 5}: false, {4, 6}: true, {5, 5}: false, {5, 6}: true} {
-		err := CheckSourceRelease(&adminv1.NodeStatus{ClusterVersion: versions[0], MaxVersion: versions[1]})
-		if (err == nil) != isAllowed {
-			t.Errorf("ClusterVersion=%d and MaxVersion=%d have the error %v", versions[0], versions[1], err)
-		}
-	}
-}
-
 func TestLaggingReplicaResolvesConflict(t *testing.T) {
 	type replica = adminv1.ReplicaStatus
 	newSuperseded := func(generation, term, entryCount uint64) *replica {

@@ -20,7 +20,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -63,13 +62,6 @@ type Config struct {
 	SetAside storage.Archive
 	// Lifecycle has the node's instance and generation. If it has none, the engine joins one before it exchanges a message.
 	Lifecycle *generation.Lifecycle
-	// AdoptPeerVersion, if not nil, raises the cluster version to that of a peer of the same instance. The engine calls it
-	// before it accepts a message of that peer's process.
-	AdoptPeerVersion func(ident.NodeID) error
-	// GetPeerMaxVersion, if not nil, returns the highest version of a peer's binary, or 0 without a direct connection.
-	GetPeerMaxVersion func(ident.NodeID) version.Number
-	// GetClusterVersion is Environment.GetClusterVersion.
-	GetClusterVersion func() version.Number
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
 	// an instance, or evidence of a loss.
 	KnowsAllPeers func() bool
@@ -128,14 +120,10 @@ type Engine struct {
 	// followerEnv is for the shard replicas that the loop runs. It has no links, routes or timers.
 	followerEnv environment.Environment
 
-	instance         instance.Resolver
-	lifecycle        *generation.Lifecycle
-	adoptPeerVersion func(ident.NodeID) error
-	knowsAllPeers    func() bool
-	// peerMaxVersions has the result of getPeerMaxVersion at each peer's last announcement before the node had an instance.
-	peerMaxVersions   map[ident.NodeID]version.Number
-	getPeerMaxVersion func(ident.NodeID) version.Number
-	progress          *progress.Tracker
+	instance      instance.Resolver
+	lifecycle     *generation.Lifecycle
+	knowsAllPeers func() bool
+	progress      *progress.Tracker
 
 	health      *health.Monitor
 	offload     health.Offload
@@ -178,18 +166,16 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
 		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure, Indexes: index.NewSet(config.Indexes, e.logger),
-		GetClusterVersion: config.GetClusterVersion, Quarantine: &route.Quarantine{}}
-	hasVersion5 := func() bool { return e.followerEnv.HasVersion(version.V5) }
+		Quarantine: &route.Quarantine{}}
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
-		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed, MaySendWithdrawal: hasVersion5})
-	e.instance.Own, e.lifecycle, e.adoptPeerVersion = state.Instance, config.Lifecycle, config.AdoptPeerVersion
+		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})
+	e.instance.Own, e.lifecycle = state.Instance, config.Lifecycle
 	e.phase, e.generation = state.Phase, state.Generation
 	e.announcer = generation.Announcer{Lifecycle: config.Lifecycle, Transmit: config.Send}
-	e.peerMaxVersions, e.getPeerMaxVersion = map[ident.NodeID]version.Number{}, config.GetPeerMaxVersion
 	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers, ElectionTimeout: settings.ElectionTimeout,
-		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers, MaySendContinuity: hasVersion5,
+		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers,
 		Quarantine: e.followerEnv.Quarantine})
 	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,
 		IsDirect: e.router.IsDirect, HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1})
@@ -217,11 +203,11 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, SetAside: config.SetAside,
 		Log: config.Log, Store: config.Store, Send: e.sendRaft,
 		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow, GetPeerWallTime: e.clock.GetPeerWallTime,
-		IsMachineLeading: e.isMachineLeading, IsServedEntry: progress.IsServedEntry, Clock: config.Clock, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true, MayListGenerations: hasVersion5,
+		IsMachineLeading: e.isMachineLeading, IsServedEntry: progress.IsServedEntry, Clock: config.Clock, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
-		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites, MayReportIncarnations: func() bool { return e.followerEnv.HasVersion(version.V6) },
-		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128, MaySendSourceLogs: func() bool { return e.followerEnv.HasVersion(version.V7) },
+		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites, MayReportIncarnations: func() bool { return true },
+		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128, MaySendSourceLogs: func() bool { return true },
 		Random: rand.New(rand.NewPCG(e.random.Uint64(), e.random.Uint64())), Logger: e.logger})
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
@@ -33,12 +32,6 @@ func (e *Engine) isInstanceCreator() bool { return e.self == e.topology.ListMemb
 func (e *Engine) handleInstance(peer ident.NodeID, id instance.ID) {
 	isNewConflict := e.instance.RecordAnnouncement(peer, id, e.clock.GetElapsed())
 	e.links.SetInstance(e.instance.GetAnnouncement())
-	if !e.instance.Own.IsValid() && e.getPeerMaxVersion != nil {
-		e.peerMaxVersions[peer] = cmp.Or(e.getPeerMaxVersion(peer), e.peerMaxVersions[peer])
-	}
-	if id.IsValid() && id == e.instance.Own && e.adoptPeerVersion != nil {
-		e.reportFailure(e.adoptPeerVersion(peer))
-	}
 	if isNewConflict {
 		e.logger.Warn("a peer's data directory belongs to another instance of the cluster, so the peer is ignored",
 			"peer", e.topology.GetNode(peer).Name, "peer_instance", id.String(), "instance", e.instance.Own.String())
@@ -57,12 +50,6 @@ func (e *Engine) resolveInstance() {
 	knowsAllPeers := e.knowsAllPeers == nil || e.knowsAllPeers()
 	if e.isInstanceCreator() && e.instance.IsClusterNew(peers) && knowsAllPeers {
 		id = instance.NewID(e.clock.GetWall().Milliseconds(), e.random.Uint64())
-		// An earlier release would join any ID, and serve at a lower version than this node.
-		for _, peer := range peers {
-			if maxVersion := e.peerMaxVersions[peer]; maxVersion != 0 {
-				id = id.LimitInitialVersion(maxVersion)
-			}
-		}
 	}
 	if !id.IsValid() {
 		return

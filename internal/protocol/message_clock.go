@@ -6,7 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// WallClockQuery asks a node for its wall clock (rule N11). It needs cluster version 5.
+// WallClockQuery asks a node for its wall clock (rule N11).
 type WallClockQuery struct {
 	Round uint64
 	// ExecutorIndex is that of the sender.

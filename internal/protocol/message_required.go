@@ -17,7 +17,7 @@ const (
 	RequiredFailed
 )
 
-// RequiredFailure tells the caller of a running call that its RequiredStatus has changed. It needs cluster version 6.
+// RequiredFailure tells the caller of a running call that its RequiredStatus has changed.
 type RequiredFailure struct {
 	Activity ActivityID
 	Status   RequiredStatus

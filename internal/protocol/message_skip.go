@@ -6,7 +6,6 @@ import (
 )
 
 // SkipQuery asks a coordinator's leader whether an operation may skip the exclusive lock of Owner (rule N2).
-// It needs cluster version 5.
 type SkipQuery struct {
 	Owner ActivityID
 	Shard ident.GroupID

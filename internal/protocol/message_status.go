@@ -5,7 +5,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// CallStatus tells the caller of a slow procedure what its reply would tell too late. It is a hint, and needs cluster version 6.
+// CallStatus tells the caller of a slow procedure what its reply would tell too late. It is a hint.
 type CallStatus struct {
 	Activity ActivityID
 	// Shards has the other shards at which the call of an interactive transaction may have locks.
@@ -29,7 +29,7 @@ func (m *CallStatus) Decode(r *wire.Reader) {
 	*m = CallStatus{Activity: getActivityID(r), Shards: wire.GetList(r, GetGroup), Wait: r.GetString()}
 }
 
-// SilentShards tells a tracked call which shards keep its root from being extended. It needs cluster version 6.
+// SilentShards tells a tracked call which shards keep its root from being extended.
 type SilentShards struct {
 	// Shard is that of the call. It is only in the message's address.
 	Shard    ident.GroupID

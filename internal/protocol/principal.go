@@ -5,7 +5,7 @@ import "strings"
 // fingerprintSeparator is in no client's name.
 const fingerprintSeparator = "#"
 
-// NewPrincipal returns the Request.Principal of one token of the client called name. It exists from cluster version 5.
+// NewPrincipal returns the Request.Principal of one token of the client called name.
 // Before that, a principal is the name alone.
 func NewPrincipal(name, tokenFingerprint string) string {
 	return name + fingerprintSeparator + tokenFingerprint

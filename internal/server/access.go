@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/rpc"
@@ -54,7 +53,7 @@ func (s *Server) configureAuthentication() error {
 		}
 		return nil, nil
 	}
-	authenticator, err := auth.NewAuthenticator(s.config.ClientsPath, func() bool { return s.GetClusterVersion() >= version.V5 })
+	authenticator, err := auth.NewAuthenticator(s.config.ClientsPath)
 	if err != nil {
 		return err
 	}

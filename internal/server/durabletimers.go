@@ -9,7 +9,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/server/timerservice"
 )
@@ -26,16 +25,6 @@ func (s *Server) addTimerProcedures(procedures map[string]activity.Procedure) {
 		r := wire.Reader{Data: deadline}
 		return nil, a.SetCommitDeadline(r.GetInt())
 	}
-	procedures[walltime.LeaderClocksProcedure] = func(a *activity.Activity, _ []byte) ([]byte, error) {
-		return timers.ReadLeaderClocks(activity.Builtin{Activity: a}, s.GetTopology(), s.readWallClock())
-	}
-	procedures[timers.WallClockProcedure] = func(*activity.Activity, []byte) ([]byte, error) {
-		return s.readWallClock().EncodeResult(), nil
-	}
-}
-
-func (s *Server) readWallClock() timers.Reading {
-	return timers.Reading{Site: s.GetTopology().GetNode(s.config.ID).Site, Wall: s.clock.GetWall()}
 }
 
 func (s *Server) startTimerService() {

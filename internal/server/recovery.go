@@ -35,23 +35,12 @@ func (a adminService) RecoverGroup(ctx context.Context,
 	default:
 		forwarded := proto.CloneOf(request.Msg)
 		forwarded.Target = &adminv1.Target{ClusterId: s.config.Cluster.ID, Node: node.Name}
-		err = forwardRecovery(ctx, s.newAdminClient(node.ID), forwarded)
+		err = s.newAdminClient(node.ID).RecoverGroup(ctx, forwarded)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewResponse(&adminv1.RecoverGroupResponse{}), nil
-}
-
-func forwardRecovery(ctx context.Context, source *admin.Client, request *adminv1.RecoverGroupRequest) error {
-	status, err := source.GetNodeStatus(ctx)
-	if err != nil {
-		return err
-	}
-	if err := admin.CheckSourceRelease(status); err != nil {
-		return err
-	}
-	return source.RecoverGroup(ctx, request)
 }
 
 // forceRecovery publishes a claim in the node's status before it reads the status of the others. Of two nodes that

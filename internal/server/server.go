@@ -30,7 +30,6 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
-	"github.com/galloway-freight/fencetx/internal/builtin/upgrade"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
@@ -76,9 +75,6 @@ type Server struct {
 
 	timerService *timerservice.Service
 	certificates *certs.Reloader
-	versions     *upgrade.State
-	// versionMutex orders the changes of versions with those of the transport.
-	versionMutex sync.Mutex
 
 	clientListener net.Listener
 	httpServer     *http.Server
@@ -152,8 +148,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	if err != nil {
 		return err
 	}
-	s.versions, err = upgrade.LoadState(s.config.DataDirectory, version.Supported, s.logger)
-	if err != nil {
+	if err := version.CheckStored(s.config.DataDirectory, s.logger); err != nil {
 		return err
 	}
 	if err := s.configureAuthentication(); err != nil {
@@ -175,13 +170,13 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 		defer s.storageMutex.Unlock()
 		return s.directory.Close()
 	})
+	if err := version.StoreCurrent(s.config.DataDirectory); err != nil {
+		return err
+	}
 	if s.lifecycle, err = generation.OpenLifecycle(s.directory, rand.Uint64, s.handleStateChange); err != nil {
 		return err
 	}
-	// This creates the version file of a new directory.
-	if err := s.handleStateChange(s.lifecycle.GetState()); err != nil {
-		return err
-	}
+	s.publishInstance()
 	if err := s.openClientPort(); err != nil {
 		return err
 	}
@@ -189,15 +184,14 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	if err := s.openGRPCPort(); err != nil {
 		return err
 	}
-	allProcedures := map[string]activity.Procedure{upgrade.ProcedureName: upgrade.RunProcedure}
+	allProcedures := map[string]activity.Procedure{}
 	s.addTimerProcedures(allProcedures)
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle,
-		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake, GetClusterVersion: s.GetClusterVersion,
+		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
 		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.knowsAllPeers,
-		AdoptPeerVersion: s.adoptPeerVersion, GetPeerMaxVersion: s.transport.GetWireVersion,
 	}
 	s.knownNodeCount = s.readKnownNodeCount()
 	engineConfig.IsClusterFileOutdated = s.isTopologyOutdated()
@@ -218,7 +212,6 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	s.startMonitoring()
 	s.startTask(s.watchCertificates)
 	s.startTask(s.recordKnownNodes)
-	s.startTask(s.followVersion)
 	s.startTask(s.probePeers)
 	return nil
 }
@@ -232,7 +225,6 @@ func (s *Server) openTransport() (err error) {
 	s.transport, err = transport.New(transport.Config{
 		ClusterID: cluster.ID, Fingerprint: cluster.GetPeerIdentity(), Self: s.config.ID, Timers: s.getRaftTimers(),
 		ListenAddress: s.config.PeerListenAddress, Peers: peers, Credentials: s.certificates, Logger: s.logger,
-		Versions: version.Range{Min: s.versions.GetActive(), Max: version.Supported.Max},
 	})
 	return err
 }
@@ -346,4 +338,10 @@ func (s *Server) drainEngine(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// handleStateChange follows the node's lifecycle.
+func (s *Server) handleStateChange(generation.State) error {
+	s.publishInstance()
+	return nil
 }

@@ -67,15 +67,9 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
 	result.IsTopologyOutdated = s.isTopologyOutdated()
-	s.addVersions(result)
+	result.Release, result.ClusterVersion = version.GetRelease(), uint32(version.Current)
 	s.addCertificates(result)
 	return result
-}
-
-func (s *Server) addVersions(status *adminv1.NodeStatus) {
-	status.Release, status.ClusterVersion = version.GetRelease(), uint32(s.versions.GetActive())
-	status.MinVersion, status.MaxVersion = uint32(version.Supported.Min), uint32(version.Supported.Max)
-	status.RequiredVersion = uint32(s.versions.GetRequired())
 }
 
 func (s *Server) addCertificates(status *adminv1.NodeStatus) {

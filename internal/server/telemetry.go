@@ -62,7 +62,7 @@ func (s *Server) startMonitoring() {
 
 func (s *Server) getProcessMetrics() telemetry.ProcessStatus {
 	return telemetry.ProcessStatus{
-		DataDirectory: s.config.DataDirectory, NodeCount: len(s.GetTopology().ListMembers()), ClusterVersion: s.versions.GetActive(),
+		DataDirectory: s.config.DataDirectory, NodeCount: len(s.GetTopology().ListMembers()),
 		Certificates: s.certificates.ListExpiries(), DroppedLogCount: s.logWriter.GetDroppedCount(),
 		Timers: s.timerService.GetStatistics(),
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
@@ -102,7 +101,7 @@ func (c controlledCluster) FetchState(node ident.NodeID) *membership.NodeState {
 		return nil
 	}
 	state := &membership.NodeState{Version: int(status.TopologyVersion), IsUnconfirmed: status.IsTopologyUnconfirmed,
-		SkipsConfirmation: version.Number(status.MaxVersion) < version.V7, Replicas: map[ident.GroupID]membership.ReplicaState{}}
+		Replicas: map[ident.GroupID]membership.ReplicaState{}}
 	for _, replica := range status.Replicas {
 		state.Replicas[ident.GroupID(replica.GroupId)] = membership.ReplicaState{
 			Role: consensus.Role(replica.Role), Epoch: replica.Epoch, WaitReason: replica.WaitReason, NeedsHandover: replica.IsHandingOver,

@@ -9,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 )
@@ -56,8 +55,6 @@ type Config struct {
 	// Fingerprint is readable text, at most MaxFingerprintBytes long, that describes the settings that all
 	// nodes must share. A peer with another fingerprint is refused.
 	Fingerprint string
-	// Versions are the wire versions that this node accepts. The default is version.Supported.
-	Versions version.Range
 	// Timers are announced to each peer.
 	Timers RaftTimers
 	// Credentials must name ClusterID and Self.

@@ -7,8 +7,6 @@ import (
 	"net"
 	"syscall"
 	"time"
-
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
 // retransmitTimeout ends a connection whose data stays unacknowledged. Without it, TCP's exponential
@@ -17,11 +15,9 @@ const retransmitTimeout = 2 * time.Second
 
 // connection is one TLS session with its partly read frame.
 type connection struct {
-	socket  socket
-	session *tls.Conn
-	// wireVersion is the highest version that both ends support.
-	wireVersion version.Number
-	peerHello   helloBody
+	socket    socket
+	session   *tls.Conn
+	peerHello helloBody
 
 	// hasUnansweredInput is set from the arrival of a frame's bytes until the next write, and isAwaitingInput from
 	// the write of a frame's bytes until the next input. silentCheckCount counts the checks during that wait.

@@ -19,49 +19,26 @@ const handshakeTimeout = 5 * time.Second
 // errRefused marks a handshake failure that a configuration change must fix.
 var errRefused = errors.New("handshake refused")
 
-// checkCompatibility refuses the hello of an incompatible peer, and otherwise records in c what the two ends agree on.
+// checkCompatibility refuses the hello of an incompatible peer, and otherwise records it in c.
 func (t *Transport) checkCompatibility(c *connection, peer ident.NodeID, message hello) error {
-	own := *t.versions.Load()
-	common := own.Intersect(message.getVersions())
 	switch {
-	case common.IsEmpty():
-		return fmt.Errorf("%w: node %d uses wire version %s, but this node needs %s; upgrade the older binary",
-			errRefused, peer, message.getVersions(), own)
+	case message.version != version.Current:
+		return fmt.Errorf("%w: the binary of node %d has cluster version %d, but this node's has %d; "+
+			"stop all nodes, then start each with the newer binary", errRefused, peer, message.version, version.Current)
 	case message.Fingerprint != t.fingerprint:
 		return fmt.Errorf("%w: cluster configuration %q of node %d differs from this node's %q",
 			errRefused, message.Fingerprint, peer, t.fingerprint)
 	}
-	c.wireVersion, c.peerHello = common.Max, message.helloBody
+	c.peerHello = message.helloBody
 	return nil
 }
 
-// SetMinVersion refuses the peers that do not support minVersion, and disconnects them within checkInterval.
-// One goroutine at a time may call it.
-func (t *Transport) SetMinVersion(minVersion version.Number) {
-	t.versions.Store(&version.Range{Min: minVersion, Max: t.versions.Load().Max})
-}
-
 // GetPeerTimers returns the timers of a connected peer, or else zeros. Only the loop may call it, also from a Handler.
-func (t *Transport) GetPeerTimers(peer ident.NodeID) RaftTimers { return t.getPeerHello(peer).Timers }
-
-// GetPeerMinVersion is GetPeerTimers for the cluster version that the peer had when it connected.
-func (t *Transport) GetPeerMinVersion(peer ident.NodeID) version.Number {
-	return t.getPeerHello(peer).MinVersion
-}
-
-// GetWireVersion is GetPeerTimers for the highest version that both binaries support.
-func (t *Transport) GetWireVersion(peer ident.NodeID) version.Number {
+func (t *Transport) GetPeerTimers(peer ident.NodeID) RaftTimers {
 	if l := t.links[peer]; l != nil && l.connection != nil {
-		return l.connection.wireVersion
+		return l.connection.peerHello.Timers
 	}
-	return 0
-}
-
-func (t *Transport) getPeerHello(peer ident.NodeID) helloBody {
-	if l := t.links[peer]; l != nil && l.connection != nil {
-		return l.connection.peerHello
-	}
-	return helloBody{}
+	return RaftTimers{}
 }
 
 // runHandshake authenticates the peer and calls exchangeHellos, which keeps the connection by detaching

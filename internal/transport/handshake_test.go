@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -196,38 +197,15 @@ func TestWrongNodeAtAddressIsRefused(t *testing.T) {
 	requireEvents(t, acceptor, "")
 }
 
-func setVersions(minVersion, maxVersion version.Number) func(*Config) {
-	return func(config *Config) { config.Versions = version.Range{Min: minVersion, Max: maxVersion} }
-}
-
-func TestHelloOfVersion3IsRefused(t *testing.T) {
-	cluster := newTestCluster(t, 2)
-	node := cluster.startNode(1)
-	inbound := cluster.dialSession(cluster.issueNode(2), 1)
-	writeBytes(t, inbound, "FNTX\x00\x03\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00\x04text")
-	requireHello(t, inbound, statusIncompatible)
-	cluster.waitForLog(node, "node 2 uses wire version 3, but this node needs 4")
-}
-
-func TestOldBinaryStaysConnected(t *testing.T) {
-	cluster := newTestCluster(t, 2)
-	older, newer := cluster.startNode(1, setVersions(4, 6)), cluster.startNode(2, setVersions(5, 7))
-	cluster.deliverFrame(older, newer, "first")
-	for _, c := range []*connection{older.links[2].connection, newer.links[1].connection} {
-		if c.wireVersion != 6 {
-			t.Errorf("wire version is %d, expected 6", c.wireVersion)
-		}
+func TestHelloOfOtherVersionIsRefused(t *testing.T) {
+	for number, body := range map[version.Number]string{3: "text", 7: `{"min_version":4}`, version.Current + 1: `{"min_version":8}`} {
+		cluster := newTestCluster(t, 2)
+		node := cluster.startNode(1)
+		inbound := cluster.dialSession(cluster.issueNode(2), 1)
+		writeBytes(t, inbound, fmt.Sprintf("FNTX\x00%c\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00%c%s", number, len(body), body))
+		requireHello(t, inbound, statusIncompatible)
+		cluster.waitForLog(node, fmt.Sprintf("node 2 has cluster version %d, but this node's has %d", number, version.Current))
 	}
-
-	newer.SetMinVersion(7)
-	newer.checkConnections()
-	newer.Poll(newer)
-	requireEvents(t, newer, "up first down")
-	cluster.runUntil("link down", func() bool { return older.downCount == 1 })
-	older.Send(2, []byte("lost"))
-	cluster.waitForLog(older, "node 2 uses wire version 7, but this node needs 4 to 6")
-	cluster.waitForLog(newer, "node 1 uses wire version 4 to 6, but this node needs 7")
-	requireEvents(t, newer, "up first down")
 }
 
 func TestClientCertificateIsRefused(t *testing.T) {

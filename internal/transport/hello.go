@@ -13,8 +13,6 @@ import (
 const (
 	helloMagic       = "FNTX"
 	helloHeaderBytes = 18
-	// firstJSONVersion is the first wire version whose hello has a helloBody.
-	firstJSONVersion = 4
 )
 
 type helloStatus uint16
@@ -42,17 +40,18 @@ type RaftTimers struct {
 // hello is the dialler's first message inside TLS, and the acceptor's reply. The certificates carry the
 // cluster and node IDs. Its layout is the same in every wire version:
 //
-//	magic [4]byte | maxVersion uint16 | status uint16 | dialID uint64 | length uint16 | body    (big-endian)
+//	magic [4]byte | version uint16 | status uint16 | dialID uint64 | length uint16 | body    (big-endian)
 type hello struct {
-	maxVersion version.Number
-	status     helloStatus
+	version version.Number
+	status  helloStatus
 	// dialID identifies the sender's dial. In a reply it is the dial that the acceptor cancelled, or 0.
 	dialID uint64
 	helloBody
 }
 
-// helloBody is JSON, so that a later version can add fields that this one ignores.
+// helloBody is encoded as JSON.
 type helloBody struct {
+	// MinVersion equals hello.version. Releases before cluster version 8 need it to report the mismatch.
 	MinVersion  version.Number `json:"min_version"`
 	Fingerprint string         `json:"fingerprint"`
 	// ProcessID is random for each Transport.
@@ -60,14 +59,9 @@ type helloBody struct {
 	Timers    RaftTimers `json:"timers"`
 }
 
-func (h *hello) getVersions() version.Range {
-	return version.Range{Min: h.MinVersion, Max: h.maxVersion}
-}
-
 func (t *Transport) newHello(status helloStatus, dialID uint64) hello {
-	versions := t.versions.Load()
-	body := helloBody{MinVersion: versions.Min, Fingerprint: t.fingerprint, ProcessID: t.processID, Timers: t.timers}
-	return hello{maxVersion: versions.Max, status: status, dialID: dialID, helloBody: body}
+	body := helloBody{MinVersion: version.Current, Fingerprint: t.fingerprint, ProcessID: t.processID, Timers: t.timers}
+	return hello{version: version.Current, status: status, dialID: dialID, helloBody: body}
 }
 
 func writeHello(writer io.Writer, message hello) error {
@@ -75,7 +69,7 @@ func writeHello(writer io.Writer, message hello) error {
 	if err != nil {
 		return err
 	}
-	data := binary.BigEndian.AppendUint16([]byte(helloMagic), uint16(message.maxVersion))
+	data := binary.BigEndian.AppendUint16([]byte(helloMagic), uint16(message.version))
 	data = binary.BigEndian.AppendUint16(data, uint16(message.status))
 	data = binary.BigEndian.AppendUint64(data, message.dialID)
 	data = binary.BigEndian.AppendUint16(data, uint16(len(body)))
@@ -96,12 +90,12 @@ func readHello(reader io.Reader) (hello, error) {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
 	message := hello{
-		maxVersion: version.Number(binary.BigEndian.Uint16(header[4:])),
-		status:     helloStatus(binary.BigEndian.Uint16(header[6:])),
-		dialID:     binary.BigEndian.Uint64(header[8:]),
+		version: version.Number(binary.BigEndian.Uint16(header[4:])),
+		status:  helloStatus(binary.BigEndian.Uint16(header[6:])),
+		dialID:  binary.BigEndian.Uint64(header[8:]),
 	}
-	if message.maxVersion < firstJSONVersion {
-		message.MinVersion = message.maxVersion
+	if message.version != version.Current {
+		// The body may have another format. checkCompatibility refuses the peer.
 		return message, nil
 	}
 	if err := json.Unmarshal(body, &message.helloBody); err != nil {

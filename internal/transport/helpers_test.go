@@ -226,8 +226,8 @@ func (c *testCluster) adoptSession(session *tls.Conn) *tls.Conn {
 }
 
 func newTestHello(status helloStatus, dialID uint64) hello {
-	body := helloBody{MinVersion: version.Supported.Min}
-	return hello{maxVersion: version.Supported.Max, status: status, dialID: dialID, helloBody: body}
+	body := helloBody{MinVersion: version.Current}
+	return hello{version: version.Current, status: status, dialID: dialID, helloBody: body}
 }
 
 func requireHello(t testing.TB, session *tls.Conn, expected helloStatus) hello {

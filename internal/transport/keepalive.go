@@ -26,13 +26,10 @@ func (t *Transport) RequestIssuerCheck() { t.isIssuerCheckDue.Store(true) }
 
 // checkConnections runs once in each checkInterval.
 func (t *Transport) checkConnections() {
-	minVersion := t.versions.Load().Min
 	isIssuerCheckDue := t.isIssuerCheckDue.Swap(false)
 	for _, l := range t.links {
 		switch c := l.connection; {
 		case c == nil:
-		case c.wireVersion < minVersion:
-			t.failLink(l, fmt.Errorf("wire version %d is below the cluster version %d", c.wireVersion, minVersion))
 		case isIssuerCheckDue && !t.credentials.HasTrustedIssuer(c.session.ConnectionState().PeerCertificates[0]):
 			t.failLink(l, errors.New("the CA of the peer's certificate is no longer trusted"))
 		default:

@@ -12,7 +12,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -24,7 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -68,7 +66,6 @@ type Transport struct {
 	egress egress
 
 	waitState        atomic.Int32
-	versions         atomic.Pointer[version.Range]
 	isIssuerCheckDue atomic.Bool
 	failure          atomic.Pointer[error]
 	lastUnknownDial  atomic.Pointer[unknownDial]
@@ -101,7 +98,6 @@ func New(config Config) (*Transport, error) {
 		readBuffer:    make([]byte, readBufferBytes),
 		writeBuffer:   make([]byte, 0, writeBufferBytes),
 	}
-	t.versions.Store(new(cmp.Or(config.Versions, version.Supported)))
 	// Small initial records would only add per-record cost: a frame is useless until it is complete.
 	t.tlsConfig.DynamicRecordSizingDisabled = true
 	if t.maxQueueBytes == 0 {

@@ -13,11 +13,10 @@ import (
 	"github.com/galloway-freight/fencetx/freight/freightcli"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
 	"github.com/galloway-freight/fencetx/internal/bench"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
 // releaseVariable makes the test binary act as a release, "1" or "2", of an application's binary.
-// Release 2 has more procedures, and supports one more cluster version.
+// Release 2 has more procedures.
 const releaseVariable = "DEPLOYMENT_TEST_RELEASE"
 
 func TestMain(m *testing.M) {
@@ -25,12 +24,6 @@ func TestMain(m *testing.M) {
 	if release == "" {
 		m.Run()
 		return
-	}
-	if release == "2" {
-		version.Supported.Max++
-	}
-	if release == "0" {
-		version.Supported.Max, release = version.V5, "1"
 	}
 	root := cli.NewCommand("application", newApplication(release), cli.Options{RegisterFaultProcedures: bench.RegisterProcedures})
 	root.AddCommand(append(freightcli.NewCommands(), bench.NewCommand())...)

@@ -111,17 +111,10 @@ func TestLeaderServesBesideUnknownNode(t *testing.T) {
 	d.runAsOperator(3, "backup", filepath.Join(t.TempDir(), "cluster.backup"), "--timeout", "5s")
 }
 
+// A repeated command adds an unrecorded removal to the deployment's cluster file.
 func TestRebuiltClusterNeedsNoRemovedNode(t *testing.T) {
-	checkRebuildAfterRemoval(t, "topology", "remove-node", "node-3")
-}
-
-func TestFinalizeUpgradeRecordsEarlierRemovals(t *testing.T) {
-	checkRebuildAfterRemoval(t, "finalize-upgrade")
-}
-
-// checkRebuildAfterRemoval requires that recordCommand adds an unrecorded removal to the deployment's cluster file.
-func checkRebuildAfterRemoval(t *testing.T, recordCommand ...string) {
 	t.Parallel()
+	recordCommand := []string{"topology", "remove-node", "node-3"}
 	d := startDeployment(t, "", 1)
 	checkContains(t, d.runTopology(0, 0, "remove-node", "node-3"), "repeat the command with --deployment-dir")
 	checkContains(t, d.runAsOperator(0, recordCommand...), "repeat the command with --deployment-dir")

@@ -312,15 +312,3 @@ func TestSilentShardOfNestedCallAbortsRoot(t *testing.T) {
 		})
 	}
 }
-
-// A node of an earlier release would drop the rest of the frame, so the call does not learn of the silence.
-func TestSilentShardsSentBeforeFinalize(t *testing.T) {
-	s := newScenario(t, withFixedPlacement, withSeparateY, withClusterVersion5)
-	root := s.beginRoot(nodeA)
-	root.callLongRunning(shardX).startCall(activity.Call{Shard: shardY, IsLongRunning: true, Timeout: 3 * deadline}).waitUntilStarted()
-	s.cluster.GetNode(nodeY).Pause()
-	s.cluster.GetNode(nodeB).Pause()
-	if !s.runUntil(2*deadline, root.request.IsDone) {
-		t.Fatal("the root was extended, which needs a message of cluster version 6")
-	}
-}

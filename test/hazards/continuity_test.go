@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
 // Only A has evidence of the lost commit, and only A is silent.
@@ -98,9 +96,8 @@ func TestLostEpochIsReused(t *testing.T) {
 	}
 }
 
-func TestRestartedLeaderBlocksEarlierVersion(t *testing.T) {
-	s := newScenario(t, withReplicas(shardX, lossMembers...),
-		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return version.V4 } })
+func TestRestartedLeaderBlocksWrites(t *testing.T) {
+	s := newScenario(t, withReplicas(shardX, lossMembers...))
 	s.crashNode(nodeQ)
 	s.cluster.GetNode(nodeY).GetEngine().YieldLeadership(shardX)
 	s.cluster.GetNode(nodeZ).GetEngine().YieldLeadership(shardX)
@@ -138,10 +135,9 @@ func TestReadinessPrecedesContinuity(t *testing.T) {
 	}
 }
 
-// At cluster version 4 the leadership returns to the restarted X, while Q is down.
+// The leadership returns to the restarted X, while Q is down.
 func TestHandoverLosesContinuity(t *testing.T) {
-	s := newScenario(t, withReplicas(shardX, lossMembers...),
-		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return version.V4 } })
+	s := newScenario(t, withReplicas(shardX, lossMembers...))
 	s.crashNode(nodeQ)
 	s.crashNode(nodeX)
 	s.runFor(stepTimeout)

@@ -3,18 +3,14 @@ package hazards
 import (
 	"testing"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // Release 9e281f6 sets no checksum, so such a handle may be of any cluster.
-func TestForeignHandleBeforeFinalizedUpgrade(t *testing.T) {
-	s := newScenario(t, func(config *harness.Config) {
-		config.GetClusterVersion = func() version.Number { return version.V4 }
-	})
+func TestForeignHandleWithoutChecksum(t *testing.T) {
+	s := newScenario(t)
 	open, committed, aborted, unissued := s.beginSession(""), s.beginSession(""), s.beginSession(""), s.beginSession("")
 	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: committed})
 	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: aborted})
@@ -39,15 +35,7 @@ func TestForeignHandleBeforeFinalizedUpgrade(t *testing.T) {
 // The target of a restore may have other numbers of shards and coordinators than its source.
 func TestForeignHandleNamesNoCoordinator(t *testing.T) {
 	t.Parallel()
-	t.Run("newest version", func(t *testing.T) { checkUnknownCoordinator(t, version.Supported.Max) })
-	t.Run("version 4", func(t *testing.T) { checkUnknownCoordinator(t, version.V4) })
-}
-
-func checkUnknownCoordinator(t *testing.T, clusterVersion version.Number) {
-	t.Helper()
-	s := newScenario(t, func(config *harness.Config) {
-		config.GetClusterVersion = func() version.Number { return clusterVersion }
-	})
+	s := newScenario(t)
 	handle := s.beginSession("")
 	handle.Token[0]++
 	for _, handle.Transaction.Coordinator = range []ident.GroupID{shardZ, shardZ + 1} {

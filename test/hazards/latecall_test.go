@@ -23,31 +23,27 @@ func (s *scenario) renewFor(handle protocol.Handle, duration time.Duration) *txe
 
 // A slow call ends with a nested call to Y, which gets no round before the release time of that lock.
 func TestLateReplyExpiresRenewedTransaction(t *testing.T) {
-	for name, options := range map[string][]option{"current": nil, "version 5": {withClusterVersion5}} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, append(options, withFixedPlacement)...)
-			handle := s.openHold()
-			for _, isDelayed := range []bool{true, false} {
-				callee := s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardX}).waitUntilStarted()
-				s.requireSetup(s.renewFor(handle, deadline-2*cohortPeriod) == nil, "the transaction ended during its call")
-				releaseLinks := func() {}
-				if isDelayed {
-					releaseLinks = s.holdLinks(nodeY, nodeA)
-				}
-				callee.writeRecords(1, y)
-				callee.returnFromBody(nil)
-				if cause := s.renewFor(handle, deadline); cause != nil {
-					t.Fatalf("the renewed transaction has ended: %v", cause)
-				}
-				if err := s.waitForResponse(callee.request).Err; (err != nil) != isDelayed {
-					t.Fatalf("the call has the error %v with isDelayed=%t", err, isDelayed)
-				}
-				releaseLinks()
-			}
-			s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
-			s.requireCommittedValue(1, x, y)
-		})
+	s := newScenario(t, withFixedPlacement)
+	handle := s.openHold()
+	for _, isDelayed := range []bool{true, false} {
+		callee := s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestCall, Handle: handle, Shard: shardX}).waitUntilStarted()
+		s.requireSetup(s.renewFor(handle, deadline-2*cohortPeriod) == nil, "the transaction ended during its call")
+		releaseLinks := func() {}
+		if isDelayed {
+			releaseLinks = s.holdLinks(nodeY, nodeA)
+		}
+		callee.writeRecords(1, y)
+		callee.returnFromBody(nil)
+		if cause := s.renewFor(handle, deadline); cause != nil {
+			t.Fatalf("the renewed transaction has ended: %v", cause)
+		}
+		if err := s.waitForResponse(callee.request).Err; (err != nil) != isDelayed {
+			t.Fatalf("the call has the error %v with isDelayed=%t", err, isDelayed)
+		}
+		releaseLinks()
 	}
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+	s.requireCommittedValue(1, x, y)
 }
 
 // Overlapping slow calls keep the transaction enrolled at Y, which drops it while the rounds are delayed.

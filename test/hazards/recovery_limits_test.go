@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/knownbug"
@@ -51,23 +50,6 @@ func (s *scenario) requireMajorityKept() {
 	s.requireCommittedValue(1, x)
 }
 
-func newVersion4Scenario(t *testing.T) *scenario { return newVersionedLossScenario(t, version.V4) }
-
-// runAtVersions6And7 covers both rules for a replica without lost commits: its date, and its log position.
-func runAtVersions6And7(t *testing.T, run func(*testing.T, *scenario)) {
-	for _, number := range []version.Number{version.V6, version.V7} {
-		t.Run(fmt.Sprint("version=", number), func(t *testing.T) { run(t, newVersionedLossScenario(t, number)) })
-	}
-}
-
-func newVersionedLossScenario(t *testing.T, number version.Number) *scenario {
-	return newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...),
-		func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return number } })
-}
-
-// X and Y stop before the recovery, so their return needs no operator.
-func TestUndatedRecoveryConflicts(t *testing.T) { newVersion4Scenario(t).requireUnaidedReturn() }
-
 func (s *scenario) requireUnaidedReturn() {
 	s.t.Helper()
 	s.recoverOnZ(func() {})
@@ -78,13 +60,6 @@ func (s *scenario) requireUnaidedReturn() {
 	if replica := s.getReplica(nodeX); !replica.Role.IsVoter() {
 		s.t.Fatalf("X has not rejoined: %+v", replica)
 	}
-}
-
-func TestRestartHidesServingMajorityAtVersion4(t *testing.T) {
-	s := newVersion4Scenario(t)
-	s.recoverAlone(nodeZ)
-	s.commitAndRestartMajority(evidenceDelay)
-	s.requireMajorityKept()
 }
 
 func TestRestartHidesCommitDirectlyAfterRecovery(t *testing.T) {
@@ -400,7 +375,9 @@ func TestClockLossWhileDownHidesServingMajority(t *testing.T) {
 }
 
 // X and Y stop before the recovery. Their clocks are ahead throughout.
-func TestConstantClockOffsetConflicts(t *testing.T) { runAtVersions6And7(t, checkConstantClockOffset) }
+func TestConstantClockOffsetConflicts(t *testing.T) {
+	checkConstantClockOffset(t, newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...)))
+}
 
 func checkConstantClockOffset(_ *testing.T, s *scenario) {
 	s.restartWithClockStep(time.Minute, nodeX, nodeY)
@@ -476,7 +453,7 @@ func TestOneWayCutHidesSourceStep(t *testing.T) {
 
 // X and Y see the step of Z, and stop before the recovery. At cluster version 6 only the dates clear their replicas.
 func TestSeenSourceStepConflicts(t *testing.T) {
-	s := newVersionedLossScenario(t, version.V6)
+	s := newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...))
 	s.runFor(evidenceDelay)
 	s.cluster.GetNode(nodeZ).GetClock().StepWall(time.Minute)
 	s.runFor(stepTimeout)
@@ -582,10 +559,6 @@ func TestPeerClockStepConflicts(t *testing.T) {
 	}
 }
 
-func TestPeerClockStepBeforeFinalize(t *testing.T) {
-	knownbug.ExpectFailure(t, "undated-replica-conflicts", newVersionedLossScenario(t, version.V6).findFalseConflict(stepSourceClockBack))
-}
-
 // X and Y commit after the recovery, in the term in which the log of Z ends.
 func TestLongerLogCountsAsContained(t *testing.T) {
 	s := newLossScenario(t)
@@ -617,7 +590,9 @@ func TestDelayedAnswerHidesServingMajority(t *testing.T) {
 }
 
 // X leads, and its appends reach Y only after X has stopped and Z has continued the shard.
-func TestBufferedAppendConflicts(t *testing.T) { runAtVersions6And7(t, checkBufferedAppend) }
+func TestBufferedAppendConflicts(t *testing.T) {
+	checkBufferedAppend(t, newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...)))
+}
 
 func checkBufferedAppend(t *testing.T, s *scenario) {
 	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.isServing(nodeX) }), "X does not lead")

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -265,25 +264,22 @@ func (s *scenario) requireChoice(nodes ...ident.NodeID) {
 }
 
 func TestRecoveriesOnBothSides(t *testing.T) {
-	for _, number := range []version.Number{version.V4, version.V5} {
-		for _, nodes := range [][]ident.NodeID{{nodeY, nodeZ}, {nodeZ, nodeY}} {
-			t.Run(fmt.Sprintf("version=%d,source=%d", number, nodes[0]), func(t *testing.T) {
-				s := newScenario(t, withReplicas(shardX, lossMembers...),
-					func(config *harness.Config) { config.GetClusterVersion = func() version.Number { return number } })
-				s.commitWriter(x)
-				s.runFor(evidenceDelay)
-				s.crashNode(nodeX)
-				s.recoverAlone(nodeY)
-				s.recoverAlone(nodeZ)
-				// No side then remembers that it has just served.
-				for _, node := range lossMembers {
-					s.restartNode(node)
-				}
-				s.requireChoice(nodes...)
-				s.waitUntilSettled()
-				s.requireCommittedValue(1, x)
-			})
-		}
+	for _, nodes := range [][]ident.NodeID{{nodeY, nodeZ}, {nodeZ, nodeY}} {
+		t.Run(fmt.Sprintf("source=%d", nodes[0]), func(t *testing.T) {
+			s := newScenario(t, withReplicas(shardX, lossMembers...))
+			s.commitWriter(x)
+			s.runFor(evidenceDelay)
+			s.crashNode(nodeX)
+			s.recoverAlone(nodeY)
+			s.recoverAlone(nodeZ)
+			// No side then remembers that it has just served.
+			for _, node := range lossMembers {
+				s.restartNode(node)
+			}
+			s.requireChoice(nodes...)
+			s.waitUntilSettled()
+			s.requireCommittedValue(1, x)
+		})
 	}
 }
 

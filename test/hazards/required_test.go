@@ -6,13 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
-	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -225,14 +222,6 @@ func TestCommitAfterRequiredFailureInCanceledCall(t *testing.T) {
 	if err := newScenario(t).checkFailureInCanceledCall(); err != nil {
 		t.Fatal(err)
 	}
-}
-
-func TestRequiredFailureInCanceledCallBeforeFinalize(t *testing.T) {
-	knownbug.ExpectFailure(t, "required-failure-lost-before-finalize", newScenario(t, withClusterVersion5).checkFailureInCanceledCall())
-}
-
-func withClusterVersion5(config *harness.Config) {
-	config.GetClusterVersion = func() version.Number { return version.V5 }
 }
 
 // checkFailureInCanceledCall returns an error if a root commits after it has cancelled a call with a required failure.

@@ -3,11 +3,9 @@ package hazards
 import (
 	"testing"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // Rule N2: a skip needs the confirmation of the holder's coordinator.
@@ -105,17 +103,6 @@ func TestSkipConfirmedByDeposedCoordinator(t *testing.T) {
 		s.setClockRate(node, 1)
 	}
 	reader.requireNoSkip()
-}
-
-func TestSkipBeforeFinalizedUpgrade(t *testing.T) {
-	s := newScenario(t, func(config *harness.Config) {
-		config.GetClusterVersion = func() version.Number { return version.V5 - 1 }
-	})
-	s.openHold()
-	err := s.waitForResult(s.beginRoot(nodeB).startSkippingRead()).err
-	if err == nil || isSkipped(err) || txerror.Convert(err).Code != txerror.Conflict {
-		t.Fatalf("the read has the error %v at cluster version 4, expected a conflict", err)
-	}
 }
 
 // openDeletingHold returns an interactive transaction at A that has written x and then deleted it.

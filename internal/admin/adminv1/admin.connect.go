@@ -78,12 +78,6 @@ const (
 	// AdminServiceRecoverGroupProcedure is the fully-qualified name of the AdminService's RecoverGroup
 	// RPC.
 	AdminServiceRecoverGroupProcedure = "/fencetx.admin.v1.AdminService/RecoverGroup"
-	// AdminServiceFinalizeUpgradeProcedure is the fully-qualified name of the AdminService's
-	// FinalizeUpgrade RPC.
-	AdminServiceFinalizeUpgradeProcedure = "/fencetx.admin.v1.AdminService/FinalizeUpgrade"
-	// AdminServiceStoreVersionProcedure is the fully-qualified name of the AdminService's StoreVersion
-	// RPC.
-	AdminServiceStoreVersionProcedure = "/fencetx.admin.v1.AdminService/StoreVersion"
 	// AdminServiceGetTopologyProcedure is the fully-qualified name of the AdminService's GetTopology
 	// RPC.
 	AdminServiceGetTopologyProcedure = "/fencetx.admin.v1.AdminService/GetTopology"
@@ -132,10 +126,6 @@ type AdminServiceClient interface {
 	// RecoverGroup makes one node's replica, or an empty one, the only replica of a group that has a loss or no
 	// leader. The commits that it lacks are lost, and the group's other replicas are deleted.
 	RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error)
-	// FinalizeUpgrade raises the cluster version to the highest one of the nodes' binaries. It needs every node.
-	FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error)
-	// StoreVersion makes the called node record a step of another node's FinalizeUpgrade.
-	StoreVersion(context.Context, *connect.Request[StoreVersionRequest]) (*connect.Response[StoreVersionResponse], error)
 	// GetTopology returns the newest topology that the called node knows.
 	GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error)
 	// ChangeTopology commits at most one change towards a goal. Repeat it, at any node, until it is done.
@@ -259,18 +249,6 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RecoverGroup")),
 			connect.WithClientOptions(opts...),
 		),
-		finalizeUpgrade: connect.NewClient[FinalizeUpgradeRequest, FinalizeUpgradeResponse](
-			httpClient,
-			baseURL+AdminServiceFinalizeUpgradeProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
-			connect.WithClientOptions(opts...),
-		),
-		storeVersion: connect.NewClient[StoreVersionRequest, StoreVersionResponse](
-			httpClient,
-			baseURL+AdminServiceStoreVersionProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("StoreVersion")),
-			connect.WithClientOptions(opts...),
-		),
 		getTopology: connect.NewClient[GetTopologyRequest, GetTopologyResponse](
 			httpClient,
 			baseURL+AdminServiceGetTopologyProcedure,
@@ -311,8 +289,6 @@ type adminServiceClient struct {
 	injectSiteFault     *connect.Client[InjectSiteFaultRequest, InjectSiteFaultResponse]
 	declareCurrent      *connect.Client[DeclareCurrentRequest, DeclareCurrentResponse]
 	recoverGroup        *connect.Client[RecoverGroupRequest, RecoverGroupResponse]
-	finalizeUpgrade     *connect.Client[FinalizeUpgradeRequest, FinalizeUpgradeResponse]
-	storeVersion        *connect.Client[StoreVersionRequest, StoreVersionResponse]
 	getTopology         *connect.Client[GetTopologyRequest, GetTopologyResponse]
 	changeTopology      *connect.Client[ChangeTopologyRequest, ChangeTopologyResponse]
 	yieldLeadership     *connect.Client[YieldLeadershipRequest, YieldLeadershipResponse]
@@ -398,16 +374,6 @@ func (c *adminServiceClient) RecoverGroup(ctx context.Context, req *connect.Requ
 	return c.recoverGroup.CallUnary(ctx, req)
 }
 
-// FinalizeUpgrade calls fencetx.admin.v1.AdminService.FinalizeUpgrade.
-func (c *adminServiceClient) FinalizeUpgrade(ctx context.Context, req *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error) {
-	return c.finalizeUpgrade.CallUnary(ctx, req)
-}
-
-// StoreVersion calls fencetx.admin.v1.AdminService.StoreVersion.
-func (c *adminServiceClient) StoreVersion(ctx context.Context, req *connect.Request[StoreVersionRequest]) (*connect.Response[StoreVersionResponse], error) {
-	return c.storeVersion.CallUnary(ctx, req)
-}
-
 // GetTopology calls fencetx.admin.v1.AdminService.GetTopology.
 func (c *adminServiceClient) GetTopology(ctx context.Context, req *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error) {
 	return c.getTopology.CallUnary(ctx, req)
@@ -460,10 +426,6 @@ type AdminServiceHandler interface {
 	// RecoverGroup makes one node's replica, or an empty one, the only replica of a group that has a loss or no
 	// leader. The commits that it lacks are lost, and the group's other replicas are deleted.
 	RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error)
-	// FinalizeUpgrade raises the cluster version to the highest one of the nodes' binaries. It needs every node.
-	FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error)
-	// StoreVersion makes the called node record a step of another node's FinalizeUpgrade.
-	StoreVersion(context.Context, *connect.Request[StoreVersionRequest]) (*connect.Response[StoreVersionResponse], error)
 	// GetTopology returns the newest topology that the called node knows.
 	GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error)
 	// ChangeTopology commits at most one change towards a goal. Repeat it, at any node, until it is done.
@@ -583,18 +545,6 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RecoverGroup")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceFinalizeUpgradeHandler := connect.NewUnaryHandler(
-		AdminServiceFinalizeUpgradeProcedure,
-		svc.FinalizeUpgrade,
-		connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
-		connect.WithHandlerOptions(opts...),
-	)
-	adminServiceStoreVersionHandler := connect.NewUnaryHandler(
-		AdminServiceStoreVersionProcedure,
-		svc.StoreVersion,
-		connect.WithSchema(adminServiceMethods.ByName("StoreVersion")),
-		connect.WithHandlerOptions(opts...),
-	)
 	adminServiceGetTopologyHandler := connect.NewUnaryHandler(
 		AdminServiceGetTopologyProcedure,
 		svc.GetTopology,
@@ -648,10 +598,6 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceDeclareCurrentHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverGroupProcedure:
 			adminServiceRecoverGroupHandler.ServeHTTP(w, r)
-		case AdminServiceFinalizeUpgradeProcedure:
-			adminServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
-		case AdminServiceStoreVersionProcedure:
-			adminServiceStoreVersionHandler.ServeHTTP(w, r)
 		case AdminServiceGetTopologyProcedure:
 			adminServiceGetTopologyHandler.ServeHTTP(w, r)
 		case AdminServiceChangeTopologyProcedure:
@@ -729,14 +675,6 @@ func (UnimplementedAdminServiceHandler) DeclareCurrent(context.Context, *connect
 
 func (UnimplementedAdminServiceHandler) RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.RecoverGroup is not implemented"))
-}
-
-func (UnimplementedAdminServiceHandler) FinalizeUpgrade(context.Context, *connect.Request[FinalizeUpgradeRequest]) (*connect.Response[FinalizeUpgradeResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.FinalizeUpgrade is not implemented"))
-}
-
-func (UnimplementedAdminServiceHandler) StoreVersion(context.Context, *connect.Request[StoreVersionRequest]) (*connect.Response[StoreVersionResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.StoreVersion is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error) {

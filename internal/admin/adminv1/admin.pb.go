@@ -645,11 +645,9 @@ type NodeStatus struct {
 	PeerConnections uint32 `protobuf:"varint,21,opt,name=peer_connections,json=peerConnections,proto3" json:"peer_connections,omitempty"`
 	// Empty unless a port other than that of url serves gRPC.
 	GrpcUrl string `protobuf:"bytes,70,opt,name=grpc_url,json=grpcUrl,proto3" json:"grpc_url,omitempty"`
-	// The binary's release, and the cluster versions that it supports.
-	Release    string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
-	MinVersion uint32 `protobuf:"varint,41,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
-	MaxVersion uint32 `protobuf:"varint,42,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	// The committed version whose formats the node uses.
+	// The binary's release.
+	Release string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
+	// The binary's cluster version.
 	ClusterVersion uint32               `protobuf:"varint,43,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Certificates   []*CertificateStatus `protobuf:"bytes,44,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// Empty unless a certificate in use has expired, or the files have changed and are invalid.
@@ -675,8 +673,6 @@ type NodeStatus struct {
 	DetouredPeers []string `protobuf:"bytes,142,rep,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
 	// The nodes that answer this one on no path. A ClusterStatus omits those that it lists as unreachable or draining.
 	SilentPeers []string `protobuf:"bytes,143,rep,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
-	// The lowest cluster version that the node's next binary must support. It exceeds cluster_version during a finalization.
-	RequiredVersion uint32 `protobuf:"varint,144,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// By group name, the forced recoveries that the node knows or has begun.
 	ForcedRecoveries map[string]*ForcedRecovery `protobuf:"bytes,180,rep,name=forced_recoveries,json=forcedRecoveries,proto3" json:"forced_recoveries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A description of each injected clock fault, link fault and disk stall that is in effect.
@@ -876,20 +872,6 @@ func (x *NodeStatus) GetRelease() string {
 	return ""
 }
 
-func (x *NodeStatus) GetMinVersion() uint32 {
-	if x != nil {
-		return x.MinVersion
-	}
-	return 0
-}
-
-func (x *NodeStatus) GetMaxVersion() uint32 {
-	if x != nil {
-		return x.MaxVersion
-	}
-	return 0
-}
-
 func (x *NodeStatus) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -986,13 +968,6 @@ func (x *NodeStatus) GetSilentPeers() []string {
 		return x.SilentPeers
 	}
 	return nil
-}
-
-func (x *NodeStatus) GetRequiredVersion() uint32 {
-	if x != nil {
-		return x.RequiredVersion
-	}
-	return 0
 }
 
 func (x *NodeStatus) GetForcedRecoveries() map[string]*ForcedRecovery {
@@ -2753,184 +2728,6 @@ func (x *DeclareCurrentResponse) GetGroups() []string {
 	return nil
 }
 
-type FinalizeUpgradeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FinalizeUpgradeRequest) Reset() {
-	*x = FinalizeUpgradeRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FinalizeUpgradeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FinalizeUpgradeRequest) ProtoMessage() {}
-
-func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
-func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
-}
-
-type FinalizeUpgradeResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *FinalizeUpgradeResponse) Reset() {
-	*x = FinalizeUpgradeResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FinalizeUpgradeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FinalizeUpgradeResponse) ProtoMessage() {}
-
-func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
-func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
-	if x != nil {
-		return x.ClusterVersion
-	}
-	return 0
-}
-
-type StoreVersionRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	// A committed version, or 0.
-	Active uint32 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
-	// A version that may commit, so that the node must not start with a binary that lacks it.
-	Required      uint32 `protobuf:"varint,3,opt,name=required,proto3" json:"required,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoreVersionRequest) Reset() {
-	*x = StoreVersionRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoreVersionRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreVersionRequest) ProtoMessage() {}
-
-func (x *StoreVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoreVersionRequest.ProtoReflect.Descriptor instead.
-func (*StoreVersionRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *StoreVersionRequest) GetTarget() *Target {
-	if x != nil {
-		return x.Target
-	}
-	return nil
-}
-
-func (x *StoreVersionRequest) GetActive() uint32 {
-	if x != nil {
-		return x.Active
-	}
-	return 0
-}
-
-func (x *StoreVersionRequest) GetRequired() uint32 {
-	if x != nil {
-		return x.Required
-	}
-	return 0
-}
-
-type StoreVersionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoreVersionResponse) Reset() {
-	*x = StoreVersionResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoreVersionResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreVersionResponse) ProtoMessage() {}
-
-func (x *StoreVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoreVersionResponse.ProtoReflect.Descriptor instead.
-func (*StoreVersionResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
-}
-
 // TopologyChange is the difference between two successive versions of the topology.
 type TopologyChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2954,7 +2751,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +2763,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +2776,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TopologyChange) GetKind() string {
@@ -3071,7 +2868,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +2880,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +2893,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -3149,7 +2946,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +2958,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +2971,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type GetTopologyResponse struct {
@@ -3190,7 +2987,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +2999,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3012,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -3254,7 +3051,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3063,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[40]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3076,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -3319,7 +3116,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3128,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[41]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3141,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -3391,7 +3188,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[42]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3200,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[42]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3213,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -3434,7 +3231,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[43]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3243,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[43]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3256,7 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
@@ -3511,7 +3308,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\x8c\x0f\n" +
+	"waitingFor\"\xb2\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3544,11 +3341,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x10topology_version\x18\x14 \x01(\rR\x0ftopologyVersion\x12)\n" +
 	"\x10peer_connections\x18\x15 \x01(\rR\x0fpeerConnections\x12\x19\n" +
 	"\bgrpc_url\x18F \x01(\tR\agrpcUrl\x12\x18\n" +
-	"\arelease\x18( \x01(\tR\arelease\x12\x1f\n" +
-	"\vmin_version\x18) \x01(\rR\n" +
-	"minVersion\x12\x1f\n" +
-	"\vmax_version\x18* \x01(\rR\n" +
-	"maxVersion\x12'\n" +
+	"\arelease\x18( \x01(\tR\arelease\x12'\n" +
 	"\x0fcluster_version\x18+ \x01(\rR\x0eclusterVersion\x12G\n" +
 	"\fcertificates\x18, \x03(\v2#.fencetx.admin.v1.CertificateStatusR\fcertificates\x12+\n" +
 	"\x11certificate_error\x18- \x01(\tR\x10certificateError\x12\x1a\n" +
@@ -3564,13 +3357,12 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"slow_delay\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tslowDelay\x12&\n" +
 	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\x12\"\n" +
-	"\fsilent_peers\x18\x8f\x01 \x03(\tR\vsilentPeers\x12*\n" +
-	"\x10required_version\x18\x90\x01 \x01(\rR\x0frequiredVersion\x12`\n" +
+	"\fsilent_peers\x18\x8f\x01 \x03(\tR\vsilentPeers\x12`\n" +
 	"\x11forced_recoveries\x18\xb4\x01 \x03(\v22.fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntryR\x10forcedRecoveries\x12(\n" +
 	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaults\x1ae\n" +
 	"\x15ForcedRecoveriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.ForcedRecoveryR\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.ForcedRecoveryR\x05value:\x028\x01J\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -3724,15 +3516,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x15DeclareCurrentRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\"0\n" +
 	"\x16DeclareCurrentResponse\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\tR\x06groups\"\x18\n" +
-	"\x16FinalizeUpgradeRequest\"B\n" +
-	"\x17FinalizeUpgradeResponse\x12'\n" +
-	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"{\n" +
-	"\x13StoreVersionRequest\x120\n" +
-	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x16\n" +
-	"\x06active\x18\x02 \x01(\rR\x06active\x12\x1a\n" +
-	"\brequired\x18\x03 \x01(\rR\brequired\"\x16\n" +
-	"\x14StoreVersionResponse\"\xb7\x02\n" +
+	"\x06groups\x18\x01 \x03(\tR\x06groups\"\xb7\x02\n" +
 	"\x0eTopologyChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -3773,7 +3557,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\trequested\x18\x05 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\trequested\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
-	"\x17YieldLeadershipResponse2\xef\x10\n" +
+	"\x17YieldLeadershipResponse2\xa8\x0f\n" +
 	"\fAdminService\x12e\n" +
 	"\rGetNodeStatus\x12&.fencetx.admin.v1.GetNodeStatusRequest\x1a'.fencetx.admin.v1.GetNodeStatusResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10GetClusterStatus\x12).fencetx.admin.v1.GetClusterStatusRequest\x1a*.fencetx.admin.v1.GetClusterStatusResponse\"\x03\x90\x02\x01\x12e\n" +
@@ -3790,9 +3574,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x13InjectResourceFault\x12,.fencetx.admin.v1.InjectResourceFaultRequest\x1a-.fencetx.admin.v1.InjectResourceFaultResponse\x12f\n" +
 	"\x0fInjectSiteFault\x12(.fencetx.admin.v1.InjectSiteFaultRequest\x1a).fencetx.admin.v1.InjectSiteFaultResponse\x12c\n" +
 	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12]\n" +
-	"\fRecoverGroup\x12%.fencetx.admin.v1.RecoverGroupRequest\x1a&.fencetx.admin.v1.RecoverGroupResponse\x12f\n" +
-	"\x0fFinalizeUpgrade\x12(.fencetx.admin.v1.FinalizeUpgradeRequest\x1a).fencetx.admin.v1.FinalizeUpgradeResponse\x12]\n" +
-	"\fStoreVersion\x12%.fencetx.admin.v1.StoreVersionRequest\x1a&.fencetx.admin.v1.StoreVersionResponse\x12_\n" +
+	"\fRecoverGroup\x12%.fencetx.admin.v1.RecoverGroupRequest\x1a&.fencetx.admin.v1.RecoverGroupResponse\x12_\n" +
 	"\vGetTopology\x12$.fencetx.admin.v1.GetTopologyRequest\x1a%.fencetx.admin.v1.GetTopologyResponse\"\x03\x90\x02\x01\x12c\n" +
 	"\x0eChangeTopology\x12'.fencetx.admin.v1.ChangeTopologyRequest\x1a(.fencetx.admin.v1.ChangeTopologyResponse\x12f\n" +
 	"\x0fYieldLeadership\x12(.fencetx.admin.v1.YieldLeadershipRequest\x1a).fencetx.admin.v1.YieldLeadershipResponseB<Z:github.com/galloway-freight/fencetx/internal/admin/adminv1b\x06proto3"
@@ -3809,7 +3591,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -3843,139 +3625,130 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*InjectSiteFaultResponse)(nil),     // 29: fencetx.admin.v1.InjectSiteFaultResponse
 	(*DeclareCurrentRequest)(nil),       // 30: fencetx.admin.v1.DeclareCurrentRequest
 	(*DeclareCurrentResponse)(nil),      // 31: fencetx.admin.v1.DeclareCurrentResponse
-	(*FinalizeUpgradeRequest)(nil),      // 32: fencetx.admin.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),     // 33: fencetx.admin.v1.FinalizeUpgradeResponse
-	(*StoreVersionRequest)(nil),         // 34: fencetx.admin.v1.StoreVersionRequest
-	(*StoreVersionResponse)(nil),        // 35: fencetx.admin.v1.StoreVersionResponse
-	(*TopologyChange)(nil),              // 36: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),              // 37: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),          // 38: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),         // 39: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),       // 40: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),      // 41: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),      // 42: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),     // 43: fencetx.admin.v1.YieldLeadershipResponse
-	nil,                                 // 44: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
-	(*Target)(nil),                      // 45: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),         // 46: google.protobuf.Duration
-	(*Histogram)(nil),                   // 47: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 48: fencetx.admin.v1.HotRecord
-	(*timestamppb.Timestamp)(nil),       // 49: google.protobuf.Timestamp
-	(*GetOverviewRequest)(nil),          // 50: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 51: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 52: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 53: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 54: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 55: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 56: fencetx.admin.v1.InjectResourceFaultRequest
-	(*GetOverviewResponse)(nil),         // 57: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 58: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 59: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 60: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 61: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 62: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 63: fencetx.admin.v1.InjectResourceFaultResponse
+	(*TopologyChange)(nil),              // 32: fencetx.admin.v1.TopologyChange
+	(*GroupPlacement)(nil),              // 33: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 34: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 35: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 36: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 37: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 38: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 39: fencetx.admin.v1.YieldLeadershipResponse
+	nil,                                 // 40: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
+	(*Target)(nil),                      // 41: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 42: google.protobuf.Duration
+	(*Histogram)(nil),                   // 43: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 44: fencetx.admin.v1.HotRecord
+	(*timestamppb.Timestamp)(nil),       // 45: google.protobuf.Timestamp
+	(*GetOverviewRequest)(nil),          // 46: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 47: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 48: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 49: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 50: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 51: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 52: fencetx.admin.v1.InjectResourceFaultRequest
+	(*GetOverviewResponse)(nil),         // 53: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 54: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 55: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 56: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 57: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 58: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 59: fencetx.admin.v1.InjectResourceFaultResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	45, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	41, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	46, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	46, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	42, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	42, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	46, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	42, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
 	19, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
 	19, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
 	20, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	37, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	46, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	33, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	42, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
 	12, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
 	19, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
 	20, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
 	21, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	47, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	48, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	43, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	44, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
 	10, // 23: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	46, // 24: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
-	44, // 25: fencetx.admin.v1.NodeStatus.forced_recoveries:type_name -> fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
-	49, // 26: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	49, // 27: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	42, // 24: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	40, // 25: fencetx.admin.v1.NodeStatus.forced_recoveries:type_name -> fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
+	45, // 26: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	45, // 27: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
 	13, // 28: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
 	13, // 29: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	49, // 30: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
-	45, // 31: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
+	45, // 30: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
+	41, // 31: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
 	18, // 32: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
-	49, // 33: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
+	45, // 33: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
 	13, // 34: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
-	46, // 35: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	46, // 36: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	46, // 37: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	46, // 38: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	46, // 39: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	46, // 40: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	46, // 41: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	42, // 35: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	42, // 36: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	42, // 37: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	42, // 38: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	42, // 39: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	42, // 40: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	42, // 41: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
 	22, // 42: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
 	24, // 43: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
 	26, // 44: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	45, // 45: fencetx.admin.v1.StoreVersionRequest.target:type_name -> fencetx.admin.v1.Target
-	36, // 46: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	37, // 47: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	36, // 48: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	36, // 49: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	36, // 50: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	14, // 51: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry.value:type_name -> fencetx.admin.v1.ForcedRecovery
-	0,  // 52: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 53: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 54: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	50, // 55: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	51, // 56: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	52, // 57: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	53, // 58: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	54, // 59: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	55, // 60: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	22, // 61: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	24, // 62: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	26, // 63: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	56, // 64: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	28, // 65: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	30, // 66: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	15, // 67: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
-	32, // 68: fencetx.admin.v1.AdminService.FinalizeUpgrade:input_type -> fencetx.admin.v1.FinalizeUpgradeRequest
-	34, // 69: fencetx.admin.v1.AdminService.StoreVersion:input_type -> fencetx.admin.v1.StoreVersionRequest
-	38, // 70: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	40, // 71: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	42, // 72: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 73: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 74: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 75: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	57, // 76: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	58, // 77: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	59, // 78: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	60, // 79: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	61, // 80: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	62, // 81: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	23, // 82: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	25, // 83: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	27, // 84: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	63, // 85: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	29, // 86: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	31, // 87: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	16, // 88: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
-	33, // 89: fencetx.admin.v1.AdminService.FinalizeUpgrade:output_type -> fencetx.admin.v1.FinalizeUpgradeResponse
-	35, // 90: fencetx.admin.v1.AdminService.StoreVersion:output_type -> fencetx.admin.v1.StoreVersionResponse
-	39, // 91: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	41, // 92: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	43, // 93: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	73, // [73:94] is the sub-list for method output_type
-	52, // [52:73] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	32, // 45: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	33, // 46: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	32, // 47: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	32, // 48: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	32, // 49: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	14, // 50: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry.value:type_name -> fencetx.admin.v1.ForcedRecovery
+	0,  // 51: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 52: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 53: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	46, // 54: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	47, // 55: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	48, // 56: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	49, // 57: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	50, // 58: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	51, // 59: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	22, // 60: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	24, // 61: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	26, // 62: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	52, // 63: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	28, // 64: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	30, // 65: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	15, // 66: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
+	34, // 67: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	36, // 68: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	38, // 69: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 70: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 71: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 72: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	53, // 73: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	54, // 74: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	55, // 75: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	56, // 76: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	57, // 77: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	58, // 78: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	23, // 79: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	25, // 80: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	27, // 81: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	59, // 82: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	29, // 83: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	31, // 84: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	16, // 85: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
+	35, // 86: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	37, // 87: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	39, // 88: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	70, // [70:89] is the sub-list for method output_type
+	51, // [51:70] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -3998,7 +3771,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

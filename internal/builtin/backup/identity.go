@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // legacyNonce is that of instance.Legacy, which all clusters of release 0.1.0 share. Only a greater identity is unique.
@@ -54,15 +52,6 @@ func putIfAbsent(a hosting.Activity, layout *topology.Topology, key protocol.Key
 	return slices.Clone(stored.Bytes), err
 }
 
-// runIfSupported returns no result and no error if the node has an earlier release, which does not know the request.
-func (c Cluster) runIfSupported(ctx context.Context, arguments []byte) ([]byte, error) {
-	result, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, arguments)
-	if refusal, ok := errors.AsType[*txerror.Error](err); ok && refusal.Message == newMalformedRequest().Message {
-		return nil, nil
-	}
-	return result, err
-}
-
 // EnsureIdentity returns the result of Header.getIdentity for c. It gives a legacy cluster its ID if it has none.
 func (c Cluster) EnsureIdentity(ctx context.Context) (uint64, error) {
 	nonce := c.GetInstance().GetNonce()
@@ -73,9 +62,8 @@ func (c Cluster) EnsureIdentity(ctx context.Context) (uint64, error) {
 	return max(legacyID, nonce), err
 }
 
-// ensureLegacyID returns 0 if the node has an earlier release.
 func (c Cluster) ensureLegacyID(ctx context.Context) (uint64, error) {
-	result, err := c.runIfSupported(ctx, append([]byte{requestLegacyID}, encodeIdentities(max(rand.Uint64(), legacyNonce+1))...))
+	result, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, append([]byte{requestLegacyID}, encodeIdentities(max(rand.Uint64(), legacyNonce+1))...))
 	return decodeIdentity(result), err
 }
 
@@ -83,7 +71,7 @@ func (c Cluster) ensureLegacyID(ctx context.Context) (uint64, error) {
 func (c Cluster) recordAncestors(ctx context.Context, backup Header) error {
 	w := wire.Writer{Data: []byte{requestAncestors}}
 	w.PutString(backup.ID)
-	_, err := c.runIfSupported(ctx, append(w.Data, encodeIdentities(backup.getLineage()...)...))
+	_, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, append(w.Data, encodeIdentities(backup.getLineage()...)...))
 	return err
 }
 

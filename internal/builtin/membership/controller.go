@@ -19,9 +19,7 @@ type NodeState struct {
 	Version int
 	// IsUnconfirmed reports that the node could not tell a new site from one that its disk has lost.
 	IsUnconfirmed bool
-	// SkipsConfirmation reports a binary without cluster version 7, which never sets IsUnconfirmed.
-	SkipsConfirmation bool
-	Replicas          map[ident.GroupID]ReplicaState
+	Replicas      map[ident.GroupID]ReplicaState
 }
 
 // ReplicaState describes one replica. A leader has the WaitReason and NeedsHandover of its last Step.

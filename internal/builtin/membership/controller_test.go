@@ -192,30 +192,6 @@ func TestOneFollowerDoesNotProveGroupUnstarted(t *testing.T) {
 	}
 }
 
-// mixedCluster has replicas in term 0 that report HasBeenCurrent. earlierNode runs an earlier release.
-type mixedCluster struct {
-	*fakeCluster
-	earlierNode string
-}
-
-func (c mixedCluster) FetchState(id ident.NodeID) *NodeState {
-	state := unstartedCluster{c.fakeCluster, ReplicaState{HasBeenCurrent: true}}.FetchState(id)
-	state.SkipsConfirmation = c.layout.GetNode(id).Name == c.earlierNode
-	return state
-}
-
-// An earlier release may report HasBeenCurrent after a start on a disk from before the group's creation.
-func TestEarlierFollowerDoesNotProveGroupUnstarted(t *testing.T) {
-	for earlierNode, expected := range map[string]bool{"b1": false, "c1": false, "": true} {
-		c := newFakeCluster(t, "a", "b", "c")
-		c.silences["a1"] = shortSilence
-		progress, err := Controller{Topology: c.layout, Cluster: mixedCluster{c, earlierNode}}.Advance(newRemovalGoal("a1"))
-		if isReplaced := progress.Change.Kind == topology.ChangeRecordVoters; err != nil || isReplaced != expected {
-			t.Errorf("with an earlier release on %q: progress = %+v, %v; expected a replacement: %t", earlierNode, progress, err, expected)
-		}
-	}
-}
-
 func TestInitialVoterReplacedWithoutProof(t *testing.T) {
 	for replica, expected := range map[ReplicaState]bool{{HasBeenCurrent: true}: true, {}: false, {HasBeenCurrent: true, Term: 1}: false} {
 		c := newFakeCluster(t, "a", "b", "c")

@@ -28,7 +28,7 @@ func (c Controller) isUnstarted(m move) bool {
 	}
 	for _, node := range excludeNodes(d.Voters, source) {
 		state := c.fetchState(node)
-		if state == nil || state.SkipsConfirmation || state.Version != c.Topology.GetVersion() {
+		if state == nil || state.Version != c.Topology.GetVersion() {
 			return false
 		}
 		replica, exists := state.Replicas[m.group.ID]

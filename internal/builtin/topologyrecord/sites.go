@@ -56,9 +56,6 @@ func ConfirmSitesBySnapshot(ctx context.Context, dispatcher hosting.Dispatcher, 
 	switch {
 	case response.Err == nil:
 		return CheckSites(response.Result, layout)
-	case response.Err.Reason == protocol.ReasonUnknownProcedure:
-		// A node of an earlier release can confirm nothing, and a retry would not change that.
-		return nil
 	default:
 		return txerror.New(txerror.Unavailable, "the request names a site that may have joined the cluster, and the read of the topology failed: %v", response.Err)
 	}

@@ -3,7 +3,6 @@ package activity
 import (
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -55,7 +54,7 @@ func (t *tree) scheduleStatus() {
 	if t.isNearTimeout(now) {
 		due = min(due, now.Add(t.timeoutAt.Sub(now)/waitReportDivisor))
 	}
-	if due == clock.Never || !env.HasVersion(version.V6) {
+	if due == clock.Never {
 		return
 	}
 	if t.reporter == nil {

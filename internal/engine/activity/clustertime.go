@@ -3,25 +3,13 @@ package activity
 import (
 	"cmp"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
-	"github.com/galloway-freight/fencetx/internal/engine/clustertime"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// readClusterTime calls done exactly once, possibly before it returns.
-func (r *Runtime) readClusterTime(done clustertime.Callback) {
-	if r.env.HasVersion(version.V5) {
-		r.clusterTime.ReadTime(done)
-		return
-	}
-	request := &protocol.Request{Kind: protocol.RequestRunSnapshot, Procedure: walltime.LeaderClocksProcedure}
-	r.startTransaction(nil, request, func(response protocol.Response) { done(walltime.DecodeInterval(response.Result), response.Err) }, 0)
-}
-
-// HandleWallClock receives the answer to a query of readClusterTime.
+// HandleWallClock receives the answer to a query for cluster time.
 func (r *Runtime) HandleWallClock(from ident.NodeID, answer *protocol.WallClock) {
 	r.clusterTime.HandleAnswer(from, answer)
 }
@@ -43,7 +31,7 @@ func (a *Activity) StartTimeReading() *TimeReading {
 	defer r.unlockEngine()
 	reading.isDone = a.checkFence() != nil
 	if !reading.isDone {
-		r.readClusterTime(reading.setResult)
+		r.clusterTime.ReadTime(reading.setResult)
 	}
 	return reading
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -34,10 +33,6 @@ type commitTimeReading struct {
 
 // SetCommitDeadline lets the work of a commit only before the cluster time milliseconds, which is positive.
 func (a *Activity) SetCommitDeadline(milliseconds int64) error {
-	if a.tree.root == nil && !a.tree.runtime.env.HasVersion(version.V5) {
-		// A root of the previous release would ignore the deadline, and add the event to the feed.
-		return txerror.New(txerror.Unavailable, "a commit deadline in a procedure at a shard needs cluster version %d; finalize the upgrade", version.V5)
-	}
 	var value, event wire.Writer
 	value.PutInt(milliseconds)
 	changefeed.PutEvent(&event, "", "", value.Data)
@@ -69,7 +64,7 @@ func (t *root) checkCommitDeadline() (isMet bool) {
 	env, reading := t.runtime.env, t.deadline.reading
 	if reading == nil {
 		t.deadline.reading = &commitTimeReading{startMonotonic: env.ReadMonotonicClock(), startElapsed: env.Clock.GetElapsed()}
-		t.runtime.readClusterTime(t.handleCommitTime)
+		t.runtime.clusterTime.ReadTime(t.handleCommitTime)
 		return false
 	}
 	if !reading.isDone {

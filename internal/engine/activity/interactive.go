@@ -47,10 +47,7 @@ func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol
 // transaction's outcome, with an error unless it committed.
 func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Handle, request *protocol.Request) (*Activity, protocol.Response) {
 	id, kind := handle.Transaction, request.Kind
-	principal, err := r.adaptPrincipal(handle.Token, request.Principal)
-	if err != nil {
-		return nil, protocol.Response{Err: err, Outcome: protocol.OutcomeOpen}
-	}
+	principal := r.adaptPrincipal(handle.Token, request.Principal)
 	if t, exists := leader.FindRoot(id).(*root); exists {
 		s := t.session
 		if s == nil || s.principal != principal || (handle.Token != s.token && s.children[handle.Token] == nil) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -161,7 +160,7 @@ func (t *root) hasAcknowledged(shard ident.GroupID, release clock.Timestamp) boo
 func (t *root) reportSilentShards() {
 	env := t.runtime.env
 	now, margin := env.Clock.GetNow(), env.Policy.Deadline/3
-	if t.longCalls == nil || !env.Policy.ExpiresLocks || !env.HasVersion(version.V6) || t.quiesce >= min(now.Add(margin), t.timeoutAt) {
+	if t.longCalls == nil || !env.Policy.ExpiresLocks || t.quiesce >= min(now.Add(margin), t.timeoutAt) {
 		return
 	}
 	var shards []ident.GroupID

@@ -1,7 +1,6 @@
 package activity
 
 import (
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -23,7 +22,7 @@ func (t *tree) getRequiredStatus() protocol.RequiredStatus {
 
 // hasUnacknowledgedFailure reports that a caller may have another status of the tree than the current one.
 func (t *tree) hasUnacknowledgedFailure() bool {
-	return (t.isFailureReportPending || t.getRequiredStatus() != t.reportedStatus) && t.root == nil && t.runtime.env.HasVersion(version.V6)
+	return (t.isFailureReportPending || t.getRequiredStatus() != t.reportedStatus) && t.root == nil
 }
 
 // reportRequiredFailure keeps at most one report in flight, so an acknowledgement refers to t.reportedStatus.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -105,16 +104,12 @@ func (r *Runtime) RefuseCoordinator(group ident.GroupID, request *protocol.Reque
 }
 
 // adaptPrincipal returns principal in the form that it had when the transaction of token began.
-func (r *Runtime) adaptPrincipal(token [16]byte, principal string) (string, *txerror.Error) {
-	name, hasFingerprint := protocol.GetPrincipalName(principal)
-	switch {
-	case name == "" || getNonce(token)&fingerprintBit == 0 || !r.hasChecksums(token):
-		return name, nil
-	case hasFingerprint:
-		return principal, nil
-	default:
-		return "", txerror.New(txerror.Unavailable, "the node that received the request has yet to learn cluster version %d", version.V5)
+func (r *Runtime) adaptPrincipal(token [16]byte, principal string) string {
+	if getNonce(token)&fingerprintBit != 0 && r.hasChecksums(token) {
+		return principal
 	}
+	name, _ := protocol.GetPrincipalName(principal)
+	return name
 }
 
 func (r *Runtime) hasOtherPrincipal(token [16]byte, principal string) bool {
@@ -127,10 +122,8 @@ func (r *Runtime) refuseHandle(handle protocol.Handle) protocol.Response {
 	if !r.hasChecksums(handle.Token) {
 		err := txerror.New(txerror.OutcomeUnknown,
 			"the outcome of transaction %s is unknown: its handle is from another cluster, or from before a restore or an upgrade", handle.Transaction)
-		// The reason ends a client's repeats. At version 4, a later leader of an earlier release may know the handle.
-		if r.env.HasVersion(version.V5) {
-			err.Reason = protocol.ReasonUnknownHandle
-		}
+		// The reason ends a client's repeats.
+		err.Reason = protocol.ReasonUnknownHandle
 		return protocol.Response{Err: err}
 	}
 	return protocol.Response{Err: protocol.NewUnknownHandleError(txerror.NotFound, "the handle of transaction %s is unknown", handle.Transaction)}

@@ -11,7 +11,6 @@ import (
 	"sort"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
@@ -113,9 +112,7 @@ func (c *Replica) Apply(term uint64, data []byte) error {
 	}
 	c.closed, c.term = reading, uint32(term)
 	c.env.Revocations.RevokeTerms(c.group, c.term)
-	if c.env.HasVersion(version.V5) {
-		c.retained.trimNonces()
-	}
+	c.retained.trimNonces()
 	c.retained.trimCommits(min(reading.Add(-retentionPeriod), c.env.Clock.GetAgeCutoff(retentionPeriod)))
 	c.undelivered.queueDeferred(reading.Add(-replication.DeferralPeriod))
 	if c.leader != nil {

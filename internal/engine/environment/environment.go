@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/index"
@@ -42,8 +41,6 @@ type Environment struct {
 	Random *rand.ChaCha8
 	// Instance distinguishes this life of the cluster from every other. It is 0 until the node has joined.
 	Instance uint64
-	// GetClusterVersion is called from any goroutine. If it is nil, every format may be written.
-	GetClusterVersion func() version.Number
 	// ReadWallClock returns a new reading of the time since the Unix epoch. Clock has only an earlier one.
 	ReadWallClock func() time.Duration
 	// ReadMonotonicClock returns a new reading that, unlike those of Clock, counts a pause in full.
@@ -76,9 +73,4 @@ func (e *Environment) HasRole(group ident.GroupID, role topology.Role) bool {
 // group and keep the entry.
 func (e *Environment) MayHaveRole(group ident.GroupID, role topology.Role) bool {
 	return e.HasRole(group, role) || e.Topology.MayAddGroup(group)
-}
-
-// HasVersion reports whether the node may send and log the formats of number.
-func (e *Environment) HasVersion(number version.Number) bool {
-	return e.GetClusterVersion == nil || e.GetClusterVersion() >= number
 }

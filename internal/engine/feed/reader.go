@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -198,8 +197,7 @@ func (r *reader) sendPage(hasMore bool) {
 		r.closeReader(nil)
 	}
 	m.env.Counters.FeedEvents += uint64(request.eventCount)
-	page := changefeed.Page{Instance: m.env.Instance, Next: r.position, HasMore: hasMore, Changes: request.changes,
-		AllowsFilterDigest: m.env.HasVersion(version.V5)}
+	page := changefeed.Page{Instance: m.env.Instance, Next: r.position, HasMore: hasMore, Changes: request.changes}
 	request.done(protocol.Response{Result: page.Encode()})
 }
 

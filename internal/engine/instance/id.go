@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -17,7 +16,7 @@ import (
 type ID struct {
 	// CreatedAt is the creator's wall clock, in Unix milliseconds.
 	CreatedAt int64 `json:"created_at_ms"`
-	// Nonce is random and not 0. Its three lowest bits give the initial cluster version.
+	// Nonce is random and not 0.
 	Nonce uint64 `json:"nonce,string"`
 }
 
@@ -27,35 +26,8 @@ var Legacy = ID{Nonce: 1}
 // joining is announced by a node that has no ID and has heard of one.
 var joining = ID{CreatedAt: 1}
 
-// NewID returns the ID of a cluster that starts with version 7.
-func NewID(createdAt int64, random uint64) ID { return ID{CreatedAt: createdAt, Nonce: random&^7 | 8} }
-
-// LimitInitialVersion returns a variant of a result of NewID that a binary with maxVersion can join.
-func (id ID) LimitInitialVersion(maxVersion version.Number) ID {
-	switch {
-	case maxVersion <= version.V4:
-		id.Nonce |= 1
-	case maxVersion == version.V5:
-		id.Nonce |= 2
-	case maxVersion == version.V6:
-		id.Nonce |= 4
-	}
-	return id
-}
-
-// GetInitialVersion returns the cluster version with which the instance was created.
-func (id ID) GetInitialVersion() version.Number {
-	switch {
-	case !id.IsValid() || id.Nonce%2 == 1:
-		return version.V4
-	case id.Nonce%4 == 2:
-		return version.V5
-	case id.Nonce%8 == 4:
-		return version.V6
-	default:
-		return version.V7
-	}
-}
+// NewID returns the ID of a new cluster. Its nonce is neither 0 nor that of Legacy.
+func NewID(createdAt int64, random uint64) ID { return ID{CreatedAt: createdAt, Nonce: random | 2} }
 
 // IsValid reports whether id names an instance.
 func (id ID) IsValid() bool { return id.Nonce != 0 }

@@ -82,8 +82,7 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 		table.netSettledDeltas(record)
 	}
 	table.applyPendingFacts(t.findHolder(record))
-	e := evaluation{access: access, locks: record.locks, own: &emptySummary, view: &unlockedView, older: older, value: record.Value,
-		netsInheritedDeltas: table.NetsInheritedDeltas, addsBelowExclusive: table.AddsBelowExclusive}
+	e := evaluation{access: access, locks: record.locks, own: &emptySummary, view: &unlockedView, older: older, value: record.Value}
 	if e.locks == nil {
 		e.locks = &unlockedRecord
 	}
@@ -154,10 +153,8 @@ type evaluation struct {
 	others totals
 	older  waiterSummary
 	// view has the transaction's own entries, and value is the committed value with the inherited ones.
-	view                *entryView
-	value               protocol.Value
-	netsInheritedDeltas bool
-	addsBelowExclusive  bool
+	view  *entryView
+	value protocol.Value
 }
 
 // repeatsPendingInsert reports whether the access inserts the value that another holder has written. That holder is

@@ -113,15 +113,6 @@ func (v *entryView) simulateAdd(delta wide) (effect, concurrentBounds interval) 
 	return effect, concurrentBounds
 }
 
-// sumIndependently is the effect of simulateAdd if an entry could commit without those of its ancestors.
-func (v *entryView) sumIndependently(delta wide) interval {
-	_, effect := v.summarizeConcurrent()
-	for _, level := range slices.Backward(v.levels) {
-		effect, delta = effect.addInterval(interval{delta, delta}.addOffset(level.delta).includeZero()), wide{}
-	}
-	return effect
-}
-
 // convertToNodeBounds returns the bounds of the activity's node that have the effect of bounds in the holder's totals.
 func (v *entryView) convertToNodeBounds(bounds interval) interval {
 	for index := range v.levels {

@@ -60,9 +60,6 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 		// A stream of pending increases would keep a waiting decrease uncertain until its deadline.
 		return false
 	default:
-		if !e.netsInheritedDeltas {
-			success = required
-		}
 		granted.delta = operation.Delta
 		granted.low, granted.high = success.clampToInt64()
 		return operation.Delta == 0 || isBelowExclusive || (e.others.readers == 0 && e.admitsEffect(before, effect))
@@ -72,7 +69,7 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 // findExclusiveBase reports whether an Add has inherited an exclusive lock, and may still commute with those of its
 // relatives. base then replaces the value before the transaction: with the inherited deltas it gives the current one.
 func (e *evaluation) findExclusiveBase() (base interval, exists bool) {
-	if e.own.writers == 0 || !e.addsBelowExclusive || e.holder.entries.hasOnly && e.holder.entries.only.owner == e.access.Path {
+	if e.own.writers == 0 || e.holder.entries.hasOnly && e.holder.entries.only.owner == e.access.Path {
 		return interval{}, false
 	}
 	traits, _ := e.view.summarizeConcurrent()
@@ -111,11 +108,8 @@ func (e *evaluation) awaitsOneShotHolders() bool {
 
 // admitsEffect reports whether the other holders' results still hold if the access's holder has effect.
 func (e *evaluation) admitsEffect(before, effect interval) bool {
-	access, checked := e.access, effect
-	if !e.netsInheritedDeltas {
-		checked = e.view.sumIndependently(newWide(access.Operation.Delta))
-	}
-	if !checked.isNarrow() || !before.addInterval(checked).isNarrow() {
+	access := e.access
+	if !effect.isNarrow() || !before.addInterval(effect).isNarrow() {
 		access.Err = protocol.NewOverflowError(&access.Operation)
 		return false
 	}

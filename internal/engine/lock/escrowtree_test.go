@@ -12,7 +12,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -135,25 +134,10 @@ func TestEscrowSeparatesInheritedDeltas(t *testing.T) {
 }
 
 func TestRefundAtLimitOf64BitsNeedsNetting(t *testing.T) {
-	for isNetted, expected := range map[bool]txerror.Code{true: succeeded, false: txerror.InvalidArgument} {
-		f, parent := newFixture(t, math.MaxInt64), newTransaction(1)
-		f.table.NetsInheritedDeltas = isNetted
-		f.requireResult(f.submitOperation(parent, newPath(0), newWithdrawal(5)), succeeded)
-		f.endChild(parent, newPath(0), nesting.Settled)
-		f.requireResult(f.submitOperation(parent, newPath(1), newWithdrawal(-5)), expected)
-	}
-}
-
-// An earlier release takes the strictest bound in the log for that of the holder.
-func TestGrantOmitsBoundOfSibling(t *testing.T) {
-	f, parent := newFixture(t, 2), newTransaction(1)
-	f.table.NetsInheritedDeltas = false
-	f.requireResult(f.submitOperation(parent, newPath(0), newWithdrawal(1)), succeeded)
-	f.table.ClearChanges(parent)
-	f.requireResult(f.submitOperation(parent, newPath(1), newAdd(-1, math.MinInt64, math.MaxInt64)), succeeded)
-	if low := readChange(&wire.Reader{Data: parent.GetChanges()}).granted.low; low != 2 {
-		t.Errorf("the second grant has the lower bound %d, expected 2", low)
-	}
+	f, parent := newFixture(t, math.MaxInt64), newTransaction(1)
+	f.requireResult(f.submitOperation(parent, newPath(0), newWithdrawal(5)), succeeded)
+	f.endChild(parent, newPath(0), nesting.Settled)
+	f.requireResult(f.submitOperation(parent, newPath(1), newWithdrawal(-5)), succeeded)
 }
 
 // The settlement that netted the two deltas was not logged, and another transaction has used the room up to the limit.
@@ -244,7 +228,6 @@ func TestUndoneAddBelowBlindWriteKeepsNoLock(t *testing.T) {
 	for _, path := range []ident.Path{newPath(0), newPath(0, 0), newPath(0, 0, 0)} {
 		for _, isSettled := range []bool{false, true} {
 			f, holder := newFixture(t, 5), newTransaction(1)
-			f.table.AddsBelowExclusive = true
 			f.requireResult(f.submitOperation(holder, newPath(0), newPut(100)), succeeded)
 			f.requireResult(f.submitOperation(holder, path, newWithdrawal(50)), succeeded)
 			if isSettled && path != newPath(0) {
@@ -261,7 +244,6 @@ func TestUndoneAddBelowBlindWriteKeepsNoLock(t *testing.T) {
 // Only the first Add has read the committed value.
 func TestUndoneBlindWriteKeepsBoundOfEarlierAdd(t *testing.T) {
 	f, holder := newFixture(t, 5), newTransaction(1)
-	f.table.AddsBelowExclusive = true
 	f.requireResult(f.submitOperation(holder, newPath(0), newWithdrawal(2)), succeeded)
 	f.requireResult(f.submitOperation(holder, newPath(0, 0), newPut(100)), succeeded)
 	f.requireResult(f.submitOperation(holder, newPath(0, 0, 0), newWithdrawal(50)), succeeded)

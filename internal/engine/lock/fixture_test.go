@@ -83,7 +83,7 @@ type fixture struct {
 const waitDeadline = clock.Timestamp(10 * questionDelay)
 
 func newFixture(t testing.TB, counter int64) *fixture {
-	return &fixture{TB: t, table: Table{NetsInheritedDeltas: true}, record: Record{Key: protocol.Key{Name: "counter"}, Value: newCounter(counter)}}
+	return &fixture{TB: t, record: Record{Key: protocol.Key{Name: "counter"}, Value: newCounter(counter)}}
 }
 
 type testRequest struct {

@@ -64,8 +64,6 @@ type machine struct {
 func TestTableMatchesSerialExecution(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{T: t, isExtreme: rapid.IntRange(0, 2).Draw(t, "numbers") == 2, table: &Table{}, records: map[string]*Record{}, serial: modelState{}}
-		m.table.NetsInheritedDeltas = rapid.Bool().Draw(t, "nets")
-		m.table.AddsBelowExclusive = rapid.Bool().Draw(t, "addsBelowExclusive")
 		for _, name := range recordNames {
 			m.serial[name] = newCounter(m.drawNumber("counter"))
 			m.records[name] = &Record{Key: protocol.Key{Name: name}, Value: m.serial[name]}
@@ -353,7 +351,7 @@ func (m *machine) failOver() {
 }
 
 func (m *machine) restoreTable() {
-	m.table = &Table{NetsInheritedDeltas: rapid.Bool().Draw(m.T, "nets"), AddsBelowExclusive: rapid.Bool().Draw(m.T, "addsBelowExclusive")}
+	m.table = &Table{}
 	for name, record := range m.records {
 		m.records[name] = &Record{Key: record.Key, Value: record.Value}
 	}

@@ -28,7 +28,7 @@ func TestEscrowNetsSettledSiblings(t *testing.T) {
 func runSiblingTree(t *rapid.T, random *rand.Rand) {
 	const stepCount = 24
 	record := &Record{Key: protocol.Key{Name: recordNames[0]}, Value: newCounter(random.Int64N(5) - 2)}
-	m := &machine{T: t, table: &Table{NetsInheritedDeltas: random.IntN(4) > 0, AddsBelowExclusive: true},
+	m := &machine{T: t, table: &Table{},
 		records: map[string]*Record{recordNames[0]: record, recordNames[1]: {}}, serial: modelState{record.Key.Name: record.Value}}
 	tree := &testTransaction{locks: newTransaction(1), activities: []*modelActivity{{}}}
 	m.open = append(m.open, tree)

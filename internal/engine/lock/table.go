@@ -31,11 +31,6 @@ type Table struct {
 	IsBelowPendingFloor func(key protocol.Key, t *Transaction) bool
 	// EpochPeriod is the interval at which a scarce counter admits increases. With 0, no counter becomes scarce.
 	EpochPeriod time.Duration
-	// NetsInheritedDeltas is false while a release that treats all entries of a holder as independent may restore the
-	// locks. Each grant then also has the bounds of its concurrent siblings, and no sum of deltas of one sign overflows.
-	NetsInheritedDeltas bool
-	// AddsBelowExclusive lets an Add that has inherited an exclusive lock take an escrow lock, which no earlier release logs.
-	AddsBelowExclusive bool
 	// now is the argument of the last SetTime, and epochStart the last multiple of EpochPeriod up to it.
 	now, epochStart clock.Timestamp
 	// sweeps has the transactions for which IsSweeping is true.

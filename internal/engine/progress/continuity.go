@@ -92,7 +92,7 @@ func (g *Guard) inheritContinuity() {
 func (g *Guard) sendContinuity(leader ident.NodeID, nonce uint32) {
 	g.continuity.queryNonce, g.needsEvidence = nonce, g.needsEvidence || !g.isContinuous()
 	g.sendIncarnations(leader)
-	if t := g.tracker; g.isContinuous() && t.config.MaySendContinuity() {
+	if t := g.tracker; g.isContinuous() {
 		t.beginMessage(leader, messageContinuity, g.group).PutUint32(nonce)
 	}
 }
@@ -101,7 +101,7 @@ func (g *Guard) sendContinuity(leader ident.NodeID, nonce uint32) {
 func (g *Guard) sendIncarnations(to ident.NodeID) {
 	t := g.tracker
 	d := t.host.GetDescriptor(g.group)
-	if g.continuity.isEstablished || !d.HasVoter(to) || !t.config.MaySendContinuity() {
+	if g.continuity.isEstablished || !d.HasVoter(to) {
 		return
 	}
 	for _, voter := range d.Voters {
@@ -136,16 +136,6 @@ func (g *Guard) listAwaitedWitnesses() []ident.NodeID {
 		return nil
 	}
 	return slices.Clone(g.unanswered)
-}
-
-// yieldToContinuousPeer hands over once if no voter can send messageContinuity, because another may be continuous.
-func (g *Guard) yieldToContinuousPeer() {
-	t := g.tracker
-	if g.hasYielded || t.config.MaySendContinuity() || !g.hasHeardWitnesses() || len(g.listAwaitedWitnesses()) == 0 {
-		return
-	}
-	g.hasYielded = true
-	t.host.YieldLeadership(g.group)
 }
 
 // DeclareCurrent is an operator's statement that the replica of a hosted group has lost nothing.

@@ -48,7 +48,6 @@ type Guard struct {
 	// needsEvidence reports that a node has restarted, and so may have an old disk, since a leader was last known to serve.
 	needsEvidence bool
 	continuity    continuity
-	hasYielded    bool
 	// isHistoryContained reports that a leader that serves has the history and the evidence of this former member.
 	isHistoryContained bool
 	// quarantined has the peers of the group in Config.Quarantine.
@@ -326,7 +325,6 @@ func (g *Guard) runTimers() {
 		g.proposeDueTime()
 	default:
 		g.isIsolated = g.hasVerifiedLog() && g.awaitsSecondVoter() && !g.reachesCopyTarget()
-		g.yieldToContinuousPeer()
 		g.sendQueries()
 		g.startServingIfAllowed()
 	}

@@ -19,9 +19,9 @@ const (
 	messageEvidence
 	// messageReplacement is the Mark of a messageEvidence, which the leader's history has, and the leader's Mark.
 	messageReplacement
-	// messageContinuity is the nonce of a messageQuery that a continuous voter answers. It needs cluster version 5.
+	// messageContinuity is the nonce of a messageQuery that a continuous voter answers.
 	messageContinuity
-	// messageIncarnation is a voter, and its incarnation as a restarted voter knows it. It needs cluster version 5.
+	// messageIncarnation is a voter, and its incarnation as a restarted voter knows it.
 	messageIncarnation
 )
 

@@ -31,8 +31,6 @@ type Config struct {
 	Logger          *slog.Logger
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks, and that no leader can ask.
 	KnowsAllPeers func() bool
-	// MaySendContinuity reports whether every node can read messageContinuity and messageIncarnation.
-	MaySendContinuity func() bool
 	// Quarantine is written by the Tracker.
 	Quarantine *route.Quarantine
 }

@@ -26,8 +26,6 @@ type Config struct {
 	BundleInterval time.Duration
 	// AllowsDetours lets frames bypass a cut direct link through a third node.
 	AllowsDetours bool
-	// MaySendWithdrawal, unless nil, reports that every node knows withdrawalMarker.
-	MaySendWithdrawal func() bool
 	// GetElapsed returns the local time.
 	GetElapsed func() time.Duration
 	Counters   *protocol.Counters

@@ -240,9 +240,6 @@ func TestDenylistedNodeSendsOnlyItsOwnFrames(t *testing.T) {
 func TestHalfConnectedRelaysAreBypassed(t *testing.T) {
 	for _, reachesOwnSite := range []bool{false, true} {
 		n := newNetwork(t)
-		for _, router := range n.routers {
-			router.config.MaySendWithdrawal = func() bool { return true }
-		}
 		isCut := func(relay, peer ident.NodeID) bool {
 			return (relay == 11 || relay == 12) && (peer >= 7 && peer <= 12) != reachesOwnSite
 		}

@@ -30,7 +30,7 @@ func (r *Router) isRelay(id ident.NodeID) bool {
 // checkRelays repeats the node's withdrawal. It also probes the failed relays, because a standby must know which
 // have returned before its first frame.
 func (r *Router) checkRelays(now time.Duration) {
-	isWithdrawn := r.config.MaySendWithdrawal != nil && r.config.MaySendWithdrawal() && (r.isWithdrawn || r.trackHalfConnection(now))
+	isWithdrawn := r.isWithdrawn || r.trackHalfConnection(now)
 	for _, n := range r.neighbours {
 		if n == nil {
 			continue

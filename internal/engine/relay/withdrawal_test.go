@@ -14,7 +14,7 @@ import (
 func newCutNetwork(t *testing.T, left, right ident.NodeID) *network {
 	n := newNetwork(t)
 	for _, router := range n.routers {
-		router.config.AllowsDetours, router.config.MaySendWithdrawal = true, func() bool { return true }
+		router.config.AllowsDetours = true
 	}
 	n.isDropped = func(p packet) bool {
 		n.routers[p.to-1].HandleLinkUp(p.from)

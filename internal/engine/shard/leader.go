@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	clusterversion "github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/container/txmap"
@@ -247,8 +246,6 @@ func (l *Leader) notifyDurableWaiters() {
 // Advance does the work that applied entries, released locks and the clock have enabled. It reports
 // whether work remains. Rounds, sweeps, pending commits and the messages until the next call each have a budget.
 func (l *Leader) Advance() (hasMore bool) {
-	l.table.NetsInheritedDeltas = l.env.HasVersion(clusterversion.V5)
-	l.table.AddsBelowExclusive = l.env.HasVersion(clusterversion.V6)
 	l.roundBudget.Renew()
 	l.advanceRounds()
 	l.table.Budget.Renew()

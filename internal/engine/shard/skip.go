@@ -1,16 +1,10 @@
 package shard
 
 import (
-	clusterversion "github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
 func (i *inquirer) AskToSkip(owner protocol.ActivityID, number uint64) {
-	if !i.env.HasVersion(clusterversion.V5) {
-		// The coordinator may not know the query, and without its answer a skip could be wrong.
-		i.table.HandleSkipAnswer(owner, number, false)
-		return
-	}
 	i.env.SendToLeader(owner.Transaction.Coordinator, &protocol.SkipQuery{Owner: owner, Shard: i.replica.group, ShardTerm: i.term, Number: number})
 }
 

@@ -45,10 +45,7 @@ func (f *cursorFields) hashFilter(filter *Filter) []byte {
 
 // FormatCursor returns the cursor from which a reader with filter continues after position.
 func (p *Page) FormatCursor(filter *Filter, position Position) string {
-	fields := cursorFields{Version: checksumVersion, Instance: p.Instance, Position: position}
-	if p.AllowsFilterDigest {
-		fields.Version = digestVersion
-	}
+	fields := cursorFields{Version: digestVersion, Instance: p.Instance, Position: position}
 	return fields.formatText(fields.hashFilter(filter))
 }
 

@@ -76,8 +76,6 @@ type Page struct {
 	HasMore bool
 	// Changes is a sequence of pairs of a coordinator and a Change.
 	Changes []byte
-	// AllowsFilterDigest reports that every node parses a cursor of version 2, as from cluster version 5 on.
-	AllowsFilterDigest bool
 }
 
 // Encode returns the input of ReadPage.
@@ -88,14 +86,13 @@ func (p *Page) Encode() []byte {
 	protocol.PutGroup(&w, p.Next.Coordinator)
 	w.PutBool(p.HasMore)
 	w.PutBytes(p.Changes)
-	w.PutBool(p.AllowsFilterDigest)
 	return w.Data
 }
 
 // ReadPage decodes a page that aliases the input.
 func ReadPage(r *wire.Reader) Page {
 	return Page{Instance: r.GetFixed(), Next: Position{Timestamp: protocol.GetTimestamp(r), Coordinator: protocol.GetGroup(r)},
-		HasMore: r.GetBool(), Changes: r.GetBytes(), AllowsFilterDigest: r.HasMore() && r.GetBool()}
+		HasMore: r.GetBool(), Changes: r.GetBytes()}
 }
 
 // IterateChanges yields the coordinator and the content of each change.

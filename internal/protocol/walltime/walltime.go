@@ -14,9 +14,6 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// LeaderClocksProcedure returns an encoded Interval from the clocks of shards' leaders. It needs no message of cluster version 5.
-const LeaderClocksProcedure = "fencetx.read_leader_clocks"
-
 const (
 	// ReadingTimeout is added to the expected round trip to a site.
 	ReadingTimeout = 500 * time.Millisecond

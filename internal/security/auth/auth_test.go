@@ -45,7 +45,7 @@ func BenchmarkAuthenticateRequest(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	authenticator, err := NewAuthenticator(path, nil)
+	authenticator, err := NewAuthenticator(path)
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
 	request.Header.Set("Authorization", "Bearer "+token)
 	for err == nil && b.Loop() {

@@ -25,9 +25,8 @@ type Caller struct {
 	rights   []Right
 	validity context.Context
 	revoke   context.CancelFunc
-	// tokenPrincipal replaces Name as the principal once usesFingerprints, which may be nil, returns true.
-	tokenPrincipal   string
-	usesFingerprints func() bool
+	// principal has Name and the fingerprint of the token.
+	principal string
 }
 
 // Anonymous is every caller of a node that does not authenticate, and the node's own code.
@@ -40,12 +39,7 @@ func newRevocableCaller(name string, rights []Right) *Caller {
 }
 
 // GetPrincipal returns the protocol.Request.Principal of the caller's requests.
-func (c *Caller) GetPrincipal() string {
-	if c.usesFingerprints != nil && c.usesFingerprints() {
-		return c.tokenPrincipal
-	}
-	return c.Name
-}
+func (c *Caller) GetPrincipal() string { return c.principal }
 
 // IsRevoked reports whether the caller's token is revoked, or its rights have changed.
 func (c *Caller) IsRevoked() bool { return c.validity.Err() != nil }
@@ -85,16 +79,14 @@ func GetCaller(ctx context.Context) *Caller {
 
 // Authenticator maps tokens to callers, following the changes of a clients file.
 type Authenticator struct {
-	path             string
-	usesFingerprints func() bool
+	path string
 	// callers is indexed by token hash. A reload replaces the map.
 	callers atomic.Pointer[map[string]*Caller]
 }
 
-// NewAuthenticator reads the clients file at path. usesFingerprints reports whether every node accepts a result of
-// protocol.NewPrincipal.
-func NewAuthenticator(path string, usesFingerprints func() bool) (*Authenticator, error) {
-	a := &Authenticator{path: path, usesFingerprints: usesFingerprints}
+// NewAuthenticator reads the clients file at path.
+func NewAuthenticator(path string) (*Authenticator, error) {
+	a := &Authenticator{path: path}
 	a.callers.Store(&map[string]*Caller{})
 	_, err := a.reloadClients()
 	return a, err
@@ -135,7 +127,7 @@ func (a *Authenticator) reloadClients() (isChanged bool, err error) {
 		caller := previous[client.TokenHash]
 		if caller == nil || caller.Name != client.Name || !slices.Equal(caller.rights, rights) {
 			caller, isChanged = newRevocableCaller(client.Name, rights), true
-			caller.tokenPrincipal, caller.usesFingerprints = protocol.NewPrincipal(client.Name, client.TokenHash[:fingerprintLength]), a.usesFingerprints
+			caller.principal = protocol.NewPrincipal(client.Name, client.TokenHash[:fingerprintLength])
 		}
 		next[client.TokenHash] = caller
 	}

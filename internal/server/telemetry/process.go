@@ -17,7 +17,6 @@ import (
 type ProcessStatus struct {
 	DataDirectory   string
 	NodeCount       int
-	ClusterVersion  version.Number
 	Certificates    []certs.Expiry
 	DroppedLogCount uint64
 	Timers          timerservice.Statistics
@@ -33,8 +32,7 @@ func (processCollector) Describe(chan<- *prometheus.Desc) {}
 func (getStatus processCollector) Collect(metrics chan<- prometheus.Metric) {
 	status, s := getStatus(), scrape(metrics)
 	s.addGauge("build_info", "1, with the binary's release as a label.", 1, "version", version.GetRelease())
-	s.addGauge("node_max_version", "Highest cluster version that the binary supports.", float64(version.Supported.Max))
-	s.addGauge("cluster_version", "Committed version whose formats the node uses.", float64(status.ClusterVersion))
+	s.addGauge("cluster_version", "Cluster version of the binary.", float64(version.Current))
 	s.addGauge("cluster_nodes", "Nodes of the topology, reachable or not.", float64(status.NodeCount))
 	s.addGauge("node_memory_limit_bytes", "Memory that the node sizes itself for.", float64(resource.GetMemoryLimit()))
 	s.addCounter("log_dropped_records_total", "Log records that stderr did not accept.", status.DroppedLogCount)

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -45,8 +44,6 @@ type Config struct {
 	DrawExecutorCount func(*rand.Rand) int
 	// TaskLatency is the maximum delay before a runnable task or node loop runs.
 	TaskLatency time.Duration
-	// GetClusterVersion is the engines' engine.Config.GetClusterVersion. It may be nil.
-	GetClusterVersion func() version.Number
 	// OnCommit is the engines' engine.Config.OnCommit. It may be nil.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
 	// Trace receives the engines' logs and the lines of Tracef. It may be nil.

@@ -116,7 +116,6 @@ func (n *Node) Start() {
 		Lifecycle: p.lifecycle, SetAside: n.disk, GetQueuedBytes: p.getUnwrittenBytes,
 		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
 		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
-		GetClusterVersion: c.config.GetClusterVersion,
 	}
 	n.knownNodeCount, config.KnowsAllPeers = len(n.topology.Nodes), n.knowsAllPeers
 	for index := range config.Seed {
