@@ -34,8 +34,6 @@ const (
 	rootEnded
 )
 
-
-
 // root is the tree of a top-level transaction.
 type root struct {
 	tree
