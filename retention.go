@@ -60,11 +60,19 @@ type RetentionSummary struct {
 	// KeptCount counts the finished records that changed during the run, that an open transaction has locked, that another
 	// run has archived, or that the rule's Release has kept.
 	KeptCount int64 `json:"keptCount"`
+	// UnconfirmedCount counts the documents of a resumed file that have moved to an unconfirmed file, because the
+	// cluster cannot tell whether the interrupted run or another one has freed their records.
+	UnconfirmedCount int64 `json:"unconfirmedCount,omitempty"`
 }
 
 // String formats the counts.
 func (s RetentionSummary) String() string {
-	return fmt.Sprintf("%d finished, %d deleted, %d replaced by tombstones, %d kept", s.FinishedCount, s.DeletedCount, s.TombstoneCount, s.KeptCount)
+	text := fmt.Sprintf("%d finished, %d deleted, %d replaced by tombstones, %d kept",
+		s.FinishedCount, s.DeletedCount, s.TombstoneCount, s.KeptCount)
+	if s.UnconfirmedCount > 0 {
+		text += fmt.Sprintf(", %d unconfirmed", s.UnconfirmedCount)
+	}
+	return text
 }
 
 // ArchiveSummary has the FileCount, RecordCount and ByteCount of an archive, and its UnfinishedCount of files.
@@ -241,7 +249,7 @@ func (r *retentionRun) setReceipts(ctx context.Context, segment *archivefile.Seg
 
 func (r *retentionRun) finishSegment(ctx context.Context, segment *archivefile.Segment, isResumed bool) error {
 	var freed []archivefile.Batch
-	err := segment.Finish(func(batches []archivefile.Batch) ([]bool, error) {
+	err := segment.Finish(func(batches []archivefile.Batch) ([]archivefile.LineState, error) {
 		if freed = batches; isResumed {
 			if err := r.checkOrigin(ctx, segment); err != nil {
 				return nil, err
@@ -258,27 +266,30 @@ func (r *retentionRun) finishSegment(ctx context.Context, segment *archivefile.S
 	return r.setReceipts(ctx, segment, freed, receiptClosed)
 }
 
-// freeRecords reports for each token whether its document must leave segment, which is nil unless the rule is archived.
-func (r *retentionRun) freeRecords(ctx context.Context, segment *archivefile.Segment, batches []archivefile.Batch) ([]bool, error) {
+// freeRecords reports for each token the state of its line in segment, which is nil unless the rule is archived.
+func (r *retentionRun) freeRecords(ctx context.Context, segment *archivefile.Segment, batches []archivefile.Batch) ([]archivefile.LineState, error) {
 	if _, err := r.raiseFloor(); err != nil {
 		return nil, err
 	}
-	isChanged := make([][]bool, len(batches))
+	states := make([][]archivefile.LineState, len(batches))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(maxParallelFrees)
 	for batchIndex, tokens := range batches {
-		isChanged[batchIndex] = make([]bool, len(tokens))
+		states[batchIndex] = make([]archivefile.LineState, len(tokens))
 		workers.Go(func() error {
 			response, err := r.freeBatch(ctx, segment, batches, batchIndex)
 			for _, index := range response.GetChangedIndexes() {
-				isChanged[batchIndex][index] = true
+				states[batchIndex][index] = archivefile.LineObsolete
+			}
+			for _, index := range response.GetUnconfirmedIndexes() {
+				states[batchIndex][index] = archivefile.LineUnconfirmed
 			}
 			r.addCounts(0, response)
 			return err
 		})
 	}
 	err := workers.Wait()
-	return slices.Concat(isChanged...), err
+	return slices.Concat(states...), err
 }
 
 func (r *retentionRun) freeBatch(ctx context.Context, segment *archivefile.Segment, batches []archivefile.Batch, index int) (*rpc.FreeFinishedResponse, error) {
@@ -301,6 +312,7 @@ func (r *retentionRun) addCounts(finishedCount int, response *rpc.FreeFinishedRe
 	r.summary.DeletedCount += int64(response.GetDeletedCount())
 	r.summary.TombstoneCount += int64(response.GetTombstoneCount())
 	r.summary.KeptCount += int64(response.GetKeptCount()) + int64(len(response.GetChangedIndexes()))
+	r.summary.UnconfirmedCount += int64(len(response.GetUnconfirmedIndexes()))
 	if r.OnProgress != nil {
 		r.OnProgress(r.Rule, r.summary.FinishedCount, -1)
 	}

@@ -294,11 +294,11 @@ func (r *RetentionRule) decodeToken(token []byte) (Candidate, error) {
 }
 
 func (rules retentionRules) freeFinished(ctx context.Context, tx *Tx, request *rpc.FreeFinishedRequest) (*rpc.FreeFinishedResponse, error) {
-	return rules.callShard(ctx, tx, freeAtShardProcedure, request)
+	return rules.callShards(ctx, tx, freeAtShardProcedure, request)
 }
 
-// callShard continues at the shard of the first token, which has all records of a page.
-func (rules retentionRules) callShard(ctx context.Context, tx *Tx, atShard *freeProcedure, request *rpc.FreeFinishedRequest) (*rpc.FreeFinishedResponse, error) {
+// callShards runs atShard in parallel at each shard that now has records of request, and merges the responses.
+func (rules retentionRules) callShards(ctx context.Context, tx *Tx, atShard *freeProcedure, request *rpc.FreeFinishedRequest) (*rpc.FreeFinishedResponse, error) {
 	rule, _, err := rules.resolveCriteria(tx, request.Criteria)
 	if err != nil || len(request.Tokens) == 0 {
 		return &rpc.FreeFinishedResponse{}, err
@@ -306,14 +306,56 @@ func (rules retentionRules) callShard(ctx context.Context, tx *Tx, atShard *free
 	if len(request.Tokens) > maxFreedRecords {
 		return nil, txerror.New(CodeInvalidArgument, "tokens has %d elements, above the limit %d", len(request.Tokens), maxFreedRecords)
 	}
-	first, err := rule.decodeToken(request.Tokens[0])
-	if err == nil {
-		err = checkCutoff(ctx, tx, request.Criteria)
-	}
-	if err != nil {
+	if err := checkCutoff(ctx, tx, request.Criteria); err != nil {
 		return nil, err
 	}
-	return atShard.Call(ctx, tx, Key{Site: first.Site, Name: rule.getKey(first.ID).Name}, request)
+	var calls []Call[*rpc.FreeFinishedRequest]
+	// tokenIndexes has, for each call, the index in request of each of its tokens.
+	var tokenIndexes [][]uint32
+	callIndexes := map[ident.GroupID]int{}
+	for tokenIndex, token := range request.Tokens {
+		candidate, err := rule.decodeToken(token)
+		if err != nil {
+			return nil, err
+		}
+		key := Key{Site: candidate.Site, Name: rule.getKey(candidate.ID).Name}
+		shard, err := keyspace.LocateShard(tx.layout, key.Site, "", key.Name)
+		if err != nil {
+			return nil, tx.confirmKeyError(key.Site, err)
+		}
+		callIndex, exists := callIndexes[shard]
+		if !exists {
+			callIndex = len(calls)
+			callIndexes[shard] = callIndex
+			input := &rpc.FreeFinishedRequest{Criteria: request.Criteria}
+			calls = append(calls, Call[*rpc.FreeFinishedRequest]{At: key, Input: input})
+			tokenIndexes = append(tokenIndexes, nil)
+		}
+		calls[callIndex].Input.Tokens = append(calls[callIndex].Input.Tokens, token)
+		tokenIndexes[callIndex] = append(tokenIndexes[callIndex], uint32(tokenIndex))
+	}
+	return mergeFreeResponses(atShard.CallAll(ctx, tx, calls), tokenIndexes)
+}
+
+func mergeFreeResponses(results []Result[*rpc.FreeFinishedResponse], tokenIndexes [][]uint32) (*rpc.FreeFinishedResponse, error) {
+	merged := &rpc.FreeFinishedResponse{}
+	for callIndex, result := range results {
+		if result.Err != nil {
+			return nil, result.Err
+		}
+		merged.DeletedCount += result.Output.DeletedCount
+		merged.TombstoneCount += result.Output.TombstoneCount
+		merged.KeptCount += result.Output.KeptCount
+		for _, index := range result.Output.ChangedIndexes {
+			merged.ChangedIndexes = append(merged.ChangedIndexes, tokenIndexes[callIndex][index])
+		}
+		for _, index := range result.Output.UnconfirmedIndexes {
+			merged.UnconfirmedIndexes = append(merged.UnconfirmedIndexes, tokenIndexes[callIndex][index])
+		}
+	}
+	slices.Sort(merged.ChangedIndexes)
+	slices.Sort(merged.UnconfirmedIndexes)
+	return merged, nil
 }
 
 // freeAtShard reports a token as changed only if no attempt at request can have freed its record, because the client then
@@ -342,6 +384,8 @@ func (rules retentionRules) freeAtShard(ctx context.Context, tx *Tx, request *rp
 			return nil, err
 		case isOnlyAttempt || !rule.isFreed(candidate.ID, value):
 			remaining[string(token)] = uint32(index)
+		case rule.IsArchived:
+			response.UnconfirmedIndexes = append(response.UnconfirmedIndexes, uint32(index))
 		}
 		isSelected := strings.HasPrefix(candidate.ID, request.Criteria.IdPrefix) && slices.Contains(shards, tx.layout.LocateKey(candidate.Site, key.Name))
 		if err == nil && isSelected && rule.isCandidate(request.Criteria, candidate.ID, value) {
@@ -363,7 +407,7 @@ func (rules retentionRules) freeAtShard(ctx context.Context, tx *Tx, request *rp
 	}
 	if rule.AtSites && rule.IsArchived && !isOnlyAttempt {
 		// The name of a freed site record can be used again.
-		response.KeptCount += uint32(len(remaining))
+		response.UnconfirmedIndexes = slices.AppendSeq(response.UnconfirmedIndexes, maps.Values(remaining))
 	} else {
 		response.ChangedIndexes = slices.Sorted(maps.Values(remaining))
 	}

@@ -144,7 +144,7 @@ func (rules retentionRules) freeBatch(ctx context.Context, tx *Tx, batch batchRe
 	case r.state == receiptUnused:
 		atShard = freeFirstAtShardProcedure
 	}
-	response, err := rules.callShard(ctx, tx, atShard, request)
+	response, err := rules.callShards(ctx, tx, atShard, request)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package fencetx_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,7 +18,6 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/fencetxtest"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
@@ -329,11 +327,11 @@ func (f *retentionFixture) dialService() rpc.TransactionServiceClient {
 }
 
 // The backup has the visit but not the receipt, so the repeat cannot tell which run has freed it.
-func TestResumedFileKeepsOutdatedLine(t *testing.T) {
-	virtualtest.Run(t, testResumedFileKeepsOutdatedLine)
+func TestResumedFileMarksUnconfirmedLine(t *testing.T) {
+	virtualtest.Run(t, testResumedFileMarksUnconfirmedLine)
 }
 
-func testResumedFileKeepsOutdatedLine(t *testing.T) {
+func testResumedFileMarksUnconfirmedLine(t *testing.T) {
 	source, target := newRetentionFixture(t, fencetxtest.Options{}), newRetentionFixture(t, fencetxtest.Options{})
 	source.putVisit("a", "done")
 	earlierBackup := writeBackup(source.ctx, t, source.client)
@@ -346,18 +344,16 @@ func testResumedFileKeepsOutdatedLine(t *testing.T) {
 	requireNoError(t, target.archiveVisits(fencetx.RetentionRequest{}))
 	summary, err := fencetx.CheckArchive(target.ctx, target.directory)
 	requireNoError(t, err)
-	var violation error
-	if summary.RecordCount > 0 {
-		violation = errors.New("the resumed file has kept the line of a record that another run has archived")
+	if summary.RecordCount != 0 || summary.UnconfirmedCount != 1 {
+		t.Errorf("the resumed archive is %+v, expected only 1 unconfirmed record", summary)
 	}
-	knownbug.ExpectFailure(t, "archive-without-receipt-keeps-outdated-line", violation)
 }
 
-func TestServiceKeepsOutdatedDocument(t *testing.T) {
-	virtualtest.Run(t, testServiceKeepsOutdatedDocument)
+func TestServiceReportsUnconfirmedDocument(t *testing.T) {
+	virtualtest.Run(t, testServiceReportsUnconfirmedDocument)
 }
 
-func testServiceKeepsOutdatedDocument(t *testing.T) {
+func testServiceReportsUnconfirmedDocument(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.putVisit("a", "done")
 	service, criteria := f.dialService(), &rpc.RetentionCriteria{Rule: visitRule.Name, Before: timestamppb.New(testEpoch)}
@@ -366,11 +362,9 @@ func testServiceKeepsOutdatedDocument(t *testing.T) {
 	requireNoError(t, f.archiveVisits(fencetx.RetentionRequest{}))
 	freed, err := service.FreeFinished(f.ctx, connect.NewRequest(&rpc.FreeFinishedRequest{Criteria: criteria, Tokens: [][]byte{page.Records[0].Token}}))
 	requireNoError(t, err)
-	var violation error
-	if len(freed.Msg.ChangedIndexes) == 0 {
-		violation = errors.New("a record that another run has archived with another document counts as freed")
+	if len(freed.Msg.UnconfirmedIndexes) != 1 || freed.Msg.DeletedCount+freed.Msg.TombstoneCount != 0 {
+		t.Errorf("the response is %v, expected only 1 unconfirmed token", freed.Msg)
 	}
-	knownbug.ExpectFailure(t, "archive-without-receipt-keeps-outdated-line", violation)
 }
 
 func (f *retentionFixture) listFirstPage(service rpc.TransactionServiceClient, criteria *rpc.RetentionCriteria) (cursor string, _ *rpc.ListFinishedResponse) {
@@ -397,4 +391,37 @@ func testFutureFloorRefusesNewID(t *testing.T) {
 	// A floor never decreases, and it does not apply to an ID that is not a UUIDv7 (docs/limits.md).
 	checkError(t, f.putOrder(fencetx.NewID(), "open"), fencetx.ErrIDExpired)
 	requireNoError(t, f.putOrder("order-1", "open"))
+}
+
+// One shard would need a round trip for each remote record, and so exceed the deadline.
+func TestServiceFreesBatchOfSeveralShards(t *testing.T) {
+	virtualtest.Run(t, testServiceFreesBatchOfSeveralShards)
+}
+
+func testServiceFreesBatchOfSeveralShards(t *testing.T) {
+	const recordCount = 300
+	f := newRetentionFixture(t, fencetxtest.Options{RoundTrip: 40 * time.Millisecond})
+	keys := make([]fencetx.Key, recordCount)
+	var puts sync.WaitGroup
+	for index := range keys {
+		keys[index] = fencetx.Key{Site: fmt.Sprintf("site-%02d", index%3+1), Name: fmt.Sprintf("%s%03d", blobRule.Prefix, index)}
+		puts.Go(func() { f.putRecord(keys[index], []byte("done")) })
+	}
+	puts.Wait()
+	service := f.dialService()
+	request := &rpc.FreeFinishedRequest{Criteria: &rpc.RetentionCriteria{Rule: blobRule.Name, Before: timestamppb.New(testEpoch)}}
+	plan, err := service.RaiseFloor(f.ctx, connect.NewRequest(&rpc.RaiseFloorRequest{Criteria: request.Criteria}))
+	requireNoError(t, err)
+	for _, cursor := range plan.Msg.Cursors {
+		page, err := service.ListFinished(f.ctx, connect.NewRequest(&rpc.ListFinishedRequest{Criteria: request.Criteria, Cursor: cursor}))
+		requireNoError(t, err)
+		for _, record := range page.Msg.Records {
+			request.Tokens = append(request.Tokens, record.Token)
+		}
+	}
+	freed, err := service.FreeFinished(f.ctx, connect.NewRequest(request))
+	requireNoError(t, err)
+	if len(request.Tokens) != recordCount || freed.Msg.DeletedCount != recordCount {
+		t.Errorf("%d tokens gave %v, expected %d deleted records", len(request.Tokens), freed.Msg, recordCount)
+	}
 }

@@ -109,8 +109,13 @@ func newCheckArchiveCommand() *cobra.Command {
 			if err != nil {
 				return WithExitCode(err, ExitUsage)
 			}
-			return PrintResult(command, summary, fmt.Sprintf("checked %d files: %d records, %d bytes, %d files unfinished",
-				summary.FileCount, summary.RecordCount, summary.ByteCount, summary.UnfinishedCount))
+			text := fmt.Sprintf("checked %d files: %d records, %d bytes, %d files unfinished",
+				summary.FileCount, summary.RecordCount, summary.ByteCount, summary.UnfinishedCount)
+			if summary.UnconfirmedCount > 0 {
+				text += fmt.Sprintf(", and %d unconfirmed records, of which another archive may have newer lines",
+					summary.UnconfirmedCount)
+			}
+			return PrintResult(command, summary, text)
 		},
 	}
 }

@@ -100,6 +100,7 @@ the choice.
 - [Contradictions between documents](true-documents.md)
 - [The TypeScript client](typescript-client.md)
 - [Forty machines as they come](unchosen-machines.md)
+- [Archive lines that no receipt confirms](unconfirmed-archive-lines.md)
 - [Uneven workloads and operation sizes](uneven-workloads.md)
 - [Tests of real nodes in virtual time](virtual-time-tests.md)
 - [Write-ahead log](write-ahead-log.md)

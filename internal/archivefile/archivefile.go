@@ -29,6 +29,8 @@ const (
 	dataExtension, manifestExtension = ".jsonl", ".pending"
 	fileMode, directoryMode          = 0o600, 0o700
 	timeLayout                       = "20060102T150405Z"
+	// unconfirmedSuffix ends the stem of a data file whose lines are LineUnconfirmed.
+	unconfirmedSuffix = "_unconfirmed"
 )
 
 // namePattern matches a file of a segment. Its groups are the stem, the rule, the digest of the data and the extension.
@@ -42,6 +44,18 @@ var ErrDamaged = &txerror.Error{Code: txerror.InvalidArgument, Reason: "archive_
 
 // Batch is the tokens that one transaction frees.
 type Batch [][]byte
+
+// LineState is what the cluster has proved about one document of a segment.
+type LineState uint8
+
+const (
+	// LineConfirmed is the last document of a record that the segment has freed.
+	LineConfirmed LineState = iota
+	// LineObsolete is the document of a record that the segment has not freed and never will.
+	LineObsolete
+	// LineUnconfirmed is either the only copy of a freed record, or older than the copy in another archive.
+	LineUnconfirmed
+)
 
 // Segment is a file of documents, and a manifest with the batches that free their records.
 type Segment struct {
@@ -112,12 +126,12 @@ func (s *Segment) readLines() ([][]byte, error) {
 	return slices.Collect(bytes.Lines(content)), err
 }
 
-// Finish verifies the data file, calls free, drops the documents of the records that it has not freed, and removes the manifest.
-func (s *Segment) Finish(free func([]Batch) (isChanged []bool, _ error)) error {
+// Finish verifies the data file, calls free, keeps only the confirmed lines in that file, and removes the manifest.
+func (s *Segment) Finish(free func([]Batch) ([]LineState, error)) error {
 	manifestPath := s.getPath(manifestExtension)
 	lines, err := s.readLines()
 	if errors.Is(err, fs.ErrNotExist) {
-		// The crash preceded the data file, or followed dropLines.
+		// The crash preceded the data file, or followed splitLines.
 		return durablefile.Remove(manifestPath)
 	} else if err != nil {
 		return err
@@ -131,9 +145,9 @@ func (s *Segment) Finish(free func([]Batch) (isChanged []bool, _ error)) error {
 		return fmt.Errorf("%w: %s does not match its checksum or its %d documents", ErrDamaged, manifestPath, len(lines))
 	}
 	s.Instance = instance
-	isChanged, err := free(batches)
-	if err == nil && slices.Contains(isChanged, true) {
-		err = s.dropLines(lines, isChanged)
+	states, err := free(batches)
+	if err == nil && slices.ContainsFunc(states, func(state LineState) bool { return state != LineConfirmed }) {
+		err = s.splitLines(lines, states)
 	}
 	if err != nil {
 		return err
@@ -154,24 +168,33 @@ func matchesLine(token, line []byte) bool {
 	return bytes.HasSuffix(token, ComputeTokenDigest(line[:len(line)-1]))
 }
 
-// dropLines replaces the data file. It removes the old one only after it has verified the new one.
-func (s *Segment) dropLines(lines [][]byte, isDropped []bool) error {
-	var content []byte
+// splitLines replaces the data file by one with the confirmed lines and one with the unconfirmed lines. It removes the
+// old file only after it has verified the new ones.
+func (s *Segment) splitLines(lines [][]byte, states []LineState) error {
+	contents := map[LineState][]byte{}
 	for index, line := range lines {
-		if !isDropped[index] {
-			content = append(content, line...)
-		}
+		contents[states[index]] = append(contents[states[index]], line...)
 	}
-	if len(content) > 0 {
-		replacement := &Segment{stem: s.stem, digest: computeDigest(content)}
-		if err := durablefile.ReplaceContent(replacement.getPath(dataExtension), fileMode, content); err != nil {
-			return err
-		}
-		if _, err := replacement.readLines(); err != nil {
-			return err
-		}
+	if err := writeDataFile(s.stem, contents[LineConfirmed]); err != nil {
+		return err
+	}
+	if err := writeDataFile(s.stem+unconfirmedSuffix, contents[LineUnconfirmed]); err != nil {
+		return err
 	}
 	return durablefile.Remove(s.getPath(dataExtension))
+}
+
+// writeDataFile writes and verifies a data file, unless content is empty.
+func writeDataFile(stem string, content []byte) error {
+	if len(content) == 0 {
+		return nil
+	}
+	segment := &Segment{stem: stem, digest: computeDigest(content)}
+	if err := durablefile.ReplaceContent(segment.getPath(dataExtension), fileMode, content); err != nil {
+		return err
+	}
+	_, err := segment.readLines()
+	return err
 }
 
 // Summary describes the files of a directory. UnfinishedCount counts those whose records may not all be freed.
@@ -180,6 +203,8 @@ type Summary struct {
 	RecordCount     int64 `json:"recordCount"`
 	ByteCount       int64 `json:"byteCount"`
 	UnfinishedCount int   `json:"unfinishedCount"`
+	// UnconfirmedCount counts the lines of unconfirmed files, which RecordCount omits.
+	UnconfirmedCount int64 `json:"unconfirmedCount,omitempty"`
 }
 
 // CheckDirectory verifies every data file.
@@ -195,8 +220,13 @@ func CheckDirectory(ctx context.Context, directory string) (Summary, error) {
 		if err != nil || ctx.Err() != nil {
 			return summary, errors.Join(err, ctx.Err())
 		}
+		if strings.HasSuffix(segment.stem, unconfirmedSuffix) {
+			summary.UnconfirmedCount += int64(len(lines))
+		} else {
+			summary.RecordCount += int64(len(lines))
+		}
 		for _, line := range lines {
-			summary.RecordCount, summary.ByteCount = summary.RecordCount+1, summary.ByteCount+int64(len(line))
+			summary.ByteCount += int64(len(line))
 		}
 	}
 	return summary, err

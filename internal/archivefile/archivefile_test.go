@@ -30,7 +30,7 @@ func TestManifestSkipsVerification(t *testing.T) {
 		damaged := slices.Clone(manifest)
 		damaged[offset]++
 		storagetest.RequireNoError(t, os.WriteFile(segment.getPath(manifestExtension), damaged, fileMode))
-		if err := segment.Finish(func([]Batch) ([]bool, error) { return nil, errors.New("records were freed") }); !errors.Is(err, ErrDamaged) {
+		if err := segment.Finish(func([]Batch) ([]LineState, error) { return nil, errors.New("records were freed") }); !errors.Is(err, ErrDamaged) {
 			t.Errorf("with damage at byte %d, Finish returned %v", offset, err)
 		}
 	}
@@ -41,7 +41,7 @@ func TestManifestOfVersion1Resumes(t *testing.T) {
 	manifest, err := proto.Marshal(&rpc.FreeFinishedRequest{Criteria: &rpc.RetentionCriteria{Rule: "some-rule"}, Tokens: sampleTokens})
 	storagetest.RequireNoError(t, errors.Join(err, os.WriteFile(segment.getPath(manifestExtension), manifest, fileMode)))
 	var tokens Batch
-	storagetest.RequireNoError(t, segment.Finish(func(batches []Batch) ([]bool, error) {
+	storagetest.RequireNoError(t, segment.Finish(func(batches []Batch) ([]LineState, error) {
 		tokens = slices.Concat(batches...)
 		return nil, nil
 	}))
@@ -56,7 +56,7 @@ func TestArchiveSkipsVerification(t *testing.T) {
 		content, err := os.ReadFile(segment.getPath(extension))
 		content[len(content)-1]++
 		storagetest.RequireNoError(t, errors.Join(err, os.WriteFile(segment.getPath(extension), content, fileMode)))
-		err = segment.Finish(func([]Batch) ([]bool, error) { return nil, errors.New("records were freed") })
+		err = segment.Finish(func([]Batch) ([]LineState, error) { return nil, errors.New("records were freed") })
 		_, checkErr := CheckDirectory(t.Context(), directory)
 		if !errors.Is(err, ErrDamaged) || errors.Is(checkErr, ErrDamaged) != (extension == dataExtension) {
 			t.Errorf("with a damaged %s file, Finish returned %v and CheckDirectory %v", extension, err, checkErr)
@@ -65,7 +65,7 @@ func TestArchiveSkipsVerification(t *testing.T) {
 }
 
 func TestFinishResumesAfterEachStep(t *testing.T) {
-	isChanged := []bool{true, false}
+	states := []LineState{LineObsolete, LineConfirmed}
 	for name, testCase := range map[string]struct {
 		interrupt func(*Segment) error
 		expected  Summary
@@ -78,7 +78,7 @@ func TestFinishResumesAfterEachStep(t *testing.T) {
 			return os.WriteFile(s.stem+"_"+computeDigest([]byte("22\n"))+dataExtension, []byte("22\n"), fileMode)
 		}, Summary{FileCount: 1, RecordCount: 1, ByteCount: 3}},
 		"after the removal": {func(s *Segment) error {
-			return s.dropLines([][]byte{[]byte("1\n"), []byte("22\n")}, isChanged)
+			return s.splitLines([][]byte{[]byte("1\n"), []byte("22\n")}, states)
 		}, Summary{FileCount: 1, RecordCount: 1, ByteCount: 3}},
 	} {
 		directory, segment := createSample(t)
@@ -90,7 +90,7 @@ func TestFinishResumesAfterEachStep(t *testing.T) {
 		}
 		unfinished, err := ListUnfinished(directory, "some-rule")
 		storagetest.RequireNoError(t, err)
-		storagetest.RequireNoError(t, unfinished[0].Finish(func([]Batch) ([]bool, error) { return isChanged, nil }))
+		storagetest.RequireNoError(t, unfinished[0].Finish(func([]Batch) ([]LineState, error) { return states, nil }))
 		summary, err := CheckDirectory(t.Context(), directory)
 		paths, _ := filepath.Glob(filepath.Join(directory, "*"))
 		if errors.Join(err, lock.Close()) != nil || summary != testCase.expected || len(paths) != summary.FileCount {

@@ -3421,7 +3421,7 @@ func (x *ListFinishedResponse) GetCursor() string {
 type FreeFinishedRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Criteria *RetentionCriteria     `protobuf:"bytes,1,opt,name=criteria,proto3" json:"criteria,omitempty"`
-	// At most 1,000, all from one shard's pages. The transaction holds their records in memory, so send one page at a time.
+	// At most 1,000. The transaction holds their records in memory, so send one page at a time.
 	Tokens        [][]byte `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3471,17 +3471,20 @@ func (x *FreeFinishedRequest) GetTokens() [][]byte {
 	return nil
 }
 
-// FreeFinishedResponse does not mention a record that an earlier request has freed.
+// FreeFinishedResponse counts only the records that this request has freed.
 type FreeFinishedResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	DeletedCount   uint32                 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
 	TombstoneCount uint32                 `protobuf:"varint,2,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
-	// The records that could not be freed yet. For an archived rule of site records, also those whose name has another record by now.
+	// The records that could not be freed yet.
 	KeptCount uint32 `protobuf:"varint,3,opt,name=kept_count,json=keptCount,proto3" json:"kept_count,omitempty"`
 	// The tokens whose records stay because they have changed. Their documents are obsolete.
 	ChangedIndexes []uint32 `protobuf:"varint,4,rep,packed,name=changed_indexes,json=changedIndexes,proto3" json:"changed_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For an archived rule, the tokens whose records an earlier request may have freed. If that was another run's request,
+	// their documents may be outdated. If it was an attempt at this one, they are the only copies. Keep them, marked.
+	UnconfirmedIndexes []uint32 `protobuf:"varint,5,rep,packed,name=unconfirmed_indexes,json=unconfirmedIndexes,proto3" json:"unconfirmed_indexes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FreeFinishedResponse) Reset() {
@@ -3538,6 +3541,13 @@ func (x *FreeFinishedResponse) GetKeptCount() uint32 {
 func (x *FreeFinishedResponse) GetChangedIndexes() []uint32 {
 	if x != nil {
 		return x.ChangedIndexes
+	}
+	return nil
+}
+
+func (x *FreeFinishedResponse) GetUnconfirmedIndexes() []uint32 {
+	if x != nil {
+		return x.UnconfirmedIndexes
 	}
 	return nil
 }
@@ -3789,13 +3799,14 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"h\n" +
 	"\x13FreeFinishedRequest\x129\n" +
 	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x12\x16\n" +
-	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"\xac\x01\n" +
+	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"\xdd\x01\n" +
 	"\x14FreeFinishedResponse\x12#\n" +
 	"\rdeleted_count\x18\x01 \x01(\rR\fdeletedCount\x12'\n" +
 	"\x0ftombstone_count\x18\x02 \x01(\rR\x0etombstoneCount\x12\x1d\n" +
 	"\n" +
 	"kept_count\x18\x03 \x01(\rR\tkeptCount\x12'\n" +
-	"\x0fchanged_indexes\x18\x04 \x03(\rR\x0echangedIndexes*u\n" +
+	"\x0fchanged_indexes\x18\x04 \x03(\rR\x0echangedIndexes\x12/\n" +
+	"\x13unconfirmed_indexes\x18\x05 \x03(\rR\x12unconfirmedIndexes*u\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x01\x12\x10\n" +

@@ -21,7 +21,7 @@ export interface RetentionRequest {
   parameters?: string;
   /**
    * Required for an archived rule. It must have stored the documents durably when it resolves. After an error or a change
-   * of a record, a later run passes that record's document again, and the last one is valid.
+   * of a record, a later run passes that record's document again, and the last one is valid unless it is unconfirmed.
    */
   storeDocuments?: (documents: string[]) => Promise<void>;
 }
@@ -31,6 +31,8 @@ export interface RetentionSummary {
   deletedCount: number;
   tombstoneCount: number;
   keptCount: number;
+  /** Stored documents whose records an earlier request has freed. Each is valid only if no other run has stored its record. */
+  unconfirmedDocuments: string[];
 }
 
 /** freeFinished frees the finished records of a rule, one page at a time. It needs the operator right. */
@@ -45,7 +47,7 @@ export async function freeFinished(client: Client, { rule, olderThanMs, paramete
     throw new FencetxError("invalid_argument", `rule ${rule} has isArchived=${isArchived}; exactly an archived rule needs storeDocuments`);
   }
   await service.raiseFloor({ criteria });
-  const summary = { deletedCount: 0, tombstoneCount: 0, keptCount: 0 };
+  const summary: RetentionSummary = { deletedCount: 0, tombstoneCount: 0, keptCount: 0, unconfirmedDocuments: [] };
   for (let cursor of cursors) {
     while (cursor !== "") {
       const page = await service.listFinished({ criteria, cursor });
@@ -56,6 +58,7 @@ export async function freeFinished(client: Client, { rule, olderThanMs, paramete
         summary.deletedCount += freed.deletedCount;
         summary.tombstoneCount += freed.tombstoneCount;
         summary.keptCount += freed.keptCount + freed.changedIndexes.length;
+        summary.unconfirmedDocuments.push(...freed.unconfirmedIndexes.flatMap((index) => page.records[index]?.document ?? []));
       }
     }
   }
