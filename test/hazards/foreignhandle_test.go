@@ -34,7 +34,6 @@ func TestForeignHandleWithoutChecksum(t *testing.T) {
 
 // The target of a restore may have other numbers of shards and coordinators than its source.
 func TestForeignHandleNamesNoCoordinator(t *testing.T) {
-	t.Parallel()
 	s := newScenario(t)
 	handle := s.beginSession("")
 	handle.Token[0]++
