@@ -660,8 +660,6 @@ type NodeStatus struct {
 	UnfinishedRestore string `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
 	// A running node of the cluster that the topology of this node lacks, or 0.
 	UnknownPeerId uint32 `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
-	// An earlier run of the node knew a node that its topology lacks.
-	IsTopologyOutdated bool `protobuf:"varint,64,opt,name=is_topology_outdated,json=isTopologyOutdated,proto3" json:"is_topology_outdated,omitempty"`
 	// No leader of shard 1 has confirmed the node's topology since the node's start. add-site waits for that.
 	IsTopologyUnconfirmed bool         `protobuf:"varint,65,opt,name=is_topology_unconfirmed,json=isTopologyUnconfirmed,proto3" json:"is_topology_unconfirmed,omitempty"`
 	Scrub                 *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
@@ -919,13 +917,6 @@ func (x *NodeStatus) GetUnknownPeerId() uint32 {
 		return x.UnknownPeerId
 	}
 	return 0
-}
-
-func (x *NodeStatus) GetIsTopologyOutdated() bool {
-	if x != nil {
-		return x.IsTopologyOutdated
-	}
-	return false
 }
 
 func (x *NodeStatus) GetIsTopologyUnconfirmed() bool {
@@ -3263,7 +3254,7 @@ var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
+	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a fencetx/admin/v1/bootstrap.proto\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"M\n" +
 	"\x15GetNodeStatusResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.fencetx.admin.v1.NodeStatusR\x06status\"\x19\n" +
@@ -3308,7 +3299,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xb2\x0e\n" +
+	"waitingFor\"\x86\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3348,8 +3339,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +
-	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x120\n" +
-	"\x14is_topology_outdated\x18@ \x01(\bR\x12isTopologyOutdated\x126\n" +
+	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x126\n" +
 	"\x17is_topology_unconfirmed\x18A \x01(\bR\x15isTopologyUnconfirmed\x123\n" +
 	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12\x1e\n" +
 	"\n" +
@@ -3362,7 +3352,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaults\x1ae\n" +
 	"\x15ForcedRecoveriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.ForcedRecoveryR\x05value:\x028\x01J\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.ForcedRecoveryR\x05value:\x028\x01J\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x04\b@\x10A\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -3557,11 +3547,14 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\trequested\x18\x05 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\trequested\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
-	"\x17YieldLeadershipResponse2\xa8\x0f\n" +
+	"\x17YieldLeadershipResponse2\xe5\x11\n" +
 	"\fAdminService\x12e\n" +
 	"\rGetNodeStatus\x12&.fencetx.admin.v1.GetNodeStatusRequest\x1a'.fencetx.admin.v1.GetNodeStatusResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10GetClusterStatus\x12).fencetx.admin.v1.GetClusterStatusRequest\x1a*.fencetx.admin.v1.GetClusterStatusResponse\"\x03\x90\x02\x01\x12e\n" +
-	"\rGetSiteStatus\x12&.fencetx.admin.v1.GetSiteStatusRequest\x1a'.fencetx.admin.v1.GetSiteStatusResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\rGetSiteStatus\x12&.fencetx.admin.v1.GetSiteStatusRequest\x1a'.fencetx.admin.v1.GetSiteStatusResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\tBootstrap\x12\".fencetx.admin.v1.BootstrapRequest\x1a#.fencetx.admin.v1.BootstrapResponse\x12t\n" +
+	"\x12GetBootstrapReport\x12+.fencetx.admin.v1.GetBootstrapReportRequest\x1a,.fencetx.admin.v1.GetBootstrapReportResponse\"\x03\x90\x02\x01\x12o\n" +
+	"\x12ApplyBootstrapPlan\x12+.fencetx.admin.v1.ApplyBootstrapPlanRequest\x1a,.fencetx.admin.v1.ApplyBootstrapPlanResponse\x12_\n" +
 	"\vGetOverview\x12$.fencetx.admin.v1.GetOverviewRequest\x1a%.fencetx.admin.v1.GetOverviewResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\aGetLoad\x12 .fencetx.admin.v1.GetLoadRequest\x1a!.fencetx.admin.v1.GetLoadResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10ListTransactions\x12).fencetx.admin.v1.ListTransactionsRequest\x1a*.fencetx.admin.v1.ListTransactionsResponse\"\x03\x90\x02\x01\x12h\n" +
@@ -3639,20 +3632,26 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*Histogram)(nil),                   // 43: fencetx.admin.v1.Histogram
 	(*HotRecord)(nil),                   // 44: fencetx.admin.v1.HotRecord
 	(*timestamppb.Timestamp)(nil),       // 45: google.protobuf.Timestamp
-	(*GetOverviewRequest)(nil),          // 46: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 47: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 48: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 49: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 50: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 51: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 52: fencetx.admin.v1.InjectResourceFaultRequest
-	(*GetOverviewResponse)(nil),         // 53: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 54: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 55: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 56: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 57: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 58: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 59: fencetx.admin.v1.InjectResourceFaultResponse
+	(*BootstrapRequest)(nil),            // 46: fencetx.admin.v1.BootstrapRequest
+	(*GetBootstrapReportRequest)(nil),   // 47: fencetx.admin.v1.GetBootstrapReportRequest
+	(*ApplyBootstrapPlanRequest)(nil),   // 48: fencetx.admin.v1.ApplyBootstrapPlanRequest
+	(*GetOverviewRequest)(nil),          // 49: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 50: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 51: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 52: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 53: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 54: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 55: fencetx.admin.v1.InjectResourceFaultRequest
+	(*BootstrapResponse)(nil),           // 56: fencetx.admin.v1.BootstrapResponse
+	(*GetBootstrapReportResponse)(nil),  // 57: fencetx.admin.v1.GetBootstrapReportResponse
+	(*ApplyBootstrapPlanResponse)(nil),  // 58: fencetx.admin.v1.ApplyBootstrapPlanResponse
+	(*GetOverviewResponse)(nil),         // 59: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 60: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 61: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 62: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 63: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 64: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 65: fencetx.admin.v1.InjectResourceFaultResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
@@ -3709,43 +3708,49 @@ var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	0,  // 51: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
 	2,  // 52: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
 	4,  // 53: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	46, // 54: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	47, // 55: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	48, // 56: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	49, // 57: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	50, // 58: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	51, // 59: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	22, // 60: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	24, // 61: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	26, // 62: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	52, // 63: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	28, // 64: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	30, // 65: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	15, // 66: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
-	34, // 67: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	36, // 68: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	38, // 69: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 70: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 71: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 72: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	53, // 73: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	54, // 74: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	55, // 75: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	56, // 76: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	57, // 77: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	58, // 78: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	23, // 79: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	25, // 80: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	27, // 81: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	59, // 82: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	29, // 83: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	31, // 84: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	16, // 85: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
-	35, // 86: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	37, // 87: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	39, // 88: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	70, // [70:89] is the sub-list for method output_type
-	51, // [51:70] is the sub-list for method input_type
+	46, // 54: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
+	47, // 55: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
+	48, // 56: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
+	49, // 57: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	50, // 58: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	51, // 59: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	52, // 60: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	53, // 61: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	54, // 62: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	22, // 63: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	24, // 64: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	26, // 65: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	55, // 66: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	28, // 67: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	30, // 68: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	15, // 69: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
+	34, // 70: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	36, // 71: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	38, // 72: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 73: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 74: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 75: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	56, // 76: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
+	57, // 77: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
+	58, // 78: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
+	59, // 79: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	60, // 80: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	61, // 81: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	62, // 82: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	63, // 83: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	64, // 84: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	23, // 85: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	25, // 86: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	27, // 87: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	65, // 88: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	29, // 89: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	31, // 90: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	16, // 91: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
+	35, // 92: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	37, // 93: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	39, // 94: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	73, // [73:95] is the sub-list for method output_type
+	51, // [51:73] is the sub-list for method input_type
 	51, // [51:51] is the sub-list for extension type_name
 	51, // [51:51] is the sub-list for extension extendee
 	0,  // [0:51] is the sub-list for field type_name
@@ -3756,6 +3761,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	if File_fencetx_admin_v1_admin_proto != nil {
 		return
 	}
+	file_fencetx_admin_v1_bootstrap_proto_init()
 	file_fencetx_admin_v1_inspect_proto_init()
 	file_fencetx_admin_v1_load_proto_init()
 	file_fencetx_admin_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
