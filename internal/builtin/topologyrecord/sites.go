@@ -53,10 +53,9 @@ func ConfirmSitesBySnapshot(ctx context.Context, dispatcher hosting.Dispatcher, 
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	response := dispatcher.Dispatch(ctx, protocol.Request{Kind: protocol.RequestRunSnapshot, Procedure: SitesProcedureName, Timeout: confirmationTimeout})
-	switch {
-	case response.Err == nil:
-		return CheckSites(response.Result, layout)
-	default:
-		return txerror.New(txerror.Unavailable, "the request names a site that may have joined the cluster, and the read of the topology failed: %v", response.Err)
+	if response.Err != nil {
+		return txerror.New(txerror.Unavailable,
+			"the request names a site that may have joined the cluster, and the read of the topology failed: %v", response.Err)
 	}
+	return CheckSites(response.Result, layout)
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -25,7 +26,7 @@ type Caller struct {
 	rights   []Right
 	validity context.Context
 	revoke   context.CancelFunc
-	// principal has Name and the fingerprint of the token.
+	// principal has Name and the fingerprint of the token. It is empty for a caller without a token.
 	principal string
 }
 
@@ -39,7 +40,7 @@ func newRevocableCaller(name string, rights []Right) *Caller {
 }
 
 // GetPrincipal returns the protocol.Request.Principal of the caller's requests.
-func (c *Caller) GetPrincipal() string { return c.principal }
+func (c *Caller) GetPrincipal() string { return cmp.Or(c.principal, c.Name) }
 
 // IsRevoked reports whether the caller's token is revoked, or its rights have changed.
 func (c *Caller) IsRevoked() bool { return c.validity.Err() != nil }
