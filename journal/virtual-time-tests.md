@@ -22,6 +22,9 @@ Run the nodes under `testing/synctest`, on an in-memory network with bounded buf
   collections empty the pools between them. One process for each test would restore parallelism, but lose coverage and debuggers.
 - **Four retention tests hung.** A retention run held a `sync.Once` across a request, and a `sync.Mutex` across `OnProgress`.
   That is correct in real time, but a goroutine that waits for either stops the clock. Both waits now use channels.
+- **A segmentation fault under `-race`.** In Go 1.26.8, a goroutine that selects on an already expired timer runs that timer
+  itself, with a race context that the whole bubble shares (`timer.unlockAndRun`). The first dials of starting nodes did so
+  concurrently. They now create no timer. Any other code that waits for expired timers concurrently can meet the same fault.
 - **Subtests.** Package testing forbids `t.Run` in a bubble. Cases that share a cluster became steps of one test, so
   `-run` cannot select one, and a fatal failure ends the later ones.
 
@@ -34,5 +37,9 @@ Single runs on four cores of a shared host.
 | 42 tests of the library, one process each, four at once | 23 s in sum, 19 CPU-seconds |
 | 139 tests in virtual time, four packages at once | library 71 s, `freight` 46 s, two examples 2.5 s |
 
-The whole suite has not been timed again. `test/cluster`, `test/deployment`, `test/limits`, `internal/bench`, the
+`.ci/run` took 20 minutes on 32 shared cores, in a run with failing tests: 22 s to build, 314 s in deterministic and
+virtual time, 232 s for the mutants, 199 s in real time, 323 s with the race detector and 108 s in the strict mode.
+The aim was 12 minutes. `go test ./...` has not been timed again.
+
+`test/cluster`, `test/deployment`, `test/limits`, `internal/bench`, the
 session tests and `freight`'s parallel cases on a shared cluster still run in real time.

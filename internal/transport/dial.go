@@ -164,6 +164,10 @@ func (t *Transport) requestLink(l *link, attempt *dialAttempt, c *connection) er
 
 // sleepWithContext returns false if ctx ends before duration has passed.
 func sleepWithContext(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 {
+		// Concurrent receives from expired timers can crash the race detector in virtual time (journal/virtual-time-tests.md).
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false
