@@ -59,107 +59,25 @@ func (h *Host) publishChanges() {
 }
 
 func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
-	h.sendSourceLogs(to, entries)
-	switch {
-	case !slices.ContainsFunc(entries, func(e *directoryEntry) bool { return e.forcedAt != 0 }):
-		h.sendDescriptorMessage(to, kindDescriptors, entries)
-	case h.mayListGenerations():
-		h.sendDescriptorMessage(to, kindDatedDescriptors, entries)
-	default:
-		h.sendDescriptorMessage(to, kindOptionalDescriptors, entries)
-		h.sendDescriptorMessage(to, kindDescriptors, entries)
-	}
-}
-
-func (h *Host) sendDescriptorMessage(to ident.NodeID, kind messageKind, entries []*directoryEntry) {
-	h.followClockStep()
-	w := h.beginPayload(kind)
-	if kind == kindOptionalDescriptors {
-		w.Data = append(w.Data, make([]byte, emptyHeaderBytes)...)
-	}
-	if kind == kindDatedDescriptors {
-		// An entry of group 0, which every receiver skips, shows that the sender answers a kindAgeRequest.
-		w.PutUint32(0)
-		topology.PutDescriptor(w, &entries[0].descriptor)
-		w.PutBool(false)
-	}
+	w := h.beginPayload(kindDescriptors)
 	for _, e := range entries {
 		w.PutUint32(uint32(e.id))
 		topology.PutDescriptor(w, &e.descriptor)
-		if kind != kindDescriptors {
-			w.PutBool(e.forcedAt != 0)
-		}
-		if kind != kindDescriptors && e.forcedAt != 0 {
-			w.PutInt(int64(h.getWallTime() - e.forcedAt))
-		}
 	}
 	h.config.Send(to, w.Data, false)
 }
 
-func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Reader) {
-	h.followClockStep()
-	if kind == kindOptionalDescriptors {
-		r.Data = r.Data[min(emptyHeaderBytes, len(r.Data)):]
-	}
-	isEarlierRelease := kind == kindDatedDescriptors
+func (h *Host) handleDescriptors(from ident.NodeID, r *wire.Reader) {
 	for r.HasMore() {
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
-		isEarlierRelease = isEarlierRelease && id != 0
-		var forcedAt, minForcedAt time.Duration
-		if kind != kindDescriptors && r.GetBool() {
-			// An earlier release sends a negative age after a step of its clock.
-			if age := time.Duration(r.GetInt()); age >= -clockTolerance {
-				forcedAt = h.getWallTime() - age
-				// An earlier release answers no kindAgeRequest.
-				if minSentAt := h.getMinSendTime(from); isEarlierRelease && minSentAt != 0 {
-					minForcedAt = minSentAt - age
-				}
-			}
-		}
 		e := h.directory.findEntry(id)
 		if r.Err != nil || e == nil {
 			continue
 		}
-		if descriptor.Generation > e.descriptor.Generation && e.forced == nil {
-			e.forcedAt, e.minForcedAt = forcedAt, 0
-		}
 		h.SetDescriptor(id, descriptor)
-		e.recordSource(&descriptor)
-		h.releaseContainedReplica(e)
-		if descriptor.Generation == e.descriptor.Generation && e.descriptor.HasVoter(from) && e.forced == nil {
-			if !e.isKnownSource(from) {
-				// An earlier release dates a recovery by the receipt of its descriptor, however late that is.
-				minForcedAt = 0
-			} else if isEarlierRelease && minForcedAt == 0 {
-				// That voter answers an echo request only once it shares a group with this node. Until then the replica waits.
-				e.superseded.countedQueryAt = e.confirmation.nextQueryAt
-			}
-			h.handleRecoveryTime(from, e, forcedAt, minForcedAt)
-		}
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
 		}
-		if g := h.groupsByID[id]; g != nil {
-			g.recordDescriptorSender(from)
-			if slices.Contains(g.listUnansweredPeers(), from) {
-				g.recovery.answeredPeers = append(g.recovery.answeredPeers, from)
-			}
-		}
-	}
-}
-
-// handleRecoveryTime takes a voter's time of the last forced recovery, or 0. A delay only makes such a time later.
-// minForcedAt is a lower bound of it, or 0.
-func (h *Host) handleRecoveryTime(voter ident.NodeID, e *directoryEntry, forcedAt, minForcedAt time.Duration) {
-	if minForcedAt != 0 && e.superseded != nil {
-		minForcedAt = min(h.subtractClockGain(voter, minForcedAt), h.subtractOutageGain(voter, minForcedAt))
-	}
-	if forcedAt != 0 && (e.forcedAt == 0 || forcedAt < e.forcedAt-clockTolerance) {
-		e.forcedAt = forcedAt
-	}
-	h.setMinForcedAt(e, min(max(e.minForcedAt, minForcedAt), e.forcedAt))
-	if g := h.groupsByID[e.id]; g != nil {
-		g.resolveSupersession()
 	}
 }
 

@@ -29,8 +29,6 @@ type recovery struct {
 	finalPosition storage.Position
 	// copied is the last entry that the replica has copied from a learner.
 	copied entryID
-	// answeredPeers has the nodes that have sent a sole voter no later descriptor than its own.
-	answeredPeers []ident.NodeID
 	// isDeclared reports an operator's statement that the disk is current. A silent member may still accept a predecessor.
 	isDeclared bool
 	// memberIncarnations has the processes of the members when the replica joined Raft.
@@ -103,6 +101,9 @@ func (g *group) mayVoteFor(last entryID) bool {
 	if g.recovery.isComplete {
 		return true
 	}
+	if !last.isAtLeast(convertPosition(g.descriptor.MinLog)) {
+		return false
+	}
 	for _, m := range g.members {
 		if !last.isAtLeast(m.report.last) {
 			return false
@@ -132,7 +133,7 @@ func (g *group) advanceRecovery() {
 		// After a crash, a new record would make a damaged log look complete.
 		return
 	}
-	hasAllReports := !g.isUnconfirmedSoleVoter() && g.hasRequiredReports()
+	hasAllReports := !g.descriptor.HasSoleVoter() && g.hasRequiredReports()
 	// Reports stay fixed while a leader is known, so that the replica can reach them under load.
 	if g.leader == 0 || !hasAllReports {
 		g.requestDueReports()
@@ -162,9 +163,6 @@ func (g *group) requestDueReports() {
 		g.beginMessage(m, kindPositionRequest).PutBool(state.hasJoined)
 		g.sendMessage(m, false)
 	}
-	for _, peer := range g.listUnansweredPeers() {
-		h.requestDescriptor(peer, g.id)
-	}
 	g.requestLogCopy()
 }
 
@@ -173,6 +171,7 @@ func (g *group) joinRaft() {
 		return
 	}
 	g.recovery.hasJoined = true
+	g.term = max(g.term, g.descriptor.MinTerm)
 	g.recovery.checkedOrdinal = g.host.lastOrdinal
 	for _, m := range g.members {
 		g.term = max(g.term, m.report.term)

@@ -44,7 +44,6 @@ type peer struct {
 	nextHelloAt                                    time.Duration
 	// answeredAt is the time of the last response to an append or a heartbeat.
 	answeredAt time.Duration
-	echo       echo
 }
 
 func (p *peer) isConnected() bool { return p.incarnation != 0 }
@@ -129,7 +128,6 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	if hasChecksum && r.GetFixed() != incarnation+challenge+acceptedIncarnation+echoedChallenge {
 		return
 	}
-	p.echo.handleAnswer(echoedChallenge)
 	h.recordOtherIncarnation(p, acceptedIncarnation)
 	if ordinal := h.otherIncarnations[acceptedIncarnation]; ordinal != 0 && incarnation != p.incarnation {
 		if hasChecksum && ordinal > p.sessionOrdinal {

@@ -91,8 +91,6 @@ type Server struct {
 
 	// knownNodeCount is the result of readKnownNodeCount at the start.
 	knownNodeCount int
-	// recoveryClaims has the name of each group for which forceRecovery runs.
-	recoveryClaims sync.Map
 
 	iterationCount atomic.Uint64
 	loopStall      stallDetector

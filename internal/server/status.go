@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 )
 
 // GetClusterStatus asks every node for its status, and lists those that do not answer.
@@ -24,8 +25,6 @@ func (s *Server) GetClusterStatus(ctx context.Context) *adminv1.ClusterStatus {
 }
 
 func (s *Server) getNodeStatus() *adminv1.NodeStatus {
-	// The claims are read first, because a claim ends only after the engine has its recovery.
-	claimedGroups := s.listClaimedGroups()
 	status, layout, isDraining := s.getEngine().GetStatus(), s.GetTopology(), s.isDraining.Load()
 	result := &adminv1.NodeStatus{
 		Name:             s.config.Name,
@@ -63,7 +62,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	}
 	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
 	result.SilentPeers = layout.GetNodeNames(status.SilentPeers)
-	addDataStatus(result, &status, claimedGroups)
+	replicastatus.AddReplicas(result, &status)
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
 	result.IsTopologyOutdated = s.isTopologyOutdated()
