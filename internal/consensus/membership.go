@@ -68,6 +68,7 @@ func (g *group) updateMembers() {
 	}
 	h.removeUnusedPeers()
 	g.recovery.nextRequestAt = 0
+	g.trackPromotion(&previous)
 	if g.node != nil {
 		g.reconfigureNode(&previous)
 	}

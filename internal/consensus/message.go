@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -32,18 +33,16 @@ const (
 	kindProbeAnswer
 	kindPlacementRequest
 	kindDigest
-	// kindDatedDescriptors is kindDescriptors with the age of each forced recovery. It needs Config.MayListGenerations.
+	// kindDatedDescriptors is kindDescriptors with the age of each forced recovery.
 	kindDatedDescriptors
-	// kindOptionalDescriptors is kindDatedDescriptors after the header of a message of group 0, which does not exist.
-	// A binary without cluster version 6 therefore ignores it.
-	kindOptionalDescriptors
-	// kindIncarnationNotice names another process of the receiver's node. It needs peer.supportsNotices.
-	kindIncarnationNotice
-	kindIncarnationAck
+	// kindIncarnations answers a message of a process that the sender's vector does not name.
+	kindIncarnations
+	// kindDescriptorVersion has only the header of a group's message.
+	kindDescriptorVersion
 	// kindAgeRequest and kindAgeAnswer bound the age of a forced recovery. They start with the header of group 0.
 	kindAgeRequest
 	kindAgeAnswer
-	// kindSourceLogs has the sourceLog of recovered groups. It needs cluster version 7.
+	// kindSourceLogs has the sourceLog of recovered groups.
 	kindSourceLogs
 )
 
@@ -90,6 +89,9 @@ func (g *group) beginMessage(m *member, kind messageKind) *wire.Writer {
 	w.PutFixed(g.host.getSessionTag(m.peer))
 	w.PutUint32(uint32(g.id))
 	w.PutUint(g.descriptor.GetVersion())
+	if kind.hasVector() {
+		incarnation.PutVector(w, g.admission.vector)
+	}
 	return w
 }
 

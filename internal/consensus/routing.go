@@ -21,9 +21,6 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handleSupersededMessage(kind, r)
 		return
 	}
-	if (kind == kindRaft || kind == kindSnapshotChunk) && g.awaitsCloneCheck(m) {
-		return
-	}
 	switch kind {
 	case kindRaft:
 		if message, flags := decodeRaftMessage(r, m.getRaftID(), g.getRaftID()); r.Err == nil && g.node != nil {
@@ -37,10 +34,6 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handleSnapshotChunk(m, r)
 	case kindSnapshotAck:
 		g.handleSnapshotAck(m, r)
-	case kindIncarnationNotice:
-		g.handleIncarnationNotice(m, r)
-	case kindIncarnationAck:
-		m.handleIncarnationAck(r)
 	case kindDigest:
 		g.handleDigest(m, r)
 	case kindLogRequest:
