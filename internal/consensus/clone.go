@@ -86,9 +86,6 @@ func (g *group) repeatRecovery() {
 
 // putIncarnations ends a position report. Its receiver may be unable to reach a clone that this node has accepted.
 func (g *group) putIncarnations(w *wire.Writer, receiver *member) {
-	if mayReport := g.host.config.MayReportIncarnations; !receiver.peer.toleratesDowngrade && (mayReport == nil || !mayReport()) {
-		return
-	}
 	for _, m := range g.members {
 		if m != receiver && m.peer.supportsNotices && receiver.peer.supportsNotices {
 			w.PutUint(m.getRaftID())

@@ -144,19 +144,6 @@ func TestDowngradedMemberLosesQuorum(t *testing.T) {
 // version5HelloBytes is the length of a hello without its checksum.
 const version5HelloBytes = 2 + 4*8
 
-// A binary of cluster version 6 awaits the acknowledgement of a notice from any process, even after a downgrade.
-func TestVersion6MemberAwaitsDowngradedMember(t *testing.T) {
-	for _, isFinalized := range []bool{false, true} {
-		c := newSettledCluster(t, Config{MayReportIncarnations: func() bool { return isFinalized }})
-		c.crashNode(3)
-		c.getNode(2).isVersion6 = true
-		c.restartNode(2, nil)
-		c.runFor(time.Second)
-		reported := c.getNode(2).host.groupsByID[1].findMember(3).reportedIncarnations
-		requireEqual(t, "node 2 has learned of a process of node 3", len(reported) > 0, isFinalized)
-	}
-}
-
 // Both peers restart while the clone is paused, and accept the original again.
 func TestReplacedProcessReplacesClone(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})

@@ -34,12 +34,6 @@ type Config struct {
 	CloseMachine func(group ident.GroupID)
 	// IsMachineLeading, unless nil, is false while a machine refuses to serve after BecomeLeader.
 	IsMachineLeading func(group ident.GroupID) bool
-	// MayListGenerations, unless nil, reports whether every node can read topology.Descriptor.Replaced.
-	MayListGenerations func() bool
-	// MayReportIncarnations reports whether every node answers kindIncarnationNotice. If it is nil, only a hello shows that.
-	MayReportIncarnations func() bool
-	// MaySendSourceLogs reports whether every node reads kindSourceLogs. If it is nil, none is sent.
-	MaySendSourceLogs func() bool
 	// IsServedEntry, unless nil, is false for a proposal of a machine that refuses to serve.
 	IsServedEntry func(data []byte) bool
 	// Clock may be nil. A forced recovery then gives up the entries that follow it too.

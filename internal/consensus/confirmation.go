@@ -75,13 +75,9 @@ func (g *group) queryVoters() {
 	}
 }
 
-// queryNonVoters requests the age of the recovery from a source that has left the group. Below cluster version 7, a node
-// other than the source could answer.
+// queryNonVoters requests the age of the recovery from a source that has left the group.
 func (g *group) queryNonVoters() {
 	h := g.host
-	if hasVersion7 := h.config.MaySendSourceLogs; hasVersion7 == nil || !hasVersion7() {
-		return
-	}
 	for _, id := range h.gossip.pullPeers {
 		if !g.descriptor.HasVoter(id) {
 			h.requestRecoveryAge(id, g.directoryEntry)

@@ -238,14 +238,6 @@ func (h *Host) handleAgeMessage(from ident.NodeID, kind messageKind, r *wire.Rea
 	}
 }
 
-// getMinSendTime returns a wall time that precedes the sending of the current message of a node, or 0.
-func (h *Host) getMinSendTime(from ident.NodeID) time.Duration {
-	if p := h.peersByID[from]; p != nil && p.echo.hasAnswer {
-		return h.convertToWallTime(p.echo.minSentAt)
-	}
-	return 0
-}
-
 func (h *Host) setMinForcedAt(e *directoryEntry, minForcedAt time.Duration) {
 	if minForcedAt != e.minForcedAt {
 		e.minForcedAt = minForcedAt

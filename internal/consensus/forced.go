@@ -33,11 +33,8 @@ func (h *Host) ForceRecovery(id ident.GroupID, replacedGenerations ...uint64) {
 	}
 	e.damage = replicaDamage{}
 	next := e.descriptor
-	next.Replaced = nil
-	if h.mayListGenerations() {
-		replaced := slices.Concat(e.descriptor.Replaced, replacedGenerations, []uint64{e.descriptor.Generation, e.getReplicaGeneration()})
-		next.Replaced = slices.Compact(slices.Sorted(slices.Values(replaced)))
-	}
+	replaced := slices.Concat(e.descriptor.Replaced, replacedGenerations, []uint64{e.descriptor.Generation, e.getReplicaGeneration()})
+	next.Replaced = slices.Compact(slices.Sorted(slices.Values(replaced)))
 	next.Epoch += epochGap + h.config.Random.Uint64N(epochGap)
 	next.Origin, next.Generation = 0, next.Epoch
 	next.Voters, next.Learners = []ident.NodeID{h.config.Self}, nil
@@ -50,10 +47,6 @@ func (h *Host) ForceRecovery(id ident.GroupID, replacedGenerations ...uint64) {
 	e.minForcedAt = e.forcedAt
 	h.saveEntry(e)
 	h.directory.forced = append(h.directory.forced, e)
-}
-
-func (h *Host) mayListGenerations() bool {
-	return h.config.MayListGenerations == nil || h.config.MayListGenerations()
 }
 
 // IsForcedHere reports whether an operator has forced the generation of a known group on this process. No descriptor

@@ -109,7 +109,7 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 	switch kind := messageKind(reader.GetByte()); kind {
 	case kindHello:
 		h.handleHello(h.peersByID[from], &reader)
-	case kindDescriptors, kindDatedDescriptors, kindOptionalDescriptors:
+	case kindDescriptors, kindDatedDescriptors:
 		h.handleDescriptors(from, kind, &reader)
 	case kindAgeRequest, kindAgeAnswer:
 		h.handleAgeMessage(from, kind, &reader)

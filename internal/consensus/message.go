@@ -32,18 +32,15 @@ const (
 	kindProbeAnswer
 	kindPlacementRequest
 	kindDigest
-	// kindDatedDescriptors is kindDescriptors with the age of each forced recovery. It needs Config.MayListGenerations.
+	// kindDatedDescriptors is kindDescriptors with the age of each forced recovery.
 	kindDatedDescriptors
-	// kindOptionalDescriptors is kindDatedDescriptors after the header of a message of group 0, which does not exist.
-	// A binary without cluster version 6 therefore ignores it.
-	kindOptionalDescriptors
 	// kindIncarnationNotice names another process of the receiver's node. It needs peer.supportsNotices.
 	kindIncarnationNotice
 	kindIncarnationAck
 	// kindAgeRequest and kindAgeAnswer bound the age of a forced recovery. They start with the header of group 0.
 	kindAgeRequest
 	kindAgeAnswer
-	// kindSourceLogs has the sourceLog of recovered groups. It needs cluster version 7.
+	// kindSourceLogs has the sourceLog of recovered groups.
 	kindSourceLogs
 )
 

@@ -1,17 +1,13 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // clusterClock is the Clock of every node of cluster.
@@ -169,76 +165,6 @@ func TestLateFirstAppendConflicts(t *testing.T) {
 	c.requireConflict(2, false)
 }
 
-// emulateVersion5 makes nodes 3 and 4 neither answer a kindAgeRequest nor announce that, and delays their packets.
-func (c *testCluster) emulateVersion5(delay time.Duration) {
-	c.filter = func(p *packet) bool {
-		if p.from < 3 {
-			return true
-		}
-		if p.getKind() == kindDatedDescriptors {
-			r := wire.Reader{Data: p.payload[2:]}
-			r.GetUint32()
-			topology.GetDescriptor(&r)
-			r.GetBool()
-			p.payload = slices.Concat(p.payload[:2], r.Data)
-		}
-		p.deliverAt += delay
-		return p.getKind() != kindAgeAnswer
-	}
-}
-
-func TestDelayOfEarlierReleaseHidesConflict(t *testing.T) {
-	c := newDatedCluster(t)
-	c.isolateNode(3)
-	c.recoverOnNode3()
-	c.commitProposals(1, 1)
-	c.crashNode(1)
-	c.emulateVersion5(4 * time.Second)
-	c.healLinks()
-	c.changeMember(3, 2, learner)
-	c.runFor(10 * time.Second)
-	c.requireConflict(2, true)
-}
-
-// findDeletionByLateAge lets only node 4 answer node 2, and date the recovery after the last commit of that node.
-func findDeletionByLateAge(t *testing.T, emulateRelease func(*testCluster)) error {
-	c := newDatedCluster(t)
-	c.isolateNode(3)
-	c.recoverOnNode3()
-	c.commitProposals(1, 1)
-	c.crashNode(1)
-	resumeNode := c.pauseNode(2)
-	c.healLinks()
-	c.changeMember(3, 4, learner, voter)
-	c.changeMember(3, 2, learner)
-	c.runFor(4 * time.Second)
-	relay := c.getNode(4).host
-	c.crashNode(3)
-	c.runFor(time.Second)
-	e := relay.directory.findEntry(1)
-	e.forcedAt, e.minForcedAt = relay.getWallTime(), relay.getWallTime()
-	emulateRelease(c)
-	resumeNode()
-	relay.SendDescriptor(2, 1)
-	c.runFor(time.Minute)
-	if !c.getNode(2).host.IsConflicting(1) {
-		return errors.New("node 2 has given up a commit from after the recovery")
-	}
-	return nil
-}
-
-func TestEarlierVoterRelaysLateAge(t *testing.T) {
-	if err := findDeletionByLateAge(t, func(c *testCluster) { c.emulateVersion5(0) }); err != nil {
-		t.Fatal(err)
-	}
-}
-
-// In the release of cluster version 6, every voter answers a kindAgeRequest as the source does.
-func TestVersion6VoterRelaysLateAge(t *testing.T) {
-	knownbug.ExpectFailure(t, "version-6-voter-dates-recovery",
-		findDeletionByLateAge(t, func(c *testCluster) { c.getNode(4).host.groupsByID[1].isRecoverySource = true }))
-}
-
 // steppedClock is ahead of Clock by step.
 type steppedClock struct {
 	Clock
@@ -258,31 +184,4 @@ func TestClockStepAgesLastEntry(t *testing.T) {
 	config := &c.getNode(1).host.config
 	config.Clock = steppedClock{Clock: config.Clock, step: time.Minute}
 	c.requireConflict(1, true)
-}
-
-func TestEarlierReleaseDatesRecovery(t *testing.T) {
-	c := newDatedCluster(t)
-	c.recoverDuringFollowerPause()
-	c.emulateVersion5(0)
-	c.requireConflict(2, false)
-	c.changeMember(3, 2, learner, voter)
-}
-
-// Nodes 1 and 2 emulate the release of cluster version 4, which deletes a replica when it learns of a later generation.
-func TestVersion4DeletesLaterCommits(t *testing.T) {
-	c := newDatedCluster(t)
-	c.isolateNode(3)
-	c.getNode(3).host.config.MayListGenerations = func() bool { return false }
-	c.recoverOnNode3()
-	c.commitProposals(1, 1)
-	var violation error
-	c.filter = func(p *packet) bool {
-		if p.from == 3 && p.to <= 2 && p.getKind() == kindDescriptors {
-			violation = errors.New("node 3 has sent its generation to a node that would delete a later commit")
-		}
-		return p.getKind() < kindDatedDescriptors
-	}
-	c.healLinks()
-	c.runFor(time.Second)
-	knownbug.ExpectFailure(t, "version-4-node-deletes-conflicting-replica", violation)
 }

@@ -66,8 +66,7 @@ func (h *Host) releaseContainedReplica(e *directoryEntry) {
 
 // sendSourceLogs precedes the descriptors of entries, so that their receiver reports no conflict in between.
 func (h *Host) sendSourceLogs(to ident.NodeID, entries []*directoryEntry) {
-	maySend := h.config.MaySendSourceLogs
-	if maySend == nil || !slices.ContainsFunc(entries, (*directoryEntry).hasSourceLog) || !maySend() {
+	if !slices.ContainsFunc(entries, (*directoryEntry).hasSourceLog) {
 		return
 	}
 	w := h.beginPayload(kindSourceLogs)

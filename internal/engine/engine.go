@@ -206,8 +206,8 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 		IsMachineLeading: e.isMachineLeading, IsServedEntry: progress.IsServedEntry, Clock: config.Clock, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
-		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites, MayReportIncarnations: func() bool { return true },
-		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128, MaySendSourceLogs: func() bool { return true },
+		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,
+		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128,
 		Random: rand.New(rand.NewPCG(e.random.Uint64(), e.random.Uint64())), Logger: e.logger})
 	if err != nil {
 		return nil, err
