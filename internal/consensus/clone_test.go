@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/knownbug"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
-	"github.com/galloway-freight/fencetx/internal/storage"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
 func TestReplacedProcessVotesAgain(t *testing.T) { checkReplacedProcessStops(t, false) }
@@ -53,7 +53,7 @@ func (c *testCluster) resumeAfterCommit(original *testNode) {
 	c.isolateNode(4)
 	c.commitProposals(1, 1)
 	c.crashNode(3)
-	c.nodes[2], c.packets = original, nil
+	c.nodes[2], c.packets, original.expectedErr = original, nil, ErrReplaced
 	c.healLinks()
 	c.isolateNode(1)
 }
@@ -73,39 +73,23 @@ func TestReplacedProcessMissesNotice(t *testing.T) { checkUnreachedClone(t, true
 // Node 4 replaces node 2 without a session with the clone.
 func checkUnreachedClone(t *testing.T, dropsNotices bool) {
 	c := newClusterWithSpare(t, Config{})
-	c.filter = func(p *packet) bool { return !dropsNotices || p.getKind() != kindIncarnationNotice }
+	c.filter = func(p *packet) bool { return !dropsNotices || p.getKind() != kindIncarnations }
 	original := c.startClone()
 	c.blockLink(3, 4)
 	c.moveReplica(1, 2, 4)
 	c.checkOriginalFormsNoQuorum(original)
 }
 
-func TestUnreachedCloneBeforeFinalize(t *testing.T) {
-	c := newClusterWithSpare(t, Config{})
-	c.getNode(4).isVersion5 = true
-	original := c.startClone()
-	c.blockLink(3, 4)
-	c.moveReplica(1, 2, 4)
-	c.resumeAfterCommit(original)
-	var violation error
-	for term, deadline := c.getStatus(4).Term, c.now+10*time.Second; c.now < deadline && violation == nil; {
-		if c.runStep(); c.getStatus(4).Term != term {
-			violation = errors.New("the original and node 4 hold an election without the last commit")
-		}
-	}
-	knownbug.ExpectFailure(t, "unreached-clone-before-finalize", violation)
-}
-
 // electsOriginalAfterRestart restarts node 2 while it reaches the original and node 1, which still accepts the clone.
-func electsOriginalAfterRestart(t *testing.T, isVersion5 bool) bool {
+func electsOriginalAfterRestart(t *testing.T) bool {
 	c := newSettledCluster(t, Config{})
 	original := c.startClone()
 	clone := c.getNode(3)
 	c.nodes[2], c.packets = original, nil
 	c.blockLink(1, 3)
-	c.getNode(2).isVersion5 = isVersion5
+	original.expectedErr = ErrReplaced
 	c.restartNode(2, nil)
-	c.waitForRecovery(2)
+	c.waitUntil("node 2 stops the original", func() bool { return original.host == nil })
 	c.nodes[2], c.packets = clone, nil
 	c.healLinks()
 	c.isolateNode(2)
@@ -120,45 +104,29 @@ func electsOriginalAfterRestart(t *testing.T, isVersion5 bool) bool {
 }
 
 func TestRestartedPeerMissesClone(t *testing.T) {
-	requireEqual(t, "election without the last commit", electsOriginalAfterRestart(t, false), false)
-	var violation error
-	if electsOriginalAfterRestart(t, true) {
-		violation = errors.New("the original and node 2 hold an election without the last commit")
-	}
-	knownbug.ExpectFailure(t, "unreached-clone-before-finalize", violation)
+	requireEqual(t, "election without the last commit", electsOriginalAfterRestart(t), false)
 }
 
-// Node 2 learns of a process of node 3 from a report. Node 3 then starts with a release that acknowledges no notice.
-func TestDowngradedMemberLosesQuorum(t *testing.T) {
-	c := newSettledCluster(t, Config{})
-	c.crashNode(3)
-	c.restartNode(2, nil)
-	c.runFor(time.Second)
-	c.getNode(3).isVersion5 = true
-	c.startNode(3)
-	c.waitForRecovery(1, 2, 3)
-	c.crashNode(1)
-	c.commitProposals(c.waitForLeader(2, 3), 1)
-}
-
-// version5HelloBytes is the length of a hello without its checksum.
-const version5HelloBytes = 2 + 4*8
-
-// Both peers restart while the clone is paused, and accept the original again.
+// Both peers restart while the clone is paused, and the original resumes. They have stored the ID of the clone.
 func TestReplacedProcessReplacesClone(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
 	c.moveReplica(1, 2, 4)
 	original := c.startClone()
 	clone := c.getNode(3)
-	c.nodes[2], c.packets = original, nil
-	c.restartNode(1, nil)
-	c.restartNode(4, nil)
-	c.waitForRecovery(1, 3, 4)
+	c.resumeBesideRestartedPeers(original, 1, 4)
+	c.checkOriginalFormsNoQuorum(clone)
+}
+
+// resumeBesideRestartedPeers requires that original exits, and restarts it.
+func (c *testCluster) resumeBesideRestartedPeers(original *testNode, peers ...ident.NodeID) {
+	c.nodes[2], c.packets, original.expectedErr = original, nil, ErrReplaced
+	for _, id := range peers {
+		c.restartNode(id, nil)
+	}
+	c.waitUntil("the original exits", func() bool { return original.host == nil })
+	c.startNode(3)
+	c.waitForRecovery(append(peers, 3)...)
 	c.waitForLeader(1)
-	c.resumeAfterCommit(clone)
-	c.requireNoElection()
-	c.healLinks()
-	c.waitForRecovery(1, 3, 4)
 }
 
 func (c *testCluster) requireNoElection() {
@@ -170,38 +138,26 @@ func (c *testCluster) requireNoElection() {
 func (c *testCluster) checkOriginalFormsNoQuorum(original *testNode) {
 	c.resumeAfterCommit(original)
 	c.requireNoElection()
-	original.expectedErr, c.filter = ErrReplaced, nil
+	c.filter = nil
 	c.healLinks()
 	c.waitUntil("node 1 stops the original", func() bool { return original.host == nil })
 	c.startNode(3)
 	c.waitForRecovery(1, 3, 4)
 }
 
-// removeIncarnations is a filter that cuts the accepted processes from a position report, so that no notice follows.
-func removeIncarnations(p *packet) bool {
-	if p.getKind() == kindPositionReport {
-		r := &wire.Reader{Data: p.payload[2:]}
-		r.GetFixed()
-		r.GetUint32()
-		r.GetUint()
-		readPositionReport(r)
-		p.payload = p.payload[:len(p.payload)-len(r.Data)]
-	}
-	return true
-}
-
 // Node 1 has forgotten the clone. Its pre-votes reach the original, but it wins no election.
 func TestRestartedPeerConfirmsReplacedProcess(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
-	c.filter = removeIncarnations
 	original := c.startClone()
 	c.moveReplica(1, 2, 4)
 	c.resumeAfterCommit(original)
 	c.restartNode(1, nil)
 	c.healLinks()
-	c.filter = func(p *packet) bool { return removeIncarnations(p) && (p.to != 1 || p.getKind() != kindRaft) }
+	c.filter = func(p *packet) bool { return p.to != 1 || p.getKind() != kindRaft }
 	c.requireNoElection()
-	c.filter = removeIncarnations
+	c.filter = nil
+	requireEqual(t, "the original has stopped", original.host == nil, true)
+	c.startNode(3)
 	c.waitForRecovery(1, 3, 4)
 }
 
@@ -219,7 +175,6 @@ func TestLateNamedPredecessorNeedsNoRecovery(t *testing.T) {
 	c.crashNode(3)
 	c.healLinks()
 	c.runFor(10 * time.Second)
-	requireEqual(t, "count of other incarnations", len(c.getNode(4).host.otherIncarnations), 2)
 	c.commitProposals(c.waitForLeader(1, 2, 4), 1)
 	c.waitForRecovery(1, 2, 4)
 }
@@ -241,8 +196,7 @@ func TestReturningPeerUndoesDeclaration(t *testing.T) {
 	c.runFor(time.Second)
 	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
 	c.healLinks()
-	knownbug.ExpectFailure(t, "returning-peer-undoes-declaration", c.checkLeaderIsKnown())
-	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	requireEqual(t, "error of checkLeaderIsKnown", c.checkLeaderIsKnown(), nil)
 	c.commitProposals(c.waitForLeader(1, 3), 1)
 }
 
@@ -256,10 +210,9 @@ func TestReturningPeerUndoesForcedRecovery(t *testing.T) {
 	c.waitForLeader(1)
 	c.changeMember(1, 3, learner)
 	c.healLinks()
-	c.waitUntil("node 3 names the first process", func() bool { return c.getNode(1).host.lastOrdinal > 0 })
+	c.waitUntil("node 3 names the first process", func() bool { return c.getNode(1).host.peersByID[3].isConnected() })
 	c.crashNode(3)
-	knownbug.ExpectFailure(t, "returning-peer-undoes-declaration", c.checkLeaderIsKnown())
-	c.getNode(1).host.ForceRecovery(1)
+	requireEqual(t, "error of checkLeaderIsKnown", c.checkLeaderIsKnown(), nil)
 	c.commitProposals(c.waitForLeader(1), 1)
 }
 
@@ -324,14 +277,13 @@ func TestLateNoticeStopsGroup(t *testing.T) {
 	c.commitProposals(c.waitForLeader(1, 2), 1)
 }
 
-// Node 1's first process has stored no incarnation, like one of an earlier release.
+// The second process of node 1 has an empty disk, so it does not know the ID of the first.
 func TestUnstoredPredecessorCountsAsClone(t *testing.T) {
 	c := newSettledCluster(t, Config{})
-	c.getNode(1).disk.GetStore().Commit(storage.Batch{Writes: []storage.Write{{Key: []byte(incarnationsKey)}}})
-	c.runFor(time.Second)
+	c.crashNode(1)
+	c.getNode(1).disk = memdisk.New()
 	c.deliverLateNotice()
-	knownbug.ExpectFailure(t, "unstored-predecessor-counts-as-clone", c.checkLeaderIsKnown())
-	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	requireEqual(t, "error of checkLeaderIsKnown", c.checkLeaderIsKnown(), nil)
 	c.commitProposals(c.waitForLeader(1, 2), 1)
 }
 
@@ -341,10 +293,9 @@ func (c *testCluster) deliverLateNotice() {
 	c.restartNode(2, nil)
 	c.runFor(time.Second)
 	c.restartNode(3, nil)
-	notices := c.capturePackets(func(p packet) bool { return p.getKind() == kindIncarnationNotice })
+	c.capturePackets(func(p packet) bool { return p.getKind() == kindIncarnations })
 	c.startNode(1)
 	c.runFor(time.Second)
-	requireEqual(c.t, "a notice was sent", len(*notices) > 0, true)
 	c.crashNode(3)
 	c.filter = nil
 }
@@ -371,19 +322,65 @@ func TestTwiceRestartedPeerExits(t *testing.T) {
 	requireEqual(t, "the original has stopped", original.host == nil, true)
 }
 
-// The original replaces its paused clone, and node 4 joins without reaching either. Its notice names a process that the
-// clone has known since its start.
+// The original replaces its paused clone, and node 4 joins without reaching either.
 func TestResumedPredecessorMissesNewPeer(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
 	original := c.startClone()
 	clone := c.getNode(3)
-	c.nodes[2], c.packets = original, nil
-	c.restartNode(1, nil)
-	c.restartNode(2, nil)
-	c.waitForRecovery(1, 2, 3)
-	c.waitForLeader(1)
+	c.resumeBesideRestartedPeers(original, 1, 2)
 	c.blockLink(3, 4)
 	c.moveReplica(1, 2, 4)
 	c.resumeAfterCommit(clone)
 	c.requireNoElection()
+}
+
+func TestTruncationLosesIncarnations(t *testing.T) {
+	c := newSettledCluster(t, smallLimits)
+	original := c.startClone()
+	for range 10 {
+		c.commitProposals(1, 3)
+		c.runFor(time.Second)
+	}
+	c.resumeBesideRestartedPeers(original, 1, 2)
+}
+
+func TestReportPrecedesStoredIncarnation(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.getNode(2).isLogStalled = true
+	c.restartNode(3, nil)
+	c.runFor(time.Second)
+	requireEqual(t, "node 3 has joined", c.getNode(3).host.HasJoinedAll(), false)
+	c.getNode(2).isLogStalled = false
+	c.waitForRecovery(3)
+}
+
+// The clone of learner 4 joins without node 1, which later commits with the original alone.
+func TestOmittedVoterMissesClone(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.changeMember(1, 4, learner)
+	c.waitForRecovery(4)
+	original := c.getNode(4)
+	clone := &testNode{id: 4, disk: original.disk.Clone()}
+	c.nodes[3], c.packets = clone, nil
+	c.blockLink(1, 4)
+	c.startNode(4)
+	c.runFor(time.Second)
+	c.nodes[3], c.packets = original, nil
+	c.healLinks()
+	c.blockLink(2, 4)
+	c.blockLink(3, 4)
+	c.runFor(time.Second)
+	c.changeMember(1, 4, voter)
+	c.changeMember(1, 2, learner)
+	c.runFor(time.Second)
+	c.crashNode(2)
+	c.isolateNode(3)
+	c.commitProposals(1, 1)
+	c.nodes[3], c.packets = clone, nil
+	c.healLinks()
+	c.isolateNode(1)
+	c.requireNoLeader(10*time.Second, 3, 4)
+	c.healLinks()
+	c.startNode(2)
+	c.waitForRecovery(1, 3, 4)
 }

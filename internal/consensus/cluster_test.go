@@ -61,10 +61,6 @@ type testNode struct {
 	isLogStalled, isStoreStalled bool
 	// expectedErr is nil, or an error of Advance that only stops the node.
 	expectedErr error
-	// isVersion5 makes the node send hellos without a checksum, and acknowledge no notice.
-	isVersion5 bool
-	// isVersion6 makes the node send hellos that end with the checksum.
-	isVersion6 bool
 }
 
 // testCluster starts every group on the first voterCount nodes. Group n prefers node n, then the following nodes.
@@ -131,15 +127,6 @@ func (c *testCluster) startNode(id ident.NodeID) {
 	config.Send = func(to ident.NodeID, payload []byte, isUrgent bool) {
 		c.traceHash = crc32.Update(c.traceHash+uint32(c.now), crc32.IEEETable, payload)
 		p := packet{from: id, to: to, payload: bytes.Clone(payload), isUrgent: isUrgent, deliverAt: c.now + stepDuration}
-		if node.isVersion5 && p.getKind() == kindIncarnationAck {
-			return
-		}
-		if node.isVersion5 && p.getKind() == kindHello {
-			p.payload = p.payload[:version5HelloBytes]
-		}
-		if node.isVersion6 && p.getKind() == kindHello {
-			p.payload = p.payload[:version5HelloBytes+8]
-		}
 		if c.filter == nil || c.filter(&p) {
 			c.packets = append(c.packets, p)
 		}

@@ -201,7 +201,6 @@ func (h *Host) rewriteNodeKeys(damage storage.DamageList) {
 	if h.config.ListNodeWrites != nil {
 		batch.Writes = h.config.ListNodeWrites()
 	}
-	batch.Writes = append(batch.Writes, h.encodeIncarnations())
 	unknownEntries := storage.KeyRange{Lower: getDirectoryKey(ident.GroupID(len(h.directory.entries))), Upper: []byte{directoryKeyPrefix + 1}}
 	if h.hasLostEntries = h.hasLostEntries || !h.knowsAllGroups && damage.CheckRange(unknownEntries) != nil; h.hasLostEntries {
 		batch.Writes = append(batch.Writes, storage.Write{Key: []byte(lostEntriesKey), Value: []byte{directoryVersion}})

@@ -85,7 +85,10 @@ func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Re
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
 		var forcedAt time.Duration
 		if kind != kindDescriptors && r.GetBool() {
-			forcedAt = h.getWallTime() - time.Duration(r.GetInt())
+			// A backward step of the sender's clock makes the age negative.
+			if age := time.Duration(r.GetInt()); age >= -clockTolerance {
+				forcedAt = h.getWallTime() - age
+			}
 		}
 		e := h.directory.findEntry(id)
 		if r.Err != nil || e == nil {

@@ -85,6 +85,7 @@ type group struct {
 	retainedPosition storage.Position
 	deferred         []deferredMessage
 
+	admission  admission
 	election   election
 	handover   handover
 	recovery   recovery
@@ -111,12 +112,9 @@ type member struct {
 	// report is the member's last answer to a position request, received at reportedAt.
 	report     positionReport
 	reportedAt time.Duration
-	// reportedIncarnations has the member's processes that other members have accepted. It knows the first notifiedCount.
-	reportedIncarnations []uint64
-	notifiedCount        int
-	nextNoticeAt         time.Duration
-	digest               digest
-	contact              leaderContact
+	digest     digest
+	contact    leaderContact
+	memberAdmission
 	follower
 }
 
@@ -196,11 +194,11 @@ func (g *group) stepNode(message *raftpb.Message) {
 
 func (g *group) runTimers() {
 	g.processReady()
-	g.sendIncarnationNotices()
-	g.advanceCloneCheck()
+	g.ensureIncarnation()
 	if !g.recovery.isComplete && g.isMember() {
 		g.advanceRecovery()
 	}
+	g.advanceAdmission()
 	if g.isSuperseded() && g.descriptor.HasMember(g.host.config.Self) {
 		g.requestDueReports()
 	}

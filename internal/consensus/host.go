@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -34,12 +35,8 @@ type Host struct {
 	unclaimed map[ident.GroupID][]groupRecord
 
 	// incarnation distinguishes this process from every earlier one of the node.
-	incarnation uint64
-	// predecessors has the incarnations that the store listed at the start.
-	predecessors []uint64
-	// otherIncarnations numbers the other processes of this node from 1, in the order in which peers have named them.
-	otherIncarnations map[uint64]int
-	lastOrdinal       int
+	incarnation  uint64
+	incarnations incarnationLog
 	// now is the sum of the capped elapsed times.
 	now, nextTickAt time.Duration
 	// activeAt is the last result of detectPause. When now reaches quorumCheckedAt, each leader has heard a quorum since the last pause.
@@ -84,14 +81,13 @@ func NewHost(config Config) (*Host, error) {
 		wal:        sharedLog{log: config.Log},
 		logDamage:  config.Log.GetDamage(),
 	}
-	h.otherIncarnations = map[uint64]int{}
+	h.incarnations.table = incarnation.Table{}
 	h.incarnation, h.wallOffset = h.generateNonce(), h.getWallOffset()
 	h.activeAt = h.getMonotonicTime()
 	h.offsets.startedAt = h.activeAt
 	if err := h.loadReplicas(); err != nil {
 		return nil, err
 	}
-	h.loadPredecessors()
 	h.checkDamage()
 	if h.err != nil {
 		return nil, h.err
@@ -260,6 +256,10 @@ func (h *Host) pollDisks() {
 	if isLogAdvanced {
 		for _, g := range h.groups {
 			g.releaseDeferred()
+			g.sendDueReports()
+		}
+		if h.incarnations.hasDurableCopy(&h.wal) {
+			h.truncateLog()
 		}
 	}
 	if ticket != h.durableTicket {

@@ -68,6 +68,9 @@ func (g *group) updateMembers() {
 	}
 	h.removeUnusedPeers()
 	g.recovery.nextRequestAt = 0
+	if g.mayHaveDisjointQuorum(&previous) {
+		g.leaveRaft()
+	}
 	if g.node != nil {
 		g.reconfigureNode(&previous)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -34,9 +35,10 @@ const (
 	kindDigest
 	// kindDatedDescriptors is kindDescriptors with the age of each forced recovery.
 	kindDatedDescriptors
-	// kindIncarnationNotice names another process of the receiver's node. It needs peer.supportsNotices.
-	kindIncarnationNotice
-	kindIncarnationAck
+	// kindIncarnations answers a message of a process that the sender's vector does not name.
+	kindIncarnations
+	// kindDescriptorVersion has only the header of a group's message.
+	kindDescriptorVersion
 	// kindAgeRequest and kindAgeAnswer bound the age of a forced recovery. They start with the header of group 0.
 	kindAgeRequest
 	kindAgeAnswer
@@ -87,6 +89,9 @@ func (g *group) beginMessage(m *member, kind messageKind) *wire.Writer {
 	w.PutFixed(g.host.getSessionTag(m.peer))
 	w.PutUint32(uint32(g.id))
 	w.PutUint(g.descriptor.GetVersion())
+	if kind.hasVector() {
+		incarnation.PutVector(w, g.admission.vector)
+	}
 	return w
 }
 

@@ -31,11 +31,8 @@ type recovery struct {
 	copied entryID
 	// answeredPeers has the nodes that have sent a sole voter no later descriptor than its own.
 	answeredPeers []ident.NodeID
-	// isDeclared reports an operator's statement that the disk is current. A silent member may still accept a predecessor.
-	isDeclared bool
-	// memberIncarnations has the processes of the members when the replica joined Raft.
-	memberIncarnations []uint64
-	cloneCheck
+	// uninformedMembers lacked the replica's ID when an operator declared its disk current.
+	uninformedMembers []*member
 }
 
 type positionReport struct {
@@ -61,6 +58,10 @@ func (g *group) handlePositionRequest(m *member, r *wire.Reader) {
 }
 
 func (g *group) sendPositionReport(m *member) {
+	m.isReportDue = !g.isVectorDurable()
+	if m.isReportDue {
+		return
+	}
 	// No log has a descriptor of epoch 0, so a crash could return this replica to the voters that it replaced.
 	if g.descriptor.Epoch == 0 && g.directoryEntry.ticket > g.host.durableTicket {
 		return
@@ -71,7 +72,6 @@ func (g *group) sendPositionReport(m *member) {
 	putEntryID(w, g.log.getLastID())
 	w.PutBool(g.isLogDamaged())
 	w.PutBool(g.isBarredFromLeading())
-	g.putIncarnations(w, m)
 	g.sendMessage(m, false)
 }
 
@@ -90,7 +90,6 @@ func (g *group) handlePositionReport(m *member, r *wire.Reader) {
 		g.raiseTerm(report.term)
 		g.resignLeadership()
 	}
-	g.readIncarnations(r)
 	m.report, m.reportedAt = report, g.host.now
 	if g.recovery.isComplete {
 		g.requestLogCopy()
@@ -154,13 +153,12 @@ func (g *group) advanceRecovery() {
 
 func (g *group) requestDueReports() {
 	h, state := g.host, &g.recovery
-	if h.now < state.nextRequestAt {
+	if h.now < state.nextRequestAt || !g.isVectorDurable() {
 		return
 	}
 	state.nextRequestAt = h.now + h.config.HeartbeatInterval
 	for _, m := range g.members {
-		g.beginMessage(m, kindPositionRequest).PutBool(state.hasJoined)
-		g.sendMessage(m, false)
+		g.requestReport(m)
 	}
 	for _, peer := range g.listUnansweredPeers() {
 		h.requestDescriptor(peer, g.id)
@@ -168,15 +166,18 @@ func (g *group) requestDueReports() {
 	g.requestLogCopy()
 }
 
+func (g *group) requestReport(m *member) {
+	g.beginMessage(m, kindPositionRequest).PutBool(g.recovery.hasJoined)
+	g.sendMessage(m, false)
+}
+
 func (g *group) joinRaft() {
 	if g.recovery.hasJoined {
 		return
 	}
 	g.recovery.hasJoined = true
-	g.recovery.checkedOrdinal = g.host.lastOrdinal
 	for _, m := range g.members {
 		g.term = max(g.term, m.report.term)
-		g.recovery.memberIncarnations = append(g.recovery.memberIncarnations, m.peer.incarnation)
 	}
 	g.writeRecord(nil)
 	g.startNode()
@@ -210,9 +211,10 @@ func (h *Host) DeclareCurrent(group ident.GroupID) error {
 		return fmt.Errorf("the replica of group %d is damaged, and is not current until its peers have repaired it: %s", group, reason)
 	}
 	if !g.recovery.isComplete {
+		g.ensureIncarnation()
 		g.logger.Warn("operator declared the disk current", "term", g.term, "last_index", g.log.getLastIndex())
 		g.recovery.isComplete = true
-		g.recovery.isDeclared = true
+		g.recovery.uninformedMembers = slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m.hasStoredOwnID })
 		g.joinRaft()
 	}
 	return nil

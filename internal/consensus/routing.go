@@ -17,11 +17,11 @@ type deferredMessage struct {
 }
 
 func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
-	if g.isSuperseded() {
-		g.handleSupersededMessage(kind, r)
+	if !g.admitMessage(m, kind, r) {
 		return
 	}
-	if (kind == kindRaft || kind == kindSnapshotChunk) && g.awaitsCloneCheck(m) {
+	if g.isSuperseded() {
+		g.handleSupersededMessage(kind, r)
 		return
 	}
 	switch kind {
@@ -37,10 +37,6 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handleSnapshotChunk(m, r)
 	case kindSnapshotAck:
 		g.handleSnapshotAck(m, r)
-	case kindIncarnationNotice:
-		g.handleIncarnationNotice(m, r)
-	case kindIncarnationAck:
-		m.handleIncarnationAck(r)
 	case kindDigest:
 		g.handleDigest(m, r)
 	case kindLogRequest:

@@ -139,6 +139,10 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 		h.wal.lastPosition, h.nodeRecord = position, nodeRecord{replayed: record[1:], position: position}
 		return nil
 	}
+	if len(record) > 0 && record[0] == incarnationRecordTag {
+		h.wal.lastPosition = position
+		return h.incarnations.replayRecord(position, record)
+	}
 	r := &wire.Reader{Data: record}
 	if version := r.GetByte(); version != recordVersion {
 		return fmt.Errorf("record %d has format version %d, expected %d", position, version, recordVersion)
@@ -234,5 +238,5 @@ func (h *Host) truncateLog() {
 			position = min(position, records[0].position)
 		}
 	}
-	h.config.Log.Truncate(position)
+	h.config.Log.Truncate(h.incarnations.limitTruncation(&h.wal, position))
 }

@@ -190,8 +190,10 @@ func (g *group) completeSnapshotWrites() {
 	// The machine could read the previous generation until now.
 	g.deleteGeneration(s.installed.generation - 1)
 	g.logger.Info("installed snapshot", "sender", s.sender.peer.id, "index", s.last.index)
-	g.startNode()
-	g.acknowledgeSnapshot(s.sender, s.id, s.last)
+	if g.recovery.hasJoined {
+		g.startNode()
+		g.acknowledgeSnapshot(s.sender, s.id, s.last)
+	}
 }
 
 func (g *group) expireInboundSnapshot() {

@@ -1,0 +1,202 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// ErrReplaced stops a process that lacks the votes and acknowledgements of a second one. A restart recovers them.
+var ErrReplaced = errors.New(
+	"duplicate node identity: a second process has run as this node; stop that one, and restart this one")
+
+// admission decides which process of each member a replica listens to, so that a node and its clone cannot be
+// part of two disjoint quorums. Position requests, position reports and kindIncarnations start with the sender's vector.
+type admission struct {
+	// ownID is zero until the replica's first tick or message.
+	ownID  incarnation.ID
+	vector incarnation.Vector
+	// position is the log record with the last change of vector.
+	position storage.Position
+	// isUnanimous reports that all other members of one descriptor have stored ownID.
+	isUnanimous   bool
+	nextRequestAt time.Duration
+}
+
+// memberAdmission is the part of admission that concerns one member.
+type memberAdmission struct {
+	// admittedNonce caches the nonce of the member in the vector, or is 0.
+	admittedNonce uint64
+	// hasStoredOwnID reports that the member has sent a vector with admission.ownID.
+	hasStoredOwnID bool
+	// isReportDue reports a position request whose answer waits for the durability of the vector.
+	isReportDue bool
+}
+
+func (k messageKind) hasVector() bool {
+	return k == kindPositionRequest || k == kindPositionReport || k == kindIncarnations
+}
+
+func (g *group) isVectorDurable() bool {
+	return g.admission.position != 0 && g.admission.position <= g.host.wal.durablePosition
+}
+
+// beginIncarnation takes an ID above the known one of this node, and starts the recovery under that ID.
+func (g *group) beginIncarnation() {
+	h := g.host
+	vector := h.incarnations.table.GetOrCreateVector(g.id)
+	g.admission = admission{vector: vector, ownID: vector.AllocateID(h.config.Self, h.incarnation)}
+	g.admission.position = h.incarnations.appendVector(&h.wal, g.id)
+	g.recovery.nextRequestAt = 0
+	for _, m := range g.members {
+		m.hasStoredOwnID = false
+		g.discardReport(m)
+	}
+}
+
+func (g *group) ensureIncarnation() {
+	if g.admission.vector == nil {
+		g.beginIncarnation()
+	}
+}
+
+func (g *group) discardReport(m *member) {
+	if !g.recovery.hasJoined {
+		m.report, m.reportedAt = positionReport{}, distantPast
+	}
+}
+
+// admitMessage consumes the vector of a message of m, and reports whether the replica may act on the rest.
+func (g *group) admitMessage(m *member, kind messageKind, r *wire.Reader) bool {
+	if m.admittedNonce == m.peer.incarnation && !kind.hasVector() {
+		return true
+	}
+	g.ensureIncarnation()
+	if kind.hasVector() {
+		received := incarnation.ReadVector(r)
+		if r.Err != nil {
+			return false
+		}
+		g.mergeVector(m, received)
+	}
+	m.admittedNonce = g.admission.vector[m.peer.id].Nonce
+	isAdmitted := m.admittedNonce == m.peer.incarnation
+	if (!isAdmitted || kind == kindIncarnations && !m.hasStoredOwnID) && g.isVectorDurable() && !g.isReplaced() {
+		g.beginMessage(m, kindIncarnations)
+		g.sendMessage(m, false)
+	}
+	return isAdmitted && (kind != kindPositionReport || m.hasStoredOwnID)
+}
+
+func (g *group) mergeVector(sender *member, received incarnation.Vector) {
+	h, state := g.host, &g.admission
+	raised := state.vector.MergeVector(received)
+	if len(raised) > 0 {
+		state.position = h.incarnations.appendVector(&h.wal, g.id)
+		g.recovery.nextRequestAt = 0
+	}
+	for _, m := range g.members {
+		if !slices.Contains(raised, m.peer.id) {
+			continue
+		}
+		g.discardReport(m)
+		wasAdmitted := m.peer.isConnected() && m.admittedNonce == m.peer.incarnation
+		m.admittedNonce = state.vector[m.peer.id].Nonce
+		if wasAdmitted && m.admittedNonce != m.peer.incarnation {
+			g.endSession(m)
+		}
+	}
+	g.resolveRefusal()
+	if slices.Contains(g.recovery.uninformedMembers, sender) {
+		// The declared disk may be a copy, whose original has since had a quorum with sender.
+		g.leaveRaft()
+	}
+	sender.hasStoredOwnID = received[h.config.Self] == state.ownID
+}
+
+// isReplaced reports that a member has sent a higher ID of this node.
+func (g *group) isReplaced() bool { return g.admission.vector[g.host.config.Self] != g.admission.ownID }
+
+func (g *group) resolveRefusal() {
+	switch {
+	case !g.isReplaced():
+	case g.recovery.hasJoined && g.admission.isUnanimous:
+		g.host.reportFailure(fmt.Errorf("group %d: %w", g.id, ErrReplaced))
+	default:
+		// The higher ID may be that of a predecessor, which an old disk has forgotten.
+		g.leaveRaft()
+		g.beginIncarnation()
+	}
+}
+
+// leaveRaft returns the replica to the start of its recovery.
+func (g *group) leaveRaft() {
+	if !g.recovery.hasJoined {
+		return
+	}
+	g.logger.Info("the replica recovers again, because a member may know another process of this node")
+	g.stopNode()
+	g.stopTransfers()
+	if !g.isInstallingSnapshot() {
+		g.discardInboundSnapshot()
+	}
+	g.deferred, g.recovery = nil, recovery{}
+	for _, m := range g.members {
+		g.discardReport(m)
+	}
+}
+
+func (m *member) lacksOwnID() bool { return !m.hasStoredOwnID }
+
+// advanceAdmission sends the ID of a replica that has joined as a learner to the members that lack it.
+func (g *group) advanceAdmission() {
+	h, state := g.host, &g.admission
+	if state.isUnanimous || !g.recovery.hasJoined || !g.isMember() {
+		return
+	}
+	state.isUnanimous = !slices.ContainsFunc(g.members, (*member).lacksOwnID)
+	if h.now < state.nextRequestAt || !g.isVectorDurable() || !g.recovery.isComplete {
+		return
+	}
+	state.nextRequestAt = h.now + h.config.HeartbeatInterval
+	for _, m := range g.members {
+		if m.lacksOwnID() {
+			g.requestReport(m)
+		}
+	}
+}
+
+// mayHaveDisjointQuorum reports that another process of this node may have had a quorum, in a descriptor after
+// previous, with voters that lack the ID of this replica.
+func (g *group) mayHaveDisjointQuorum(previous *topology.Descriptor) bool {
+	if g.admission.isUnanimous || !g.isVoter() {
+		return false
+	}
+	uninformedCount := 0
+	for _, m := range g.members {
+		if m.isVoter && m.lacksOwnID() {
+			uninformedCount++
+		}
+	}
+	// Beyond maxEpoch, the replica has skipped a descriptor in which it may have been a voter.
+	maxEpoch := previous.Epoch + 1
+	if !previous.HasVoter(g.host.config.Self) && len(g.descriptor.Voters) > len(previous.Voters) {
+		maxEpoch++
+	}
+	return uninformedCount >= max(g.getRemoteQuorum(), 1) || g.descriptor.Epoch > maxEpoch
+}
+
+// sendDueReports follows a sync of the log.
+func (g *group) sendDueReports() {
+	for _, m := range g.members {
+		if m.isReportDue {
+			g.sendPositionReport(m)
+		}
+	}
+}
