@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -25,8 +24,10 @@ type admission struct {
 	// position is the log record with the last change of vector.
 	position storage.Position
 	// isUnanimous reports that all other members of one descriptor have stored ownID.
-	isUnanimous   bool
-	nextRequestAt time.Duration
+	isUnanimous bool
+	// promotionVersion is that of the descriptor that made the replica a voter, until the voters confirm ownID, or 0.
+	promotionVersion uint64
+	nextRequestAt    time.Duration
 }
 
 // memberAdmission is the part of admission that concerns one member.
@@ -73,9 +74,9 @@ func (g *group) discardReport(m *member) {
 }
 
 // admitMessage consumes the vector of a message of m, and reports whether the replica may act on the rest.
-func (g *group) admitMessage(m *member, kind messageKind, r *wire.Reader) bool {
+func (g *group) admitMessage(m *member, kind messageKind, version uint64, r *wire.Reader) bool {
 	if m.admittedNonce == m.peer.incarnation && !kind.hasVector() {
-		return true
+		return g.admission.promotionVersion == 0
 	}
 	g.ensureIncarnation()
 	if kind.hasVector() {
@@ -84,6 +85,7 @@ func (g *group) admitMessage(m *member, kind messageKind, r *wire.Reader) bool {
 			return false
 		}
 		g.mergeVector(m, received)
+		m.hasStoredOwnID = received[g.host.config.Self] == g.admission.ownID && version >= g.admission.promotionVersion
 	}
 	m.admittedNonce = g.admission.vector[m.peer.id].Nonce
 	isAdmitted := m.admittedNonce == m.peer.incarnation
@@ -91,7 +93,10 @@ func (g *group) admitMessage(m *member, kind messageKind, r *wire.Reader) bool {
 		g.beginMessage(m, kindIncarnations)
 		g.sendMessage(m, false)
 	}
-	return isAdmitted && (kind != kindPositionReport || m.hasStoredOwnID)
+	if kind == kindPositionReport {
+		return isAdmitted && m.hasStoredOwnID
+	}
+	return isAdmitted && (kind.hasVector() || g.admission.promotionVersion == 0)
 }
 
 func (g *group) mergeVector(sender *member, received incarnation.Vector) {
@@ -117,7 +122,6 @@ func (g *group) mergeVector(sender *member, received incarnation.Vector) {
 		// The declared disk may be a copy, whose original has since had a quorum with sender.
 		g.leaveRaft()
 	}
-	sender.hasStoredOwnID = received[h.config.Self] == state.ownID
 }
 
 // isReplaced reports that a member has sent a higher ID of this node.
@@ -161,7 +165,10 @@ func (g *group) advanceAdmission() {
 		return
 	}
 	state.isUnanimous = !slices.ContainsFunc(g.members, (*member).lacksOwnID)
-	if h.now < state.nextRequestAt || !g.isVectorDurable() || !g.recovery.isComplete {
+	if g.isConfirmedByVoters() {
+		state.promotionVersion = 0
+	}
+	if h.now < state.nextRequestAt || !g.isVectorDurable() {
 		return
 	}
 	state.nextRequestAt = h.now + h.config.HeartbeatInterval
@@ -172,24 +179,25 @@ func (g *group) advanceAdmission() {
 	}
 }
 
-// mayHaveDisjointQuorum reports that another process of this node may have had a quorum, in a descriptor after
-// previous, with voters that lack the ID of this replica.
-func (g *group) mayHaveDisjointQuorum(previous *topology.Descriptor) bool {
-	if g.admission.isUnanimous || !g.isVoter() {
-		return false
+// beginPromotion stops the Raft messages of a former learner until isConfirmedByVoters. A clone of a learner may have
+// joined without one voter, which would otherwise form a quorum with the original.
+func (g *group) beginPromotion() {
+	state := &g.admission
+	state.promotionVersion, state.isUnanimous, state.nextRequestAt = g.descriptor.GetVersion(), false, 0
+	for _, m := range g.members {
+		m.hasStoredOwnID = false
 	}
+}
+
+// isConfirmedByVoters reports that the voters that lack the ID of this replica cannot complete a quorum with its node.
+func (g *group) isConfirmedByVoters() bool {
 	uninformedCount := 0
 	for _, m := range g.members {
 		if m.isVoter && m.lacksOwnID() {
 			uninformedCount++
 		}
 	}
-	// Beyond maxEpoch, the replica has skipped a descriptor in which it may have been a voter.
-	maxEpoch := previous.Epoch + 1
-	if !previous.HasVoter(g.host.config.Self) && len(g.descriptor.Voters) > len(previous.Voters) {
-		maxEpoch++
-	}
-	return uninformedCount >= max(g.getRemoteQuorum(), 1) || g.descriptor.Epoch > maxEpoch
+	return uninformedCount < max(g.getRemoteQuorum(), 1)
 }
 
 // sendDueReports follows a sync of the log.

@@ -143,7 +143,9 @@ func (h *Host) handleGroupMessage(from ident.NodeID, kind messageKind, r *wire.R
 	if !sender.isConnected() || tag != h.getSessionTag(sender) {
 		sender.needsHello = true
 	} else if m := g.findMember(uint64(from)); m != nil && version >= m.firstVersion {
-		g.handleMessage(m, kind, r)
+		if isAdmitted := g.admitMessage(m, kind, version, r); isAdmitted {
+			g.handleMessage(m, kind, r)
+		}
 	}
 }
 

@@ -68,8 +68,8 @@ func (g *group) updateMembers() {
 	}
 	h.removeUnusedPeers()
 	g.recovery.nextRequestAt = 0
-	if g.mayHaveDisjointQuorum(&previous) {
-		g.leaveRaft()
+	if g.recovery.hasJoined && g.isVoter() && !previous.HasVoter(h.config.Self) {
+		g.beginPromotion()
 	}
 	if g.node != nil {
 		g.reconfigureNode(&previous)

@@ -17,9 +17,6 @@ type deferredMessage struct {
 }
 
 func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
-	if !g.admitMessage(m, kind, r) {
-		return
-	}
 	if g.isSuperseded() {
 		g.handleSupersededMessage(kind, r)
 		return
