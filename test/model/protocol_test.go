@@ -3,9 +3,11 @@ package model
 import "fmt"
 
 // transition leaves a state in which it is not enabled unchanged.
-type transition struct {
+type transition = step[state]
+
+type step[S any] struct {
 	name  string
-	apply func(*state)
+	apply func(*S)
 }
 
 type protocol struct{ omitted clause }

@@ -3,13 +3,13 @@ package model
 import "slices"
 
 // findShortestTrace searches breadth first for a state that satisfies isTarget. trace is nil if none is reachable.
-func findShortestTrace(transitions []transition, isTarget func(state) bool) (trace []string, stateCount int) {
+func findShortestTrace[S comparable](transitions []step[S], isTarget func(S) bool) (trace []string, stateCount int) {
 	type visit struct {
-		state                        state
+		state                        S
 		parentIndex, transitionIndex int32
 	}
-	visits, isVisited := []visit{{}}, map[state]struct{}{{}: {}}
-	var next state
+	visits, isVisited := []visit{{}}, map[S]struct{}{{}: {}}
+	var next S
 	for index := int32(0); int(index) < len(visits); index++ {
 		current := visits[index].state
 		if isTarget(current) {
