@@ -78,7 +78,7 @@ func TestOldDiskAcknowledgesAppend(t *testing.T) {
 	})
 }
 
-// Node 3 has a session with the deposed leader and its report, so no clone check applies. Only node 2 has the later term.
+// Node 3 has a session with the deposed leader and its report. Only node 2 has the later term.
 func TestOldDiskJoinsAfterOneReport(t *testing.T) {
 	runWithLostDisks(t, func(t *testing.T, takeBackup func(*testNode) *memdisk.Disk) {
 		c := newSettledCluster(t, Config{})

@@ -8,8 +8,8 @@ func findShortestTrace[S comparable](transitions []step[S], isTarget func(S) boo
 		state                        S
 		parentIndex, transitionIndex int32
 	}
-	visits, isVisited := []visit{{}}, map[S]struct{}{{}: {}}
 	var next S
+	visits, isVisited := []visit{{}}, map[S]struct{}{next: {}}
 	for index := int32(0); int(index) < len(visits); index++ {
 		current := visits[index].state
 		if isTarget(current) {
