@@ -25,6 +25,7 @@ The first fix made a replica recover again if it was one of three voters and ano
 to confirm its ID under the new descriptor. Two of three voters have stored any clone, so the sets intersect.
 
 `test/model/incarnation_test.go` searches one move with a clone of each node, and omits each clause in turn. It has no log and no lost disk.
+It found a fault in the implemented fix: an original that had not joined yet used reports from before the promotion. A promotion now discards them.
 It does not cover a voter that is paused throughout its own demotion and a later promotion of its clone; that voter asks for no confirmation.
 
 ## Declarations

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -27,6 +28,9 @@ type admission struct {
 	isUnanimous bool
 	// promotionVersion is that of the descriptor that made the replica a voter, until the voters confirm ownID, or 0.
 	promotionVersion uint64
+	// isBrieflyDemoted reports that the replica has seen every descriptor since it last voted, and that none let a
+	// learner omit a voter.
+	isBrieflyDemoted bool
 	nextRequestAt    time.Duration
 }
 
@@ -179,6 +183,15 @@ func (g *group) advanceAdmission() {
 	}
 }
 
+func (g *group) trackPromotion(previous *topology.Descriptor) {
+	state, wasVoter := &g.admission, previous.HasVoter(g.host.config.Self)
+	isContinuous := (wasVoter || state.isBrieflyDemoted) && g.descriptor.Epoch == previous.Epoch+1
+	state.isBrieflyDemoted = isContinuous && !g.isVoter() && len(g.descriptor.Voters) <= minVoterCount
+	if g.isVoter() && !wasVoter && !isContinuous {
+		g.beginPromotion()
+	}
+}
+
 // beginPromotion stops the Raft messages of a former learner until isConfirmedByVoters. A clone of a learner may have
 // joined without one voter, which would otherwise form a quorum with the original.
 func (g *group) beginPromotion() {
@@ -186,6 +199,7 @@ func (g *group) beginPromotion() {
 	state.promotionVersion, state.isUnanimous, state.nextRequestAt = g.descriptor.GetVersion(), false, 0
 	for _, m := range g.members {
 		m.hasStoredOwnID = false
+		g.discardReport(m)
 	}
 }
 

@@ -278,9 +278,11 @@ func TestLateNoticeStopsGroup(t *testing.T) {
 	c.commitProposals(c.waitForLeader(1, 2), 1)
 }
 
-// The second process of node 1 has an empty disk, so it does not know the ID of the first.
+// The third process of node 1 has an empty disk, so it first takes a lower counter than the second.
 func TestUnstoredPredecessorCountsAsClone(t *testing.T) {
 	c := newSettledCluster(t, Config{})
+	c.restartNode(1, nil)
+	c.waitUntilSettled()
 	c.crashNode(1)
 	c.getNode(1).disk = memdisk.New()
 	c.deliverLateNotice()
@@ -360,7 +362,12 @@ func TestOmittedVoterMissesClone(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
 	c.changeMember(1, 4, learner)
 	c.waitForRecovery(4)
+	c.checkOmittedVoterFormsNoQuorum()
+}
+
+func (c *testCluster) checkOmittedVoterFormsNoQuorum() {
 	c.runFor(time.Second)
+	c.healLinks()
 	original := c.getNode(4)
 	c.nodes[3], c.packets = &testNode{id: 4, disk: original.disk.Clone()}, nil
 	c.isolateNode(2)
@@ -377,4 +384,27 @@ func TestOmittedVoterMissesClone(t *testing.T) {
 		c.getNode(id).host.SetDescriptor(1, *c.getNode(1).host.GetDescriptor(1))
 	}
 	c.requireNoLeader(10*time.Second, 2, 4)
+}
+
+func TestReplacedProcessMissesRefusal(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	original := c.startClone()
+	c.isolateNode(2)
+	c.commitProposals(1, 1)
+	c.nodes[2], c.packets = original, nil
+	c.healLinks()
+	c.isolateNode(1)
+	c.filter = func(p *packet) bool { return !p.getKind().hasVector() }
+	c.requireNoLeader(10*time.Second, 2, 3)
+}
+
+// Only node 1 reports to the original before the clone starts. The original then learns of its promotion.
+func TestPromotedLearnerKeepsReports(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.changeMember(1, 4, learner)
+	c.waitForRecovery(4)
+	c.blockLink(2, 4)
+	c.blockLink(3, 4)
+	c.restartNode(4, nil)
+	c.checkOmittedVoterFormsNoQuorum()
 }

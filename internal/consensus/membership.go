@@ -68,9 +68,7 @@ func (g *group) updateMembers() {
 	}
 	h.removeUnusedPeers()
 	g.recovery.nextRequestAt = 0
-	if g.recovery.hasJoined && g.isVoter() && !previous.HasVoter(h.config.Self) {
-		g.beginPromotion()
-	}
+	g.trackPromotion(&previous)
 	if g.node != nil {
 		g.reconfigureNode(&previous)
 	}

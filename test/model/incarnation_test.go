@@ -26,6 +26,7 @@ const (
 	clauseReportIDs        clause = "a report has the IDs that its sender knows"
 	clauseEveryReport      clause = "a voter needs the report of every member"
 	clauseNewestDescriptor clause = "a report has the descriptor of its sender"
+	clauseDiscardReports   clause = "a promotion discards the earlier reports"
 	clauseConfirmPromotion clause = "the voters confirm a promoted learner"
 )
 
@@ -70,8 +71,9 @@ func (m moveModel) admitsSender(s *moveState, receiver, sender int) bool {
 func (m moveModel) adoptEpoch(s *moveState, index int, epoch uint8) {
 	p, wasVoter := &s.processes[index], m.isVoter(s, index)
 	p.epoch = max(p.epoch, epoch)
-	if p.hasJoined && !wasVoter && m.isVoter(s, index) && m.omitted != clauseConfirmPromotion {
-		p.isPromoted, p.reporters = true, 0
+	if (p.hasJoined || m.omitted != clauseDiscardReports) &&
+		!wasVoter && m.isVoter(s, index) && m.omitted != clauseConfirmPromotion {
+		p.isPromoted, p.reporters = p.hasJoined, 0
 	}
 }
 
@@ -176,7 +178,8 @@ func TestCloneFormsNoSecondQuorumDuringMove(t *testing.T) {
 
 func TestEachIncarnationClauseIsNecessary(t *testing.T) {
 	for _, omitted := range []clause{
-		clauseStoreID, clauseIgnoreLowerID, clauseReportIDs, clauseEveryReport, clauseNewestDescriptor, clauseConfirmPromotion,
+		clauseStoreID, clauseIgnoreLowerID, clauseReportIDs, clauseEveryReport, clauseNewestDescriptor,
+		clauseDiscardReports, clauseConfirmPromotion,
 	} {
 		var trace []string
 		for clonedNode := 0; clonedNode < moveNodeCount && trace == nil; clonedNode++ {
