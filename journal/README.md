@@ -66,6 +66,7 @@ the choice.
 - [Node runtime](node-runtime.md)
 - [Observability](observability.md)
 - [Diagnosis for operators](operator-diagnosis.md)
+- [Ordered incarnations](ordered-incarnations.md)
 - [Survey: the orphan elimination family, and how deadlines and abort knowledge travel](orphan-elimination-survey.md)
 - [Orphans at full counts](orphans-at-scale.md)
 - [Limits and failures of the process](process-limits.md)
