@@ -42,10 +42,6 @@ func (e *directoryEntry) recordSource(d *topology.Descriptor) {
 	}
 }
 
-func (e *directoryEntry) isKnownSource(node ident.NodeID) bool {
-	return e.superseded != nil && e.superseded.source == node
-}
-
 func (g *group) isSuperseded() bool { return g.directoryEntry.superseded != nil }
 
 func (e *directoryEntry) isConflicting() bool {
