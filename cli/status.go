@@ -153,6 +153,8 @@ func formatNodes(status *adminv1.ClusterStatus) string {
 
 func getNodeState(node *adminv1.NodeStatus) string {
 	switch {
+	case node.Directory.GetPhase() != "":
+		return node.Directory.Phase
 	case node.IsDraining:
 		return "draining"
 	case node.IsReady:

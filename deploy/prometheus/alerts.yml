@@ -37,6 +37,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} has damaged a file."
+      - alert: FencetxRecoveryUnresolved
+        expr: fencetx_node_frozen + fencetx_node_stopped + fencetx_node_set_aside_replicas > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is frozen or stopped, or has a set-aside replica. `fencetx status` names the next step."
       - alert: FencetxReplicaDamaged
         expr: fencetx_replica_damaged + fencetx_replica_digest_disputed > 0
         for: 5m

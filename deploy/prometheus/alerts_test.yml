@@ -11,6 +11,9 @@ tests:
       - { series: 'fencetx_group_voters{group="a"}', values: 3x59 2x60 }
       - { series: 'fencetx_lock_in_doubt_holders', values: 0x59 2x60 }
       - { series: 'fencetx_store_damaged_files_total', values: 0x59 1x60 }
+      - { series: 'fencetx_node_frozen', values: 0x120 }
+      - { series: 'fencetx_node_stopped', values: 0x59 1x60 }
+      - { series: 'fencetx_node_set_aside_replicas', values: 0x120 }
       - { series: 'fencetx_replica_damaged', values: 0x120 }
       - { series: 'fencetx_replica_digest_disputed', values: 0x59 1x60 }
       - { series: 'fencetx_disk_available_bytes', values: 1000x59 1000-10x60 }
@@ -31,6 +34,7 @@ tests:
           - { labels: '{alertname="FencetxGroupLacksVoter"}', value: 1 }
           - { labels: '{alertname="FencetxIntentsInDoubt"}', value: 1 }
           - { labels: '{alertname="FencetxFilesDamaged"}', value: 1 }
+          - { labels: '{alertname="FencetxRecoveryUnresolved"}', value: 1 }
           - { labels: '{alertname="FencetxReplicaDamaged"}', value: 1 }
           - { labels: '{alertname="FencetxDiskFilling"}', value: 1 }
           - { labels: '{alertname="FencetxCertificateExpiring"}', value: 1 }

@@ -29,6 +29,8 @@ var plainHTTPClient = &http.Client{Transport: &http.Transport{
 type Client struct {
 	url     string
 	service adminv1.AdminServiceClient
+
+	directory adminv1.DirectoryServiceClient
 }
 
 // NewClient returns a client of the node whose client port is at url and needs no credentials. It does not connect yet.
@@ -45,7 +47,8 @@ func NewClient(url string) *Client {
 func NewClientWith(httpClient *http.Client, url string) *Client {
 	// A compressor allocates about a megabyte, which would dominate the cost of a status request.
 	withoutGzip := connect.WithAcceptCompression("gzip", nil, nil)
-	return &Client{url: url, service: adminv1.NewAdminServiceClient(httpClient, url, withoutGzip)}
+	return &Client{url: url, service: adminv1.NewAdminServiceClient(httpClient, url, withoutGzip),
+		directory: adminv1.NewDirectoryServiceClient(httpClient, url, withoutGzip)}
 }
 
 // GetNodeStatus returns the state of the node.
@@ -111,8 +114,12 @@ func callMethod[Request, Response any](ctx context.Context, client *Client,
 	if err == nil {
 		return response.Msg, nil
 	}
+	return nil, client.convertError(err)
+}
+
+func (c *Client) convertError(err error) error {
 	if failure, isCredentialsError := errors.AsType[*txerror.Error](err); isCredentialsError {
-		return nil, failure
+		return failure
 	}
 	message := err.Error()
 	if connectError, ok := errors.AsType[*connect.Error](err); ok {
@@ -120,14 +127,14 @@ func callMethod[Request, Response any](ctx context.Context, client *Client,
 	}
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument, connect.CodeFailedPrecondition:
-		return nil, txerror.New(txerror.InvalidArgument, "%s", message)
+		return txerror.New(txerror.InvalidArgument, "%s", message)
 	case connect.CodeUnauthenticated:
-		return nil, txerror.New(txerror.Unauthenticated, "%s", message)
+		return txerror.New(txerror.Unauthenticated, "%s", message)
 	case connect.CodePermissionDenied:
-		return nil, txerror.New(txerror.PermissionDenied, "%s", message)
+		return txerror.New(txerror.PermissionDenied, "%s", message)
 	case connect.CodeCanceled:
-		return nil, txerror.New(txerror.Canceled, "%s", message)
+		return txerror.New(txerror.Canceled, "%s", message)
 	default:
-		return nil, txerror.New(txerror.Unavailable, "no answer from a node at %s: %s", client.url, message)
+		return txerror.New(txerror.Unavailable, "no answer from a node at %s: %s", c.url, message)
 	}
 }

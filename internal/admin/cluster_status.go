@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,6 +54,9 @@ func GatherClusterStatus(ctx context.Context, cluster Cluster) *adminv1.ClusterS
 		}
 	}
 	summarizeNodes(result, layout)
+	for _, node := range slices.Concat(result.Nodes, fetchRemovedNodes(ctx, cluster, result.Nodes)) {
+		AddDirectoryProblems(result, node.GetDirectory())
+	}
 	return result
 }
 

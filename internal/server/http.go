@@ -143,6 +143,8 @@ func (s *Server) Serve(handler http.Handler) error {
 	}
 	mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
 	mux.Handle(directgrpc.ReportTruncation(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
+	mux.Handle(directgrpc.ReportTruncation(adminv1.NewDirectoryServiceHandler(&directoryService{server: s},
+		connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
 	s.mountServiceDescriptions(mux, handler)
 	s.httpServer.Handler = s.checkHost(s.propagateTraceParent(s.authorizeRequests(mux, handler)))
 	go func() {

@@ -20,7 +20,10 @@ import (
 
 // GetClusterStatus asks every node for its status, and lists those that do not answer.
 func (s *Server) GetClusterStatus(ctx context.Context) *adminv1.ClusterStatus {
-	return admin.GatherClusterStatus(ctx, s.getPeers())
+	status := admin.GatherClusterStatus(ctx, s.getPeers())
+	// A removed node is not among the members that it asks.
+	admin.AddDirectoryProblems(status, s.getDirectoryStatus())
+	return status
 }
 
 func (s *Server) getNodeStatus() *adminv1.NodeStatus {
@@ -64,6 +67,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
 	result.SilentPeers = layout.GetNodeNames(status.SilentPeers)
 	addDataStatus(result, &status, claimedGroups)
+	result.Directory = s.getDirectoryStatus()
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
 	result.IsTopologyOutdated = s.isTopologyOutdated()

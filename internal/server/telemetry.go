@@ -10,6 +10,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
@@ -61,9 +62,11 @@ func (s *Server) startMonitoring() {
 }
 
 func (s *Server) getProcessMetrics() telemetry.ProcessStatus {
+	directory := s.getDirectoryStatus()
 	return telemetry.ProcessStatus{
 		DataDirectory: s.config.DataDirectory, NodeCount: len(s.GetTopology().ListMembers()),
 		Certificates: s.certificates.ListExpiries(), DroppedLogCount: s.logWriter.GetDroppedCount(),
 		Timers: s.timerService.GetStatistics(),
+		Phase:  generation.Phase(directory.Phase), SetAsideCount: len(directory.SetAsideReplicas),
 	}
 }

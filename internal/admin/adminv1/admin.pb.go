@@ -663,8 +663,9 @@ type NodeStatus struct {
 	// An earlier run of the node knew a node that its topology lacks.
 	IsTopologyOutdated bool `protobuf:"varint,64,opt,name=is_topology_outdated,json=isTopologyOutdated,proto3" json:"is_topology_outdated,omitempty"`
 	// No leader of shard 1 has confirmed the node's topology since the node's start. add-site waits for that.
-	IsTopologyUnconfirmed bool         `protobuf:"varint,65,opt,name=is_topology_unconfirmed,json=isTopologyUnconfirmed,proto3" json:"is_topology_unconfirmed,omitempty"`
-	Scrub                 *ScrubStatus `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	IsTopologyUnconfirmed bool             `protobuf:"varint,65,opt,name=is_topology_unconfirmed,json=isTopologyUnconfirmed,proto3" json:"is_topology_unconfirmed,omitempty"`
+	Scrub                 *ScrubStatus     `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	Directory             *DirectoryStatus `protobuf:"bytes,110,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Empty unless the node is much slower than its neighbours: "processor", "disk", "network" or "overload".
 	SlowCause string `protobuf:"bytes,140,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// The current delay from slow_cause.
@@ -938,6 +939,13 @@ func (x *NodeStatus) GetIsTopologyUnconfirmed() bool {
 func (x *NodeStatus) GetScrub() *ScrubStatus {
 	if x != nil {
 		return x.Scrub
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDirectory() *DirectoryStatus {
+	if x != nil {
+		return x.Directory
 	}
 	return nil
 }
@@ -3263,7 +3271,7 @@ var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
+	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a fencetx/admin/v1/directory.proto\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"M\n" +
 	"\x15GetNodeStatusResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.fencetx.admin.v1.NodeStatusR\x06status\"\x19\n" +
@@ -3308,7 +3316,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xb2\x0e\n" +
+	"waitingFor\"\xf3\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3351,7 +3359,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x120\n" +
 	"\x14is_topology_outdated\x18@ \x01(\bR\x12isTopologyOutdated\x126\n" +
 	"\x17is_topology_unconfirmed\x18A \x01(\bR\x15isTopologyUnconfirmed\x123\n" +
-	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12\x1e\n" +
+	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12?\n" +
+	"\tdirectory\x18n \x01(\v2!.fencetx.admin.v1.DirectoryStatusR\tdirectory\x12\x1e\n" +
 	"\n" +
 	"slow_cause\x18\x8c\x01 \x01(\tR\tslowCause\x129\n" +
 	"\n" +
@@ -3638,21 +3647,22 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),         // 42: google.protobuf.Duration
 	(*Histogram)(nil),                   // 43: fencetx.admin.v1.Histogram
 	(*HotRecord)(nil),                   // 44: fencetx.admin.v1.HotRecord
-	(*timestamppb.Timestamp)(nil),       // 45: google.protobuf.Timestamp
-	(*GetOverviewRequest)(nil),          // 46: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 47: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 48: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 49: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 50: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 51: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 52: fencetx.admin.v1.InjectResourceFaultRequest
-	(*GetOverviewResponse)(nil),         // 53: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 54: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 55: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 56: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 57: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 58: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 59: fencetx.admin.v1.InjectResourceFaultResponse
+	(*DirectoryStatus)(nil),             // 45: fencetx.admin.v1.DirectoryStatus
+	(*timestamppb.Timestamp)(nil),       // 46: google.protobuf.Timestamp
+	(*GetOverviewRequest)(nil),          // 47: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 48: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 49: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 50: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 51: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 52: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 53: fencetx.admin.v1.InjectResourceFaultRequest
+	(*GetOverviewResponse)(nil),         // 54: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 55: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 56: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 57: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 58: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 59: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 60: fencetx.admin.v1.InjectResourceFaultResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
@@ -3679,76 +3689,77 @@ var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	44, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
 	10, // 23: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	42, // 24: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
-	40, // 25: fencetx.admin.v1.NodeStatus.forced_recoveries:type_name -> fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
-	45, // 26: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	45, // 27: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	13, // 28: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	13, // 29: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	45, // 30: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
-	41, // 31: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
-	18, // 32: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
-	45, // 33: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
-	13, // 34: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
-	42, // 35: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	42, // 36: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	42, // 37: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	42, // 38: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	42, // 39: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	42, // 40: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	42, // 41: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	22, // 42: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	24, // 43: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	26, // 44: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	32, // 45: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	33, // 46: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	32, // 47: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	32, // 48: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	32, // 49: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	14, // 50: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry.value:type_name -> fencetx.admin.v1.ForcedRecovery
-	0,  // 51: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 52: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 53: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	46, // 54: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	47, // 55: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	48, // 56: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	49, // 57: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	50, // 58: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	51, // 59: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	22, // 60: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	24, // 61: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	26, // 62: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	52, // 63: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	28, // 64: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	30, // 65: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	15, // 66: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
-	34, // 67: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	36, // 68: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	38, // 69: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 70: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 71: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 72: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	53, // 73: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	54, // 74: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	55, // 75: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	56, // 76: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	57, // 77: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	58, // 78: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	23, // 79: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	25, // 80: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	27, // 81: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	59, // 82: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	29, // 83: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	31, // 84: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	16, // 85: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
-	35, // 86: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	37, // 87: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	39, // 88: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	70, // [70:89] is the sub-list for method output_type
-	51, // [51:70] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	45, // 24: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
+	42, // 25: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	40, // 26: fencetx.admin.v1.NodeStatus.forced_recoveries:type_name -> fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
+	46, // 27: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	46, // 28: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	13, // 29: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	13, // 30: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	46, // 31: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
+	41, // 32: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
+	18, // 33: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
+	46, // 34: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
+	13, // 35: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
+	42, // 36: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	42, // 37: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	42, // 38: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	42, // 39: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	42, // 40: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	42, // 41: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	42, // 42: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	22, // 43: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	24, // 44: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	26, // 45: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	32, // 46: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	33, // 47: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	32, // 48: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	32, // 49: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	32, // 50: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	14, // 51: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry.value:type_name -> fencetx.admin.v1.ForcedRecovery
+	0,  // 52: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 53: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 54: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	47, // 55: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	48, // 56: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	49, // 57: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	50, // 58: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	51, // 59: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	52, // 60: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	22, // 61: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	24, // 62: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	26, // 63: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	53, // 64: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	28, // 65: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	30, // 66: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	15, // 67: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
+	34, // 68: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	36, // 69: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	38, // 70: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 71: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 72: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 73: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	54, // 74: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	55, // 75: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	56, // 76: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	57, // 77: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	58, // 78: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	59, // 79: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	23, // 80: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	25, // 81: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	27, // 82: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	60, // 83: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	29, // 84: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	31, // 85: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	16, // 86: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
+	35, // 87: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	37, // 88: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	39, // 89: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	71, // [71:90] is the sub-list for method output_type
+	52, // [52:71] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -3756,6 +3767,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	if File_fencetx_admin_v1_admin_proto != nil {
 		return
 	}
+	file_fencetx_admin_v1_directory_proto_init()
 	file_fencetx_admin_v1_inspect_proto_init()
 	file_fencetx_admin_v1_load_proto_init()
 	file_fencetx_admin_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}

@@ -19,6 +19,7 @@ var ErrRefused = errors.New("the data directory refuses the generation")
 //	active          --Observe------>  stopped
 //	any other state --Freeze------->  frozen
 //	frozen          --Apply-------->  active in a later generation
+//	stopped, frozen --Discard------>  empty
 type Lifecycle struct {
 	// mutex orders the transitions.
 	mutex      sync.Mutex
@@ -114,6 +115,19 @@ func (l *Lifecycle) Observe(other ID) error {
 		state.Phase = PhaseStopped
 	}
 	return l.saveState(state)
+}
+
+// Discard makes a superseded directory an empty one with a new token. erase deletes its data and its state atomically.
+func (l *Lifecycle) Discard(erase func() error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.GetState().CheckDiscard(); err != nil {
+		return err
+	}
+	if err := erase(); err != nil {
+		return fmt.Errorf("erase the data directory: %w", err)
+	}
+	return l.saveState(State{Token: l.drawToken()})
 }
 
 func (l *Lifecycle) drawToken() Token { return Token(l.drawRandom() | 1) }

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
@@ -40,12 +41,27 @@ func (s State) IsEmpty() bool { return !s.Instance.IsValid() }
 // GetNextCounter returns the lowest counter of a generation above every one that the node has heard of.
 func (s State) GetNextCounter() uint64 { return max(s.Generation.Counter, s.Highest.Counter) + 1 }
 
+// CheckDiscard fails unless the node has heard of a higher counter. Until then no other side is known to continue.
+func (s State) CheckDiscard() error {
+	if s.Highest.Counter <= s.Generation.Counter {
+		return errors.New("the node has heard of no later generation, so the cluster may still need its data; " +
+			"finish `fencetx recover` on the side to keep, and let that side reach this node")
+	}
+	return nil
+}
+
 // DescribePhase says why the node does not serve, and what continues it. It returns "" in PhaseActive.
 func (s State) DescribePhase() string {
-	switch s.Phase {
-	case PhaseFrozen:
+	switch {
+	case s.Phase == PhaseFrozen && s.CheckDiscard() == nil:
+		return "it is frozen, and other nodes have started a later generation; repeat `fencetx recover` if that was " +
+			"interrupted, and otherwise run `fencetx export-replicas` and `fencetx discard`"
+	case s.Phase == PhaseFrozen:
 		return "it is frozen for a forced recovery; if that was interrupted, repeat `fencetx recover`"
-	case PhaseStopped:
+	case s.Phase == PhaseStopped && s.CheckDiscard() != nil:
+		return fmt.Sprintf("its generation %s has met generation %s of another forced recovery; "+
+			"run `fencetx recover` on the side to keep", s.Generation, s.Highest)
+	case s.Phase == PhaseStopped:
 		return fmt.Sprintf("a forced recovery has started generation %s without it, and its directory may have the "+
 			"only copy of commits of generation %s; save them with `fencetx export-replicas`, then run `fencetx discard`",
 			s.Highest, s.Generation)

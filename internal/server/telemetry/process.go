@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
@@ -20,6 +21,8 @@ type ProcessStatus struct {
 	Certificates    []certs.Expiry
 	DroppedLogCount uint64
 	Timers          timerservice.Statistics
+	Phase           generation.Phase
+	SetAsideCount   int
 }
 
 // processCollector is a prometheus.Collector that calls itself once for each scrape.
@@ -35,6 +38,9 @@ func (getStatus processCollector) Collect(metrics chan<- prometheus.Metric) {
 	s.addGauge("cluster_version", "Cluster version of the binary.", float64(version.Current))
 	s.addGauge("cluster_nodes", "Nodes of the topology, reachable or not.", float64(status.NodeCount))
 	s.addGauge("node_memory_limit_bytes", "Memory that the node sizes itself for.", float64(resource.GetMemoryLimit()))
+	s.addGauge("node_frozen", "1 while the node waits for a recovery's plan.", convertBool(status.Phase == generation.PhaseFrozen))
+	s.addGauge("node_stopped", "1 if another generation has superseded the node's.", convertBool(status.Phase == generation.PhaseStopped))
+	s.addGauge("node_set_aside_replicas", "Replicas that the node keeps until a discard.", float64(status.SetAsideCount))
 	s.addCounter("log_dropped_records_total", "Log records that stderr did not accept.", status.DroppedLogCount)
 	s.addCounter("timer_fired_total", "Durable timers whose procedure has committed.", status.Timers.FiredCount)
 	s.addCounter("timer_failures_total", "Failed attempts of durable timers.", status.Timers.FailureCount)

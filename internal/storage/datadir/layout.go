@@ -139,6 +139,9 @@ func (l *layout) adoptParts(storeOptions pebblestore.Options) error {
 			return fmt.Errorf("subdirectory %s is missing; "+partAdvice, name, name)
 		}
 	}
+	if err := l.checkMarker(stored.State); err != nil {
+		return err
+	}
 	if stored.FormatVersion == formatVersion {
 		l.identity = stored
 		// This covers a process that was killed just after it renamed the identity file.
@@ -148,6 +151,11 @@ func (l *layout) adoptParts(storeOptions pebblestore.Options) error {
 }
 
 func (l *layout) saveState(state generation.State) error {
+	if state.Generation.IsValid() && state.Generation != l.identity.Generation {
+		if err := l.saveMarker(state.Generation); err != nil {
+			return err
+		}
+	}
 	l.identity.State = state
 	if err := writeIdentity(l.fs, l.getPath(pendingIdentityName), l.identity); err != nil {
 		return err

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+)
+
+// Discard deletes the node's set-aside replicas, and empties its directory if a later generation has superseded that.
+func (c *Client) Discard(ctx context.Context, request *adminv1.DiscardRequest) (*adminv1.DiscardResponse, error) {
+	return callMethod(ctx, c, c.directory.Discard, request)
+}
+
+// ExportReplicas passes to visit the contents of the replicas that Discard would delete.
+func (c *Client) ExportReplicas(ctx context.Context, visit func(*adminv1.ExportedItem) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.directory.ExportReplicas(ctx, connect.NewRequest(&adminv1.ExportReplicasRequest{}))
+	if err != nil {
+		return c.convertError(err)
+	}
+	for stream.Receive() {
+		for _, item := range stream.Msg().Items {
+			if err := visit(item); err != nil {
+				return err
+			}
+		}
+	}
+	if err := errors.Join(stream.Err(), stream.Close()); err != nil {
+		return c.convertError(err)
+	}
+	return nil
+}
+
+// AddDirectoryProblems makes status unhealthy for each problem of directory, and lists it once.
+func AddDirectoryProblems(status *adminv1.ClusterStatus, directory *adminv1.DirectoryStatus) {
+	for _, problem := range directory.GetProblems() {
+		if !slices.Contains(status.DataProblems, problem) {
+			status.DataProblems, status.IsHealthy = append(status.DataProblems, problem), false
+		}
+	}
+}
+
+// fetchRemovedNodes returns the statuses of the removed nodes, with nil for a silent one. It asks them only after a
+// forced recovery, which may have left commits on them.
+func fetchRemovedNodes(ctx context.Context, cluster Cluster, members []*adminv1.NodeStatus) []*adminv1.NodeStatus {
+	isRecovered := func(node *adminv1.NodeStatus) bool { return node.Directory.GetGenerationCounter() > 0 }
+	if !slices.ContainsFunc(members, isRecovered) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout/2)
+	defer cancel()
+	nodes := cluster.GetTopology().Nodes
+	statuses := make([]*adminv1.NodeStatus, len(nodes))
+	var requests sync.WaitGroup
+	for index, node := range nodes {
+		if node.IsRemoved {
+			// Most removed nodes no longer run.
+			requests.Go(func() { statuses[index], _ = FetchMemberStatus(ctx, cluster, node.ID) })
+		}
+	}
+	requests.Wait()
+	return statuses
+}

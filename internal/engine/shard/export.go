@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/engine/inspection"
+	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// ExportState passes each record and each intent to visit. The replica must not be used afterwards.
+func (s *Replica) ExportState(visit func(inspection.ExportedItem) error) error {
+	if err := s.exportRecords(visit); err != nil {
+		return err
+	}
+	err := s.convertSlotLog()
+	s.transactions.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
+		intents, decodeErr := lock.ExportIntents(append(slices.Concat(logged.getEarlierChanges()...), logged.changes...))
+		err = cmp.Or(err, decodeErr)
+		for index := 0; index < len(intents) && err == nil; index++ {
+			intents[index].Transaction = id
+			err = visit(intents[index])
+		}
+	})
+	return err
+}
+
+func (s *Replica) exportRecords(visit func(inspection.ExportedItem) error) error {
+	visitPair := func(key, stored []byte) error {
+		value, err := decodeStoredValue(key, bytes.Clone(stored))
+		if err != nil || value.Kind == protocol.ValueAbsent {
+			return err
+		}
+		decodedKey := &protocol.Key{Space: protocol.Space(key[0]), Name: string(key[1:])}
+		return visit(inspection.ExportedItem{Kind: inspection.KindRecord, Key: decodedKey, Value: &value})
+	}
+	isChanged := map[string]bool{}
+	for write := range s.store.dirty.iterateWrites() {
+		isChanged[string(write.Key)] = true
+		if err := visitPair(write.Key, write.Value); err != nil {
+			return err
+		}
+	}
+	iterator, err := s.store.checkpointed.NewIterator(storage.KeyRange{Upper: []byte{storage.DerivedKeyTag}})
+	if err != nil {
+		return err
+	}
+	for key, stored, ok := iterator.Next(); ok && err == nil; key, stored, ok = iterator.Next() {
+		if !isChanged[string(key)] {
+			err = visitPair(key, stored)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}

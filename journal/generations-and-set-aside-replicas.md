@@ -1,0 +1,33 @@
+# Generations, the stop, and set-aside replicas
+
+Forced recovery had a generation for each group, and compared wall clocks to decide which replica to delete. Sides that met tore commits, and a wrong date deleted an only copy. The options below were compared by reasoning; none was measured.
+
+## Binding frames to a generation
+
+| Option | Result |
+| --- | --- |
+| In the transport's hello | Misses relayed frames, and the simulator has no hello. |
+| In each frame | About 9 bytes a frame. |
+| In the link's announcement (chosen) | No cost on a connected link: each frame already names both incarnations, and an engine never changes its generation. |
+
+A stopped node has no links, so a short announcement also opens each connection and answers each frame. Generation 0 sends none, because it supersedes nothing. A relay may forward opaque frames of another generation until their sender has stopped.
+
+## A node without an engine
+
+The server uses its engine in about 20 places. Instead of a nil check in each, a frozen or stopped node gets a closed engine without replicas. A change of phase reopens the log and the store, so a restart in place runs the code of an ordinary one.
+
+## Where a set-aside replica lives
+
+| Option | Result |
+| --- | --- |
+| In place, inert | The node cannot host that group again, and the replica pins the shared log. |
+| Under another key prefix | One atomic batch holds the whole replica in memory. |
+| In a store of its own (chosen) | Streams in 16 MiB batches. The node's loop waits for the copy. |
+
+The export opens an engine on read-only storage, so it needs no second decoder. It applies entries beyond the stored commit index, which can lag behind an acknowledgement.
+
+Of the places that delete a replica, a move deletes only after the replacement votes, and a snapshot replaces only a log that does not conflict with committed entries. A divergent replica was deleted although it had committed entries that its leader lacked; it is now set aside.
+
+## A wrong guess
+
+The generation was first stored only in `identity.json`. The manual repairs that file with a peer's copy, which would have moved a superseded directory into the new generation. The name of a second, empty file now repeats it.
