@@ -94,7 +94,6 @@ func (m *machine) BecomeLeader(term uint64) {
 	} else {
 		replica := m.port.executor.findCoordinator(m.group)
 		replica.MinCompleteTerm = m.engine.progress.GetMinTerm(m.group)
-		replica.ChecksumTerms = append(m.engine.progress.ListChecksumTerms(m.group), term)
 	}
 	m.replica.BecomeLeader(term)
 	m.port.executor.wakeLoop()

@@ -21,7 +21,7 @@ import (
 var (
 	sampleID       = ident.TransactionID{Coordinator: 2, Term: math.MaxUint32, Sequence: math.MaxUint64}
 	sampleActivity = ActivityID{Transaction: sampleID, Path: "\x01\x80\x01"}
-	sampleHandle   = Handle{Transaction: sampleID, Token: [16]byte{0: 0xff, 15: 0xfe}}
+	sampleHandle   = Handle{Transaction: sampleID, Token: [16]byte{0: 0xff, 15: 0xfe}, Generation: 1 << 63}
 	sampleFacts    = []nesting.Fact{{Status: nesting.Undone, Parent: "\x01", First: 2, Last: 300}, {Status: nesting.Settled}}
 	samplePair     = Pair{Coordinator: 2, Shard: 3}
 	sampleError    = &txerror.Error{Code: txerror.Overloaded, Reason: "reason", Message: "message", RetryAfter: 5}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -27,16 +28,25 @@ func ParseHandle(text string) (Handle, error) {
 	return handle, nil
 }
 
+// generationBytes follow the token in the encoding of a handle that has a generation.
+const generationBytes = 8
+
 func putHandle(w *wire.Writer, handle Handle) {
 	PutTransactionID(w, handle.Transaction)
-	w.PutBytes(handle.Token[:])
+	token := append(make([]byte, 0, len(handle.Token)+generationBytes), handle.Token[:]...)
+	if handle.Generation != 0 {
+		token = binary.LittleEndian.AppendUint64(token, handle.Generation)
+	}
+	w.PutBytes(token)
 }
 
 func getHandle(r *wire.Reader) Handle {
 	handle := Handle{Transaction: GetTransactionID(r)}
-	if token := r.GetBytes(); len(token) == len(handle.Token) {
-		copy(handle.Token[:], token)
-	} else {
+	token := r.GetBytes()
+	copy(handle.Token[:], token)
+	if len(token) == len(handle.Token)+generationBytes {
+		handle.Generation = binary.LittleEndian.Uint64(token[len(handle.Token):])
+	} else if len(token) != len(handle.Token) {
 		r.Fail()
 	}
 	return handle

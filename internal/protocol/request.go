@@ -72,6 +72,8 @@ const AbortKeepingParent = "keep-parent"
 type Handle struct {
 	Transaction ident.TransactionID
 	Token       [16]byte
+	// Generation is the nonce of the generation that issued the handle, or 0 for a release before cluster version 8.
+	Generation uint64
 }
 
 // Request is a client's request to any node, which forwards it to a coordinator's leader if necessary.

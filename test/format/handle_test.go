@@ -7,14 +7,13 @@ import (
 	"testing"
 
 	"github.com/galloway-freight/fencetx"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
 // The fixture's handles have no checksum of their transaction ID.
 func TestForgedHandleOfEarlierRelease(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "forged-handle-of-earlier-release", checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 0))
+	requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 0))
 }
 
 // The fixture's handles have no checksum at all, so another cluster's look the same.
@@ -27,7 +26,7 @@ func TestForeignHandleOfEarlierRelease(t *testing.T) {
 // another cluster's handle whose checksum collides.
 func TestCollidingHandleOfEarlierRelease(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "foreign-handle-counts-as-own", checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 0))
+	requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-5.zip", 0))
 }
 
 // Only the checksum of the principal protects the fixture's handles from another token.

@@ -47,3 +47,19 @@ func TestForeignHandleNamesNoCoordinator(t *testing.T) {
 		}
 	}
 }
+
+// Each handle has valid checksums. Generation 0 is that of an earlier release's handle.
+func TestCollidingHandleCountsAsOwn(t *testing.T) {
+	s := newScenario(t)
+	open, committed := s.beginSession(""), s.beginSession("")
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: committed})
+	s.crashNode(nodeA)
+	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: open}, protocol.OutcomeAborted, 0)
+	for _, nonce := range []uint64{0, open.Generation ^ 1<<63} {
+		open.Generation, committed.Generation = nonce, nonce
+		for _, kind := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestGetOutcome} {
+			s.requireOutcome(nodeP, protocol.Request{Kind: kind, Handle: open}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
+			s.requireOutcome(nodeP, protocol.Request{Kind: kind, Handle: committed}, protocol.OutcomeCommitted, 0)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol
 	t.session.token = r.newToken(t.id, t.session, 0)
 	t.observeStart("", request.TraceParent)
 	t.renewDeadline()
-	return protocol.Response{Handle: protocol.Handle{Transaction: t.id, Token: t.session.token}, Age: t.age,
+	return protocol.Response{Handle: r.newHandle(t.id, t.session.token), Age: t.age,
 		Outcome: protocol.OutcomeOpen, Deadline: r.env.Settings.Deadline}
 }
 
@@ -77,9 +77,7 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 	case outcome == protocol.OutcomeCommitted:
 	case cause.err != nil:
 		response.Outcome, response.Err = protocol.OutcomeAborted, cause.err
-	case r.isForeignToken(handle.Token) || r.hasOtherPrincipal(handle.Token, principal):
-		return nil, r.refuseHandle(handle)
-	case leader.RequiresIDChecksum(id) && !r.hasAllChecksums(handle, principal):
+	case !r.hasAllChecksums(handle, principal):
 		return nil, r.refuseHandle(handle)
 	default:
 		response = describePresumedOutcome(leader, id)
@@ -275,7 +273,7 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 		t.session.children = map[[16]byte]*Activity{}
 	}
 	t.session.children[token] = c.local
-	return protocol.Response{Handle: protocol.Handle{Transaction: t.id, Token: token}, Outcome: protocol.OutcomeOpen}
+	return protocol.Response{Handle: t.runtime.newHandle(t.id, token), Outcome: protocol.OutcomeOpen}
 }
 
 // commitOrAbort commits or aborts a, and responds with its outcome. A repeat gets the same outcome.

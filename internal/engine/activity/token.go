@@ -62,7 +62,7 @@ func (r *Runtime) setNonceChecksums(nonce, secret uint64, id ident.TransactionID
 // hasAllChecksums reports that handle was either issued to principal or computed on purpose. The checksums have no key.
 func (r *Runtime) hasAllChecksums(handle protocol.Handle, principal string) bool {
 	nonce := getNonce(handle.Token)
-	return r.hasChecksums(handle.Token) && nonce == r.setNonceChecksums(nonce, getSecret(handle.Token), handle.Transaction, principal)
+	return !r.isForeignHandle(handle) && nonce == r.setNonceChecksums(nonce, getSecret(handle.Token), handle.Transaction, principal)
 }
 
 func getSecret(token [16]byte) uint64 { return binary.LittleEndian.Uint64(token[:]) }
@@ -79,18 +79,24 @@ func (r *Runtime) isRootToken(token [16]byte) bool {
 	return r.hasChecksums(token) && getNonce(token)&childBit == 0
 }
 
-// isForeignToken reports a handle whose transaction may have committed in another cluster, such as the source of a backup.
-// That includes the handles of a release without cluster version 5, whose issuer is unknown.
-func (r *Runtime) isForeignToken(token [16]byte) bool { return !r.hasChecksums(token) }
+func (r *Runtime) newHandle(id ident.TransactionID, token [16]byte) protocol.Handle {
+	return protocol.Handle{Transaction: id, Token: token, Generation: r.env.Generation}
+}
 
-// isUnverifiedHandle reports a handle that is set and lacks this instance's checksum, at any cluster version.
+// isForeignHandle reports a handle whose transaction may have committed in another history: in the source of a backup,
+// or before a forced recovery. That includes the handles of an earlier release, which name no generation.
+func (r *Runtime) isForeignHandle(handle protocol.Handle) bool {
+	return handle.Generation != r.env.Generation || !r.hasChecksums(handle.Token)
+}
+
+// isUnverifiedHandle reports a handle that is set and foreign.
 func (r *Runtime) isUnverifiedHandle(handle protocol.Handle) bool {
-	return handle.Transaction.Coordinator != 0 && !r.hasChecksums(handle.Token)
+	return handle.Transaction.Coordinator != 0 && r.isForeignHandle(handle)
 }
 
 // MayHaveIssuedHandle reports whether a handle of request, whose coordinator is unknown, counts as one of this cluster.
 func (r *Runtime) MayHaveIssuedHandle(request *protocol.Request) bool {
-	isOwn := func(handle protocol.Handle) bool { return !r.isForeignToken(handle.Token) }
+	isOwn := func(handle protocol.Handle) bool { return !r.isForeignHandle(handle) }
 	return len(request.Handles) == 0 && isOwn(request.Handle) || slices.ContainsFunc(request.Handles, isOwn)
 }
 
@@ -112,14 +118,9 @@ func (r *Runtime) adaptPrincipal(token [16]byte, principal string) string {
 	return name
 }
 
-func (r *Runtime) hasOtherPrincipal(token [16]byte, principal string) bool {
-	return r.hasChecksums(token) && getNonce(token) != setChecksum(getNonce(token), principalMask, getSecret(token), principal)
-}
-
-// refuseHandle answers a request whose token is not that of its transaction and principal. At every cluster version,
-// such a token without checksums may have committed in another cluster.
+// refuseHandle answers a request whose token is not that of its transaction and principal.
 func (r *Runtime) refuseHandle(handle protocol.Handle) protocol.Response {
-	if !r.hasChecksums(handle.Token) {
+	if r.isForeignHandle(handle) {
 		err := txerror.New(txerror.OutcomeUnknown,
 			"the outcome of transaction %s is unknown: its handle is from another cluster, or from before a restore or an upgrade", handle.Transaction)
 		// The reason ends a client's repeats.

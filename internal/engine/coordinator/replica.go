@@ -60,8 +60,6 @@ type Replica struct {
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
 	// MinCompleteTerm is the lowest term of which no forced recovery has lost a decision. It is set before BecomeLeader.
 	MinCompleteTerm uint64
-	// ChecksumTerms has the terms, ascending, whose handles have a checksum of their transaction ID. It is set likewise.
-	ChecksumTerms []uint64
 
 	// closed and term are those of the last applied entry.
 	closed      clock.Timestamp

@@ -134,9 +134,3 @@ func (l *Leader) GetPresumedOutcome(id ident.TransactionID) protocol.Outcome {
 		return protocol.OutcomeAborted
 	}
 }
-
-// RequiresIDChecksum reports that every issued handle of id has a checksum of id.
-func (l *Leader) RequiresIDChecksum(id ident.TransactionID) bool {
-	_, exists := slices.BinarySearch(l.replica.ChecksumTerms, uint64(id.Term))
-	return exists
-}

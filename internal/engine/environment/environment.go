@@ -41,6 +41,8 @@ type Environment struct {
 	Random *rand.ChaCha8
 	// Instance distinguishes this life of the cluster from every other. It is 0 until the node has joined.
 	Instance uint64
+	// Generation is the nonce of the node's generation, or 0 like Instance.
+	Generation uint64
 	// ReadWallClock returns a new reading of the time since the Unix epoch. Clock has only an earlier one.
 	ReadWallClock func() time.Duration
 	// ReadMonotonicClock returns a new reading that, unlike those of Clock, counts a pause in full.

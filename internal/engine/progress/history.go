@@ -44,7 +44,6 @@ const (
 type Mark struct {
 	Term uint64
 	// Nonce is random and not 0. A group that has lost entries may repeat a term, but not a nonce.
-	// It is even if the handles of the leadership have a checksum of their transaction ID.
 	Nonce uint32
 	// EntryCount is the number of the state machine's entries in Term.
 	EntryCount uint64
