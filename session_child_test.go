@@ -8,9 +8,14 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestSessionEventsFollowProgramOrder(t *testing.T) {
+	virtualtest.Run(t, testSessionEventsFollowProgramOrder)
+}
+
+func testSessionEventsFollowProgramOrder(t *testing.T) {
 	const reservedRecordPrefix = "refused/"
 	ctx, application := t.Context(), newApplication()
 	application.Registry.ReserveRecords(reservedRecordPrefix)
@@ -49,7 +54,9 @@ func TestSessionEventsFollowProgramOrder(t *testing.T) {
 	checkTexts(ctx, t, client, fencetx.FeedRequest{}, "first second", "first second", "first second")
 }
 
-func TestUnreadCallKeepsLocks(t *testing.T) {
+func TestUnreadCallKeepsLocks(t *testing.T) { virtualtest.Run(t, testUnreadCallKeepsLocks) }
+
+func testUnreadCallKeepsLocks(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial(0)
 	_, key, _ := newKeys(t)
@@ -73,6 +80,10 @@ func TestUnreadCallKeepsLocks(t *testing.T) {
 }
 
 func TestSessionContextsRefuseTopLevelTransactions(t *testing.T) {
+	virtualtest.Run(t, testSessionContextsRefuseTopLevelTransactions)
+}
+
+func testSessionContextsRefuseTopLevelTransactions(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial()
 	session, err := client.Begin(ctx)

@@ -8,9 +8,14 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestOtherHolderCommitsLostOperation(t *testing.T) {
+	virtualtest.Run(t, testOtherHolderCommitsLostOperation)
+}
+
+func testOtherHolderCommitsLostOperation(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	other := cluster.GetClient(0)
 	dialThroughProxy := func(t *testing.T) (*fencetx.Client, *proxy) {
@@ -26,7 +31,7 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		defer time.AfterFunc(500*time.Millisecond, cancel).Stop()
 		return session.PutCounter(ctx, key, 1)
 	}
-	t.Run("resumed session", func(t *testing.T) {
+	virtualtest.RunStep(t, "resumed session", func(t *testing.T) {
 		first, second, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
 		resumed := resumeSession(t, client, beginWithWrite(ctx, t, other, first).GetHandle())
@@ -34,7 +39,7 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		_, err := resumed.Commit(ctx)
 		checkError(t, err, fencetx.ErrOutcomeUnknown)
 	})
-	t.Run("confirmed abort", func(t *testing.T) {
+	virtualtest.RunStep(t, "confirmed abort", func(t *testing.T) {
 		balance, _, _ := newKeys(t)
 		// On a busy machine the abort can miss its timeout, which correctly gives an unknown outcome.
 		for range 10 {
@@ -57,7 +62,7 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		}
 		t.Error("no lost write had a confirmed abort")
 	})
-	t.Run("resumed child", func(t *testing.T) {
+	virtualtest.RunStep(t, "resumed child", func(t *testing.T) {
 		first, second, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
 		owner := beginWithWrite(ctx, t, other, first)
@@ -71,7 +76,7 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		commitSession(ctx, t, owner)
 		checkCounters(ctx, t, other, map[fencetx.Key]int64{first: 1, second: absent})
 	})
-	t.Run("lost commit of a resumed session's child", func(t *testing.T) {
+	virtualtest.RunStep(t, "lost commit of a resumed session's child", func(t *testing.T) {
 		first, second, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
 		owner := beginWithWrite(ctx, t, other, first)
@@ -90,7 +95,7 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 		checkError(t, err, fencetx.ErrAborted)
 	})
 	for name, isSharedFirst := range map[string]bool{"shared before the loss": true, "shared after the loss": false} {
-		t.Run(name, func(t *testing.T) {
+		virtualtest.RunStep(t, name, func(t *testing.T) {
 			first, second, _ := newKeys(t)
 			client, p := dialThroughProxy(t)
 			session := beginWithWrite(ctx, t, client, first)
@@ -105,7 +110,9 @@ func TestOtherHolderCommitsLostOperation(t *testing.T) {
 	}
 }
 
-func TestUnknownHandleReadsAsAbsent(t *testing.T) {
+func TestUnknownHandleReadsAsAbsent(t *testing.T) { virtualtest.Run(t, testUnknownHandleReadsAsAbsent) }
+
+func testUnknownHandleReadsAsAbsent(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)
 	client := cluster.Dial(0)

@@ -15,9 +15,14 @@ import (
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestOtherHolderCommitsAfterRequiredError(t *testing.T) {
+	virtualtest.Run(t, testOtherHolderCommitsAfterRequiredError)
+}
+
+func testOtherHolderCommitsAfterRequiredError(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	client, service := cluster.Dial(0), cluster.Dial(1)
 	operations := map[string]func(*fencetx.Tx) error{
@@ -27,7 +32,7 @@ func TestOtherHolderCommitsAfterRequiredError(t *testing.T) {
 		},
 	}
 	for name, failRequirement := range operations {
-		t.Run(name+" in a resumed child", func(t *testing.T) {
+		virtualtest.RunStep(t, name+" in a resumed child", func(t *testing.T) {
 			key, _, _ := newKeys(t)
 			// On a busy machine the abort can miss its timeout, which correctly gives an unknown outcome.
 			for range 10 {
@@ -46,7 +51,7 @@ func TestOtherHolderCommitsAfterRequiredError(t *testing.T) {
 			}
 			t.Error("no required error had a confirmed abort")
 		})
-		t.Run(name+" before GetHandle", func(t *testing.T) {
+		virtualtest.RunStep(t, name+" before GetHandle", func(t *testing.T) {
 			key, _, _ := newKeys(t)
 			owner := beginWithWrite(ctx, t, client, key)
 			checkError(t, failRequirement(owner.Tx), fencetx.ErrInvalidArgument)
@@ -57,7 +62,7 @@ func TestOtherHolderCommitsAfterRequiredError(t *testing.T) {
 			}
 		})
 	}
-	t.Run("unconfirmed abort", func(t *testing.T) {
+	virtualtest.RunStep(t, "unconfirmed abort", func(t *testing.T) {
 		key, _, _ := newKeys(t)
 		p := startProxy(t, cluster.GetURL(0))
 		mutedClient := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: time.Minute})
@@ -76,6 +81,10 @@ func runInvalidRequiredBatch(ctx context.Context, tx *fencetx.Tx) error {
 }
 
 func TestOtherHolderOvertakesReceipt(t *testing.T) {
+	virtualtest.Run(t, testOtherHolderOvertakesReceipt)
+}
+
+func testOtherHolderOvertakesReceipt(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	client, service := cluster.Dial(0), cluster.Dial(1)
 	_, key, _ := newKeys(t)
@@ -136,12 +145,16 @@ func TestOtherHolderOvertakesReceipt(t *testing.T) {
 			requireNoError(t, err)
 			program(session, emitFirst)
 			commitSession(ctx, t, session)
-			t.Run(programName+", "+emitterName, func(t *testing.T) { request.Cursor = checkTexts(ctx, t, client, request, "first second") })
+			virtualtest.RunStep(t, programName+", "+emitterName, func(t *testing.T) { request.Cursor = checkTexts(ctx, t, client, request, "first second") })
 		}
 	}
 }
 
 func TestOtherHolderCommitsAfterUnreadError(t *testing.T) {
+	virtualtest.Run(t, testOtherHolderCommitsAfterUnreadError)
+}
+
+func testOtherHolderCommitsAfterUnreadError(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	client, service := cluster.Dial(0), cluster.Dial(1)
 	_, key, _ := newKeys(t)
@@ -167,7 +180,7 @@ func TestOtherHolderCommitsAfterUnreadError(t *testing.T) {
 		},
 	} {
 		for _, sharing := range []string{"top-level handle", "child handle", "later GetHandle"} {
-			t.Run(name+"/"+sharing, func(t *testing.T) {
+			virtualtest.RunStep(t, name+"/"+sharing, func(t *testing.T) {
 				worker, err := client.Begin(ctx)
 				requireNoError(t, err)
 				defer func(top *fencetx.Session) { _ = top.Abort(ctx) }(worker)
@@ -188,7 +201,7 @@ func TestOtherHolderCommitsAfterUnreadError(t *testing.T) {
 			})
 		}
 	}
-	t.Run("failure without Wait", func(t *testing.T) {
+	virtualtest.RunStep(t, "failure without Wait", func(t *testing.T) {
 		owner, err := client.Begin(ctx)
 		requireNoError(t, err)
 		worker := resumeSession(t, service, owner.GetHandle())
@@ -198,7 +211,7 @@ func TestOtherHolderCommitsAfterUnreadError(t *testing.T) {
 		_, err = owner.Commit(ctx)
 		checkError(t, err, fencetx.ErrAborted)
 	})
-	t.Run("success without Wait", func(t *testing.T) {
+	virtualtest.RunStep(t, "success without Wait", func(t *testing.T) {
 		worker := beginWithWrite(ctx, t, client, key)
 		worker.GetHandle()
 		worker.StartChild(ctx, debitCounter)
@@ -208,6 +221,10 @@ func TestOtherHolderCommitsAfterUnreadError(t *testing.T) {
 }
 
 func TestSharedSessionKeepsFanOutLimit(t *testing.T) {
+	virtualtest.Run(t, testSharedSessionKeepsFanOutLimit)
+}
+
+func testSharedSessionKeepsFanOutLimit(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)
 	session, err := cluster.Dial(0).Begin(ctx)
@@ -223,9 +240,13 @@ func TestSharedSessionKeepsFanOutLimit(t *testing.T) {
 }
 
 func TestOtherHolderWaitsForUncommittedWork(t *testing.T) {
+	virtualtest.Run(t, testOtherHolderWaitsForUncommittedWork)
+}
+
+func testOtherHolderWaitsForUncommittedWork(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	client := cluster.Dial(0)
-	t.Run("both holders commit", func(t *testing.T) {
+	virtualtest.RunStep(t, "both holders commit", func(t *testing.T) {
 		first, second, third := newKeys(t)
 		owner := beginWithWrite(ctx, t, client, first)
 		worker := resumeSession(t, client, owner.GetHandle())
@@ -239,7 +260,7 @@ func TestOtherHolderWaitsForUncommittedWork(t *testing.T) {
 		commitSession(ctx, t, owner)
 		checkCounters(ctx, t, client, map[fencetx.Key]int64{first: 2, second: 2, third: 1})
 	})
-	t.Run("the debit reaches no coordinator", func(t *testing.T) {
+	virtualtest.RunStep(t, "the debit reaches no coordinator", func(t *testing.T) {
 		source, target, _ := newKeys(t)
 		owner, service := beginWithWrite(ctx, t, client, source), cluster.Dial(1)
 		worker := resumeSession(t, service, owner.GetHandle())
@@ -252,9 +273,12 @@ func TestOtherHolderWaitsForUncommittedWork(t *testing.T) {
 	})
 }
 
-func TestCoordinatorRecordsFailure(t *testing.T) {
+func TestCoordinatorRecordsFailure(t *testing.T) { virtualtest.Run(t, testCoordinatorRecordsFailure) }
+
+func testCoordinatorRecordsFailure(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
-	client, service := cluster.Dial(0), rpc.NewTransactionServiceClient(http.DefaultClient, cluster.GetURL(1))
+	httpClient := &http.Client{Transport: virtualtest.NewTransport(t)}
+	client, service := cluster.Dial(0), rpc.NewTransactionServiceClient(httpClient, cluster.GetURL(1))
 	addToAbsentCounter := func(handle string, rollsBack bool) {
 		request := &rpc.AddRequest{Handle: handle, Key: &rpc.Key{Name: "absent"}, Delta: 1, RollbackOnFailure: rollsBack}
 		if _, err := service.Add(ctx, connect.NewRequest(request)); connect.CodeOf(err) != connect.CodeNotFound {
@@ -289,6 +313,10 @@ func TestCoordinatorRecordsFailure(t *testing.T) {
 }
 
 func TestSharedSessionAbortsAfterRefusedCommit(t *testing.T) {
+	virtualtest.Run(t, testSharedSessionAbortsAfterRefusedCommit)
+}
+
+func testSharedSessionAbortsAfterRefusedCommit(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)
 	owner := beginWithWrite(ctx, t, cluster.GetClient(0), key)
@@ -312,6 +340,10 @@ func TestSharedSessionAbortsAfterRefusedCommit(t *testing.T) {
 }
 
 func TestSharedSessionKeepsFailuresConsecutive(t *testing.T) {
+	virtualtest.Run(t, testSharedSessionKeepsFailuresConsecutive)
+}
+
+func testSharedSessionKeepsFailuresConsecutive(t *testing.T) {
 	ctx := t.Context() // The children may need longer than the timeout of startCluster.
 	_, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)
@@ -331,6 +363,10 @@ func TestSharedSessionKeepsFailuresConsecutive(t *testing.T) {
 }
 
 func TestSharedSessionCommitsAtDepthLimit(t *testing.T) {
+	virtualtest.Run(t, testSharedSessionCommitsAtDepthLimit)
+}
+
+func testSharedSessionCommitsAtDepthLimit(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)
 	session := beginWithWrite(ctx, t, cluster.GetClient(0), key)
@@ -353,6 +389,10 @@ func TestSharedSessionCommitsAtDepthLimit(t *testing.T) {
 }
 
 func TestResumedSessionCommitsAfterCancel(t *testing.T) {
+	virtualtest.Run(t, testResumedSessionCommitsAfterCancel)
+}
+
+func testResumedSessionCommitsAfterCancel(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	client := cluster.Dial(0)
 	_, key, _ := newKeys(t)
@@ -379,6 +419,10 @@ func TestResumedSessionCommitsAfterCancel(t *testing.T) {
 }
 
 func TestChildOfResumedSessionKeepsCaller(t *testing.T) {
+	virtualtest.Run(t, testChildOfResumedSessionKeepsCaller)
+}
+
+func testChildOfResumedSessionKeepsCaller(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	ctx = auth.WithCaller(ctx, &auth.Caller{Name: "first"})
 	client := cluster.GetClient(0)

@@ -9,11 +9,14 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 const sessionDeadline = time.Second
 
-func TestSession(t *testing.T) {
+func TestSession(t *testing.T) { virtualtest.Run(t, testSession) }
+
+func testSession(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: sessionDeadline, StableLeaders: true})
 	for name, test := range map[string]func(context.Context, *testing.T, *fencetxtest.Cluster){
 		"outcomes":          testOutcomes,
@@ -26,7 +29,7 @@ func TestSession(t *testing.T) {
 		"conflicts":         testConflicts,
 		"transaction panic": testTransactionPanic,
 	} {
-		t.Run(name, func(t *testing.T) { test(ctx, t, cluster) })
+		virtualtest.RunStep(t, name, func(t *testing.T) { test(ctx, t, cluster) })
 	}
 }
 

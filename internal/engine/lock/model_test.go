@@ -100,35 +100,41 @@ func (o *modelOperation) isEscrow() bool {
 
 // addsToUndoneWrite reports whether o is an Add whose input comes from a Put that has been undone with it.
 func (o *modelOperation) addsToUndoneWrite() bool {
-	return o.Kind == protocol.OperationAdd && slices.ContainsFunc(o.visible, func(earlier *modelOperation) bool {
+	isUndoneAdd := o.Kind == protocol.OperationAdd && o.owner.hasFailed()
+	return isUndoneAdd && slices.ContainsFunc(o.visible, func(earlier *modelOperation) bool {
 		return earlier.Kind == protocol.OperationPut && earlier.owner.hasFailed()
 	})
 }
 
 // listInputs returns the values that o may find in a serial order of its transaction's activities, if the
-// operations that certainly precede it leave record. The Adds of one activity have one outcome.
+// operations that certainly precede it leave record. The Adds that another branch holds have one outcome. Each Add
+// of an ancestor is a step of its own, so o may come between two of them.
 func (o *modelOperation) listInputs(record protocol.Value) (inputs []protocol.Value) {
-	var owners []*modelActivity
-	ownerBits, holders := map[*modelOperation]int{}, map[*modelOperation]*modelActivity{}
+	var steps []modelStep
+	stepBits, holders := map[*modelOperation]int{}, map[*modelOperation]*modelActivity{}
 	for _, other := range o.concurrent {
 		if owner := other.owner; !owner.hasFailed() {
 			for owner.hasEnded && !o.owner.isWithin(owner.parent) {
 				owner = owner.parent
 			}
-			if !slices.Contains(owners, owner) {
-				owners = append(owners, owner)
+			step := modelStep{child: owner}
+			if o.owner.isWithin(owner) {
+				step = modelStep{operation: other}
 			}
-			ownerBits[other], holders[other] = 1<<slices.Index(owners, owner), owner
+			if !slices.Contains(steps, step) {
+				steps = append(steps, step)
+			}
+			stepBits[other], holders[other] = 1<<slices.Index(steps, step), owner
 		}
 	}
-	for subset := range 1 << len(owners) {
+	for subset := range 1 << len(steps) {
 		input, isPossible := record, true
-		for other, bit := range ownerBits {
+		for other, bit := range stepBits {
 			if subset&bit == 0 {
 				continue
 			}
 			input = newCounter(input.Counter + other.Delta)
-			for required, requiredBit := range ownerBits {
+			for required, requiredBit := range stepBits {
 				isPossible = isPossible && (subset&requiredBit != 0 || !other.dependsOn(required, holders[required], o.owner))
 			}
 		}
