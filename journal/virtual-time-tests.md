@@ -41,5 +41,5 @@ Single runs on four cores of a shared host.
 virtual time, 232 s for the mutants, 199 s in real time, 323 s with the race detector and 108 s in the strict mode.
 The aim was 12 minutes. `go test ./...` has not been timed again.
 
-`test/cluster`, `test/deployment`, `test/limits`, `internal/bench`, the
-session tests and `freight`'s parallel cases on a shared cluster still run in real time.
+`test/cluster`, `test/deployment`, `test/limits`, `internal/bench`
+and `freight`'s parallel cases on a shared cluster still run in real time.

@@ -14,7 +14,10 @@ func TestOrderWithoutRefundCountsUntilParentInheritsIt(t *testing.T) {
 	for _, statuses := range [][]nesting.Status{nil, {nesting.Aborted}, {nesting.Undone}, {nesting.Settled}} {
 		f, holder := newFixture(t, 3), newTransaction(1)
 		f.requireResult(f.submitOperation(holder, newPath(0, 0), newWithdrawal(-5)), succeeded)
-		f.requireResult(f.submitOperation(holder, newPath(0, 1), newWithdrawal(3)), succeeded)
+		// This withdrawal succeeds in every order, so only the observer's own result can make the observer wait.
+		withdrawal := newWithdrawal(3)
+		withdrawal.Floor = -100
+		f.requireResult(f.submitOperation(holder, newPath(0, 1), withdrawal), succeeded)
 		isInherited := false
 		for _, status := range statuses {
 			f.endChild(holder, newPath(0, 0), status)
@@ -34,7 +37,6 @@ func TestSiblingPassesOnlyUndoneBlindWrite(t *testing.T) {
 		for _, hasRead := range []bool{false, true} {
 			for _, status := range []nesting.Status{nesting.Settled, nesting.Undone} {
 				f, holder := newFixture(t, 5), newTransaction(1)
-				f.table.AddsBelowExclusive = true
 				if hasRead {
 					f.requireResult(f.submitOperation(holder, newPath(0, 0), newWithdrawal(2)), succeeded)
 				}
