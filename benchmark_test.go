@@ -21,6 +21,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
 	"github.com/galloway-freight/fencetx/internal/host"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -81,6 +82,7 @@ func startEngineCluster(b testing.TB, sites []string) *engineCluster {
 			index := (c.tickCount + int(layout.GetRoundTrip(self.Site, layout.GetNode(peer).Site)/2/engineTick)) % len(arrivals)
 			arrivals[index] = append(arrivals[index], peerFrame{from: self.ID, data: bytes.Clone(data)})
 		}
+		environmenttest.BootstrapDisk(b, node.disk, layout)
 		node.engine, err = engine.New(engine.Config{Topology: layout, Self: self.ID, Settings: protocol.NewSettings(), Clock: c, Log: node.disk.GetLog(),
 			Lifecycle: node.disk.OpenLifecycle(rand.Uint64),
 			Store:     node.disk.GetStore(), Send: sendFrame, Wake: func() {}, Schedulers: []activity.Scheduler{node, node}, Procedures: host.BindProcedures(registry, func() *topology.Topology { return layout }), Seed: [32]byte{byte(self.ID)}})

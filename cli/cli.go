@@ -64,6 +64,7 @@ func NewCommand(name string, application fencetx.Application, options Options) *
 	root.AddCommand(newTransactionsCommand(), newLocksCommand(options.RecordFlags), newBackupCommand(), newRestoreCommand(), newPruneCommand(), newVersionCommand())
 	root.AddCommand(newRecordsCommand(), newRecoverCommand(), newFreeCommand(), newCheckArchiveCommand())
 	root.AddCommand(newExportReplicasCommand(), newDiscardCommand())
+	root.AddCommand(newBootstrapCommand())
 	root.Version = describeBuild().String()
 	root.SetVersionTemplate("{{.Name}} {{.Version}}\n")
 	return root

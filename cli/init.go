@@ -60,6 +60,7 @@ func formatDeployment(deployment *provision.Deployment, executable string) strin
 		text = fmt.Sprintf("Updated cluster %s; its keys are unchanged. It had no tokens, so new ones were issued.\n", deployment.ClusterID)
 	}
 	text += fmt.Sprintf("\n%s\nCopy each directory to its host, and run there: %s node --config DIRECTORY/node.toml\n", formatTable(rows), executable)
+	text += fmt.Sprintf("Then create the cluster, once: %s bootstrap --url URL\n", executable)
 	if len(deployment.TokenFiles) > 0 {
 		text += fmt.Sprintf("Clients need --ca-file %s and --token-file %s\n", deployment.CAFile, strings.Join(deployment.TokenFiles, " or "))
 	}

@@ -102,6 +102,7 @@ func Start(t TB, application fencetx.Application, options Options) *Cluster {
 	for index := range c.nodes {
 		c.RestartNode(index)
 	}
+	c.runOperation(layout.Bootstrap)
 	c.WaitReady()
 	return c
 }

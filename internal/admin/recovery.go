@@ -46,19 +46,16 @@ func DescribeLoss(logTime *timestamppb.Timestamp, evidence *adminv1.LossEvidence
 // listDataProblems describes each reason for which nodes refuse service although they work.
 func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 	bySubject, nodesByInstance := map[string]string{}, map[string][]string{}
+	var emptyNodes []*adminv1.NodeStatus
 	for _, node := range nodes {
 		if node.Instance != "" {
 			nodesByInstance[node.Instance] = append(nodesByInstance[node.Instance], node.Name)
-		} else if len(node.AwaitedPeers) > 0 {
-			problems = append(problems, fmt.Sprintf("node %s has a new data directory, and waits for %s to learn the cluster's instance",
-				node.Name, strings.Join(node.AwaitedPeers, ", ")))
+		} else {
+			emptyNodes = append(emptyNodes, node)
 		}
 		if node.UnknownPeerId != 0 {
 			problems = append(problems, fmt.Sprintf("node %s does not know the running node with ID %d, which may have data; "+
 				"restart %[1]s with the deployment's current cluster.toml", node.Name, node.UnknownPeerId))
-		} else if node.IsTopologyOutdated {
-			problems = append(problems, fmt.Sprintf("node %s has lost its record of added nodes, which may have data; "+
-				"restart %[1]s with the deployment's current cluster.toml", node.Name))
 		}
 		if node.UnfinishedRestore != "" {
 			bySubject[""] = fmt.Sprintf("the restore of backup %s is unfinished, so applications are refused; repeat it unless it is running",
@@ -75,6 +72,7 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 			}
 		}
 	}
+	problems = append(problems, describeEmptyNodes(emptyNodes, len(nodes))...)
 	for _, subject := range slices.Sorted(maps.Keys(bySubject)) {
 		problems = append(problems, bySubject[subject])
 	}

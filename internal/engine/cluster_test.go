@@ -40,6 +40,9 @@ func (*lockstepCluster) HasRunnableTasks() bool { return false }
 
 func startLockstepCluster(t *testing.T, settings protocol.Settings) *lockstepCluster {
 	c := &lockstepCluster{test: t, settings: settings, disks: []*memdisk.Disk{memdisk.New(), memdisk.New(), memdisk.New()}}
+	for _, disk := range c.disks {
+		environmenttest.BootstrapDisk(t, disk, environmenttest.NewTopology(t))
+	}
 	c.startEngines()
 	return c
 }

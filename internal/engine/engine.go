@@ -63,10 +63,8 @@ type Config struct {
 	// Lifecycle has the node's instance and generation. If it has none, the engine joins one before it exchanges a message.
 	Lifecycle *generation.Lifecycle
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
-	// an instance, or evidence of a loss.
+	// evidence of a loss.
 	KnowsAllPeers func() bool
-	// IsClusterFileOutdated reports that an earlier run of the node knew a node that Topology lacks.
-	IsClusterFileOutdated bool
 	// Send transmits a frame, which it copies. It is called only from Flush.
 	Send func(peer ident.NodeID, frame []byte)
 	// GetQueuedBytes returns the size of the frames for peer that Send has not written yet. It may be nil.
@@ -120,10 +118,9 @@ type Engine struct {
 	// followerEnv is for the shard replicas that the loop runs. It has no links, routes or timers.
 	followerEnv environment.Environment
 
-	instance      instance.Resolver
-	lifecycle     *generation.Lifecycle
-	knowsAllPeers func() bool
-	progress      *progress.Tracker
+	instance  instance.Resolver
+	lifecycle *generation.Lifecycle
+	progress  *progress.Tracker
 
 	health      *health.Monitor
 	offload     health.Offload
@@ -173,7 +170,6 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	e.instance.Own, e.lifecycle = state.Instance, config.Lifecycle
 	e.phase, e.generation = state.Phase, state.Generation
 	e.announcer = generation.Announcer{Lifecycle: config.Lifecycle, Transmit: config.Send}
-	e.knowsAllPeers, e.instance.IsClusterFileOutdated = config.KnowsAllPeers, config.IsClusterFileOutdated
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers, ElectionTimeout: settings.ElectionTimeout,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers,
 		Quarantine: e.followerEnv.Quarantine})

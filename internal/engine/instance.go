@@ -7,10 +7,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// listInstancePeers returns the nodes that a node without an instance ID asks for theirs. A cluster file has no moves,
-// so any member may have data, and the creator asks all.
+// listInstancePeers returns the nodes that a node without an instance ID asks for theirs.
 func (e *Engine) listInstancePeers() (peers []ident.NodeID) {
-	if len(e.topology.Nodes) <= maxEagerPeers || e.isInstanceCreator() {
+	if len(e.topology.Nodes) <= maxEagerPeers {
 		for _, node := range e.topology.Nodes {
 			peers = append(peers, node.ID)
 		}
@@ -26,12 +25,9 @@ func (e *Engine) listInstancePeers() (peers []ident.NodeID) {
 	})
 }
 
-func (e *Engine) isInstanceCreator() bool { return e.self == e.topology.ListMembers()[0].ID }
-
 // handleInstance is link.Config.OnInstance.
 func (e *Engine) handleInstance(peer ident.NodeID, id instance.ID) {
 	isNewConflict := e.instance.RecordAnnouncement(peer, id, e.clock.GetElapsed())
-	e.links.SetInstance(e.instance.GetAnnouncement())
 	if isNewConflict {
 		e.logger.Warn("a peer's data directory belongs to another instance of the cluster, so the peer is ignored",
 			"peer", e.topology.GetNode(peer).Name, "peer_instance", id.String(), "instance", e.instance.Own.String())
@@ -39,18 +35,13 @@ func (e *Engine) handleInstance(peer ident.NodeID, id instance.ID) {
 	}
 }
 
-// resolveInstance requires that the node has no instance ID. The first member creates one.
+// resolveInstance requires that the node has no instance ID. It joins an instance that a bootstrap has created.
 func (e *Engine) resolveInstance() {
 	peers := e.listInstancePeers()
 	for _, peer := range peers {
 		e.links.Connect(peer)
 	}
 	id := e.instance.SelectExisting(peers, e.clock.GetElapsed())
-	// A node that was added after the cluster file was written may have the data of an existing instance.
-	knowsAllPeers := e.knowsAllPeers == nil || e.knowsAllPeers()
-	if e.isInstanceCreator() && e.instance.IsClusterNew(peers) && knowsAllPeers {
-		id = instance.NewID(e.clock.GetWall().Milliseconds(), e.random.Uint64())
-	}
 	if !id.IsValid() {
 		return
 	}

@@ -23,6 +23,7 @@ func TestLivenessFailsWhileAnExecutorIsBlocked(t *testing.T) {
 	server := startServer(t, layout, 0)
 	startServer(t, layout, 1)
 	startServer(t, layout, 2)
+	checkNoError(t, layout.Bootstrap(t.Context()))
 	waitUntil(t, "readiness", func() bool { return server.hasEnoughReplicas(true) })
 	release := make(chan struct{})
 	defer close(release)
@@ -43,6 +44,7 @@ func TestReadinessSurvivesTheOutageOfAFewGroups(t *testing.T) {
 	for index := range siteCount {
 		servers = append(servers, startServer(t, layout, index))
 	}
+	checkNoError(t, layout.Bootstrap(t.Context()))
 	for _, server := range servers {
 		waitUntil(t, "readiness", func() bool { return server.hasEnoughReplicas(true) })
 	}

@@ -23,6 +23,7 @@ func checkRefusal(t *testing.T, server *Server, expectedText string) {
 func TestFrozenNodesAnswerAndStartAnotherGeneration(t *testing.T) {
 	layout := newLayout(t, false)
 	servers := []*Server{startServer(t, layout, 0), startServer(t, layout, 1), startServer(t, layout, 2)}
+	checkNoError(t, layout.Bootstrap(t.Context()))
 	checkNoError(t, layout.WaitNodesReady(t.Context(), []int{0, 1, 2}))
 	if err := servers[0].WithStorage(t.Context(), func(storage.Log, storage.Store) error { return nil }); err == nil {
 		t.Error("an active node has released its storage")

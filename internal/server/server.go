@@ -89,8 +89,6 @@ type Server struct {
 	peerClient  *http.Client
 	peerCallers auth.PeerSet
 
-	// knownNodeCount is the result of readKnownNodeCount at the start.
-	knownNodeCount int
 	// recoveryClaims has the name of each group for which forceRecovery runs.
 	recoveryClaims sync.Map
 
@@ -191,10 +189,8 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
-		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.knowsAllPeers,
+		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
 	}
-	s.knownNodeCount = s.readKnownNodeCount()
-	engineConfig.IsClusterFileOutdated = s.isTopologyOutdated()
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
 	}
@@ -211,7 +207,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	s.startTimerService()
 	s.startMonitoring()
 	s.startTask(s.watchCertificates)
-	s.startTask(s.recordKnownNodes)
+	s.startTask(s.logBootstrapReminders)
 	s.startTask(s.probePeers)
 	return nil
 }

@@ -115,6 +115,7 @@ func TestReadinessFollowsRecoveryAndShutdownHandsOver(t *testing.T) {
 
 	startServer(t, layout, 1)
 	startServer(t, layout, 2)
+	checkNoError(t, layout.Bootstrap(ctx))
 	checkNoError(t, layout.WaitNodesReady(ctx, []int{0, 1, 2}))
 	checkResponse(t, http.DefaultClient, newRequest(t, "GET", url+"/readyz"), http.StatusOK, "replicas: ok")
 

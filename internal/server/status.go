@@ -70,7 +70,6 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	result.Directory = s.getDirectoryStatus()
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
-	result.IsTopologyOutdated = s.isTopologyOutdated()
 	result.Release, result.ClusterVersion = version.GetRelease(), uint32(version.Current)
 	s.addCertificates(result)
 	return result

@@ -1,7 +1,6 @@
 package simulation_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -179,6 +177,7 @@ func TestInstanceCreatedWithoutAddedNode(t *testing.T) {
 		node.SetClusterFile(s.topology)
 		node.Start()
 	}
+	s.StartBootstrap(s.topology)
 	s.RunFor(3 * time.Second)
 	if created := s.GetNode(1).GetEngine().GetStatus().Instance; created.IsValid() {
 		t.Fatalf("node 1 has created instance %s, expected it to wait for the added node", created)
@@ -200,11 +199,9 @@ func TestNewMachinesWithTheFirstClusterFile(t *testing.T) {
 		node.Start()
 	}
 	s.RunFor(3 * time.Second)
-	var violation error
 	if created := s.GetNode(1).GetEngine().GetStatus().Instance; created.IsValid() {
-		violation = fmt.Errorf("node 1 has created instance %s while the added node, which has data, is down", created)
+		t.Errorf("node 1 has created instance %s while the added node, which has data, is down", created)
 	}
-	knownbug.ExpectFailure(t, "new-machines-with-outdated-file", violation)
 }
 
 func TestAddedSiteServesWhileANodeIsDown(t *testing.T) {

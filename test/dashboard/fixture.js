@@ -57,6 +57,8 @@ export async function startDeployment() {
     { stdio: ["ignore", "ignore", "inherit"], env: { ...process.env, GOMAXPROCS: "2" } }));
   const exits = nodes.map((node) => once(node, "exit"));
   const url = `https://127.0.0.1:${firstPort}`;
+  execFileSync(binaryPath, ["bootstrap", "--url", url, "--ca-file", join(deploymentPath, "ca.pem"),
+    "--token-file", join(deploymentPath, "tokens", "operator.token")]);
   const readToken = (/** @type {string} */ name) => readFileSync(join(deploymentPath, "tokens", `${name}.token`), "utf8").trim();
   const stopNodes = async () => {
     nodes.forEach((node) => node.kill("SIGKILL"));

@@ -118,6 +118,7 @@ func startDeployment(t *testing.T, settings string, extraNodeCount int) *deploym
 	for index := range d.nodes {
 		d.startNode(index, "1")
 	}
+	d.runAsOperator(0, "bootstrap")
 	d.waitUntilSettled()
 	var items []freight.Item
 	for _, site := range sites {

@@ -60,6 +60,7 @@ func startCluster(t *testing.T, directory string, checkpointInterval time.Durati
 		requireNoError(t, err)
 		c.nodes, indexes = append(c.nodes, started), append(indexes, index)
 	}
+	requireNoError(t, layout.Bootstrap(ctx))
 	requireNoError(t, layout.WaitNodesReady(ctx, indexes))
 	c.client = c.nodes[0].GetClient()
 	return c

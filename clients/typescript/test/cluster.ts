@@ -71,6 +71,12 @@ export class Cluster {
       this.#startProcess("node", "--config", this.getDeploymentPath(`nodes/${site}/node.toml`));
     }
     this.urls = addresses.slice(0, sites.length).map((address) => `https://${address}`);
+    await this.bootstrap();
+  }
+
+  async bootstrap(): Promise<void> {
+    const credentials = ["--ca-file", this.getDeploymentPath("ca.pem"), "--token-file", this.getDeploymentPath("tokens/operator.token")];
+    await this.runBinary("bootstrap", `--url=${this.urls[0]}`, ...credentials);
   }
 
   getDeploymentPath(name: string): string {
@@ -94,6 +100,9 @@ export class Cluster {
         await rm(this.getDeploymentPath(`nodes/${site}/data`), { recursive: true, force: true });
       }
       this.#startProcess("node", "--config", this.getDeploymentPath(`nodes/${site}/node.toml`));
+    }
+    if (data === "deleted") {
+      await this.bootstrap();
     }
   }
 

@@ -41,6 +41,14 @@ const (
 	// AdminServiceGetSiteStatusProcedure is the fully-qualified name of the AdminService's
 	// GetSiteStatus RPC.
 	AdminServiceGetSiteStatusProcedure = "/fencetx.admin.v1.AdminService/GetSiteStatus"
+	// AdminServiceBootstrapProcedure is the fully-qualified name of the AdminService's Bootstrap RPC.
+	AdminServiceBootstrapProcedure = "/fencetx.admin.v1.AdminService/Bootstrap"
+	// AdminServiceGetBootstrapReportProcedure is the fully-qualified name of the AdminService's
+	// GetBootstrapReport RPC.
+	AdminServiceGetBootstrapReportProcedure = "/fencetx.admin.v1.AdminService/GetBootstrapReport"
+	// AdminServiceApplyBootstrapPlanProcedure is the fully-qualified name of the AdminService's
+	// ApplyBootstrapPlan RPC.
+	AdminServiceApplyBootstrapPlanProcedure = "/fencetx.admin.v1.AdminService/ApplyBootstrapPlan"
 	// AdminServiceGetOverviewProcedure is the fully-qualified name of the AdminService's GetOverview
 	// RPC.
 	AdminServiceGetOverviewProcedure = "/fencetx.admin.v1.AdminService/GetOverview"
@@ -97,6 +105,12 @@ type AdminServiceClient interface {
 	GetClusterStatus(context.Context, *connect.Request[GetClusterStatusRequest]) (*connect.Response[GetClusterStatusResponse], error)
 	// GetSiteStatus asks the nodes of this node's site, for another node's GetClusterStatus.
 	GetSiteStatus(context.Context, *connect.Request[GetSiteStatusRequest]) (*connect.Response[GetSiteStatusResponse], error)
+	// Bootstrap takes one step towards creating the cluster. Repeat it, at any node, until it has no wait_reason.
+	Bootstrap(context.Context, *connect.Request[BootstrapRequest]) (*connect.Response[BootstrapResponse], error)
+	// GetBootstrapReport describes the called node's data directory, for another node's Bootstrap.
+	GetBootstrapReport(context.Context, *connect.Request[GetBootstrapReportRequest]) (*connect.Response[GetBootstrapReportResponse], error)
+	// ApplyBootstrapPlan makes the called node store its part of another node's Bootstrap.
+	ApplyBootstrapPlan(context.Context, *connect.Request[ApplyBootstrapPlanRequest]) (*connect.Response[ApplyBootstrapPlanResponse], error)
 	// GetOverview returns the data of the dashboard.
 	GetOverview(context.Context, *connect.Request[GetOverviewRequest]) (*connect.Response[GetOverviewResponse], error)
 	// GetLoad returns the called node's use of its executors, links and disk, and its transactions' latency by stage.
@@ -164,6 +178,25 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			baseURL+AdminServiceGetSiteStatusProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("GetSiteStatus")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		bootstrap: connect.NewClient[BootstrapRequest, BootstrapResponse](
+			httpClient,
+			baseURL+AdminServiceBootstrapProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Bootstrap")),
+			connect.WithClientOptions(opts...),
+		),
+		getBootstrapReport: connect.NewClient[GetBootstrapReportRequest, GetBootstrapReportResponse](
+			httpClient,
+			baseURL+AdminServiceGetBootstrapReportProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetBootstrapReport")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		applyBootstrapPlan: connect.NewClient[ApplyBootstrapPlanRequest, ApplyBootstrapPlanResponse](
+			httpClient,
+			baseURL+AdminServiceApplyBootstrapPlanProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ApplyBootstrapPlan")),
 			connect.WithClientOptions(opts...),
 		),
 		getOverview: connect.NewClient[GetOverviewRequest, GetOverviewResponse](
@@ -276,6 +309,9 @@ type adminServiceClient struct {
 	getNodeStatus       *connect.Client[GetNodeStatusRequest, GetNodeStatusResponse]
 	getClusterStatus    *connect.Client[GetClusterStatusRequest, GetClusterStatusResponse]
 	getSiteStatus       *connect.Client[GetSiteStatusRequest, GetSiteStatusResponse]
+	bootstrap           *connect.Client[BootstrapRequest, BootstrapResponse]
+	getBootstrapReport  *connect.Client[GetBootstrapReportRequest, GetBootstrapReportResponse]
+	applyBootstrapPlan  *connect.Client[ApplyBootstrapPlanRequest, ApplyBootstrapPlanResponse]
 	getOverview         *connect.Client[GetOverviewRequest, GetOverviewResponse]
 	getLoad             *connect.Client[GetLoadRequest, GetLoadResponse]
 	listTransactions    *connect.Client[ListTransactionsRequest, ListTransactionsResponse]
@@ -307,6 +343,21 @@ func (c *adminServiceClient) GetClusterStatus(ctx context.Context, req *connect.
 // GetSiteStatus calls fencetx.admin.v1.AdminService.GetSiteStatus.
 func (c *adminServiceClient) GetSiteStatus(ctx context.Context, req *connect.Request[GetSiteStatusRequest]) (*connect.Response[GetSiteStatusResponse], error) {
 	return c.getSiteStatus.CallUnary(ctx, req)
+}
+
+// Bootstrap calls fencetx.admin.v1.AdminService.Bootstrap.
+func (c *adminServiceClient) Bootstrap(ctx context.Context, req *connect.Request[BootstrapRequest]) (*connect.Response[BootstrapResponse], error) {
+	return c.bootstrap.CallUnary(ctx, req)
+}
+
+// GetBootstrapReport calls fencetx.admin.v1.AdminService.GetBootstrapReport.
+func (c *adminServiceClient) GetBootstrapReport(ctx context.Context, req *connect.Request[GetBootstrapReportRequest]) (*connect.Response[GetBootstrapReportResponse], error) {
+	return c.getBootstrapReport.CallUnary(ctx, req)
+}
+
+// ApplyBootstrapPlan calls fencetx.admin.v1.AdminService.ApplyBootstrapPlan.
+func (c *adminServiceClient) ApplyBootstrapPlan(ctx context.Context, req *connect.Request[ApplyBootstrapPlanRequest]) (*connect.Response[ApplyBootstrapPlanResponse], error) {
+	return c.applyBootstrapPlan.CallUnary(ctx, req)
 }
 
 // GetOverview calls fencetx.admin.v1.AdminService.GetOverview.
@@ -397,6 +448,12 @@ type AdminServiceHandler interface {
 	GetClusterStatus(context.Context, *connect.Request[GetClusterStatusRequest]) (*connect.Response[GetClusterStatusResponse], error)
 	// GetSiteStatus asks the nodes of this node's site, for another node's GetClusterStatus.
 	GetSiteStatus(context.Context, *connect.Request[GetSiteStatusRequest]) (*connect.Response[GetSiteStatusResponse], error)
+	// Bootstrap takes one step towards creating the cluster. Repeat it, at any node, until it has no wait_reason.
+	Bootstrap(context.Context, *connect.Request[BootstrapRequest]) (*connect.Response[BootstrapResponse], error)
+	// GetBootstrapReport describes the called node's data directory, for another node's Bootstrap.
+	GetBootstrapReport(context.Context, *connect.Request[GetBootstrapReportRequest]) (*connect.Response[GetBootstrapReportResponse], error)
+	// ApplyBootstrapPlan makes the called node store its part of another node's Bootstrap.
+	ApplyBootstrapPlan(context.Context, *connect.Request[ApplyBootstrapPlanRequest]) (*connect.Response[ApplyBootstrapPlanResponse], error)
 	// GetOverview returns the data of the dashboard.
 	GetOverview(context.Context, *connect.Request[GetOverviewRequest]) (*connect.Response[GetOverviewResponse], error)
 	// GetLoad returns the called node's use of its executors, links and disk, and its transactions' latency by stage.
@@ -460,6 +517,25 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		svc.GetSiteStatus,
 		connect.WithSchema(adminServiceMethods.ByName("GetSiteStatus")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceBootstrapHandler := connect.NewUnaryHandler(
+		AdminServiceBootstrapProcedure,
+		svc.Bootstrap,
+		connect.WithSchema(adminServiceMethods.ByName("Bootstrap")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetBootstrapReportHandler := connect.NewUnaryHandler(
+		AdminServiceGetBootstrapReportProcedure,
+		svc.GetBootstrapReport,
+		connect.WithSchema(adminServiceMethods.ByName("GetBootstrapReport")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceApplyBootstrapPlanHandler := connect.NewUnaryHandler(
+		AdminServiceApplyBootstrapPlanProcedure,
+		svc.ApplyBootstrapPlan,
+		connect.WithSchema(adminServiceMethods.ByName("ApplyBootstrapPlan")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceGetOverviewHandler := connect.NewUnaryHandler(
@@ -572,6 +648,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetClusterStatusHandler.ServeHTTP(w, r)
 		case AdminServiceGetSiteStatusProcedure:
 			adminServiceGetSiteStatusHandler.ServeHTTP(w, r)
+		case AdminServiceBootstrapProcedure:
+			adminServiceBootstrapHandler.ServeHTTP(w, r)
+		case AdminServiceGetBootstrapReportProcedure:
+			adminServiceGetBootstrapReportHandler.ServeHTTP(w, r)
+		case AdminServiceApplyBootstrapPlanProcedure:
+			adminServiceApplyBootstrapPlanHandler.ServeHTTP(w, r)
 		case AdminServiceGetOverviewProcedure:
 			adminServiceGetOverviewHandler.ServeHTTP(w, r)
 		case AdminServiceGetLoadProcedure:
@@ -623,6 +705,18 @@ func (UnimplementedAdminServiceHandler) GetClusterStatus(context.Context, *conne
 
 func (UnimplementedAdminServiceHandler) GetSiteStatus(context.Context, *connect.Request[GetSiteStatusRequest]) (*connect.Response[GetSiteStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.GetSiteStatus is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Bootstrap(context.Context, *connect.Request[BootstrapRequest]) (*connect.Response[BootstrapResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.Bootstrap is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetBootstrapReport(context.Context, *connect.Request[GetBootstrapReportRequest]) (*connect.Response[GetBootstrapReportResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.GetBootstrapReport is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ApplyBootstrapPlan(context.Context, *connect.Request[ApplyBootstrapPlanRequest]) (*connect.Response[ApplyBootstrapPlanResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.ApplyBootstrapPlan is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetOverview(context.Context, *connect.Request[GetOverviewRequest]) (*connect.Response[GetOverviewResponse], error) {

@@ -660,8 +660,6 @@ type NodeStatus struct {
 	UnfinishedRestore string `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
 	// A running node of the cluster that the topology of this node lacks, or 0.
 	UnknownPeerId uint32 `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
-	// An earlier run of the node knew a node that its topology lacks.
-	IsTopologyOutdated bool `protobuf:"varint,64,opt,name=is_topology_outdated,json=isTopologyOutdated,proto3" json:"is_topology_outdated,omitempty"`
 	// No leader of shard 1 has confirmed the node's topology since the node's start. add-site waits for that.
 	IsTopologyUnconfirmed bool             `protobuf:"varint,65,opt,name=is_topology_unconfirmed,json=isTopologyUnconfirmed,proto3" json:"is_topology_unconfirmed,omitempty"`
 	Scrub                 *ScrubStatus     `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
@@ -920,13 +918,6 @@ func (x *NodeStatus) GetUnknownPeerId() uint32 {
 		return x.UnknownPeerId
 	}
 	return 0
-}
-
-func (x *NodeStatus) GetIsTopologyOutdated() bool {
-	if x != nil {
-		return x.IsTopologyOutdated
-	}
-	return false
 }
 
 func (x *NodeStatus) GetIsTopologyUnconfirmed() bool {
@@ -3271,7 +3262,7 @@ var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a fencetx/admin/v1/directory.proto\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
+	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a fencetx/admin/v1/bootstrap.proto\x1a fencetx/admin/v1/directory.proto\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"M\n" +
 	"\x15GetNodeStatusResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.fencetx.admin.v1.NodeStatusR\x06status\"\x19\n" +
@@ -3316,7 +3307,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xf3\x0e\n" +
+	"waitingFor\"\xc7\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3356,8 +3347,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +
-	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x120\n" +
-	"\x14is_topology_outdated\x18@ \x01(\bR\x12isTopologyOutdated\x126\n" +
+	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x126\n" +
 	"\x17is_topology_unconfirmed\x18A \x01(\bR\x15isTopologyUnconfirmed\x123\n" +
 	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12?\n" +
 	"\tdirectory\x18n \x01(\v2!.fencetx.admin.v1.DirectoryStatusR\tdirectory\x12\x1e\n" +
@@ -3371,7 +3361,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaults\x1ae\n" +
 	"\x15ForcedRecoveriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.ForcedRecoveryR\x05value:\x028\x01J\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.ForcedRecoveryR\x05value:\x028\x01J\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x04\b@\x10A\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -3566,11 +3556,14 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\trequested\x18\x05 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\trequested\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
-	"\x17YieldLeadershipResponse2\xa8\x0f\n" +
+	"\x17YieldLeadershipResponse2\xe5\x11\n" +
 	"\fAdminService\x12e\n" +
 	"\rGetNodeStatus\x12&.fencetx.admin.v1.GetNodeStatusRequest\x1a'.fencetx.admin.v1.GetNodeStatusResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10GetClusterStatus\x12).fencetx.admin.v1.GetClusterStatusRequest\x1a*.fencetx.admin.v1.GetClusterStatusResponse\"\x03\x90\x02\x01\x12e\n" +
-	"\rGetSiteStatus\x12&.fencetx.admin.v1.GetSiteStatusRequest\x1a'.fencetx.admin.v1.GetSiteStatusResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\rGetSiteStatus\x12&.fencetx.admin.v1.GetSiteStatusRequest\x1a'.fencetx.admin.v1.GetSiteStatusResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\tBootstrap\x12\".fencetx.admin.v1.BootstrapRequest\x1a#.fencetx.admin.v1.BootstrapResponse\x12t\n" +
+	"\x12GetBootstrapReport\x12+.fencetx.admin.v1.GetBootstrapReportRequest\x1a,.fencetx.admin.v1.GetBootstrapReportResponse\"\x03\x90\x02\x01\x12o\n" +
+	"\x12ApplyBootstrapPlan\x12+.fencetx.admin.v1.ApplyBootstrapPlanRequest\x1a,.fencetx.admin.v1.ApplyBootstrapPlanResponse\x12_\n" +
 	"\vGetOverview\x12$.fencetx.admin.v1.GetOverviewRequest\x1a%.fencetx.admin.v1.GetOverviewResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\aGetLoad\x12 .fencetx.admin.v1.GetLoadRequest\x1a!.fencetx.admin.v1.GetLoadResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10ListTransactions\x12).fencetx.admin.v1.ListTransactionsRequest\x1a*.fencetx.admin.v1.ListTransactionsResponse\"\x03\x90\x02\x01\x12h\n" +
@@ -3649,20 +3642,26 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*HotRecord)(nil),                   // 44: fencetx.admin.v1.HotRecord
 	(*DirectoryStatus)(nil),             // 45: fencetx.admin.v1.DirectoryStatus
 	(*timestamppb.Timestamp)(nil),       // 46: google.protobuf.Timestamp
-	(*GetOverviewRequest)(nil),          // 47: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 48: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 49: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 50: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 51: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 52: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 53: fencetx.admin.v1.InjectResourceFaultRequest
-	(*GetOverviewResponse)(nil),         // 54: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 55: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 56: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 57: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 58: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 59: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 60: fencetx.admin.v1.InjectResourceFaultResponse
+	(*BootstrapRequest)(nil),            // 47: fencetx.admin.v1.BootstrapRequest
+	(*GetBootstrapReportRequest)(nil),   // 48: fencetx.admin.v1.GetBootstrapReportRequest
+	(*ApplyBootstrapPlanRequest)(nil),   // 49: fencetx.admin.v1.ApplyBootstrapPlanRequest
+	(*GetOverviewRequest)(nil),          // 50: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 51: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 52: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 53: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 54: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 55: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 56: fencetx.admin.v1.InjectResourceFaultRequest
+	(*BootstrapResponse)(nil),           // 57: fencetx.admin.v1.BootstrapResponse
+	(*GetBootstrapReportResponse)(nil),  // 58: fencetx.admin.v1.GetBootstrapReportResponse
+	(*ApplyBootstrapPlanResponse)(nil),  // 59: fencetx.admin.v1.ApplyBootstrapPlanResponse
+	(*GetOverviewResponse)(nil),         // 60: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 61: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 62: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 63: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 64: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 65: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 66: fencetx.admin.v1.InjectResourceFaultResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
@@ -3720,43 +3719,49 @@ var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	0,  // 52: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
 	2,  // 53: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
 	4,  // 54: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	47, // 55: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	48, // 56: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	49, // 57: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	50, // 58: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	51, // 59: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	52, // 60: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	22, // 61: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	24, // 62: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	26, // 63: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	53, // 64: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	28, // 65: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	30, // 66: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	15, // 67: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
-	34, // 68: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	36, // 69: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	38, // 70: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 71: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 72: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 73: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	54, // 74: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	55, // 75: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	56, // 76: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	57, // 77: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	58, // 78: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	59, // 79: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	23, // 80: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	25, // 81: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	27, // 82: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	60, // 83: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	29, // 84: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	31, // 85: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	16, // 86: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
-	35, // 87: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	37, // 88: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	39, // 89: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	71, // [71:90] is the sub-list for method output_type
-	52, // [52:71] is the sub-list for method input_type
+	47, // 55: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
+	48, // 56: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
+	49, // 57: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
+	50, // 58: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	51, // 59: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	52, // 60: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	53, // 61: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	54, // 62: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	55, // 63: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	22, // 64: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	24, // 65: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	26, // 66: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	56, // 67: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	28, // 68: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	30, // 69: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	15, // 70: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
+	34, // 71: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	36, // 72: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	38, // 73: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 74: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 75: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 76: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	57, // 77: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
+	58, // 78: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
+	59, // 79: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
+	60, // 80: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	61, // 81: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	62, // 82: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	63, // 83: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	64, // 84: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	65, // 85: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	23, // 86: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	25, // 87: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	27, // 88: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	66, // 89: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	29, // 90: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	31, // 91: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	16, // 92: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
+	35, // 93: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	37, // 94: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	39, // 95: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	74, // [74:96] is the sub-list for method output_type
+	52, // [52:74] is the sub-list for method input_type
 	52, // [52:52] is the sub-list for extension type_name
 	52, // [52:52] is the sub-list for extension extendee
 	0,  // [0:52] is the sub-list for field type_name
@@ -3767,6 +3772,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	if File_fencetx_admin_v1_admin_proto != nil {
 		return
 	}
+	file_fencetx_admin_v1_bootstrap_proto_init()
 	file_fencetx_admin_v1_directory_proto_init()
 	file_fencetx_admin_v1_inspect_proto_init()
 	file_fencetx_admin_v1_load_proto_init()

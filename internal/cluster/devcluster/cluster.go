@@ -44,6 +44,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := layout.checkDataExists(); err != nil {
+		return nil, errors.Join(err, layout.Close())
+	}
 	cluster := &Cluster{Layout: layout, options: options, processes: make([]*process, len(layout.Nodes)),
 		processorCount: max(runtime.GOMAXPROCS(0)/len(layout.Nodes), 1)}
 	for index := range layout.Nodes {
@@ -145,7 +148,7 @@ func (c *Cluster) Wipe(index int) error {
 }
 
 // WaitReady blocks until every node is ready, except those that Kill or Drain has ended. It fails, with the end
-// of the node's log, if any other process has ended.
+// of the node's log, if any other process has ended. The first call in a new directory creates the cluster.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -155,6 +158,9 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			indexes = append(indexes, index)
 			defer context.AfterFunc(target.exited, func() { cancel(context.Cause(target.exited)) })()
 		}
+	}
+	if err := c.Bootstrap(ctx); err != nil {
+		return err
 	}
 	return c.WaitNodesReady(ctx, indexes)
 }

@@ -23,9 +23,6 @@ type ID struct {
 // Legacy is the ID of every cluster that was created with data directories of format version 1.
 var Legacy = ID{Nonce: 1}
 
-// joining is announced by a node that has no ID and has heard of one.
-var joining = ID{CreatedAt: 1}
-
 // NewID returns the ID of a new cluster. Its nonce is neither 0 nor that of Legacy.
 func NewID(createdAt int64, random uint64) ID { return ID{CreatedAt: createdAt, Nonce: random | 2} }
 

@@ -25,21 +25,11 @@ var ErrSuperseded = errors.New("the data directory belongs to an earlier instanc
 type Resolver struct {
 	// Own is the ID on the node's disk.
 	Own ID
-	// IsClusterFileOutdated reports that nodes exist which no node without an ID can ask, so that no cluster is new.
-	IsClusterFileOutdated bool
 	// announced has the last announcement of each peer, unless that was a valid Own.
 	announced map[ident.NodeID]ID
 	// hasCandidate reports that a peer has announced a valid ID, first at the local time candidateAt.
 	hasCandidate bool
 	candidateAt  time.Duration
-}
-
-// GetAnnouncement returns what the node tells its peers.
-func (r *Resolver) GetAnnouncement() ID {
-	if !r.Own.IsValid() && (r.hasCandidate || r.IsClusterFileOutdated) {
-		return joining
-	}
-	return r.Own
 }
 
 // RecordAnnouncement reports whether id is a change, and names another instance than a valid Own.
@@ -90,12 +80,6 @@ func (r *Resolver) SelectExisting(peers []ident.NodeID, now time.Duration) ID {
 		return id
 	}
 	return ID{}
-}
-
-// IsClusterNew reports whether all of peers have a new data directory, and none has heard of an instance.
-func (r *Resolver) IsClusterNew(peers []ident.NodeID) bool {
-	isJoining := func(peer ident.NodeID) bool { return r.announced[peer] != ID{} }
-	return !r.IsClusterFileOutdated && !r.hasCandidate && len(r.ListSilent(peers)) == 0 && !slices.ContainsFunc(peers, isJoining)
 }
 
 // CheckCurrent returns an error that matches ErrSuperseded if a later instance has replaced Own.

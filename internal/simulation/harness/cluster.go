@@ -74,13 +74,14 @@ type Cluster struct {
 	frameCounts FrameCounts
 }
 
-// New returns a cluster whose nodes are stopped and have empty disks.
+// New returns a cluster whose nodes are stopped and have empty disks. A bootstrap command waits for them.
 func New(config Config) *Cluster {
 	c := &Cluster{config: config, random: rand.New(rand.NewPCG(config.Seed, 1))}
 	c.tokenRandom = rand.New(rand.NewPCG(config.Seed, 2))
 	for range config.Topology.Nodes {
 		c.addNode(config.Topology, config.GetRoundTrip)
 	}
+	c.StartBootstrap(config.Topology)
 	return c
 }
 

@@ -1,0 +1,158 @@
+// Package bootstrap is the logic of the command that creates a cluster. It is deterministic, and both the node runtime
+// and the simulator run it.
+//
+// Invariant: an instance starts only after every member has reported an empty directory, and only the directories of
+// those reports create its groups.
+//
+// The first member decides between concurrent commands, because its directory accepts one instance. It also stores the
+// tokens of all members until each has its plan, so that any later command can complete an interrupted one.
+package bootstrap
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// Report is what a node tells a bootstrap.
+type Report struct {
+	// Plan is the result of ReadPlan. Its Instance is not valid in an empty directory.
+	Plan
+	TopologyVersion int
+	// KnowsAllPeers is false while a node may run that the topology lacks.
+	KnowsAllPeers bool
+}
+
+// Nodes is the command's access to the members.
+type Nodes interface {
+	FetchReport(node ident.NodeID) (Report, error)
+	// SendPlan calls ApplyPlan at node.
+	SendPlan(node ident.NodeID, plan Plan) error
+	// RunRequests calls request with each index below count, possibly in parallel, and waits for all calls.
+	RunRequests(count int, request func(index int))
+}
+
+// Progress is the result of Advance.
+type Progress struct {
+	// WaitReason is empty once the cluster exists. Instance is then its ID.
+	WaitReason string
+	Instance   instance.ID
+	// HasAppliedPlan reports that the step has changed a directory.
+	HasAppliedPlan bool
+}
+
+// Advance creates the cluster of layout as the instance candidate, completes an interrupted creation, or finds that the
+// cluster exists. It sends each member at most three requests. The caller repeats it until WaitReason is empty.
+func Advance(layout *topology.Topology, nodes Nodes, candidate instance.ID) Progress {
+	s := step{layout: layout, nodes: nodes, members: layout.ListMembers()}
+	s.fetchReports()
+	existingIndex := slices.IndexFunc(s.reports, func(report Report) bool { return report.Instance.IsValid() })
+	switch {
+	case existingIndex < 0:
+		return s.createInstance(candidate)
+	case len(s.reports[0].PendingTokens) > 0:
+		return s.completePlan(s.reports[0].Plan)
+	case s.errors[0] != nil && s.hasMemberWithoutPlan():
+		// Only the first member knows whether a plan for that member is pending.
+		return Progress{WaitReason: s.describeErrors()}
+	default:
+		return Progress{Instance: s.reports[existingIndex].Instance}
+	}
+}
+
+// step is the state of one call of Advance. Its slices have the same indexes.
+type step struct {
+	layout  *topology.Topology
+	nodes   Nodes
+	members []topology.Node
+	reports []Report
+	errors  []error
+}
+
+// fetchReports asks the first member last, so that its report has the plan of any instance that another report names.
+func (s *step) fetchReports() {
+	s.reports, s.errors = make([]Report, len(s.members)), make([]error, len(s.members))
+	fetchReport := func(index int) { s.reports[index], s.errors[index] = s.nodes.FetchReport(s.members[index].ID) }
+	s.runAtOtherMembers(fetchReport)
+	fetchReport(0)
+}
+
+func (s *step) runAtOtherMembers(request func(index int)) {
+	s.nodes.RunRequests(len(s.members)-1, func(index int) { request(index + 1) })
+}
+
+func (s *step) hasMemberWithoutPlan() bool {
+	return slices.ContainsFunc(s.reports, func(report Report) bool { return report.Token != 0 && report.GroupCount == 0 })
+}
+
+// createInstance requires that no report names an instance.
+func (s *step) createInstance(id instance.ID) Progress {
+	plan := Plan{Instance: id, Token: s.reports[0].Token, GroupCount: len(s.layout.Groups),
+		PendingTokens: make([]generation.Token, len(s.layout.Nodes))}
+	for index, report := range s.reports {
+		plan.PendingTokens[s.members[index].ID-1] = report.Token
+		if s.errors[index] == nil {
+			s.errors[index] = s.checkTopology(report)
+		}
+	}
+	if s.describeErrors() == "" {
+		s.errors[0] = s.nodes.SendPlan(s.members[0].ID, plan)
+	}
+	if reason := s.describeErrors(); reason != "" {
+		return Progress{WaitReason: reason}
+	}
+	return s.completePlan(plan)
+}
+
+// checkTopology returns an error if the cluster may have a member that the command has not asked.
+func (s *step) checkTopology(report Report) error {
+	const remedy = "; every node needs the deployment's current cluster.toml"
+	if expected := s.layout.GetVersion(); report.TopologyVersion != expected {
+		return fmt.Errorf("its topology version is %d, expected %d"+remedy, report.TopologyVersion, expected)
+	}
+	if !report.KnowsAllPeers {
+		return errors.New("it has just started, or a node that it does not know is running" + remedy)
+	}
+	return nil
+}
+
+// completePlan takes the plan of the first member. A member whose directory has been replaced since gets none.
+func (s *step) completePlan(pending Plan) Progress {
+	sendPlan := func(index int) {
+		plan := Plan{Instance: pending.Instance, Token: s.reports[index].Token, GroupCount: pending.GroupCount}
+		s.errors[index] = s.nodes.SendPlan(s.members[index].ID, plan)
+	}
+	s.runAtOtherMembers(func(index int) {
+		report, id := s.reports[index], int(s.members[index].ID)
+		if id <= len(pending.PendingTokens) && report.Token == pending.PendingTokens[id-1] && report.GroupCount == 0 {
+			sendPlan(index)
+		}
+	})
+	if s.describeErrors() == "" {
+		sendPlan(0)
+	}
+	return Progress{WaitReason: s.describeErrors(), Instance: pending.Instance, HasAppliedPlan: true}
+}
+
+// describeErrors names the first member with an error and counts the others. It returns "" if there is none.
+func (s *step) describeErrors() (description string) {
+	errorCount := 0
+	for index, err := range s.errors {
+		if err == nil {
+			continue
+		}
+		if errorCount == 0 {
+			description = fmt.Sprintf("node %s: %v", s.members[index].Name, err)
+		}
+		errorCount++
+	}
+	if errorCount > 1 {
+		description += fmt.Sprintf(" (%d of %d nodes are not ready)", errorCount, len(s.members))
+	}
+	return description
+}

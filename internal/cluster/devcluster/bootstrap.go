@@ -1,0 +1,44 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
+)
+
+// bootstrapMarkerName is a file of Layout.Directory that has the ID of the cluster's instance.
+const bootstrapMarkerName = "bootstrapped"
+
+// Bootstrap creates the cluster, once for each directory, so that no empty cluster replaces one whose nodes have lost
+// their data. It needs every node to run.
+func (l *Layout) Bootstrap(ctx context.Context) error {
+	path := filepath.Join(l.Directory, bootstrapMarkerName)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	result, err := admin.NewClient(l.Nodes[0].URL).Bootstrap(ctx, func(string) {})
+	if err != nil {
+		return errors.Join(context.Cause(ctx), err)
+	}
+	return durablefile.ReplaceContent(path, 0o644, []byte(result.Instance+"\n"))
+}
+
+// checkDataExists refuses a cluster that has been created, and of which no node has a data directory.
+func (l *Layout) checkDataExists() error {
+	exists := func(path string) bool {
+		_, err := os.Stat(path)
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	hasData := func(node Node) bool { return exists(node.DataDirectory) }
+	if exists(filepath.Join(l.Directory, bootstrapMarkerName)) && !slices.ContainsFunc(l.Nodes, hasData) {
+		return fmt.Errorf("every node of the cluster in %s has lost its data; use a new directory to start an empty cluster", l.Directory)
+	}
+	return nil
+}
