@@ -1,14 +1,12 @@
 package deployment_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
-	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
 )
 
 func (d *deployment) getDataDirectory(index int) string {
@@ -25,43 +23,22 @@ func (d *deployment) wipeNodes(indexes ...int) {
 	}
 }
 
-func (d *deployment) listKnownNodesFiles(index int) (paths []string) {
-	for _, directory := range []string{d.nodes[index].directory, filepath.Dir(d.getDataDirectory(index))} {
-		matches, err := filepath.Glob(filepath.Join(directory, fmt.Sprintf("node-%d.known-nodes.json", index)))
-		checkNoError(d.t, err)
-		paths = append(paths, matches...)
-	}
-	return paths
-}
-
-func (d *deployment) removeKnownNodes(index int) {
-	for _, path := range d.listKnownNodesFiles(index) {
-		checkNoError(d.t, os.RemoveAll(path))
-	}
-}
-
-// replaceFirstMachines leaves the first three nodes only the files that init wrote.
-func (d *deployment) replaceFirstMachines() {
-	d.wipeNodes(0, 1, 2)
-	for index := range sites {
-		d.removeKnownNodes(index)
-	}
-}
-
 func TestInstanceCreatedBesideAddedNode(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, "", 0)
 	added := d.addNode("add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilHealthy(0, 4)
-	d.replaceFirstMachines()
+	d.wipeNodes(0, 1, 2)
 	for index := range sites {
 		d.startNode(index, "1")
 	}
 	d.waitForStatusText("node-0 does not know the running node with ID 4")
 	d.runAsOperator(3, "backup", filepath.Join(t.TempDir(), "cluster.backup"), "--timeout", "2s")
 	d.runAsOperator(1, "status", "--check")
+	checkContains(t, d.runAsOperator(3, "bootstrap", "--timeout", "3s"), "current cluster.toml")
 
 	d.crashNode(added)
+	checkContains(t, d.runAsOperator(0, "bootstrap"), "Created the cluster")
 	d.waitUntilHealthy(0, 3)
 }
 
@@ -71,16 +48,11 @@ func TestInstanceCreatedFromOutdatedFile(t *testing.T) {
 	added := d.addNode("add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilHealthy(0, 4)
 	d.crashNode(added)
-	for index := range sites {
-		storagetest.WaitUntil(t, func() bool { return len(d.listKnownNodesFiles(index)) > 0 })
-	}
 	d.wipeNodes(0, 1, 2)
-	// The first node, which would create the instance, is also a new machine.
-	d.removeKnownNodes(0)
 	for index := range sites {
 		d.startNode(index, "1")
 	}
-	d.waitForStatusText("node-1 has lost its record of added nodes")
+	d.waitForStatusText("run `fencetx bootstrap`")
 	d.runAsOperator(3, "backup", filepath.Join(t.TempDir(), "cluster.backup"), "--timeout", "2s")
 	for index := range sites {
 		d.crashNode(index)
@@ -102,7 +74,7 @@ func TestLeaderServesBesideUnknownNode(t *testing.T) {
 	}
 	d.addNode("add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilHealthy(0, 4)
-	d.replaceFirstMachines()
+	d.wipeNodes(0, 1, 2)
 	for index := range sites {
 		checkNoError(t, os.CopyFS(d.getDataDirectory(index), os.DirFS(copies[index])))
 		d.startNode(index, "1")
@@ -116,6 +88,7 @@ func TestRebuiltClusterNeedsNoRemovedNode(t *testing.T) {
 	t.Parallel()
 	recordCommand := []string{"topology", "remove-node", "node-3"}
 	d := startDeployment(t, "", 1)
+	checkContains(t, d.runAsOperator(0, "bootstrap"), "Nothing was changed")
 	checkContains(t, d.runTopology(0, 0, "remove-node", "node-3"), "repeat the command with --deployment-dir")
 	checkContains(t, d.runAsOperator(0, recordCommand...), "repeat the command with --deployment-dir")
 	d.runAsOperator(0, append(recordCommand, "--deployment-dir", d.directory)...)
@@ -124,5 +97,6 @@ func TestRebuiltClusterNeedsNoRemovedNode(t *testing.T) {
 		writeFile(t, filepath.Join(d.nodes[index].directory, "cluster.toml"), readFile(t, filepath.Join(d.directory, "cluster.toml")))
 		d.startNode(index, "1")
 	}
+	checkContains(t, d.runAsOperator(0, "bootstrap"), "Created the cluster")
 	d.waitUntilHealthy(0, 3)
 }

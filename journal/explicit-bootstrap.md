@@ -1,0 +1,9 @@
+# Only a command creates a cluster
+
+Empty nodes cannot tell a first start from the loss of their disks ([the proof](bug-12-new-instance-beside-data.md)), so `fencetx bootstrap` decides. These options were compared by argument.
+
+- **Freeze every node, then apply a plan.** Rejected: in an existing cluster, it would keep an emptied node from rejoining. So a node may join the new instance before its plan arrives, and accepts the plan late.
+- **Store all tokens at every node.** Rejected: 72 MB for 3,000 nodes.
+- **Store them at the first member, until all nodes have their plans.** Chosen. That directory accepts one instance, so it also decides between concurrent commands. A test counts 6,001 requests for 3,000 nodes. The tokens are dropped at the end, so that a repeat gives no plan to a copy of a directory from before the creation.
+
+A wrong guess was that the detection of unknown peers could go too. A leader on a disk from before `add-node` still needs it to wait for that node's evidence.
